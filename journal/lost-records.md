@@ -27,5 +27,10 @@ first append in its socket, its log matched, and it kept its records. Eras fence
 Snapshots now list their damaged ranges. The first version sent those to learners too, and an existing test showed the
 loss: the learner was promoted, and replaced the member with the last good copy. A learner therefore still waits.
 
-The simulator has no fault that destroys all copies, because the checker's model cannot tell which records share a block.
-`tests/cluster/damage.rs` covers the commands on real disks, and the mutant `snapshot-hides-damage` covers the snapshots.
+The second version sent them to any voter at any time, and passed 600 simulated seeds. A later sweep lost a range in seed 115678.
+Receivers of a damaged snapshot can form a quorum while the good copies are paused, and those then fall behind the retained log,
+so one damaged disk suffices. Without such snapshots the shard would merely have waited. The leader now needs evidence, from its
+peers' own repair requests, that no good copy is left.
+
+The simulator has no fault that destroys all copies, because the checker's model cannot tell which records share a block. So
+this path has no mutant. `tests/cluster/damage.rs` covers the commands on real disks, and the consensus tests cover the snapshots.

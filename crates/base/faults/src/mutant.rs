@@ -184,8 +184,6 @@ pub enum Mutant {
     LogGapEndsLog,
     /// A forced start continues with the terms that the abandoned history has used.
     ForcedStartKeepsEra,
-    /// A replica serves the key ranges that were damaged at the sender of its snapshot.
-    SnapshotHidesDamage,
     /// The client loses the credit of a request that it sends again to a new leader.
     ResendLeaksCredit,
     /// The client never repeats a request that the leader has acknowledged.
@@ -248,7 +246,6 @@ impl Mutant {
             | Self::StaleLogTail
             | Self::LogGapEndsLog
             | Self::ForcedStartKeepsEra
-            | Self::SnapshotHidesDamage
             | Self::FailedFlushCounts
             | Self::ForeignDiskAccepted
             | Self::NonVoterCounts

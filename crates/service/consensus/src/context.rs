@@ -13,6 +13,7 @@ use flushline_random::{Random, derive_seed};
 use crate::adapter::RaftAdapter;
 use crate::clock::Clock;
 use crate::health::Health;
+use crate::integrity::PeerDamage;
 use crate::processes::ProcessTable;
 use crate::read_rounds::ReadRounds;
 use crate::{NodeConfig, NodeOutput};
@@ -46,6 +47,7 @@ pub struct Context {
     /// See [`crate::Node::set_batching`].
     pub is_batching: bool,
     pub health: Health,
+    pub peer_damage: PeerDamage,
     pub processes: ProcessTable,
     /// A vote or an acknowledgement counts only if it echoes this.
     pub nonce: Nonce,
@@ -71,6 +73,7 @@ impl Context {
             has_data: false,
             is_batching: false,
             erased_state: None,
+            peer_damage: PeerDamage::default(),
             held_messages: Vec::new(),
         }
     }

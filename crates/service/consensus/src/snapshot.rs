@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use flushline_faults::{CrashPoint, Limit, LimitName, Mutant};
+use flushline_faults::{CrashPoint, Limit, LimitName};
 use flushline_protocol::{
     Configuration, ConsensusMessage, LogPosition, ReplicaIndex, SnapshotChunk, Timestamp,
 };
@@ -210,10 +210,8 @@ impl SnapshotReceiver {
             context.report_crash_point(CrashPoint::SnapshotChunkReceived);
             if chunk.is_last {
                 context.raft.finish_install(install.position, *chunk.configuration);
-                if !Mutant::SnapshotHidesDamage.is_active() {
-                    let store = context.raft.store_mut();
-                    chunk.damaged_ranges.into_iter().for_each(|it| store.report_wrong_records(it));
-                }
+                let store = context.raft.store_mut();
+                chunk.damaged_ranges.into_iter().for_each(|it| store.report_wrong_records(it));
                 (context.has_data, *lineage) = (true, Lineage::Shared);
                 context.report_crash_point(CrashPoint::SnapshotInstalled);
                 self.install = None;

@@ -6,6 +6,7 @@
 
 mod comparison;
 mod fullness;
+mod peer_damage;
 mod repair;
 mod scrub;
 mod verification;
@@ -17,6 +18,7 @@ use flushline_store::TICK_INTERVAL;
 
 use self::comparison::Comparison;
 use self::fullness::PeerFullness;
+pub use self::peer_damage::PeerDamage;
 use self::repair::{RangeFetcher, RangeServer};
 pub use self::scrub::ScrubNumber;
 use self::scrub::ScrubSchedule;
@@ -53,6 +55,7 @@ impl Integrity {
             IntegrityMessage::RangeContent(_) | IntegrityMessage::RangeDigest(_)
                 if sender_era != context.applied_era() => {}
             IntegrityMessage::RangeRequest(request) => {
+                context.peer_damage.record_request(from, &request.keys);
                 self.range_server.handle_request(context, from, request)
             }
             IntegrityMessage::RangeContent(content) => {

@@ -27,6 +27,7 @@ impl RangeFetcher {
     pub fn advance(&mut self, context: &mut Context) {
         let (now, store) = (context.now(), context.raft.store_mut());
         if !store.is_repairing() {
+            context.peer_damage.clear();
             if let Some(start_time) = self.start_time.take() {
                 tracing::info!(duration = ?(now - start_time), "all damage is repaired");
             }

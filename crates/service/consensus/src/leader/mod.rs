@@ -312,7 +312,19 @@ impl Leader {
         }
     }
 
+    /// Only then may a snapshot pass the damage on. Otherwise its receivers could form a quorum, and
+    /// the last good copy would fall behind the retained log.
+    fn is_damage_final(&self, context: &Context) -> bool {
+        let store = context.raft.store();
+        store.is_repairing() && !store.has_unlocated_damage() && {
+            let ranges = store.list_damaged_ranges();
+            self.peers.iter().all(|peer| peer.lacks_good_copy(context, &ranges))
+        }
+    }
+
+    /// A learner gets no damage, because its promotion would delete the disk that it replaces.
     fn advance_snapshots(&mut self, context: &mut Context) {
+        let is_damage_final = self.is_damage_final(context);
         let timeout = SNAPSHOT_TIMEOUT_FACTOR * context.config.timeouts.election;
         let mut is_backlog_needed = false;
         for peer in &mut self.peers {
@@ -324,9 +336,10 @@ impl Leader {
                 {
                     peer.end_snapshot(context);
                 }
-            } else if (peer.has_requested_snapshot || context.raft.needs_snapshot(peer.index))
+            } else if peer.needs_snapshot(context)
                 && peer.is_responsive(context)
-                && peer.can_take_snapshot(context)
+                && (!context.raft.store().is_repairing()
+                    || is_damage_final && !context.membership().learners.contains_key(&peer.index))
             {
                 self.snapshot_count += 1;
                 let snapshot = context.raft.start_snapshot(peer.index);

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use flushline_protocol::{Append, ConsensusMessage, Lsn, ReadRound, ReplicaIndex, Timestamp};
+use flushline_protocol::{
+    Append, ConsensusMessage, KeyRange, Lsn, ReadRound, ReplicaIndex, Timestamp,
+};
 
 use crate::context::Context;
 use crate::snapshot::SnapshotSender;
@@ -51,12 +53,16 @@ impl Peer {
         context.raft.get_acknowledged_lsn(self.index) >= base.max(Lsn(1))
     }
 
-    /// A learner gets no snapshot with damage, because the member that it replaces may have the last
-    /// good copy.
-    pub fn can_take_snapshot(&self, context: &Context) -> bool {
-        let store = context.raft.store();
-        let is_learner = context.membership().learners.contains_key(&self.index);
-        !store.is_repairing() || !is_learner && !store.has_unlocated_damage()
+    pub fn needs_snapshot(&self, context: &Context) -> bool {
+        self.has_requested_snapshot || context.raft.needs_snapshot(self.index)
+    }
+
+    /// Whether the peer is known to be of no use for a repair of `damaged_ranges`.
+    pub fn lacks_good_copy(&self, context: &Context, damaged_ranges: &[KeyRange]) -> bool {
+        self.snapshot.is_some()
+            || self.needs_snapshot(context)
+            || self.is_responsive(context)
+                && context.peer_damage.is_shared(self.index, damaged_ranges)
     }
 
     /// Sends the new entries, or an empty append if only the read round is new. With `may_defer`, the

@@ -206,3 +206,20 @@ fn invalidation_makes_only_the_named_member_replace_its_records() {
     cluster.check_convergence();
     assert_eq!([0, 1].map(|index| get_integrity(&mut cluster, index).repaired_count), [0, 0]);
 }
+
+#[test]
+fn damage_is_not_passed_on_while_an_absent_replica_may_have_a_good_copy() {
+    let mut cluster = Cluster::new(12, 3, RECORD_COUNT);
+    let leader = cluster.wait_for_leader();
+    let [intact, empty] = [1, 2].map(|offset| (leader + offset) % 3);
+    damage_table(&mut cluster, leader, 41, SectorDamage::Inverted);
+    cluster.power_off(empty);
+    cluster.apply_disk_fault(empty, DriveFault::Erase);
+    cluster.start_all();
+    cluster.wait_until("the snapshot starts", |it| it.get_sent_count("snapshot-chunk") > 0);
+    cluster.replicas[intact].paused_until = cluster.now + millis(5000);
+    cluster.load_interval = Some(millis(1));
+    cluster.run_for(millis(5000));
+    wait_for_repairs(&mut cluster, &[leader]);
+    cluster.check_convergence();
+}
