@@ -142,6 +142,31 @@ fn directory_that_the_other_mount_moved_can_be_renamed_and_keeps_its_inode_numbe
 }
 
 #[test]
+fn path_through_several_moved_directories_resolves_during_unrelated_renames() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    let locate = |path: &str| mounts.path().join(path);
+    mounts.run_script("mkdir a/old a/new a/left a/right; touch a/left/file");
+    let mut round = 0;
+    repeat_with_interference(
+        || {
+            round += 1;
+            let mut path = "new".to_owned();
+            for depth in 0..3 {
+                let name = format!("{round}.{depth}");
+                path = format!("{path}/{name}");
+                fs::create_dir(locate(&format!("a/old/{name}"))).unwrap();
+                fs::rename(locate(&format!("b/old/{name}")), locate(&format!("b/{path}"))).unwrap();
+            }
+            system::stat(locate(&format!("a/{path}"))).unwrap();
+        },
+        || {
+            fs::rename(locate("a/left/file"), locate("a/right/file")).unwrap();
+            fs::rename(locate("a/right/file"), locate("a/left/file")).unwrap();
+        },
+    );
+}
+
+#[test]
 fn former_ancestor_is_found_below_the_working_directory() {
     let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
     mounts.run_script(

@@ -79,11 +79,13 @@ impl Tables {
 }
 
 impl MountState {
-    pub async fn run_deferred_checks(&self, thread: ThreadId) {
+    /// Returns a directory that had to be relocated.
+    pub async fn run_deferred_checks(&self, thread: ThreadId) -> Option<INodeNo> {
         let checks = self.lock_tables().deferred_checks.remove(&thread);
         if self.get_purpose(thread).is_some() {
-            return;
+            return None;
         }
+        let mut moved_directory = None;
         for check @ Relocation { node, parent, destination } in checks.into_iter().flatten() {
             if self.lock_tables().nodes.is_child_of(node, parent) {
                 continue;
@@ -94,8 +96,10 @@ impl MountState {
             {
                 // If the call needs this directory, a later request of it reports the failure.
                 _ = self.relocate_directory(check, RETRY_LOCK_TIMEOUT).await;
+                moved_directory.get_or_insert(node);
             }
         }
+        moved_directory
     }
 
     /// Returns the reply if `thread` looks up `location` as a [`Destination::LastLookup`].
@@ -129,8 +133,7 @@ impl MountState {
             self.lock_tables().skipped_relocations.insert(thread, ());
             return true;
         }
-        let relocation = Relocation { node, parent, destination: Destination::Current };
-        let Err(error) = self.relocate_directory(relocation, LOCK_TIMEOUT).await else {
+        let Err(error) = self.relocate_during_request(node, parent).await else {
             return true;
         };
         tracing::debug!(directory = node.0, %error, "cannot move the dentry of a directory");
@@ -142,6 +145,11 @@ impl MountState {
         }
         tables.relocate_before_retry(thread, node, parent);
         false
+    }
+
+    pub async fn relocate_during_request(&self, node: INodeNo, parent: INodeNo) -> io::Result<()> {
+        let relocation = Relocation { node, parent, destination: Destination::Current };
+        self.relocate_directory(relocation, LOCK_TIMEOUT).await
     }
 
     /// Fails with `ResourceBusy` if locks or further moves prevent it for `lock_timeout`.

@@ -15,6 +15,7 @@ use crate::internal_calls::InternalThread;
 use crate::lookup::RenameSource;
 use crate::nodes::{Location, Node, NodeTable};
 use crate::relocation::Relocation;
+use crate::repeated_walks::RepeatedWalk;
 use crate::requests::PendingRequest;
 use crate::threads::{ThreadId, ThreadMap, ThreadStatus};
 
@@ -50,6 +51,7 @@ pub(crate) struct Tables {
     pub refused_move: Option<(INodeNo, INodeNo)>,
     /// The threads that may have resolved a stale `..`, unless their next request is a rename.
     pub skipped_relocations: ThreadMap<()>,
+    pub repeated_walks: ThreadMap<RepeatedWalk>,
     pub rename_sources: ThreadMap<RenameSource>,
     /// The threads whose last open got `ESTALE`.
     pub retried_opens: ThreadMap<()>,

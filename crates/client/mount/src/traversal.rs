@@ -66,7 +66,14 @@ impl MountState {
         if self.lock_tables().skipped_relocations.remove(&thread).is_some() {
             return Ok(None);
         }
-        self.run_deferred_checks(thread).await;
+        let moved_directory = self.run_deferred_checks(thread).await;
+        if self.lock_tables().advance_repeated_walk(thread, node, moved_directory) {
+            // A listing waits for entries that are in doubt, which the walk may not need.
+            tokio::select! {
+                _ = self.relocate_children(node) => {}
+                () = self.sleep_for(IN_DOUBT_TIMEOUT) => {}
+            }
+        }
         let is_directory =
             node == INodeNo::ROOT || self.lock_tables().nodes.get_location(node).is_some();
         let attributes = if is_directory {
