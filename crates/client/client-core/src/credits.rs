@@ -20,11 +20,13 @@ const MAX_BURST_TIME: Duration = Duration::from_millis(400);
 /// At 80% of a shard's capacity, the backlog of an outage drains in this multiple of its duration.
 /// Meanwhile that of a single client may grow.
 const DRAIN_TIME_FACTOR: u32 = 4;
+/// A leader that grants this much has spare capacity.
+const MIN_SPARE_PERCENT: i8 = 50;
 /// A standing queue may grow by the results of this time, and by `MIN_QUEUE_GROWTH`.
 const QUEUE_GROWTH_TIME: Duration = Duration::from_secs(1);
 const MIN_QUEUE_GROWTH: usize = 64;
-/// An operation that has queued for this fraction of its timeout, or for half of that in an overload, is
-/// not sent. It might time out with an unknown outcome after the leader has paid for it.
+/// An operation that has queued for this fraction of its timeout, or for half of that in a queue that has
+/// caused a refusal, is not sent. It might time out with an unknown outcome after the leader has paid for it.
 const QUEUE_TIMEOUT_DIVISOR: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -150,7 +152,11 @@ impl Credits {
     }
 
     /// Each round trip adds one credit to the grants, so that competing clients converge on equal shares.
-    pub(crate) fn apply_grant(&mut self, grant: CreditGrant) {
+    pub(crate) fn apply_grant(&mut self, now: Timestamp, grant: CreditGrant) {
+        // Such credits grow until the queue is empty.
+        if grant.change_percent >= MIN_SPARE_PERCENT {
+            self.burst_end = self.burst_end.max(now + MAX_BURST_TIME);
+        }
         let change = f64::from(grant.change_percent) / 100.0 + 1.0 / self.granted_count;
         if change < 0.0 || self.granted_count < MAX_UNUSED_FACTOR * f64::from(self.used_count) {
             self.granted_count = (self.granted_count + change).max(1.0);
@@ -166,7 +172,8 @@ impl Credits {
     ) -> bool {
         let silence = self.longest_silence.max(now - self.silence_start);
         let wait_time = (now - scheduled_time.max(self.queue_start)).saturating_sub(silence);
-        let divisor = QUEUE_TIMEOUT_DIVISOR * if now < self.overload_end { 2 } else { 1 };
+        let divisor =
+            QUEUE_TIMEOUT_DIVISOR * if self.queue_start < self.overload_end { 2 } else { 1 };
         let is_late = wait_time > timeout / divisor;
         if is_late {
             self.overload_end = now + QUEUE_GROWTH_TIME;

@@ -67,7 +67,8 @@ impl<T> PendingOperation<T> {
             let queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
             let latency = self.send_time.take().map_or(queue_delay, |time| shared.now - time);
             shared.leader_mut(self.shard).record_latency(latency);
-            shared.update_credits(self.shard, |credits| credits.apply_grant(grant));
+            let now = shared.now;
+            shared.update_credits(self.shard, |credits| credits.apply_grant(now, grant));
         }
     }
 

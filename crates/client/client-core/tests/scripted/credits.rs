@@ -192,3 +192,14 @@ fn new_requests_pass_the_backlog_of_an_outage() {
     fixture.send_success(&backlog[0]);
     assert_eq!(fixture.take_requests().map(|request| request.id.sequence.0), [11]);
 }
+
+#[test]
+fn a_leader_with_spare_capacity_causes_no_refusal() {
+    let (mut fixture, mut requests) = (build_fixture(1), VecDeque::new());
+    fixture.grant.change_percent = 100;
+    for _ in 0..10 {
+        fixture.advance_ms(300);
+        submit_reads(&mut fixture, 1000);
+        assert_eq!(serve_reads(&mut fixture, &mut requests, 0, 1), 0);
+    }
+}

@@ -1,7 +1,7 @@
 //! The CPU time of simulated processes, for campaigns with a `[cpu]` section.
 //!
 //! An iteration takes effect at its start, and its process then handles nothing until the iteration's
-//! cost has passed. The costs are fitted to real runs; see `journal/cpu-model.md`.
+//! cost has passed. The costs are fitted to real runs; see `journal/flow-control.md`.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
