@@ -194,12 +194,16 @@ fn new_requests_pass_the_backlog_of_an_outage() {
 }
 
 #[test]
-fn a_leader_with_spare_capacity_causes_no_refusal() {
-    let (mut fixture, mut requests) = (build_fixture(1), VecDeque::new());
-    fixture.grant.change_percent = 100;
-    for _ in 0..10 {
-        fixture.advance_ms(300);
-        submit_reads(&mut fixture, 1000);
-        assert_eq!(serve_reads(&mut fixture, &mut requests, 0, 1), 0);
+fn only_a_leader_without_spare_capacity_causes_refusals() {
+    for (change_percent, expects_refusals) in [(100, false), (0, true)] {
+        let mut fixture = build_fixture(1);
+        fixture.grant.change_percent = change_percent;
+        let count_refusals = |_| {
+            fixture.advance_ms(300);
+            submit_reads(&mut fixture, 1000);
+            serve_reads(&mut fixture, &mut VecDeque::new(), 0, 1)
+        };
+        let refused_count: usize = (0..10).map(count_refusals).sum();
+        assert_eq!(refused_count > 0, expects_refusals, "{change_percent}%: {refused_count}");
     }
 }
