@@ -91,23 +91,27 @@ pub(crate) fn create_server_config(
     Ok(Arc::new(config))
 }
 
+/// A listener accepts few bytes before the hello, and can decrypt only a whole record.
+const MAX_FIRST_RECORD_BYTES: usize = 1024;
+
 /// Works on memory only, so that a TLS connection needs no more system calls than a plain one.
 pub(crate) struct TlsSession {
     session: rustls::Connection,
     /// Records that have not been written to the socket.
     pub ciphertext: Vec<u8>,
+    has_sent_hello: bool,
 }
 
 impl TlsSession {
     pub fn start_client(config: Arc<ClientConfig>) -> Result<Box<Self>, CloseReason> {
         let name = SERVER_NAME.try_into().expect("SERVER_NAME is a DNS name");
         let session = ClientConnection::new(config, name)?.into();
-        Ok(Box::new(Self { session, ciphertext: Vec::new() }))
+        Ok(Box::new(Self { session, ciphertext: Vec::new(), has_sent_hello: false }))
     }
 
     pub fn start_server(config: Arc<ServerConfig>) -> Result<Box<Self>, CloseReason> {
         let session = ServerConnection::new(config)?.into();
-        Ok(Box::new(Self { session, ciphertext: Vec::new() }))
+        Ok(Box::new(Self { session, ciphertext: Vec::new(), has_sent_hello: true }))
     }
 
     /// Returns QUIC's packet protection (RFC 9001), keyed by the TLS exporter (RFC 8446). It uses
@@ -151,6 +155,11 @@ impl TlsSession {
     pub fn encrypt_output(&mut self, plaintext: &mut Vec<u8>) -> Result<(), CloseReason> {
         if !self.session.is_handshaking() {
             self.session.set_buffer_limit(None);
+            if !self.has_sent_hello && !plaintext.is_empty() {
+                self.has_sent_hello = true;
+                let length = plaintext.len().min(MAX_FIRST_RECORD_BYTES);
+                self.session.writer().write_all(plaintext.drain(..length).as_slice())?;
+            }
             self.session.writer().write_all(&std::mem::take(plaintext))?;
         }
         while self.session.wants_write() {

@@ -359,3 +359,25 @@ fn listener_with_the_same_secrets_refuses_a_connection_meant_for_another_server(
         assert_eq!(is_accepted, expected, "{replica} of cluster {cluster_id:?}");
     }
 }
+
+#[test]
+fn a_large_first_request_arrives_over_tls_in_small_segments() {
+    let server = RepeatServer::start(Some(TlsIdentity::generate().unwrap()));
+    let proxy = std::net::TcpListener::bind(get_any_port()).unwrap();
+    let (address, mut upstream) = (proxy.local_addr().unwrap(), server.send_raw(&[]));
+    thread::spawn(move || {
+        let (mut downstream, _) = proxy.accept().unwrap();
+        let [mut reader, mut writer] = [&upstream, &downstream].map(|it| it.try_clone().unwrap());
+        thread::spawn(move || std::io::copy(&mut reader, &mut writer));
+        let mut segment = [0; 1448];
+        while let Ok(length @ 1..) = downstream.read(&mut segment)
+            && upstream.write_all(&segment[..length]).is_ok()
+        {
+            thread::sleep(Duration::from_millis(5));
+        }
+    });
+    let connector = server.secrets.create_connector(Identity::Admin).unwrap();
+    let (mut connection, text) =
+        (BlockingConnection::new(address, &connector).unwrap(), "x".repeat(16_000));
+    assert!(connection.call::<String>(&(&text, 1u16), TIMEOUT).unwrap() == text);
+}
