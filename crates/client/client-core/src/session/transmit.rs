@@ -47,7 +47,7 @@ impl<T> PendingOperation<T> {
 
     /// Other requests wait for replays and id grants, and open handles depend on keepalives.
     fn needs_credit(&self) -> bool {
-        false
+        self.provisional.is_none() && (self.context.is_some() || self.deadline.is_none())
     }
 
     fn to_queue_entry(&self, id: RequestId) -> QueueEntry {
@@ -327,9 +327,6 @@ impl<T> Session<T> {
                     None => shared.now,
                 };
                 self.schedule_retry(shared, sequence, replay_time);
-            }
-            Refusal::Overloaded if operation.attempt_count == 1 && operation.context.is_some() => {
-                self.resolve_operation(shared, sequence, Resolution::Failed(Failure::QueueFull));
             }
             Refusal::Overloaded | Refusal::Interrupted | Refusal::NotLeader(_) => {
                 self.schedule_retry(shared, sequence, shared.now);

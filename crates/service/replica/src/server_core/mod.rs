@@ -16,7 +16,7 @@ use std::sync::Arc;
 use flushline_faults::Mutant;
 use flushline_protocol::{
     AdminReply, AdminRequest, ClientMessage, ClusterMap, ConnectionId, InputDelay, PeerMessage,
-    Received, Refusal, ReplicaId, ReplicaStatus, ReplyMode, ServerEvent, ServerFault, Timestamp,
+    Received, Refusal, ReplicaId, ReplicaStatus, ServerEvent, ServerFault, Timestamp,
 };
 use flushline_relay::{RelayConfig, ServerRelay};
 use serde::{Deserialize, Serialize};
@@ -226,9 +226,6 @@ impl ServerCore {
         let is_mutation = request.call.operation.is_mutation();
         if self.admission.record_delay(now, now - arrival_time) {
             self.replica.host.node.report_saturation();
-        }
-        if self.admission.is_congested() && !matches!(request.mode, ReplyMode::Replay { .. }) {
-            return self.replica.refuse_request(requester, Refusal::Overloaded);
         }
         self.iteration_cost += estimate_cost(&request.call.operation);
         self.batch_mutation_count += u32::from(is_mutation);
