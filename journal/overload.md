@@ -1,5 +1,7 @@
 # Overload
 
+[Credits](flow-control.md) have since replaced the shedding that this entry describes.
+
 `campaigns/overload.toml` saturates one shard and then offers it 200,000 operations/s. The queue limits never applied:
 the backlog was in socket buffers, and clients retransmitted after 400 ms, so the leader executed mostly copies.
 
