@@ -52,3 +52,10 @@ Ten threads of three users make calls on two mounts, in chroots and a bind mount
 | Release 0.2.0 | 2 | 9 in 21,729 | 115 in 19,994 |
 | First version of this design | 1 | 0 in 75,111 | 0 in 76,192, of which 7 gave `ESTALE` |
 | Final version | 2 to 6 | 0 in 76,659 | 0 in 72,081, of which 2 gave `ESTALE` |
+
+## Several moved directories on one path
+
+The kernel moves a dentry during a lookup only if the rename lock is free, and retries the call once. While another thread renamed,
+`stat` failed with `ESTALE` in 36 of 100 calls with two moved directories, and in 66 with three. Pausing the renaming threads was
+rejected on paper, because the mount cannot see who holds that lock. During the retry it now lists each directory below the first
+moved one and relocates its moved children. All 300 calls then succeeded.

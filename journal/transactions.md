@@ -72,6 +72,8 @@ A directory move locks the parent pointers from the destination up to the source
 design locked both chains up to their common ancestor. The source's chain is not needed: the locked path alone proves
 that the destination is not below the moved directory, and it saves one round trip per level.
 
+[transaction-routes.md](transaction-routes.md) later added other routes, and aborts on request.
+
 ## A message storm between two leaders
 
 Nine of 250 simulator sweeps never finished; seeds 208854 and 245286 are from two of them. A leader took the sender of
