@@ -109,3 +109,15 @@ fn unfit_replica_loses_an_election_among_equal_logs() {
     cluster.power_off(leader);
     assert_eq!(cluster.wait_for_leader(), 3 - leader);
 }
+
+#[test]
+fn saturated_leader_hands_over_only_after_thirty_seconds() {
+    let mut cluster = Cluster::start_serving(1, 3);
+    let counts = [29, 4].map(|duration_s| {
+        run_steps(&mut cluster, duration_s, |cluster| {
+            cluster.get_node(0).report_saturation();
+            delay_messages(cluster, &[0], millis(40));
+        })
+    });
+    assert_eq!(counts, [0, 1]);
+}
