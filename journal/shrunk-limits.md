@@ -36,13 +36,14 @@ that failed with `ENOSPC` or was slow became a permanent worker. The load now st
 all hardware again.
 
 About one seed in 2,000 remained inconclusive. A sweep of 1,500 seeds with only the slowest hardware and the shortest healthy
-times named the profiles. In `one shard`, `replays` and `wrapped log`, consecutive outages of the only shard left too little time
-to serve the load, so they now have shorter outages or longer pauses, and `replays` lacks the slowest network.
+times named the profiles. In `replays` and `wrapped log`, consecutive outages of the only shard left too little time to serve the
+load. The first now has shorter outages and lacks the slowest network, and the second has longer pauses.
 
 In `late replies`, 10% of the seeds with dead links refused up to all of their load. Late replies of the deposed leader
 inflate the client's latency estimate, and with it the time until it probes a successor to which its link is dead, to about 2 s.
 Ignoring those replies, and probing at once when a follower names the successor, still left 8 of 120 such seeds
-inconclusive, so neither change was kept. The stall remains, and that profile has no dead links.
+inconclusive, so neither change was kept. The stall remains. The refusals there and in `one shard` ended when clients stopped
+refusing calls while their leader has spare capacity: 0 of 120 and 0 of 76 such seeds are inconclusive.
 
 Two other remedies were rejected because they hide a slow service: a closed loop, and repeating an inconclusive seed at half
 the rate.
