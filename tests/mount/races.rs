@@ -115,8 +115,17 @@ impl Call {
     }
 
     fn execute_on_paths(self, paths: Vec<PathBuf>) -> CallResult {
-        execute_action(self.0, &paths[0], &paths[paths.len() - 1])
-            .map_err(|error| error.to_string())
+        let execute_call = || execute_action(self.0, &paths[0], &paths[paths.len() - 1]);
+        let mut result = execute_call();
+        // Linux does not retry the lookup of these calls' new name, so docs/client.md leaves that to the caller.
+        if matches!(self.0, Mkdir | Mknod | Symlink | Link)
+            && result
+                .as_ref()
+                .is_err_and(|error| error.kind() == io::ErrorKind::StaleNetworkFileHandle)
+        {
+            result = execute_call();
+        }
+        result.map_err(|error| error.to_string())
     }
 }
 

@@ -24,6 +24,8 @@ fn build_disk_with_payloads(
     loader.add_record(b"key", b"value").unwrap();
     loader.finish().unwrap();
     let mut blocking = BlockingStore::open(disk, config).unwrap();
+    // The watermark then lags, so that recovery itself cannot notice the loss of the last frames.
+    blocking.store.set_replicated(true);
     for lsn in 1..=FLUSHED_ENTRY_COUNT + pending_count {
         let position = LogPosition { term: Term(1), lsn: Lsn(lsn) };
         blocking
@@ -102,7 +104,9 @@ fn pending_write_that_destroys_flushed_frames_is_a_violation() {
     let zeros = Bytes::from(vec![0; 512]);
     let violation = find_violation_after_write(LOG_OFFSET, zeros.clone());
     assert!(matches!(violation, Violation::RecoveryFailed(_)), "{violation}");
-    let tail_sector = build_disk(1).build_window().dirty_sectors()[0];
+    let window = build_disk(1).build_window();
+    let is_in_log = |sector: &&u64| **sector * 512 >= LOG_OFFSET;
+    let tail_sector = window.dirty_sectors().iter().find(is_in_log).unwrap();
     let violation = find_violation_after_write(tail_sector * 512, zeros);
     assert!(matches!(violation, Violation::UnknownLogEnd(_)), "{violation}");
 }
