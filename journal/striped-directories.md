@@ -124,7 +124,7 @@ The campaign demanded an answer within 20 s, although some stripe can be down fo
 limits the *stripe wait* to 1 s: the longest uninterrupted time for which a call waited while all its shards were available.
 A first version summed all such times of a call. Reads stayed below 0.8 s in that sum at the full rate, but setattrs reached 3.0 s
 over 31 s, in which many intervals are shorter than one transaction. That run also failed the final measure, through a
-[real fault](transaction-routes.md#what-failed).
+[real fault](transaction-routes.md#what-failed). With that fixed, seed 1 passes in the simulator, with a stripe wait of at most 326 ms.
 
 ## Contended names
 
