@@ -13,7 +13,7 @@ clients on one thread.
 | Keep old versions back to the oldest pending read | Not built: memory would still grow with that read's age |
 | Defer an operation after 100 ms, and evaluate a deferred read again whenever what it observed changes | Chosen. Equal calls share their results, so waiters on one directory cost as much as one |
 | Lanes of load processes for the client checks | Chosen. A window's invocations are registered first, so lock waits can still pass fault exposure between lanes |
-| Executors on the agents, exchanging values | Not built. A decision needs several round trips unless the history records the locked values, and each load process would need a stream to every shard |
+| Executors on the agents, exchanging values | Not built then; see [distributed-checker.md](distributed-checker.md). A decision needs several round trips unless the history records the locked values, and each load process would need a stream to every shard |
 
 Executors now exchange a vote and a commit and never change each other. A vote still lends a read-only view of its shard's
 model, so they must share a process.
