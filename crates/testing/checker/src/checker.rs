@@ -26,10 +26,10 @@ use crate::workers::{Stage, Workers};
 use crate::{CheckReport, Progress};
 
 /// Windows end at the multiples of this. They depend on nothing else, so neither does the report.
-const WINDOW_NS: u64 = 32_000_000;
+const WINDOW_NS: u64 = 128_000_000;
 /// Re-execution comes in bursts, since it waits briefly for slow operations. The earlier stages can
 /// run this far ahead meanwhile.
-const MAX_QUEUED_WINDOWS: usize = 8;
+const MAX_QUEUED_WINDOWS: usize = 3;
 /// Per window. A simulated scan takes no time, so a window would otherwise hold all scans at once.
 const MAX_PUSHED_SCAN_RECORDS: u64 = 4096;
 

@@ -287,7 +287,7 @@ impl History {
     /// has processed all earlier steps.
     pub fn drain_pipeline(&mut self) -> Timestamp {
         for _ in 0..PIPELINE_WINDOW_COUNT {
-            self.advance_time(Duration::from_millis(100));
+            self.advance_time(crate::streams::SHORT_WINDOW);
             self.run_read(Operation::Listxattr { inode: B }, Ok(Success::XattrNames(Vec::new())));
         }
         self.now

@@ -13,7 +13,7 @@ use crate::namespace::*;
 use crate::nodes::{CheckedWindow, check_records_on_nodes};
 
 /// That of a check on one machine.
-pub const SHORT_WINDOW: Duration = Duration::from_millis(32);
+pub const SHORT_WINDOW: Duration = Duration::from_millis(128);
 /// With it the checker defers fewer operations, which changes the evidence of their violations.
 pub const LONG_WINDOW: Duration = Duration::from_secs(4);
 
