@@ -63,6 +63,10 @@ on a core that it shared with a server, and the check reached 120,000 operations
 
 Records that really are spilled still take a quarter of that profile.
 
+With the guesses, the second link, the digests, the cached subscriptions and four agents of the role `check`, one run of
+`campaigns/hot-directories.toml` on 250 machines passed (366082a). It checked 90 million operations and replayed all 572 crashes. The verdict
+came 9 s after the load of 300 s, and the controller needed 303 MiB. The check lagged by 1.5 s, and by up to 13 s after the first spill.
+
 ## Wrong verdicts that the tests found
 
 Every hand-built history of the rule tests is also checked on nodes, with short and long windows. Simulated runs are checked on nodes
@@ -87,12 +91,26 @@ Review found one more: a node whose temporary file had failed sent votes that la
 
 ## CPU time per operation
 
-It has not fallen. The input is 15 s of the nightly's load, simulated, with 1.20 million operations in 13.4 million records.
+It has hardly fallen. The input is 15 s of the nightly's load, simulated, with 1.20 million operations in 13.4 million records.
 
-CPUROWS
+Each column is one round of simultaneous runs on one thread, in seconds of user time. Compare only within a table and column.
+
+| Build | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Before the nodes (ff89628) | 9.9 | 10.0 | 11.3 |
+| With the lookahead and its guesses, in windows of 32 ms | 13.2 | 11.0 | 9.7 |
+
+| Window | Round 1 | Round 2 | Round 3 | Peak memory |
+|---|---|---|---|---|
+| 8 ms | 12.0 | 12.9 | 13.6 | 218 MiB |
+| 32 ms | 10.8 | 12.0 | 12.8 | 226 MiB |
+| 128 ms, chosen | 10.5 | 11.1 | 11.0 | 236 MiB |
+| 512 ms | 11.2 | 12.5 | 11.4 | 335 MiB |
+
+Nine or twelve threads on six cores gave the verdict no sooner than six.
 
 The profile of one thread is flat: decoding and audits take 32%, the lanes and the router 12%, the shards' inboxes 11%, the lookahead 14%
-before its guesses, and re-execution 27%. No function exceeds 6%, and the largest are the allocator, `get_inode` and `memmove`. A request
+before its guesses and 7% with them, and re-execution 27%. No function exceeds 6%, and the largest are the allocator, `get_inode` and `memmove`. A request
 waits 100 ms of history for its entry, so it is written, read and freed at different times and misses the cache each time. Decompressing
 and parsing 11 records per operation take 14%, about 1.2 µs, which is the floor for this history format. Getting near it needs requests in
 arenas per window and fewer records per read, and neither was built.
