@@ -99,3 +99,36 @@ files/s decoded, 53 million by digest. That is 3.3 GB/s on one core, which excee
 
 A digest of encoded bytes cannot show that the encoder wrote the wrong bytes. One section in 32 is therefore still decoded, and so is
 every section that has been compacted, copied by a snapshot or loaded by another process without a description.
+
+## Digests instead of records
+
+The load now keeps a digest of each section's tables. The scan reads every table and compares it with that digest, and decodes only
+the newer runs and one section in 32. These are all the runs with 3 billion files and a cold cache, on 48 servers.
+
+| Build | Cores per server | Seed | Load; faults; scan; replay; total, s | Healthy p50; p99, ms | Slowest; net of outages, s | CPU, s; in servers |
+|---|---|---|---|---|---|---|
+| `ff89628`, 16 load machines | 2 | 1 | 44; `inconclusive` with 22,213 timeouts | 53; 7,012 | 20; 19 | |
+| The same, reused images, 60 faults | 2 | 2 | 1; 16; 14; none; 32 | 38; 2,458 | 7.8; 7.1 | |
+| `4e5fc22`, 24 load machines | 4 | 2 | 25; 89; 9; 21; **145** | 13; 92 | 9.4; 3.2 | 5,259; 1,244 |
+| `4e5fc22`, 24 load machines | 2 | 2 | 43; 96; 10; 20; **169** | 46; 918 | 18.5; 9.2 | 4,858; 1,061 |
+
+The scan fell from 70 s to 9 s, in which a server reads 1.6 to 1.8 GB/s. That is the speed of these disks, so the roofline is 7 s.
+Two-core servers meet their target of 195 s. `4e5fc22` also has longer batches and credits, whose gains were not separated here.
+
+Four-core servers miss 130 s because of a step that `16b26a0` lacks: the agents now replay every crash record. The replay hashes
+the 12 GB base, and read only 0.6 GB/s while it grew the page cache. It now drops the pages that it has read, as the scan does. We
+estimate 8 s for it and 132 s in all, but did not repeat the run. Trusting the load's checksum would save those 8 s, but would no
+longer show that the files alone suffice for a replay.
+
+In the load's profile, generating and encoding the records is about two thirds of the time. Two attempts gained less than the noise
+of a busy machine. In million files a second on one thread, with `measure_load 6000000`:
+
+| Variant | Four runs |
+|---|---|
+| Before | 2.9, 3.2, 3.8, 5.2 |
+| Inodes are encoded without their empty fields; kept | 3.1, 3.3, 3.5, 5.7 |
+| Also overlapping copies for varints, and fewer divisions for dates; not kept | 2.7, 2.9, 4.2, 5.4 |
+
+The healthy p99 of 50 ms and the net latency of 2 s are missed. On one two-core server, the server's threads took 12% of the machine,
+its reader threads 6%, and the network tunnel 14%. We did not build warm followers: with a Zipf exponent of 0.99 over
+all directories, we estimate that most misses are of blocks that no earlier leader has read either.
