@@ -22,6 +22,7 @@ type NetworkFault = (Vec<ReplicaId>, String);
 
 #[derive(Default)]
 struct Transcriber {
+    shard_count: u16,
     replica_count: u8,
     steps: Vec<ScriptStep>,
     /// Since the last step.
@@ -34,8 +35,11 @@ struct Transcriber {
 
 /// `campaign` is resolved for the seed that produced `inputs`.
 pub fn transcribe_inputs(campaign: &Campaign, inputs: InputTrace, end_time: Timestamp) -> Script {
-    let mut transcriber =
-        Transcriber { replica_count: campaign.cluster.replicas, ..Default::default() };
+    let mut transcriber = Transcriber {
+        shard_count: campaign.get_final_cluster().shards,
+        replica_count: campaign.cluster.replicas,
+        ..Default::default()
+    };
     transcriber.add_initial_namespace(campaign);
     let mut previous_time_us = None;
     for (time, input) in inputs.0.into_iter().take_while(|(time, _)| *time <= end_time) {
@@ -164,7 +168,6 @@ impl Transcriber {
             }
             Traverse { parent, name, .. } => vec![to_word("lookup"), Entry((parent, name))],
             Getattr { inode }
-            | GetPermissions { inode }
             | Readlink { inode }
             | Listxattr { inode }
             | Open { inode, .. }
@@ -172,6 +175,7 @@ impl Transcriber {
             Readdir { directory, .. } | Watch { directory } => vec![command, Inode(directory)],
             // Scenarios lack these, so another read of the same inode stands for them.
             LookupParent { directory }
+            | GetPermissions { inode: directory }
             | TraverseParent { directory, .. }
             | Unwatch { directory } => {
                 vec![to_word("getattr"), Inode(directory)]
@@ -184,7 +188,7 @@ impl Transcriber {
                 vec![
                     command,
                     Inode(inode),
-                    to_word(format!("--mode {:o}", changes.mode.unwrap_or(0o700))),
+                    to_word(format!("--mode {:o}", changes.mode.unwrap_or(0o700) & 0o7777)),
                 ]
             }
             Statfs { shard } | GrantIds { shard, .. } => vec![command, format_shard(shard)],
@@ -211,8 +215,10 @@ impl Transcriber {
                 // A reused id must not form a cycle.
                 self.parents.entry(parent).or_insert(InodeId::ROOT);
                 self.parents.entry(id).or_insert(parent);
-                let mut words =
-                    vec![command, NewEntry((parent, name), id), format_shard(id.shard())];
+                // A call that ended before it got an id has a placeholder, which names no shard.
+                let shard =
+                    Some(id.shard()).filter(|it| it.0 < self.shard_count).unwrap_or_default();
+                let mut words = vec![command, NewEntry((parent, name), id), format_shard(shard)];
                 if id.is_striped() {
                     words.push(to_word(format!("--stripes={}", id.stripe_count())));
                 }
@@ -264,7 +270,7 @@ fn translate_action(action: &Action) -> Option<String> {
             return None;
         }
         Action::Drive(_, DriveFault::FailNextFlushDroppingWrites) => {
-            "fail-flush-dropping-writes".into()
+            "fail-flush --drops-writes".into()
         }
         Action::Drive(_, DriveFault::SetFull(true)) => "fill-disk".into(),
         Action::Drive(_, DriveFault::SetFull(false)) => "free-disk".into(),
@@ -317,4 +323,28 @@ fn translate_network_rules(rules: &[NetworkRule]) -> BTreeSet<NetworkFault> {
         (targets.clone(), text)
     });
     faults.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_scenario::parse_cases;
+    use flushline_sim::{EMBEDDED_CAMPAIGN, RunOptions, record_inputs};
+    use rayon::prelude::*;
+
+    use super::*;
+
+    /// The search cannot tell an invalid script from one that breaks no rule.
+    #[test]
+    fn transcription_of_random_calls_and_faults_is_a_valid_scenario() {
+        let overrides = ["load.random_call_percent=60", "vary.profiles=[]", "load.ops_per_s=200"];
+        let overrides = overrides.map(|text| text.parse().unwrap());
+        let campaign = Campaign::parse_text("", EMBEDDED_CAMPAIGN, &overrides).unwrap();
+        let find_error = |seed| {
+            let (_, inputs) = record_inputs(&campaign, seed, &RunOptions::default()).unwrap();
+            let end_time = inputs.0.last().unwrap().0;
+            let script = transcribe_inputs(&campaign.resolve(seed).unwrap(), inputs, end_time);
+            Some(format!("seed {seed}: {}", parse_cases("".as_ref(), &script.to_string()).err()?))
+        };
+        assert_eq!((0..24).into_par_iter().filter_map(find_error).collect::<Vec<_>>(), [""; 0]);
+    }
 }
