@@ -7,7 +7,7 @@ use flushline_history::{RunDirectory, Source};
 use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
 use rustix::process::Signal;
 
-use crate::common::{TestAgents, build_command, run_command, send_signal, wait_until};
+use crate::common::{TestAgents, run_command, send_signal, wait_until};
 use crate::{SHORT_CAMPAIGN, TestRun};
 
 const AGENT_COUNT: usize = 3;
@@ -136,7 +136,7 @@ fn assert_mutant_is_detected(mutant: &str, expected_rule: &str) {
     let mut command = remote.run.build_command(&format!("bundle --violation {expected_rule}"));
     run_command(command.arg("--output").arg(&bundle_path), 0);
     (0..AGENT_COUNT).for_each(|index| remote.agents.kill_agent(index));
-    let mut command = build_command("bundle --verify");
+    let mut command = crate::common::build_command("bundle --verify");
     run_command(command.arg(bundle_path).arg("--output").arg(unpacked_path), 0);
     let local_output = remote.check_history("--jobs 1", 1);
     assert_eq!(remote.check_history("--jobs 8", 1), local_output);
