@@ -30,6 +30,22 @@ impl Mounts {
     }
 }
 
+/// Each of a component's two round trips has two concurrent reads.
+#[test]
+fn path_walk_takes_four_reads_per_component() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    let directory = ["d"; 11].join("/");
+    mounts.cluster.run(&format!("fs mkdir -p {directory}"));
+    mounts.cluster.run(&format!("fs create {directory}/f"));
+    let path = mounts.path().join(format!("a/{directory}/f"));
+    // The first call also links the directories in the kernel.
+    path.metadata().unwrap();
+    let stat_count = mounts.count_reads(|| _ = path.metadata().unwrap());
+    let create_count = mounts.count_reads(|| _ = File::create(path.with_file_name("g")).unwrap());
+    assert!(stat_count <= 4 * 12, "{stat_count} reads");
+    assert!(create_count <= 4 * 12 + 2, "{create_count} reads");
+}
+
 #[test]
 fn call_never_gets_what_was_read_for_an_earlier_one() {
     let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
