@@ -36,8 +36,12 @@ that failed with `ENOSPC` or was slow became a permanent worker. The load now st
 all hardware again.
 
 About one seed in 2,000 remained inconclusive. A sweep of 1,500 seeds with only the slowest hardware and the shortest healthy
-times named the profiles. In `replays` and `wrapped log`, consecutive outages of the only shard left too little time to serve the
-load. The first now has shorter outages and lacks the slowest network, and the second has longer pauses.
+times named the profiles. In `replays` and `wrapped log`, consecutive outages of the only shard seemed to leave too little time to
+serve the load, so the first got shorter outages and a faster network, and the second longer pauses. That hid a bug, and both
+have their former values again. The client refused an operation that had queued for a third of its timeout, less only the
+*longest* outage, so 25 outages of 0.4 s looked like an overload. It now subtracts their sum, up to half of the timeout. Before
+that change, 3 of 500 seeds of `replays` refused 5 to 9% of their load, and afterwards these refuse nothing. `wrapped log` passed
+250 of 250 seeds even before it.
 
 In `late replies`, 10% of the seeds with dead links refused up to all of their load. Late replies of the deposed leader
 inflate the client's latency estimate, and with it the time until it probes a successor to which its link is dead, to about 2 s.

@@ -61,6 +61,8 @@ pub(crate) struct Credits {
     queue_start: Timestamp,
     /// The longest time without a result since `queue_start`.
     longest_silence: Duration,
+    /// The sum of such times that exceeded `MAX_BURST_TIME`.
+    total_outage_time: Duration,
     /// Until this time, the backlog counts as that of a burst or of an outage.
     burst_end: Timestamp,
     /// The pending operations at the end of that burst.
@@ -163,7 +165,8 @@ impl Credits {
         }
     }
 
-    /// Returns false if a request from `scheduled_time` has queued too long, not counting the longest outage.
+    /// Returns false if a request from `scheduled_time` has queued too long, not counting outages.
+    /// Several outages together count for at most half of `timeout`.
     pub(crate) fn admit_queued_request(
         &mut self,
         now: Timestamp,
@@ -171,6 +174,7 @@ impl Credits {
         timeout: Duration,
     ) -> bool {
         let silence = self.longest_silence.max(now - self.silence_start);
+        let silence = silence.max(self.total_outage_time.min(timeout / 2));
         let wait_time = (now - scheduled_time.max(self.queue_start)).saturating_sub(silence);
         let divisor =
             QUEUE_TIMEOUT_DIVISOR * if self.queue_start < self.overload_end { 2 } else { 1 };
@@ -191,10 +195,12 @@ impl Credits {
         self.recent_result_count /= 1.0 + silence.div_duration_f64(QUEUE_GROWTH_TIME);
         if self.queues.iter().all(BTreeSet::is_empty) {
             (self.queue_start, self.longest_silence) = (now, Duration::ZERO);
+            self.total_outage_time = Duration::ZERO;
             self.burst_end = now + MAX_BURST_TIME;
         } else {
             self.longest_silence = self.longest_silence.max(silence);
             if silence > MAX_BURST_TIME {
+                self.total_outage_time += silence;
                 self.burst_end = self.burst_end.max(now + DRAIN_TIME_FACTOR * silence);
             }
         }

@@ -162,6 +162,21 @@ fn a_request_that_has_queued_for_a_third_of_its_timeout_is_not_sent() {
 }
 
 #[test]
+fn consecutive_outages_do_not_count_as_queueing_time() {
+    let mut fixture = build_fixture(1);
+    fixture.grant.change_percent = -100;
+    let outage_count = TIMEOUT_MS / 2 / 450;
+    submit_reads(&mut fixture, outage_count as usize + 1);
+    for _ in 0..outage_count {
+        let request = fixture.take_all_requests().pop().unwrap();
+        fixture.advance_ms(450);
+        fixture.take_all_requests();
+        fixture.send_success(&request);
+    }
+    assert_eq!(fixture.core.pending_count(), 1);
+}
+
+#[test]
 fn refused_mutations_delay_only_other_mutations() {
     let mut fixture = build_fixture(2);
     fixture.grant.change_percent = 100;
