@@ -1,11 +1,13 @@
 //! Reads a shard from whichever replica has each range intact.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_agent::AgentError;
 use flushline_protocol::{
-    AdminReply, AdminRequest, KeyBound, KeyRange, ReplicaId, SalvageReply, SalvageRequest, ShardId,
+    AdminReply, AdminRequest, KeyBound, KeyRange, Lsn, ReplicaId, SalvageReply, SalvageRequest,
+    ShardId, StoredRecord,
 };
 use flushline_transport::BlockingConnection;
 
@@ -22,15 +24,37 @@ pub struct ShardCopies {
     members: Vec<Member>,
     /// The member whose survivors stand for the lost ranges.
     source_index: usize,
+    /// The survivors in the lost ranges that only other members than the source have.
+    other_survivors: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 struct Member {
     replica: ReplicaId,
     connection: BlockingConnection,
+    applied: Lsn,
     damaged_ranges: Vec<KeyRange>,
 }
 
 impl Member {
+    fn has_applied(&mut self, lsn: Lsn) -> bool {
+        let request = AdminRequest::Salvage(SalvageRequest::ListDamage);
+        let reply = self.connection.call(&request, STATUS_TIMEOUT);
+        matches!(reply, Ok(AdminReply::Salvage(SalvageReply::Damage { applied, .. })) if applied >= lsn)
+    }
+
+    fn read_survivors(
+        &mut self,
+        ranges: &[KeyRange],
+    ) -> Result<BTreeMap<Vec<u8>, Vec<u8>>, AgentError> {
+        let mut records = BTreeMap::new();
+        for keys in ranges {
+            self.scan_survivors(keys.clone(), &mut |key, value| {
+                _ = records.insert(key.to_vec(), value.to_vec())
+            })?;
+        }
+        Ok(records)
+    }
+
     fn scan_survivors(&mut self, mut keys: KeyRange, visit: Visitor) -> Result<(), AgentError> {
         while !keys.is_empty() {
             let request = AdminRequest::Salvage(SalvageRequest::ReadSurvivors(keys.clone()));
@@ -73,7 +97,7 @@ impl ShardCopies {
         for (replica, reply) in replies {
             if let AdminReply::Salvage(SalvageReply::Damage { applied, ranges }) = reply {
                 let connection = operator.deployment.create_server_connection(replica)?;
-                members.push((applied, Member { replica, connection, damaged_ranges: ranges }));
+                members.push(Member { replica, connection, applied, damaged_ranges: ranges });
             }
         }
         if members.is_empty() {
@@ -81,8 +105,8 @@ impl ShardCopies {
                 "no replica of shard {shard} answers and has data; see `flushline cluster status`"
             )));
         }
-        members.sort_by_key(|(applied, _)| Reverse(*applied));
-        Ok(Self { members: members.into_iter().map(|(_, it)| it).collect(), source_index: 0 })
+        members.sort_by_key(|member| Reverse(member.applied));
+        Ok(Self { members, source_index: 0, other_survivors: BTreeMap::new() })
     }
 
     pub fn has_member(&self, replica: ReplicaId) -> bool {
@@ -117,6 +141,31 @@ impl ShardCopies {
         Ok(replica)
     }
 
+    /// Returns the records in `lost_ranges` that another member can read, but the source cannot.
+    /// Damage in a newer table hides more keys than damage in an older one.
+    pub fn collect_other_survivors(
+        &mut self,
+        lost_ranges: &[KeyRange],
+    ) -> Result<Vec<StoredRecord>, AgentError> {
+        let source = &mut self.members[self.source_index];
+        let (source_replica, source_lsn) = (source.replica, source.applied);
+        let source_records = source.read_survivors(lost_ranges)?;
+        for member in self.members.iter_mut().filter(|member| member.replica != source_replica) {
+            let is_current = member.has_applied(source_lsn);
+            let mut records = member.read_survivors(lost_ranges)?;
+            records.retain(|key, _| !source_records.contains_key(key));
+            if !is_current && !records.is_empty() {
+                return Err(AgentError::Failed(format!(
+                    "{} has records that {source_replica} has lost, but they may be outdated. Repeat \
+                     the command when it has caught up, or stop it to give them up",
+                    member.replica
+                )));
+            }
+            self.other_survivors.extend(records);
+        }
+        Ok(self.other_survivors.clone().into_iter().collect())
+    }
+
     /// Visits the records in `keys` that remain after a discard.
     pub fn scan_range(&mut self, mut keys: KeyRange, visit: Visitor) -> Result<(), AgentError> {
         while !keys.is_empty() {
@@ -126,8 +175,14 @@ impl ShardCopies {
             let end =
                 segments.into_iter().map(|(_, end)| end).fold(keys.end.clone(), KeyBound::min);
             let segment = KeyRange { start: keys.start, end: end.clone() };
-            self.members[intact_index.unwrap_or(self.source_index)]
-                .scan_survivors(segment, visit)?;
+            if let Some(index) = intact_index {
+                self.members[index].scan_survivors(segment, visit)?;
+            } else {
+                let mut records = self.other_survivors.clone();
+                records.retain(|key, _| segment.contains(key));
+                records.extend(self.members[self.source_index].read_survivors(&[segment])?);
+                records.iter().for_each(|(key, value)| visit(key, value));
+            }
             let KeyBound::Before(next_key) = end else { break };
             keys.start = next_key;
         }

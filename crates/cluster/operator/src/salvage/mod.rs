@@ -25,7 +25,9 @@ pub struct DiscardPlan {
     /// The replica whose survivors all others take. `None` if every range has a good copy.
     source: Option<ReplicaId>,
     ranges: Vec<KeyRange>,
-    replacements: Vec<StoredRecord>,
+    /// The records that only other members than `source` can read.
+    other_survivors: Vec<StoredRecord>,
+    rebuilt_counters: Vec<StoredRecord>,
     pub losses: Vec<Loss>,
     /// The members whose disks are not considered, because they do not answer or hold no data.
     pub absent: Vec<ReplicaId>,
@@ -48,12 +50,20 @@ impl Operator<'_> {
         let mut copies = ShardCopies::connect(self, shard)?;
         let absent = self.list_replicas(shard).filter(|&id| !copies.has_member(id)).collect();
         let ranges = copies.list_lost_ranges();
-        let mut plan =
-            DiscardPlan { source: None, ranges, replacements: vec![], losses: vec![], absent };
+        let mut plan = DiscardPlan {
+            source: None,
+            ranges,
+            other_survivors: vec![],
+            rebuilt_counters: vec![],
+            losses: vec![],
+            absent,
+        };
         if !plan.ranges.is_empty() {
             plan.source = Some(copies.select_source(&plan.ranges)?);
+            plan.other_survivors = copies.collect_other_survivors(&plan.ranges)?;
             let mut survey = LossSurvey::new(self, shard, copies, &plan.ranges)?;
-            (plan.losses, plan.replacements) = (survey.list_losses()?, survey.rebuild_counters()?);
+            (plan.losses, plan.rebuilt_counters) =
+                (survey.list_losses()?, survey.rebuild_counters()?);
         }
         Ok(plan)
     }
@@ -66,7 +76,9 @@ impl Operator<'_> {
                 let members = plan.absent.iter().map(|replica| replica.index).collect();
                 self.save_invalidation(shard, Invalidation { keys: keys.clone(), members })?;
             }
-            let (keys, replacements) = (keys.clone(), plan.replacements.clone());
+            let records = plan.rebuilt_counters.iter().chain(&plan.other_survivors);
+            let replacements = records.filter(|(key, _)| keys.contains(key)).cloned().collect();
+            let keys = keys.clone();
             let request = AdminRequest::Salvage(SalvageRequest::Discard { keys, replacements });
             self.wait_until(shard, &format!("{source} to discard a range"), |_| {
                 self.try_request(source, &request).then_some(())
@@ -76,7 +88,7 @@ impl Operator<'_> {
             statuses.values().all(|status| status.log.integrity.damaged_count == 0).then_some(())
         })?;
         // A lost counter may have been just past an earlier skip, which only a random one avoids.
-        if plan.replacements.is_empty() { Ok(()) } else { self.start_era(shard) }
+        if plan.rebuilt_counters.is_empty() { Ok(()) } else { self.start_era(shard) }
     }
 
     /// The copies of the absent members would contradict the survivors.
