@@ -23,7 +23,7 @@ use crate::exit::{Exit, reject_input};
 pub struct Arguments {
     #[command(flatten)]
     options: ClientOptions,
-    /// Remove dangling names, recreate missing directories, name orphans and correct counts
+    /// Remove dangling and duplicate names, break cycles, recreate missing directories, name orphans and correct counts
     #[arg(long)]
     repair: bool,
 }
@@ -50,6 +50,15 @@ impl Arguments {
             result => result?,
         };
         write!(stdout(), "{report}")?;
+        if !report.problems.is_empty() {
+            let next_step = if self.repair {
+                "no correction exists for these problems; restore a backup, or copy the namespace to \
+                 a new cluster with `flushline export` and `flushline import`"
+            } else {
+                "run `flushline fsck --repair` on the idle cluster to correct these problems"
+            };
+            eprintln!("{next_step}");
+        }
         Ok(match (report.is_clean(), report.is_every_replica_verified()) {
             (false, _) => Exit::Failure,
             (true, false) => Exit::Inconclusive,

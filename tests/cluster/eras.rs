@@ -84,6 +84,33 @@ fn newer_disk_that_returns_after_an_accepted_rollback_is_rebuilt() {
 }
 
 #[test]
+fn repair_corrects_the_directory_renames_that_a_rollback_has_half_undone() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1 --capacity-gib 1");
+    cluster.run("fs mkdir --shard 1 /p /a");
+    cluster.run("fs mkdir --shard 0 /a/b /p/twice");
+    cluster.run("fs create /a/file /a/b/file /p/twice/file");
+    let [disk, copy] = ["disks/s1r0.disk", "copy"].map(|name| cluster.path().join(name));
+    cluster.run("cluster down");
+    copy_disk(&disk, &copy);
+    cluster.run("cluster up");
+    for paths in ["/a/b /p/b", "/a /p/b/a", "/p/twice /twice"] {
+        cluster.run(&format!("fs mv {paths}"));
+    }
+    assert_eq!(cluster.run("fsck").trim(), "clean: 5 directories, 3 files, 7 entries");
+    cluster.run("cluster down");
+    copy_disk(&copy, &disk);
+    // It fails, unless it sees the shard serve before its peer has answered.
+    cluster.build_command("cluster --timeout 2 up").output().unwrap();
+    cluster.run("cluster accept-rollback --shard 1 --accept-data-loss");
+    cluster.assert_fails("fsck", 1, "flushline fsck --repair");
+    let output = cluster.run("fsck --repair");
+    assert!(output.contains("with 2 names") && output.contains("its own ancestor"), "{output}");
+    assert_eq!(cluster.run("fsck").trim(), "clean: 6 directories, 3 files, 8 entries");
+    assert_eq!(cluster.list_names("/p"), json!([]));
+    cluster.run("fs stat /twice/file");
+}
+
+#[test]
 fn disk_of_the_original_cluster_is_foreign_to_a_restored_one() {
     let (original, backup) = (TestCluster::start("--shards 1"), TempDir::new().unwrap());
     original.run(&format!("cluster backup {}", backup.path().display()));

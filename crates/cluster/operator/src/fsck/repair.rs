@@ -3,15 +3,18 @@
 //! A correction can reveal a further problem, such as the counts of a recreated directory, so the scans
 //! repeat until nothing that can be corrected remains.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use flushline_protocol::{Child, Correction, FileKind, FileTime, InodeId, Name};
+use flushline_protocol::{
+    Child, Correction, DirectoryEntry, FileKind, FileTime, InodeId, Name, NamespaceRecord, ShardId,
+};
 use flushline_transport::{Connector, Topology};
 
 use super::cluster::{Leaders, run_on_leaders, run_on_verified_cluster};
 use super::stripes::{SharedAttributes, get_shared_attributes};
-use super::{ClusterError, Defect, MAX_PROBLEMS, Problem, Report, find_problems};
+use super::{ClusterError, Defect, MAX_PROBLEMS, Problem, RecordSource, Report, find_problems};
 
 const MAX_PROBLEMS_PER_PASS: usize = 4096;
 /// Only root may enter a recreated directory, because its permissions are unknown.
@@ -60,6 +63,11 @@ impl Repair<'_> {
         for problem in &report.problems {
             planned.extend(self.plan_correction(leaders, problem)?.map(|it| (it, problem)));
         }
+        let lacks_orphan_directory = self.orphan_directory.is_none()
+            && report.problems.iter().any(|problem| matches!(problem.defect, Defect::Orphan(_)));
+        if planned.is_empty() && !lacks_orphan_directory {
+            planned = plan_entry_removals(leaders, &report.problems)?;
+        }
         // The expected counts are those from before the changes of entries.
         planned.sort_by_key(|(correction, _)| matches!(correction, Correction::SetEntry { .. }));
         let (corrections, problems): (Vec<_>, Vec<_>) = planned.into_iter().unzip();
@@ -67,9 +75,7 @@ impl Repair<'_> {
             leaders.apply_corrections(&corrections, self.environment.get_time())?;
             problems.into_iter().for_each(|problem| self.environment.report_correction(problem));
             self.corrected = corrections;
-        } else if self.orphan_directory.is_none()
-            && report.problems.iter().any(|problem| matches!(problem.defect, Defect::Orphan(_)))
-        {
+        } else if lacks_orphan_directory {
             self.orphan_directory = Some(self.environment.create_orphan_directory()?);
         } else {
             return Ok(Some(report));
@@ -119,4 +125,59 @@ impl Repair<'_> {
             | Defect::WrongStripe(_) => None,
         })
     }
+}
+
+/// Removes the entries that contradict their inodes. A directory that loses its only name is an orphan
+/// in the next pass. Requires that no other correction remains, so that the parent pointers are right.
+fn plan_entry_removals<'a>(
+    leaders: &Leaders,
+    problems: &'a [Problem],
+) -> Result<Vec<(Correction, &'a Problem)>, ClusterError> {
+    let select_problems = |is_selected: fn(&Defect) -> bool| {
+        let selected = problems.iter().filter(|problem| is_selected(&problem.defect));
+        BTreeMap::from_iter(selected.map(|problem| (problem.inode, problem)))
+    };
+    let mut selected = select_problems(|defect| {
+        matches!(
+            defect,
+            Defect::Kind { .. } | Defect::DirectoryHardLink(_) | Defect::ReferencedStripe
+        )
+    });
+    // The parent pointer of a directory with several names may form a cycle that no entries form.
+    if selected.is_empty() {
+        selected = select_problems(|defect| *defect == Defect::Cycle);
+    }
+    if selected.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (mut entries, mut pointers) = (Vec::new(), BTreeMap::new());
+    for shard in (0..leaders.shard_count()).map(ShardId) {
+        leaders.scan_shard(shard, &mut |record| match record {
+            NamespaceRecord::Entry { parent, entry } if selected.contains_key(&entry.child.id) => {
+                entries.push((*parent, entry.clone()))
+            }
+            NamespaceRecord::Parent { directory, parent } if selected.contains_key(directory) => {
+                pointers.insert(*directory, *parent);
+            }
+            _ => {}
+        })?;
+    }
+    leaders.check_unchanged()?;
+    // A directory keeps its first name, which is preferably in the parent that it points to.
+    entries.sort_by_key(|(parent, it)| pointers.get(&it.child.id) != Some(&parent.to_directory()));
+    let (mut named_directories, mut removals) = (BTreeSet::from([InodeId::ROOT]), Vec::new());
+    for (parent, DirectoryEntry { name, child }) in entries {
+        let problem = selected[&child.id];
+        let is_kept = match problem.defect {
+            Defect::Kind { stored, .. } => child.kind == stored,
+            Defect::DirectoryHardLink(_) => {
+                child.kind != FileKind::Directory || named_directories.insert(child.id)
+            }
+            _ => false,
+        };
+        if !is_kept {
+            removals.push((Correction::SetEntry { parent, name, child: None }, problem));
+        }
+    }
+    Ok(removals)
 }
