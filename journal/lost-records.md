@@ -32,5 +32,23 @@ Receivers of a damaged snapshot can form a quorum while the good copies are paus
 so one damaged disk suffices. Without such snapshots the shard would merely have waited. The leader now needs evidence, from its
 peers' own repair requests, that no good copy is left.
 
+The third version lost data too, as a design review found. Its receiver distrusted the whole range, so the sender's survivors
+were gone once the sender was replaced. One block of a small run spans thousands of them.
+
+| Fix | Objection |
+|---|---|
+| Send nothing while the sender has a survivor in the range | That is the usual case, so one block would stop the snapshots again. |
+| The receiver writes a block with a wrong checksum below the survivors | Scrubs would report damage to a healthy disk. |
+| The sender omits what its lookups cannot read, and the receiver marks the range as incomplete | The receiver cannot prove a key absent. The manifest needs a second kind of range, which follows an empty range in the old list. |
+
+The same review found that overlapping damage counted as shared, although the peer could hold the last good copy of the rest.
+Requiring that the peer's damage covers the leader's would alone stop snapshots whenever block boundaries differ, because a repair
+stopped at the first key without a good copy. A repair now splits its range at the end of each peer's request, so all replicas
+converge on the intersection. Last, a discard took only one replica's survivors. Two replicas with damage in different runs lose
+nothing together, so it now takes the survivors of all.
+
+`fsck --repair` refused directories with two names and cycles, which a rollback of one shard leaves after a rename. It now removes
+such entries, but only once no other correction remains: a stale parent pointer can show a cycle that the entries do not have.
+
 The simulator has no fault that destroys all copies, because the checker's model cannot tell which records share a block. So
 this path has no mutant. `tests/cluster/damage.rs` covers the commands on real disks, and the consensus tests cover the snapshots.

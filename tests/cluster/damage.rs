@@ -21,28 +21,42 @@ fn get_disk_path(cluster: &TestCluster, index: usize) -> PathBuf {
     cluster.path().join(format!("disks/s0r{index}.disk"))
 }
 
-fn find_markers(disk_path: &Path) -> Vec<u64> {
+fn find_markers(disk_path: &Path, marker: &str) -> Vec<u64> {
     let mut data = vec![0; SEARCHED_BYTES];
     File::open(disk_path).unwrap().read_exact_at(&mut data, TABLE_OFFSET).unwrap();
-    let windows = (TABLE_OFFSET..).zip(data.windows(MARKER.len()));
-    windows.filter(|(_, window)| *window == MARKER.as_bytes()).map(|(offset, _)| offset).collect()
+    let windows = (TABLE_OFFSET..).zip(data.windows(marker.len()));
+    windows.filter(|(_, window)| *window == marker.as_bytes()).map(|(offset, _)| offset).collect()
 }
 
-fn damage_markers(disk_path: &Path) {
+fn damage_markers(disk_path: &Path, marker: &str) {
     let disk = File::options().write(true).open(disk_path).unwrap();
-    find_markers(disk_path).into_iter().for_each(|it| disk.write_all_at(b"???", it).unwrap());
+    for offset in find_markers(disk_path, marker) {
+        disk.write_all_at(b"???", offset).unwrap();
+    }
 }
 
-/// Returns once each replica's checkpoint holds the marker, which is then not in its replayed log.
-fn wait_for_checkpoints(cluster: &TestCluster, replica_count: usize) {
+/// Returns once each replica's checkpoint holds `marker`, which is then not in its replayed log.
+fn wait_for_checkpoints(cluster: &TestCluster, replica_count: usize, marker: &str) {
     wait_until("the tables hold the marker", || {
         let status = cluster.get_status()["shards"][0]["replicas"].take();
         (0..replica_count).all(|index| {
-            !find_markers(&get_disk_path(cluster, index)).is_empty()
+            !find_markers(&get_disk_path(cluster, index), marker).is_empty()
                 && status[index]["compaction_backlog_bytes"] == 0
         })
     });
     cluster.run("fsck");
+}
+
+fn get_file_path(index: usize) -> String {
+    format!("/a/{index:04}-with-a-name-of-some-length")
+}
+
+/// Writes `marker` to two files in a new run, whose first block then spans all files between them.
+/// The padding ends that block before the session records, which the requests of a client need.
+fn write_marked_run(cluster: &TestCluster, marker: &str, indexes: [usize; 2]) {
+    let paths = indexes.map(get_file_path).join(" ");
+    cluster.run(&format!("fs setxattr user.a {marker:.<4200} {paths}"));
+    wait_for_checkpoints(cluster, 3, marker);
 }
 
 /// Shard 0 has the root, `/a` with its files, and one stripe of `/s`. `/b/link` is on shard 1.
@@ -55,7 +69,7 @@ fn start_populated_cluster(replica_count: usize) -> TestCluster {
     cluster.run("fs create /a/inner/file /s/1 /s/2 /s/3 /s/4");
     let mut client = cluster.start_batch_client();
     for index in 0..FILE_COUNT {
-        let path = format!("/a/{index:04}-with-a-name-of-some-length");
+        let path = get_file_path(index);
         client.send_json(json!({"op": "create", "path": path, "durability": "async"}));
         assert_eq!(client.receive_json()["ok"], true);
     }
@@ -73,9 +87,9 @@ fn list_paths(cluster: &TestCluster) -> BTreeSet<String> {
 }
 
 fn damage_all_copies(cluster: &TestCluster, replica_count: usize) {
-    wait_for_checkpoints(cluster, replica_count);
+    wait_for_checkpoints(cluster, replica_count, MARKER);
     cluster.run("cluster down");
-    (0..replica_count).for_each(|index| damage_markers(&get_disk_path(cluster, index)));
+    (0..replica_count).for_each(|index| damage_markers(&get_disk_path(cluster, index), MARKER));
     // It fails if the leader needs a damaged record to start serving.
     cluster.build_command("cluster up --timeout 5").output().unwrap();
 }
@@ -119,6 +133,60 @@ fn lost_inodes_stop_no_snapshot_and_are_named_and_given_up() {
     assert_eq!(&original_paths - &list_paths(&cluster), named_paths.collect());
     assert!(losses.len() < FILE_COUNT / 2, "{losses:?}");
     cluster.run(&backup_command);
+}
+
+#[test]
+fn receiver_of_a_snapshot_serves_and_keeps_the_survivors_of_a_damaged_range() {
+    let cluster = start_populated_cluster(3);
+    write_marked_run(&cluster, "oldest-run", [0, 1]);
+    write_marked_run(&cluster, MARKER, [100, 1400]);
+    let original_paths = list_paths(&cluster);
+    cluster.run("cluster down");
+    (0..2).for_each(|index| damage_markers(&get_disk_path(&cluster, index), MARKER));
+    fs::remove_file(get_disk_path(&cluster, 2)).unwrap();
+    cluster.run("cluster up");
+    cluster.run("cluster transfer-leader --shard 0 --replica 2");
+    cluster.run(&format!("fs stat {}", get_file_path(500)));
+    cluster.assert_fails(&format!("fs stat {} --timeout 1", get_file_path(100)), 1, "");
+
+    cluster.run("cluster down");
+    (0..2).for_each(|index| fs::remove_file(get_disk_path(&cluster, index)).unwrap());
+    cluster.build_command("cluster up --timeout 2").output().unwrap();
+    wait_until("the shard resumes", || {
+        let mut command = cluster.build_command("cluster resume --accept-data-loss");
+        command.output().unwrap().status.success()
+    });
+    let losses = discard_and_repair(&cluster);
+    assert!(losses.contains(&format!("lost file {}", get_file_path(100))), "{losses:?}");
+    let named_paths = losses.iter().map(|loss| loss.replace("lost file ", ""));
+    assert_eq!(&original_paths - &list_paths(&cluster), named_paths.collect());
+    assert!(losses.len() < FILE_COUNT / 20, "{losses:?}");
+}
+
+#[test]
+fn discard_keeps_the_records_that_only_another_replica_can_read() {
+    let cluster = start_populated_cluster(3);
+    write_marked_run(&cluster, "oldest-run", [0, 1]);
+    write_marked_run(&cluster, "older-marker", [100, 1400]);
+    write_marked_run(&cluster, "newer-marker", [200, 1300]);
+    let original_export = cluster.run("export /");
+    cluster.run("cluster down");
+    for (index, marker) in ["older-marker", "newer-marker", "newer-marker"].iter().enumerate() {
+        damage_markers(&get_disk_path(&cluster, index), marker);
+    }
+    cluster.run("cluster up");
+    assert_eq!(discard_and_repair(&cluster), [""; 0]);
+    assert!(cluster.run("export /") == original_export, "the discard has changed a file");
+}
+
+#[test]
+fn preview_warns_of_inodes_that_are_lost_together_with_their_names() {
+    let cluster = start_populated_cluster(3);
+    write_marked_run(&cluster, "oldest-run", [0, 1]);
+    cluster.run(&format!("fs create /a/{MARKER}"));
+    damage_all_copies(&cluster, 3);
+    let output = cluster.run("cluster discard-damage --shard 0 --accept-data-loss");
+    assert!(output.contains("further inodes together with their names"), "{output}");
 }
 
 #[test]
@@ -170,14 +238,14 @@ fn good_copy_of_an_absent_replica_is_named_and_after_a_discard_replaced() {
     let cluster = start_populated_cluster(3);
     cluster.run(&format!("fs setxattr user.a {MARKER} /b/link"));
     cluster.run("cluster transfer-leader --shard 0 --replica 0");
-    wait_for_checkpoints(&cluster, 3);
+    wait_for_checkpoints(&cluster, 3, MARKER);
     let absent_pid = cluster.get_replica_status(0, 2)["pid"].as_u64().unwrap();
     send_signal(absent_pid, Signal::STOP);
     wait_until("s0r2 is excluded", || cluster.get_replica_status(0, 2)["is_excluded"] == true);
     // The restarts empty the block caches, from which the replicas would repair each other.
     let pids = [0, 1].map(|index| cluster.get_replica_status(0, index)["pid"].as_u64().unwrap());
     pids.into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
-    (0..2).for_each(|index| damage_markers(&get_disk_path(&cluster, index)));
+    (0..2).for_each(|index| damage_markers(&get_disk_path(&cluster, index), MARKER));
     pids.into_iter().for_each(|pid| send_signal(pid, Signal::KILL));
     cluster.run("fs stat /");
     let output = cluster.run("cluster discard-damage --shard 0 --accept-data-loss");
@@ -211,9 +279,9 @@ fn verification_finds_damage_behind_the_page_cache() {
     symlink(&device.0, &disk_path).unwrap();
     cluster.run("cluster up");
     cluster.run(&format!("fs create /{MARKER}"));
-    wait_for_checkpoints(&cluster, 3);
-    damage_markers(&medium_path);
-    assert!(!find_markers(&disk_path).is_empty(), "the page cache lacks the intact block");
+    wait_for_checkpoints(&cluster, 3, MARKER);
+    damage_markers(&medium_path, MARKER);
+    assert!(!find_markers(&disk_path, MARKER).is_empty(), "the page cache lacks the intact block");
     cluster.run("fsck");
     assert_ne!(cluster.get_replica_status(0, 2)["integrity"]["repaired_count"], 0);
     cluster.run("cluster down");

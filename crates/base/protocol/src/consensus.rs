@@ -176,7 +176,7 @@ pub struct SnapshotChunk {
     pub index: u64,
     pub data: Bytes,
     pub is_last: bool,
-    /// The sender has no good copy of these keys, so the receiver must repair them before it reads them.
+    /// The sender has no good copy of these keys, so the snapshot may lack some of their records.
     pub damaged_ranges: Vec<crate::KeyRange>,
 }
 

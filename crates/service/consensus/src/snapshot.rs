@@ -98,7 +98,7 @@ impl SnapshotSender {
             index,
             data: content.data,
             is_last: content.is_last,
-            damaged_ranges: self.snapshot.damaged_ranges().to_vec(),
+            damaged_ranges: self.snapshot.list_damaged_ranges(),
         };
         self.next_index = (!chunk.is_last).then_some(index + 1);
         self.last_progress_time = context.now();
@@ -211,7 +211,7 @@ impl SnapshotReceiver {
             if chunk.is_last {
                 context.raft.finish_install(install.position, *chunk.configuration);
                 let store = context.raft.store_mut();
-                chunk.damaged_ranges.into_iter().for_each(|it| store.report_wrong_records(it));
+                chunk.damaged_ranges.into_iter().for_each(|it| store.report_missing_records(it));
                 (context.has_data, *lineage) = (true, Lineage::Shared);
                 context.report_crash_point(CrashPoint::SnapshotInstalled);
                 self.install = None;

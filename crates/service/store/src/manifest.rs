@@ -102,7 +102,7 @@ pub struct Manifest {
     pub delete_count: u64,
     /// Replaces `log_start` if the log that is retained only for followers is damaged.
     pub fallback_log_start: Option<LogStart>,
-    /// These must be repaired before they are read.
+    /// These must be repaired. Those after an empty range lack records, but have no wrong ones.
     pub suspect_ranges: Vec<KeyRange>,
 }
 

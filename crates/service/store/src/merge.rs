@@ -10,8 +10,10 @@ use flushline_protocol::KeyRange;
 use crate::CacheMiss;
 use crate::block::BlockCursor;
 use crate::cache::{BlockHandle, BlockId, BlockSet};
+use crate::filter::KeyHash;
 use crate::memtable::{Memtable, MemtableCursor};
 use crate::table::{Run, Table};
+use crate::tree::iter_candidate_tables;
 use crate::volume::{Volume, decode_handle};
 
 /// The read-ahead of a merge that reads whole runs, in blocks.
@@ -90,6 +92,23 @@ impl Merge<'_> {
             let is_full = visited_bytes >= max_bytes;
             if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })
+    }
+
+    /// Returns the newest record of `key`, where `Some(None)` is a tombstone.
+    pub fn find_record(
+        &self,
+        volume: &mut Volume,
+        key: &[u8],
+    ) -> Result<Option<Option<Bytes>>, CacheMiss> {
+        let hash = KeyHash::new(key);
+        for Memtable { records, .. } in &self.memtables {
+            if let Some(id) = records.find_id(key, hash) {
+                return Ok(Some(records.get_value(id).map(Bytes::copy_from_slice)));
+            }
+        }
+        iter_candidate_tables(self.runs, key)
+            .find_map(|table| volume.find_record(table, key, hash, self.skipped_blocks).transpose())
+            .transpose()
     }
 
     fn is_skipped(&self, table: &Table, handle: Option<BlockHandle>) -> bool {

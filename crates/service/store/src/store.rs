@@ -430,8 +430,12 @@ impl Store {
 
     pub fn get_borrowed(&mut self, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
         self.prepare_lookup();
-        self.repairs.check_readable(|keys| keys.contains(key))?;
-        self.tree.get(&mut self.volume, key)
+        self.repairs.check_correct(key)?;
+        let value = self.tree.get(&mut self.volume, key)?;
+        if value.is_none() {
+            self.repairs.check_complete(|keys| keys.contains(key))?;
+        }
+        Ok(value)
     }
 
     /// Speeds up the next lookups of `keys`, without any disk read. Calls `visit` with each key and
@@ -472,7 +476,7 @@ impl Store {
         visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), CacheMiss> {
         self.assert_open();
-        self.repairs.check_readable(|keys| {
+        self.repairs.check_complete(|keys| {
             keys.end.is_above(start) && end.is_none_or(|end| *keys.start < *end)
         })?;
         self.tree.scan(&mut self.volume, start, end, visit)

@@ -178,8 +178,10 @@ impl ShardCopies {
             if let Some(index) = intact_index {
                 self.members[index].scan_survivors(segment, visit)?;
             } else {
-                let mut records = self.other_survivors.clone();
-                records.retain(|key, _| segment.contains(key));
+                let others = self.other_survivors.range(segment.start.clone()..);
+                let others = others.take_while(|(key, _)| segment.contains(key));
+                let mut records =
+                    BTreeMap::from_iter(others.map(|(key, value)| (key.clone(), value.clone())));
                 records.extend(self.members[self.source_index].read_survivors(&[segment])?);
                 records.iter().for_each(|(key, value)| visit(key, value));
             }

@@ -27,6 +27,8 @@ pub enum Loss {
         path: String,
         count: Option<u64>,
     },
+    /// Inodes that no line can name, because their entries may be lost too.
+    UnnamedInodes,
     InternalRecords,
 }
 
@@ -41,6 +43,9 @@ impl fmt::Display for Loss {
                 write!(formatter, "lost {count} names in {path}")
             }
             Self::Names { path, count: None } => write!(formatter, "may have lost names in {path}"),
+            Self::UnnamedInodes => {
+                formatter.write_str("may have lost further inodes together with their names")
+            }
             Self::InternalRecords => formatter.write_str(
                 "may have lost open handles, replies or transactions; restart all clients",
             ),
@@ -122,6 +127,14 @@ impl<'a> LossSurvey<'a> {
                 path: self.find_path(stripe.to_directory())?,
                 count: Some(count),
             });
+        }
+        let has_lost_names = losses.iter().any(|loss| matches!(loss, Loss::Names { .. }))
+            || self.copies.iter().any(|(shard, copies)| {
+                *shard != self.shard
+                    && copies.list_lost_ranges().iter().any(|keys| keys.overlaps(&entry_keys))
+            });
+        if has_lost_names && self.overlaps_loss(&get_table_range(Table::Inode)) {
+            losses.push(Loss::UnnamedInodes);
         }
         let internal_keys =
             KeyRange { start: Key::new(Table::Handle).to_vec(), ..Default::default() };

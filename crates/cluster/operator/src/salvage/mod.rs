@@ -3,12 +3,13 @@
 mod copies;
 mod losses;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_agent::AgentError;
 use flushline_protocol::{
-    AdminReply, AdminRequest, Invalidation, KeyRange, LogPosition, ReplicaId, SalvageReply,
-    SalvageRequest, ShardId, StoredRecord,
+    AdminReply, AdminRequest, Invalidation, KeyBound, KeyRange, LogPosition, ReplicaId,
+    SalvageReply, SalvageRequest, ShardId, StoredRecord,
 };
 
 use self::copies::ShardCopies;
@@ -20,6 +21,8 @@ use crate::verification::verify_replicas;
 
 /// A repair that gets no records for this long is taken to have no source.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A request takes no further replacement once it has this many bytes of them.
+const MAX_REPLACEMENT_BYTES: usize = 64 << 10;
 
 pub struct DiscardPlan {
     /// The replica whose survivors all others take. `None` if every range has a good copy.
@@ -36,6 +39,27 @@ pub struct DiscardPlan {
 impl DiscardPlan {
     pub fn count_lost_ranges(&self) -> usize {
         self.ranges.len()
+    }
+
+    /// Divides `keys` into consecutive ranges, so that the replacements of each fit in one message.
+    fn build_discard_requests(&self, keys: &KeyRange) -> Vec<SalvageRequest> {
+        let records = self.rebuilt_counters.iter().chain(&self.other_survivors);
+        let records = BTreeMap::from_iter(records.filter(|(key, _)| keys.contains(key)).cloned());
+        let (mut requests, mut remaining) = (Vec::new(), keys.clone());
+        let (mut replacements, mut size_bytes) = (Vec::new(), 0);
+        for (key, value) in records {
+            if size_bytes >= MAX_REPLACEMENT_BYTES {
+                let start = std::mem::replace(&mut remaining.start, key.clone());
+                let keys = KeyRange { start, end: KeyBound::Before(key.clone()) };
+                let replacements = std::mem::take(&mut replacements);
+                requests.push(SalvageRequest::Discard { keys, replacements });
+                size_bytes = 0;
+            }
+            size_bytes += key.len() + value.len();
+            replacements.push((key, value));
+        }
+        requests.push(SalvageRequest::Discard { keys: remaining, replacements });
+        requests
     }
 }
 
@@ -76,13 +100,12 @@ impl Operator<'_> {
                 let members = plan.absent.iter().map(|replica| replica.index).collect();
                 self.save_invalidation(shard, Invalidation { keys: keys.clone(), members })?;
             }
-            let records = plan.rebuilt_counters.iter().chain(&plan.other_survivors);
-            let replacements = records.filter(|(key, _)| keys.contains(key)).cloned().collect();
-            let keys = keys.clone();
-            let request = AdminRequest::Salvage(SalvageRequest::Discard { keys, replacements });
-            self.wait_until(shard, &format!("{source} to discard a range"), |_| {
-                self.try_request(source, &request).then_some(())
-            })?;
+            for request in plan.build_discard_requests(keys).into_iter().map(AdminRequest::Salvage)
+            {
+                self.wait_until(shard, &format!("{source} to discard a range"), |_| {
+                    self.try_request(source, &request).then_some(())
+                })?;
+            }
         }
         self.wait_until(shard, "the replicas to finish their repairs", |statuses| {
             statuses.values().all(|status| status.log.integrity.damaged_count == 0).then_some(())

@@ -56,6 +56,10 @@ impl Integrity {
                 if sender_era != context.applied_era() => {}
             IntegrityMessage::RangeRequest(request) => {
                 context.peer_damage.record_request(from, &request.keys);
+                // The peer may have a good copy of the keys above its own damage.
+                if let Some(key) = request.keys.end.as_key() {
+                    context.raft.store_mut().split_damaged_range(key);
+                }
                 self.range_server.handle_request(context, from, request)
             }
             IntegrityMessage::RangeContent(content) => {

@@ -22,8 +22,18 @@ impl PeerDamage {
         self.0.clear();
     }
 
+    /// Whether `peer` has requested every key of `own_ranges`.
     pub fn is_shared(&self, peer: ReplicaIndex, own_ranges: &[KeyRange]) -> bool {
         let ranges = self.0.get(&peer).map_or(&[][..], Vec::as_slice);
-        own_ranges.iter().all(|own| ranges.iter().any(|keys| keys.overlaps(own)))
+        own_ranges.iter().all(|own| {
+            let mut next_key = Some(&own.start[..]);
+            while let Some(key) = next_key.filter(|key| own.end.is_above(key)) {
+                let Some(keys) = ranges.iter().find(|keys| keys.contains(key)) else {
+                    return false;
+                };
+                next_key = keys.end.as_key();
+            }
+            true
+        })
     }
 }

@@ -1,7 +1,7 @@
 //! Scrubs, repairs from peers, comparisons of digests and the verification before an erasure.
 
 use flushline_drive::{DriveFault, SectorDamage};
-use flushline_protocol::{IntegrityStatus, KeyRange, RangeContent};
+use flushline_protocol::{IntegrityStatus, KeyBound, KeyRange, RangeContent};
 
 use crate::cluster::{Cluster, millis};
 
@@ -191,6 +191,28 @@ fn snapshot_passes_on_a_range_without_a_good_copy_as_damage() {
     invert_copies(&mut cluster);
     cluster.start_all();
     cluster.check_convergence();
+}
+
+#[test]
+fn snapshot_passes_on_only_the_damage_that_all_current_members_share() {
+    let mut cluster = Cluster::new(13, 3, RECORD_COUNT);
+    let leader = cluster.wait_for_leader();
+    let [follower, empty] = [1, 2].map(|offset| (leader + offset) % 3);
+    cluster.power_off(empty);
+    cluster.apply_disk_fault(empty, DriveFault::Erase);
+    let build_range = |start: &[u8], end: &[u8]| KeyRange {
+        start: start.into(),
+        end: KeyBound::Before(end.into()),
+    };
+    let shared = build_range(b"initial20", b"initial21");
+    let wide = build_range(b"initial1", b"initial9");
+    cluster.get_node(leader).store_mut().report_wrong_records(wide);
+    cluster.get_node(follower).store_mut().report_wrong_records(shared.clone());
+    cluster.start_all();
+    cluster.wait_until("the empty replica follows", |cluster| {
+        cluster.get_node(empty).get_status().role == flushline_protocol::Role::Follower
+    });
+    assert_eq!(cluster.get_node(empty).store().list_damaged_ranges(), [shared]);
 }
 
 #[test]

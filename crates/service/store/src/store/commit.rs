@@ -131,7 +131,7 @@ impl Store {
             configuration,
             dropped_blocks: self.tree.dropped_blocks.clone(),
             delete_count: self.tree.delete_count,
-            suspect_ranges: self.repairs.list_suspect_ranges(),
+            suspect_ranges: self.repairs.encode_suspect_ranges(),
             fallback_log_start: Some(self.log_writer.prepare_start(&self.log, checkpoint.lsn, 0)),
         };
         let (extent, data) = manifest.encode(&mut self.volume.allocator)?;

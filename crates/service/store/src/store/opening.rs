@@ -133,9 +133,7 @@ impl Store {
         self.measure_space();
         self.install = None;
         self.cancel_repairs();
-        for keys in self.committer.manifest.suspect_ranges.clone() {
-            self.report_wrong_records(keys);
-        }
+        self.repairs.restore_suspect_ranges(&self.committer.manifest.suspect_ranges);
         (self.reservation, self.scrubber, self.digest_job) = Default::default();
         if !self.log_writer.has_space() {
             let required_bytes = FRAME_OVERHEAD_BYTES as u64;

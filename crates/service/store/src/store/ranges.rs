@@ -73,7 +73,7 @@ impl Store {
     ) -> Result<KeyRange, CacheMiss> {
         self.assert_open();
         let mut keys = keys.clone();
-        for damaged in self.repairs.iter_ranges() {
+        for damaged in self.repairs.iter_pending_ranges() {
             if damaged.overlaps(&keys) {
                 keys.end = KeyBound::Before(damaged.start.clone());
             }
@@ -81,16 +81,6 @@ impl Store {
         if keys.is_empty() {
             return Err(CacheMiss(ReadToken::REPAIR));
         }
-        self.visit_readable_prefix(keys, max_bytes, visit)
-    }
-
-    /// Like `visit_prefix`, but takes the damaged blocks for empty.
-    pub(super) fn visit_readable_prefix(
-        &mut self,
-        keys: KeyRange,
-        max_bytes: usize,
-        visit: impl FnMut(&[u8], &[u8]),
-    ) -> Result<KeyRange, CacheMiss> {
         self.tree.memtable.sort_keys();
         let skipped_blocks = &self.collect_unreadable_blocks();
         let read_ahead_count = max_bytes / self.config.block_bytes;

@@ -16,6 +16,7 @@
 //! newer one could expose an outdated record if the older one became readable again.
 
 mod discard;
+mod survivors;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -24,6 +25,7 @@ use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{KeyBound, KeyRange, Lsn, RangeContent, RangeRequest};
 use rustc_hash::FxHashSet;
 
+pub use self::survivors::SurvivorFilter;
 use super::{RecordDigest, Store};
 use crate::block::BlockCursor;
 use crate::cache::{BlockReport, BlockSet};
@@ -37,12 +39,16 @@ use crate::{
 const MAX_STEP_RECORDS: Limit<usize> = Limit::new(LimitName::StepRecords, 4096);
 /// Further malformed records count as beyond repair.
 const MAX_MALFORMED_RECORDS: usize = 1 << 16;
+/// A range with this many pending parts is not split again.
+const MAX_PENDING_PARTS: usize = 64;
+/// In `Manifest::suspect_ranges`, this empty range precedes those that only lack records.
+const SEPARATOR: KeyRange = KeyRange { start: Vec::new(), end: KeyBound::Before(Vec::new()) };
 
 #[derive(Default)]
 pub struct Repairs {
     /// Damaged blocks whose key range is not known yet.
     unlocated: Vec<BlockReport>,
-    /// Disjoint. `fetch` belongs to the first.
+    /// Disjoint. `fetch` belongs to the first pending part of the first.
     ranges: VecDeque<DamagedRange>,
     fetch: Option<Fetch>,
     /// Repaired ranges, each with the `Tree::checkpointed_count` that covers its corrections.
@@ -60,10 +66,20 @@ pub struct Repairs {
 struct DamagedRange {
     keys: KeyRange,
     blocks: Vec<BlockReport>,
-    /// Records with valid checksums may be wrong, so every read of `keys` waits.
-    is_suspect: bool,
-    /// The keys below this one are compared.
-    next_key: Vec<u8>,
+    kind: DamageKind,
+    /// The parts of `keys` that are not compared yet. Never empty.
+    pending: VecDeque<KeyRange>,
+}
+
+/// Each kind includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum DamageKind {
+    /// Only the reads that reach a damaged block wait.
+    Blocks,
+    /// The records are correct, but incomplete. Scans wait, and so do lookups that find nothing.
+    MissingRecords,
+    /// Records with valid checksums may be wrong, so every read waits.
+    WrongRecords,
 }
 
 struct Fetch {
@@ -89,14 +105,32 @@ impl Repairs {
         self.ranges.iter().flat_map(|range| &range.blocks).chain(&self.unlocated)
     }
 
-    pub fn iter_ranges(&self) -> impl Iterator<Item = &KeyRange> {
-        self.ranges.iter().map(|range| &range.keys)
+    /// Yields the ranges in which the tree without its damaged blocks may differ from the true state.
+    pub fn iter_pending_ranges(&self) -> impl Iterator<Item = &KeyRange> {
+        self.ranges.iter().flat_map(|range| &range.pending)
     }
 
-    /// Returns the ranges in which the tree's runs may have wrong records behind valid checksums.
-    pub fn list_suspect_ranges(&self) -> Vec<KeyRange> {
-        let suspect = self.ranges.iter().filter(|range| range.is_suspect).map(|range| &range.keys);
-        suspect.chain(self.unsaved_ranges.iter().map(|(keys, _)| keys)).cloned().collect()
+    /// Returns the damage that no checksum of the tree's runs reveals, for the manifest.
+    pub fn encode_suspect_ranges(&self) -> Vec<KeyRange> {
+        let unsaved = self.unsaved_ranges.iter().map(|(keys, _)| keys);
+        let mut missing = self.iter_ranges_of(DamageKind::MissingRecords).peekable();
+        let separator = missing.peek().map(|_| SEPARATOR);
+        let wrong = self.iter_ranges_of(DamageKind::WrongRecords).chain(unsaved);
+        wrong.cloned().chain(separator).chain(missing.cloned()).collect()
+    }
+
+    pub fn restore_suspect_ranges(&mut self, encoded: &[KeyRange]) {
+        let mut kind = DamageKind::WrongRecords;
+        for keys in encoded {
+            if *keys == SEPARATOR {
+                kind = DamageKind::MissingRecords;
+            }
+            self.add_range(keys.clone(), Vec::new(), kind);
+        }
+    }
+
+    fn iter_ranges_of(&self, kind: DamageKind) -> impl Iterator<Item = &KeyRange> {
+        self.ranges.iter().filter(move |range| range.kind == kind).map(|range| &range.keys)
     }
 
     /// The page may be from a history that the store's own no longer leads to.
@@ -108,10 +142,18 @@ impl Repairs {
         self.unsaved_ranges.len()
     }
 
-    /// Fails if `is_read` selects a range whose records must not be read.
+    /// Fails if the record of `key` may be wrong.
     #[inline]
-    pub fn check_readable(&self, is_read: impl Fn(&KeyRange) -> bool) -> Result<(), CacheMiss> {
-        let is_suspect = self.ranges.iter().any(|range| range.is_suspect && is_read(&range.keys));
+    pub fn check_correct(&self, key: &[u8]) -> Result<(), CacheMiss> {
+        let is_wrong = self.iter_ranges_of(DamageKind::WrongRecords).any(|it| it.contains(key));
+        if is_wrong { Err(CacheMiss(ReadToken::REPAIR)) } else { Ok(()) }
+    }
+
+    /// Fails if `is_read` selects a range whose records may be missing or wrong.
+    #[inline]
+    pub fn check_complete(&self, is_read: impl Fn(&KeyRange) -> bool) -> Result<(), CacheMiss> {
+        let is_suspect =
+            self.ranges.iter().any(|it| it.kind > DamageKind::Blocks && is_read(&it.keys));
         if is_suspect { Err(CacheMiss(ReadToken::REPAIR)) } else { Ok(()) }
     }
 
@@ -128,17 +170,20 @@ impl Repairs {
         &mut self,
         mut keys: KeyRange,
         mut blocks: Vec<BlockReport>,
-        mut is_suspect: bool,
+        mut kind: DamageKind,
     ) {
+        if keys.is_empty() {
+            return;
+        }
         while let Some(index) = self.ranges.iter().position(|other| other.keys.overlaps(&keys)) {
             let other = self.remove_range(index);
             keys.start = keys.start.min(other.keys.start);
             keys.end = keys.end.max(other.keys.end);
             blocks.extend(other.blocks);
-            is_suspect |= other.is_suspect;
+            kind = kind.max(other.kind);
         }
-        let next_key = keys.start.clone();
-        self.ranges.push_back(DamagedRange { keys, blocks, is_suspect, next_key });
+        let pending = [keys.clone()].into();
+        self.ranges.push_back(DamagedRange { keys, blocks, kind, pending });
     }
 
     fn remove_range(&mut self, index: usize) -> DamagedRange {
@@ -159,7 +204,20 @@ impl Store {
     }
 
     pub fn list_damaged_ranges(&self) -> Vec<KeyRange> {
-        self.repairs.iter_ranges().cloned().collect()
+        self.repairs.iter_pending_ranges().cloned().collect()
+    }
+
+    /// Requests the keys from `key` on separately from those below, which may have no good copy.
+    pub fn split_damaged_range(&mut self, key: &[u8]) {
+        for DamagedRange { pending, .. } in &mut self.repairs.ranges {
+            if pending.len() < MAX_PENDING_PARTS
+                && let Some(part) =
+                    pending.iter_mut().find(|it| it.contains(key) && it.start != key)
+            {
+                let end = std::mem::replace(&mut part.end, KeyBound::Before(key.to_vec()));
+                pending.push_back(KeyRange { start: key.to_vec(), end });
+            }
+        }
     }
 
     /// Returns the cause of a [`ReadToken::REPAIR`].
@@ -173,9 +231,12 @@ impl Store {
 
     /// Replaces the records in `keys` by those of a peer. Until then, every read of them waits.
     pub fn report_wrong_records(&mut self, keys: KeyRange) {
-        if !keys.is_empty() {
-            self.repairs.add_range(keys, Vec::new(), true);
-        }
+        self.repairs.add_range(keys, Vec::new(), DamageKind::WrongRecords);
+    }
+
+    /// Like [`Self::report_wrong_records`], but the records that the store has in `keys` stay readable.
+    pub fn report_missing_records(&mut self, keys: KeyRange) {
+        self.repairs.add_range(keys, Vec::new(), DamageKind::MissingRecords);
     }
 
     /// Reports that the caller cannot decode the record of its last lookup, or that at which it
@@ -204,13 +265,12 @@ impl Store {
         let min_lsn = if accepts_lag { Lsn(0) } else { self.applied_position().lsn };
         let Repairs { ranges, fetch, .. } = &mut self.repairs;
         if fetch.take_if(|fetch| fetch.page.is_none()).is_some() {
+            ranges[0].pending.rotate_left(1);
             ranges.rotate_left(1);
         } else if fetch.is_some() {
             return None;
         }
-        let keys =
-            KeyRange { start: ranges.front()?.next_key.clone(), end: ranges[0].keys.end.clone() };
-        let request = RangeRequest { keys, min_lsn };
+        let request = RangeRequest { keys: ranges.front()?.pending[0].clone(), min_lsn };
         let written_keys = FxHashSet::default();
         Some(fetch.insert(Fetch { request, written_keys, page: None }).request.clone())
     }
@@ -243,10 +303,10 @@ impl Store {
         repairs.unlocated.retain(|block| block.id() != id);
         let has_block = |range: &DamagedRange| range.blocks.iter().any(|block| block.id() == id);
         if let Some(index) = repairs.ranges.iter().position(has_block) {
-            let DamagedRange { keys, mut blocks, is_suspect, .. } = repairs.remove_range(index);
+            let DamagedRange { keys, mut blocks, kind, .. } = repairs.remove_range(index);
             blocks.retain(|block| block.id() != id);
-            if is_suspect || !blocks.is_empty() {
-                repairs.add_range(keys, blocks, is_suspect);
+            if kind > DamageKind::Blocks || !blocks.is_empty() {
+                repairs.add_range(keys, blocks, kind);
             }
         }
         self.volume.cache.bad_blocks.remove(&id);
@@ -291,7 +351,7 @@ impl Store {
         let keys = self.find_block_range(&block)?;
         self.repairs.unlocated.pop();
         match keys.filter(|keys| !keys.is_empty()) {
-            Some(keys) => self.repairs.add_range(keys, vec![block], false),
+            Some(keys) => self.repairs.add_range(keys, vec![block], DamageKind::Blocks),
             None => self.drop_blocks(&[block]),
         }
         Ok(())
@@ -375,10 +435,10 @@ impl Store {
 
     fn finish_page(&mut self, page_end: KeyBound) {
         self.repairs.fetch = None;
+        let pending = &mut self.repairs.ranges[0].pending;
         match page_end {
-            KeyBound::Before(next_key) if self.repairs.ranges[0].keys.end.is_above(&next_key) => {
-                self.repairs.ranges[0].next_key = next_key;
-            }
+            KeyBound::Before(key) if pending[0].end.is_above(&key) => pending[0].start = key,
+            _ if pending.len() > 1 => _ = pending.pop_front(),
             _ => {
                 let DamagedRange { keys, blocks, .. } = self.repairs.remove_range(0);
                 let checkpointed_count = self.checkpoint_corrections();

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use flushline_protocol::{KeyRange, LogPosition};
 
 use super::Store;
+use super::repair::SurvivorFilter;
 use crate::block::{BlockBuilder, BlockCursor};
 use crate::cache::BlockSet;
 use crate::compaction::Compactor;
@@ -31,7 +32,8 @@ pub struct Snapshot {
     keys: KeyRange,
     /// An error if `keys` had records that are known to be wrong.
     readability: Result<(), CacheMiss>,
-    damaged_ranges: Vec<KeyRange>,
+    /// Present if the snapshot skips damage.
+    survivor_filter: Option<SurvivorFilter>,
     chunk: BlockBuilder,
     chunk_count: u64,
 }
@@ -41,9 +43,9 @@ impl Snapshot {
         self.position
     }
 
-    /// The ranges in which records may be missing or outdated.
-    pub fn damaged_ranges(&self) -> &[KeyRange] {
-        &self.damaged_ranges
+    /// Returns the ranges of which the snapshot has only the survivors.
+    pub fn list_damaged_ranges(&self) -> Vec<KeyRange> {
+        self.survivor_filter.iter().flat_map(SurvivorFilter::iter_ranges).cloned().collect()
     }
 
     /// A snapshot of the whole tree can be visited again, in any range.
@@ -91,12 +93,12 @@ impl Store {
         self.create_range_snapshot(KeyRange::default())
     }
 
-    /// Like `create_snapshot`, but it skips the known damage instead of failing at it.
+    /// Like `create_snapshot`, but it omits the records that the known damage makes unreadable.
     pub fn create_snapshot_with_damage(&mut self) -> Snapshot {
         Snapshot {
             dropped_blocks: self.collect_unreadable_blocks(),
             readability: Ok(()),
-            damaged_ranges: self.list_damaged_ranges(),
+            survivor_filter: self.is_repairing().then(|| self.create_survivor_filter()),
             ..self.create_snapshot()
         }
     }
@@ -113,8 +115,8 @@ impl Store {
             runs: self.tree.runs.clone(),
             dropped_blocks: self.tree.dropped_blocks.clone(),
             incarnation: self.committer.superblock.incarnation,
-            readability: self.repairs.check_readable(|wrong| wrong.overlaps(&keys)),
-            damaged_ranges: Vec::new(),
+            readability: self.repairs.check_complete(|suspect| suspect.overlaps(&keys)),
+            survivor_filter: None,
             keys,
             chunk: BlockBuilder::default(),
             chunk_count: 0,
@@ -147,7 +149,11 @@ impl Store {
             skipped_blocks: &snapshot.dropped_blocks,
             read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
         };
-        merge.visit_page(&mut self.volume, &mut snapshot.keys, max_bytes, visit)
+        let Some(filter) = &snapshot.survivor_filter else {
+            return merge.visit_page(&mut self.volume, &mut snapshot.keys, max_bytes, visit);
+        };
+        filter.check_current(&self.repairs)?;
+        filter.visit_page(&merge, &mut self.volume, &mut snapshot.keys, max_bytes, visit)
     }
 
     /// Returns the next chunk, of about `max_bytes` or fewer. Fails as `visit_snapshot` does.

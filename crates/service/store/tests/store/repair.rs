@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use flushline_disk::Image;
-use flushline_protocol::{KeyRange, LogPosition, Lsn, RangeContent, Term};
+use flushline_protocol::{KeyRange, LogPosition, Lsn, RangeContent, StoredRecord, Term};
 use flushline_random::Random;
 use flushline_store::{BlockingStore, LogEntry, ScrubProgress, WriteBatch, WriteBatchBuilder};
 
@@ -279,9 +279,9 @@ fn wrong_records_are_not_read_until_they_are_replaced() {
     assert_eq!(list_keys(&mut store), Ok(Vec::from_iter((0..10).chain([21]))));
 }
 
-/// The damaged block is in a small, newer run, so its range spans records that the older run has.
-#[test]
-fn discard_exposes_no_outdated_record_and_keeps_those_that_lookups_return() {
+/// The damaged block is in a small, newer run, so its range spans records that the older run has. It
+/// overwrites the keys 10 and 390, and deletes 200.
+fn load_store_with_damaged_run() -> BlockingStore<Image> {
     const NEW_VALUE: [u8; 16] = *b"overwritten-here";
     let (mut store, mut batch) = (load_store(KEY_COUNT), WriteBatchBuilder::default());
     let [first, deleted, last] = [10u64, 200, 390].map(u64::to_be_bytes);
@@ -298,17 +298,58 @@ fn discard_exposes_no_outdated_record_and_keeps_those_that_lookups_return() {
     let mut store = BlockingStore::open(store.device, build_config()).unwrap();
     run_scrub(&mut store);
     store.run_until_idle().unwrap();
+    store
+}
 
-    let mut is_readable = |key: &u64| store.retry_read(|it| it.get(&key.to_be_bytes())).is_ok();
-    let readable_keys = Vec::from_iter((0..KEY_COUNT).filter(&mut is_readable));
-    assert!(readable_keys.len() > 380 && [10, 200, 390].iter().all(|key| !is_readable(key)));
-    let replacements = [last, 20u64.to_be_bytes()].map(|key| (key.to_vec(), VALUE.to_vec()));
-    while !store.retry_read(|it| it.run_discard_step(&KeyRange::default(), &replacements)).unwrap()
-    {
+fn list_readable_keys(store: &mut BlockingStore<Image>) -> Vec<u64> {
+    let is_readable = |key: &u64| store.retry_read(|it| it.get(&key.to_be_bytes())).is_ok();
+    (0..KEY_COUNT).filter(is_readable).collect()
+}
+
+fn discard_and_reopen(
+    mut store: BlockingStore<Image>,
+    replacements: &[StoredRecord],
+) -> BlockingStore<Image> {
+    while !store.retry_read(|it| it.run_discard_step(&KeyRange::default(), replacements)).unwrap() {
         store.run_until_idle().unwrap();
     }
     store.run_until_idle().unwrap();
-    let mut store = BlockingStore::open(store.device, build_config()).unwrap();
+    BlockingStore::open(store.device, build_config()).unwrap()
+}
+
+#[test]
+fn snapshot_carries_exactly_the_survivors_and_its_receiver_keeps_them() {
+    let (mut sender, mut receiver) = (load_store_with_damaged_run(), load_store(0));
+    let readable_keys = list_readable_keys(&mut sender);
+    let mut snapshot = sender.store.create_snapshot_with_damage();
+    receiver.store.begin_install(snapshot.size_bytes()).unwrap();
+    loop {
+        let chunk = sender.retry_read(|it| it.read_snapshot_chunk(&mut snapshot, 4096)).unwrap();
+        receiver.store.install_chunk(chunk.data).unwrap();
+        receiver.run_until_idle().unwrap();
+        if chunk.is_last {
+            break;
+        }
+    }
+    receiver.store.finish_install(snapshot.position());
+    for keys in snapshot.list_damaged_ranges() {
+        receiver.store.report_missing_records(keys);
+    }
+    receiver.run_until_idle().unwrap();
+    let mut receiver = BlockingStore::open(receiver.device, build_config()).unwrap();
+    assert_eq!(list_readable_keys(&mut receiver), readable_keys);
+    assert!(list_keys(&mut receiver).is_err());
+    assert_eq!(list_keys(&mut discard_and_reopen(receiver, &[])), Ok(readable_keys));
+}
+
+#[test]
+fn discard_exposes_no_outdated_record_and_keeps_those_that_lookups_return() {
+    let mut store = load_store_with_damaged_run();
+    let mut is_readable = |key: &u64| store.retry_read(|it| it.get(&key.to_be_bytes())).is_ok();
+    let readable_keys = Vec::from_iter((0..KEY_COUNT).filter(&mut is_readable));
+    assert!(readable_keys.len() > 380 && [10, 200, 390].iter().all(|key| !is_readable(key)));
+    let replacements = [390u64, 20].map(|key| (key.to_be_bytes().to_vec(), VALUE.to_vec()));
+    let mut store = discard_and_reopen(store, &replacements);
     let mut expected_keys = [readable_keys, vec![390]].concat();
     expected_keys.sort_unstable();
     assert_eq!(list_keys(&mut store), Ok(expected_keys));
