@@ -92,7 +92,10 @@ fn write_file(
 ) -> io::Result<()> {
     let mut output = Crc32cWriter::new(file);
     output.write_all(&[&magic[..], &version.to_le_bytes()].concat())?;
-    let mut stream = zstd::Encoder::new(output, COMPRESSION_LEVEL)?;
+    let mut stream = zstd::Encoder::new(
+        output,
+        flushline_protocol::read_switch!("CRASH_LEVEL", COMPRESSION_LEVEL.into()) as i32,
+    )?;
     write_field(&mut stream, &postcard::to_stdvec(header).map_err(io::Error::other)?)?;
     write_body(&mut stream)?;
     let mut output = stream.finish()?;

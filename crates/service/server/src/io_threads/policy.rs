@@ -68,7 +68,10 @@ impl OffloadPolicy {
             }
             self.stop_time.take_if(|time| *time <= now);
         }
-        self.stop_time.is_some()
+        match flushline_protocol::read_switch!("IO_THREADS", -1) {
+            -1 => self.stop_time.is_some(),
+            forced => forced == 1,
+        }
     }
 
     /// Returns whether the sample speaks for the threads.
