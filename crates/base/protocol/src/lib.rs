@@ -58,15 +58,3 @@ pub use sent::*;
 pub use stored_proposal::StoredProposal;
 pub use stripes::*;
 pub use time::*;
-
-/// Reads the integer in the environment variable `FLUSHLINE_EXPERIMENT_$name` once, or yields `$default`.
-#[macro_export]
-macro_rules! read_switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<i64> = std::sync::LazyLock::new(|| {
-            let text = std::env::var(concat!("FLUSHLINE_EXPERIMENT_", $name)).ok();
-            text.map_or($default, |text| text.parse().expect("a switch is an integer"))
-        });
-        *VALUE
-    }};
-}

@@ -70,7 +70,7 @@ pub struct Timeouts {
     #[default(Duration::from_millis(10))]
     pub election_stagger: Duration,
     /// How long a read round waits for the fastest followers before it asks the others too.
-    #[default(Duration::from_millis(flushline_protocol::read_switch!("READ_FALLBACK", 3) as u64))]
+    #[default(Duration::from_millis(3))]
     pub read_fallback: Duration,
     /// How long a leader's flush may stall before it hands over to followers whose disks work.
     #[default(Duration::from_secs(2))]

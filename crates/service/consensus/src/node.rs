@@ -271,15 +271,7 @@ impl Node {
     /// The last entry of the log, including queued proposals. Requires `is_serving`.
     pub fn executed_position(&self) -> ExecutedPosition {
         let LogPosition { term, lsn } = self.next_position();
-        ExecutedPosition(LogPosition { term, lsn: Lsn(lsn.0 - u64::from(self.group_bytes() == 0)) })
-    }
-
-    pub fn group_bytes(&self) -> usize {
-        self.state.as_leader().map_or(0, |leader| leader.group.len())
-    }
-
-    pub fn close_group(&mut self) {
-        self.state.as_leader_mut().into_iter().for_each(Leader::close_group);
+        ExecutedPosition(LogPosition { term, lsn: Lsn(lsn.0 - 1) })
     }
 
     /// Requires `is_serving`, and at most [`crate::MAX_PROPOSAL_BYTES`] in `label` and `batch`.
@@ -292,14 +284,6 @@ impl Node {
         let leader = self.state.as_serving_leader().expect("the node is not serving");
         let position = leader.next_position(&self.context);
         let payload = encode_payload(&mut leader.payload_buffer, label, batch);
-        if flushline_protocol::read_switch!("GROUP", 0) > 0 {
-            let writes = payload.slice(payload.len() - batch.as_bytes().len()..);
-            let part = if leader.group.is_empty() { &payload } else { &writes };
-            leader.group.reserve((68usize << 10).saturating_sub(leader.group.len()));
-            leader.group.extend_from_slice(part);
-            let writes = WriteBatch::decode(writes).expect("a builder encodes a valid batch");
-            return (ExecutedPosition(position), writes);
-        }
         let batch = WriteBatch::decode(payload.slice(payload.len() - batch.as_bytes().len()..));
         leader.queue_proposal(payload);
         (ExecutedPosition(position), batch.expect("a builder encodes a valid batch"))

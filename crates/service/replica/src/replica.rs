@@ -41,8 +41,6 @@ pub struct Replica {
     /// The admin connection whose membership change is in progress.
     pub(crate) membership_requester: Option<ConnectionId>,
     announcer: Announcer,
-    /// The keys that a follower looks up to warm its cache, by the read that they wait for.
-    warming_keys: rustc_hash::FxHashMap<flushline_store::ReadToken, Vec<Vec<u8>>>,
     deferred: DeferredInputs,
     /// The state in which the inputs in `deferred` were deferred.
     deferral_state: ServingState,
@@ -76,7 +74,6 @@ impl Replica {
                 pause_deadline: None,
             },
             leader: None,
-            warming_keys: Default::default(),
             scans: Scans::default(),
             backup_snapshots: BackupSnapshots::default(),
             prefetch_keys: Vec::new(),
@@ -323,12 +320,6 @@ impl Replica {
                     host.has_seen_service |= !label.is_empty()
                         && position.term == host.node.term()
                         && host.node.leader().is_some();
-                    if self.leader.is_none()
-                        && let Some(keys) = label.strip_prefix(&[crate::leader::WARMING_MARKER])
-                    {
-                        let keys = flushline_protocol::codec::decode(keys).unwrap_or_default();
-                        warm_cache(host, &mut self.warming_keys, keys);
-                    }
                     if EntryLabel::is_backup_cut(&label) {
                         self.backup_snapshots.pin_snapshot(host, *position);
                     }
@@ -367,9 +358,6 @@ impl Replica {
                     host.record_event(ServerEvent::RecordsDiffer { lsn })
                 }
                 NodeOutput::BlockLoaded(token) => {
-                    if let Some(keys) = self.warming_keys.remove(&token) {
-                        warm_cache(host, &mut self.warming_keys, keys);
-                    }
                     self.scans.handle_block_loaded(host, token);
                     self.backup_snapshots.handle_block_loaded(host, token);
                     if let Some(leader) = &mut self.leader {
@@ -407,20 +395,5 @@ impl Replica {
             leader.unwind_abandoned(host, is_closed);
         }
         self.unwind_deadline = host.now + UNWIND_INTERVAL;
-    }
-}
-
-fn warm_cache(
-    host: &mut Host,
-    waiting_keys: &mut rustc_hash::FxHashMap<flushline_store::ReadToken, Vec<Vec<u8>>>,
-    keys: Vec<Vec<u8>>,
-) {
-    for key in keys {
-        if host.node.has_data()
-            && waiting_keys.len() < 256
-            && let Err(miss) = host.node.store_mut().get_borrowed(&key)
-        {
-            waiting_keys.entry(miss.0).or_default().push(key);
-        }
     }
 }

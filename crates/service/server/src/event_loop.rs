@@ -145,10 +145,8 @@ impl Server {
         self.deliver_disk_completions()?;
         if self.network.has_io_threads() != self.is_offloading_searches {
             self.is_offloading_searches = self.network.has_io_threads();
-            let batch_size = self.search_threads.batch_size().filter(|_| {
-                self.is_offloading_searches
-                    && flushline_protocol::read_switch!("SEARCH_THREADS", 1) == 1
-            });
+            let batch_size =
+                self.search_threads.batch_size().filter(|_| self.is_offloading_searches);
             self.deliver_input(ServerInput::OffloadSearches { batch_size })?;
         }
         if self.network.endpoint.is_batching() != self.is_batching {
@@ -228,12 +226,7 @@ impl Server {
                 Output::Admin { connection, reply } => self.send_admin_reply(connection, reply),
                 Output::Disk(request) => self.disk_requests.push(request),
                 Output::Search(search) => self.search_threads.offer_search(search),
-                Output::Merge(step) => {
-                    if flushline_protocol::read_switch!("MERGE_THREAD", 1) == 0 {
-                        step.run();
-                    }
-                    self.merge_thread.submit_step(step)
-                }
+                Output::Merge(step) => self.merge_thread.submit_step(step),
                 Output::Event(event) => {
                     if let ServerEvent::Frozen { crash_point } = event {
                         // Batching must not move an earlier output behind the barrier.

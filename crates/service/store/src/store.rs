@@ -428,10 +428,6 @@ impl Store {
         Ok(self.get_borrowed(key)?.map(Bytes::copy_from_slice))
     }
 
-    pub fn last_read_key(&self) -> &[u8] {
-        &self.tree.last_read_key
-    }
-
     pub fn get_borrowed(&mut self, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
         self.prepare_lookup();
         self.repairs.check_correct(key)?;

@@ -228,11 +228,7 @@ impl<D: Driver> CampaignRun<'_, D> {
         }
         for shard in scheduler.cluster().list_shards() {
             let is_awaited = scheduler.awaits_status(shard);
-            let interval = if is_awaited {
-                Duration::from_millis(flushline_protocol::read_switch!("STATUS_POLL", 10) as u64)
-            } else {
-                HEALTHY_POLL_INTERVAL
-            };
+            let interval = if is_awaited { FAULTED_POLL_INTERVAL } else { HEALTHY_POLL_INTERVAL };
             driver.set_poll_interval(shard, interval);
         }
         driver.report_progress(scheduler);

@@ -92,10 +92,7 @@ fn write_file(
 ) -> io::Result<()> {
     let mut output = Crc32cWriter::new(file);
     output.write_all(&[&magic[..], &version.to_le_bytes()].concat())?;
-    let mut stream = zstd::Encoder::new(
-        output,
-        flushline_protocol::read_switch!("CRASH_LEVEL", COMPRESSION_LEVEL.into()) as i32,
-    )?;
+    let mut stream = zstd::Encoder::new(output, COMPRESSION_LEVEL)?;
     write_field(&mut stream, &postcard::to_stdvec(header).map_err(io::Error::other)?)?;
     write_body(&mut stream)?;
     let mut output = stream.finish()?;

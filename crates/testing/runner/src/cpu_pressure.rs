@@ -69,11 +69,7 @@ impl CpuPressure {
         if self.sample_time.elapsed() >= SAMPLE_INTERVAL {
             let current = Self::new(self.core_count);
             let busy_count = current.ticks.count_busy_cores(self.ticks);
-            let is_high = busy_count
-                > flushline_protocol::read_switch!("BUSY", (MAX_BUSY_FRACTION * 100.0) as i64)
-                    as f64
-                    / 100.0
-                    * self.core_count as f64;
+            let is_high = busy_count > MAX_BUSY_FRACTION * self.core_count as f64;
             *self = Self { is_high, ..current };
         }
         self.is_high

@@ -74,9 +74,7 @@ impl LiveCheck<'_> {
             2 * (find_peak_rate(self.campaign) / OPS_PER_THREAD_PAIR).ceil() as usize;
         let thread_count = needed_count.min(core_count.div_ceil(CORES_PER_CHECKER_THREAD));
         let spill = SpillConfig::new(Some(self.directory));
-        let mut checker = Checker::new(config, dataset, spill).with_threads(
-            thread_count.max(flushline_protocol::read_switch!("CHECK_THREADS", 0) as usize),
-        );
+        let mut checker = Checker::new(config, dataset, spill).with_threads(thread_count);
         let read_window = |checker: &mut Checker| {
             let has_advanced = checker.read_window()?;
             task.record_progress();
@@ -94,9 +92,7 @@ impl LiveCheck<'_> {
                 task.record_progress();
                 std::thread::sleep(POLL_INTERVAL);
             } else {
-                pause_end = start
-                    + flushline_protocol::read_switch!("PAUSE", PAUSE_FACTOR.into()) as u32
-                        * start.elapsed();
+                pause_end = start + PAUSE_FACTOR * start.elapsed();
             }
         }
         checker = checker.with_threads(core_count);

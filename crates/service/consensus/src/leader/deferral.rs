@@ -23,13 +23,7 @@ impl AppendDeferral {
     pub fn track_commits(&mut self, now: Timestamp, committed: Lsn, last: Lsn) -> bool {
         self.awaited_commit.take_if(|(lsn, _)| *lsn <= committed);
         if last > committed {
-            self.awaited_commit.get_or_insert((
-                last,
-                now + Duration::from_millis(flushline_protocol::read_switch!(
-                    "APPEND_FALLBACK",
-                    FALLBACK_TIMEOUT.as_millis() as i64
-                ) as u64),
-            ));
+            self.awaited_commit.get_or_insert((last, now + FALLBACK_TIMEOUT));
         }
         self.is_overdue = self.awaited_commit.is_some_and(|(_, deadline)| now >= deadline);
         !self.is_overdue

@@ -40,8 +40,6 @@ pub struct Leader {
     /// Proposed since the last `advance`.
     proposals: Vec<Bytes>,
     pub payload_buffer: BytesMut,
-    /// The payload of the open entry, which further proposals join.
-    pub group: Vec<u8>,
     heartbeat_deadline: Timestamp,
     deferral: AppendDeferral,
     stall_detector: FlushStallDetector,
@@ -81,7 +79,6 @@ impl Leader {
             reconfiguration: Reconfiguration::default(),
             proposals: Vec::new(),
             payload_buffer: BytesMut::new(),
-            group: Vec::new(),
             heartbeat_deadline: context.now(),
             deferral: AppendDeferral::default(),
             stall_detector: FlushStallDetector::default(),
@@ -128,16 +125,7 @@ impl Leader {
         self.proposals.push(payload);
     }
 
-    pub fn close_group(&mut self) {
-        if !self.group.is_empty() {
-            self.proposals.push(std::mem::take(&mut self.group).into());
-        }
-    }
-
     pub fn next_deadline(&self, context: &Context) -> Timestamp {
-        if !self.group.is_empty() {
-            return context.now();
-        }
         let mut snapshots = self.peers.iter().filter_map(|peer| peer.snapshot.as_ref());
         if !self.proposals.is_empty() || snapshots.any(SnapshotSender::can_read_chunk) {
             return context.now();

@@ -59,9 +59,6 @@ const MAX_TASKS_PER_ADVANCE: Limit<usize> = Limit::new(LimitName::TasksPerAdvanc
 /// The most lock waits and in-doubt transactions that a status lists.
 const MAX_STATUS_DETAILS: usize = 1000;
 
-/// Starts the label of an entry that lists keys for the followers' caches.
-pub const WARMING_MARKER: u8 = 0x7f;
-
 pub struct Leader {
     state: ExecutedState,
     scheduler: Scheduler,
@@ -73,8 +70,6 @@ pub struct Leader {
     /// Each block that was loaded since the last `advance` lets one more woken task run. Otherwise a
     /// leader with a cold cache would admit requests faster than it finishes them.
     loaded_block_count: usize,
-    /// The keys whose lookups have missed the cache since the last tick.
-    missed_keys: Vec<Vec<u8>>,
     tick_deadline: Timestamp,
     cleanup_deadline: Timestamp,
 }
@@ -91,7 +86,6 @@ impl Leader {
             sweep_schedule: SweepSchedule::default(),
             is_loaded: false,
             loaded_block_count: 0,
-            missed_keys: Vec::new(),
             tick_deadline: host.now,
             cleanup_deadline: host.now + CLEANUP_INTERVAL,
         }
@@ -176,11 +170,6 @@ impl Leader {
         if host.now >= self.tick_deadline {
             self.tick_deadline = host.now + TICK_INTERVAL;
             self.exchanges.handle_tick(host);
-            if !self.missed_keys.is_empty() && host.can_append() {
-                let keys = std::mem::take(&mut self.missed_keys);
-                let label = flushline_protocol::codec::encode(&(WARMING_MARKER, keys));
-                host.node.propose(&label, &Default::default());
-            }
             self.scheduler.wake_waiters(Wait::Tick);
             for shard in self.exchanges.list_pinged_shards() {
                 self.scheduler.wake_waiters(Pong(shard));
@@ -224,7 +213,6 @@ impl Leader {
         }
         self.advance_stripes(host);
         self.state.watches.send_notices(&mut host.gate);
-        self.state.close_group(host);
     }
 
     pub fn next_deadline(&self, now: Timestamp) -> Timestamp {
@@ -312,12 +300,6 @@ impl Leader {
             }
             _ => result,
         };
-        if flushline_protocol::read_switch!("WARM", 0) == 1
-            && matches!(result, Err(Stop::Wait(Block(_))))
-            && self.missed_keys.len() < 200
-        {
-            self.missed_keys.push(host.node.store().last_read_key().to_vec());
-        }
         if !matches!(result, Err(Stop::Wait(LockRelease(_) | Block(_) | LogSpace | Pong(_)))) {
             self.scheduler.leave_lock_queues(host, task_id);
         }

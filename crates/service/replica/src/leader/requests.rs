@@ -82,16 +82,6 @@ impl RequestExecutor<'_> {
         if self.state.rollback_detector.find_rollback().is_some() {
             return task.refuse(self.host, Refusal::Interrupted);
         }
-        if flushline_protocol::read_switch!("LAZY_SESSIONS", 0) == 1
-            && after.is_none()
-            && !call.operation.is_mutation()
-            && !self.state.sessions.is_cached(id.client)
-        {
-            let key = super::session::replies::build_session_key(id.client);
-            if self.state.overlay.get(self.host.node.store_mut(), &key)?.is_none() {
-                return run_read(self.host, self.state, self.scheduler, task_id, task);
-            }
-        }
         let session = self.state.load_session(self.host, id.client)?;
         session.active_at = self.host.now;
         session.acknowledge_below(acknowledged_below);

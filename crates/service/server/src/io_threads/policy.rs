@@ -68,10 +68,7 @@ impl OffloadPolicy {
             }
             self.stop_time.take_if(|time| *time <= now);
         }
-        match flushline_protocol::read_switch!("IO_THREADS", -1) {
-            -1 => self.stop_time.is_some(),
-            forced => forced == 1,
-        }
+        self.stop_time.is_some()
     }
 
     /// Returns whether the sample speaks for the threads.

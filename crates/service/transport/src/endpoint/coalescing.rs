@@ -83,20 +83,9 @@ impl Coalescer {
         let total = self.is_active.then(read_run_queue_time);
         let previous_total = std::mem::replace(&mut self.run_queue_time, total);
         let Some((total, previous_total)) = total.zip(previous_total) else { return };
-        let is_contended = total
-            > previous_total
-                + elapsed.mul_f64(
-                    flushline_protocol::read_switch!(
-                        "RUN_QUEUE",
-                        (MAX_RUN_QUEUE_FRACTION * 100.0) as i64
-                    ) as f64
-                        / 100.0,
-                );
+        let is_contended = total > previous_total + elapsed.mul_f64(MAX_RUN_QUEUE_FRACTION);
         let factor = if is_contended { INTERVAL_GROWTH } else { INTERVAL_DECAY };
-        let interval = self.get_batch_interval().mul_f64(factor).min(Duration::from_millis(
-            flushline_protocol::read_switch!("MAX_BATCH", MAX_BATCH_INTERVAL.as_millis() as i64)
-                as u64,
-        ));
+        let interval = self.get_batch_interval().mul_f64(factor).min(MAX_BATCH_INTERVAL);
         self.extra_interval = interval.saturating_sub(MIN_BATCH_INTERVAL);
     }
 
@@ -137,19 +126,10 @@ impl Coalescer {
         if !self.is_active {
             Duration::ZERO
         } else if is_server {
-            let peer_interval = (interval
-                / flushline_protocol::read_switch!("PEER_POLLS", MAX_PEER_POLLS_PER_BATCH.into())
-                    as u32)
-                .max(MIN_PEER_POLL_INTERVAL);
+            let peer_interval = (interval / MAX_PEER_POLLS_PER_BATCH).max(MIN_PEER_POLL_INTERVAL);
             (self.iteration_start + peer_interval).min(self.last_client_time + interval) - now
         } else {
-            self.iteration_start
-                + interval
-                    / flushline_protocol::read_switch!(
-                        "CLIENT_POLLS",
-                        CLIENT_POLLS_PER_BATCH.into()
-                    ) as u32
-                - now
+            self.iteration_start + interval / CLIENT_POLLS_PER_BATCH - now
         }
     }
 

@@ -124,7 +124,7 @@ impl BaseFile {
                 self.read_at(index * CHUNK_BYTES as u64, &mut buffer)?;
                 Ok(sum.wrapping_add(hash_chunk(index, &buffer)))
             });
-            if evicts_pages && flushline_protocol::read_switch!("EVICT", 1) == 1 {
+            if evicts_pages {
                 let [start, end] =
                     [indexes[0], indexes[indexes.len() - 1] + 1].map(|it| it * CHUNK_BYTES as u64);
                 fadvise(&self.file, start, NonZeroU64::new(end - start), Advice::DontNeed)?;

@@ -68,10 +68,7 @@ impl StreamWriter {
             block,
             delta_base: Timestamp(0),
             watermark: Timestamp(0),
-            compressor: Compressor::new(flushline_protocol::read_switch!(
-                "HISTORY_LEVEL",
-                COMPRESSION_LEVEL.into()
-            ) as i32)?,
+            compressor: Compressor::new(COMPRESSION_LEVEL)?,
         };
         writer.advance_watermark(watermark.unwrap_or_default());
         writer.seal_block()?;

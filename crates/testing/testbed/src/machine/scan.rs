@@ -75,10 +75,7 @@ impl TestExtension {
                 // Reading into reused pages is faster than growing the page cache of a virtual machine.
                 self.evict_cold_image(server.replica.shard)?;
             }
-            let digest = digests
-                .get(index)
-                .copied()
-                .filter(|_| !is_decoded && flushline_protocol::read_switch!("DIGEST", 1) == 1);
+            let digest = digests.get(index).copied().filter(|_| !is_decoded);
             let stored = checkpoint.as_ref().and_then(|checkpoint| {
                 let result = section.compare_checkpoint(checkpoint, digest);
                 result

@@ -201,7 +201,7 @@ pub struct Sessions {
 }
 
 /// The prefix of the client's reply slots. A record under the bare prefix marks an eviction.
-pub fn build_session_key(client: ClientId) -> Key {
+fn build_session_key(client: ClientId) -> Key {
     Key::new(Table::Session).with_integer(client.0)
 }
 

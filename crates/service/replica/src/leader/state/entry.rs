@@ -14,7 +14,6 @@ use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
 
 use super::ExecutedState;
-use super::overlay::HotWrites;
 use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use super::path_versions::changes_version;
 use crate::host::Host;
@@ -38,7 +37,6 @@ pub struct DraftEntry {
     changed_objects: ObjectHashes,
     versioned_objects: ObjectHashes,
     watched_changes: Vec<(InodeId, EntryChange)>,
-    hot_writes: HotWrites,
 }
 
 impl DraftEntry {
@@ -61,13 +59,7 @@ impl DraftEntry {
         let (key, DraftBuffers { batch, value }) = (Key::for_effect(effect), &mut self.buffers);
         value.clear();
         if encode_effect::<Stop>(effect, || Ok(overlay.get(store, &key)?), value)? {
-            let is_hot = flushline_protocol::read_switch!("GROUP", 0) == 2
-                && (matches!(effect, Effect::UpdateContents { .. }) || overlay.is_hot(&key));
-            if is_hot {
-                self.hot_writes.push((key, value[..].into()));
-            } else {
-                batch.put(&key, value);
-            }
+            batch.put(&key, value);
         } else {
             batch.delete(&key);
         }
@@ -89,7 +81,6 @@ impl ExecutedState {
             changed_objects: ObjectHashes::new(),
             versioned_objects: ObjectHashes::new(),
             watched_changes: Vec::new(),
-            hot_writes: HotWrites::new(),
         };
         let (shard, store) = (host.config.shard, host.node.store_mut());
         let mut inode_count_change = 0;
@@ -119,14 +110,7 @@ impl ExecutedState {
         if inode_count_change != 0 {
             let key = Key::new(Table::InodeCount);
             let inode_count = value::decode_counter(self.overlay.get(store, &key)?)?;
-            let inode_count = inode_count.saturating_add_signed(inode_count_change);
-            if flushline_protocol::read_switch!("GROUP", 0) == 2 {
-                draft.buffers.value.clear();
-                codec::encode_into(&inode_count, &mut draft.buffers.value);
-                draft.hot_writes.push((key, draft.buffers.value[..].into()));
-            } else {
-                draft.put(&key, &inode_count);
-            }
+            draft.put(&key, &inode_count.saturating_add_signed(inode_count_change));
         }
         Ok(draft)
     }
@@ -155,21 +139,6 @@ impl ExecutedState {
         self.overlay.push_entry(position.lsn, batch, draft.changed_objects, draft.replaying_client);
 
         self.watches.report_changes(position.into(), draft.first_lsn, draft.watched_changes);
-        self.overlay.set_hot_writes(draft.hot_writes);
-        if host.node.group_bytes() >= 64 << 10 || self.overlay.hot_writes.len() > 8 {
-            self.close_group(host);
-        }
         position
-    }
-
-    /// Ends the open entry with the last value of each record that its calls overwrite.
-    pub fn close_group(&mut self, host: &mut Host) {
-        if !self.overlay.hot_writes.is_empty() && host.node.is_serving() {
-            let mut builder = WriteBatchBuilder::default();
-            self.overlay.hot_writes.drain(..).for_each(|(key, value)| builder.put(&key, &value));
-            let (position, batch) = host.node.propose(&[], &builder);
-            self.overlay.push_entry(position.lsn, batch, ObjectHashes::new(), None);
-        }
-        host.node.close_group();
     }
 }

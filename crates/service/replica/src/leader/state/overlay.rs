@@ -48,30 +48,13 @@ struct UnsavedChange {
 
 #[derive(Default)]
 pub struct Overlay {
-    pub hot_writes: HotWrites,
     writes: UnsavedWrites,
     changes: IndexedQueue<UnsavedChange>,
     /// One for each batch of `writes`.
     lsns: VecDeque<Lsn>,
 }
 
-/// Writes that enter the open log entry only when it closes.
-pub type HotWrites = SmallVec<[(Key, SmallVec<[u8; 64]>); 2]>;
-
 impl Overlay {
-    pub fn is_hot(&self, key: &[u8]) -> bool {
-        self.hot_writes.iter().any(|(other, _)| **other == *key)
-    }
-
-    pub fn set_hot_writes(&mut self, writes: HotWrites) {
-        for (key, value) in writes {
-            match self.hot_writes.iter_mut().find(|(other, _)| **other == *key) {
-                Some(write) => write.1 = value,
-                None => self.hot_writes.push((key, value)),
-            }
-        }
-    }
-
     pub fn is_empty(&self) -> bool {
         self.lsns.is_empty()
     }
@@ -139,9 +122,6 @@ impl Overlay {
         store: &'a mut Store,
         key: &[u8],
     ) -> Result<Option<&'a [u8]>, CacheMiss> {
-        if let Some((_, value)) = self.hot_writes.iter().find(|(other, _)| **other == *key) {
-            return Ok(Some(value));
-        }
         self.writes.find_value(key).map_or_else(|| store.get_borrowed(key), Ok)
     }
 
