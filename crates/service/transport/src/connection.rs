@@ -171,6 +171,10 @@ impl Connection {
     pub fn write_output(&mut self) -> Result<(), CloseReason> {
         self.last_output_bytes = self.output.len();
         let bytes = match &mut self.tls {
+            Some(tls) if tls.is_connecting() && self.stream.peer_addr().is_err() => {
+                self.is_write_blocked = true;
+                return Ok(());
+            }
             Some(tls) => {
                 tls.encrypt_output(&mut self.output)?;
                 &mut tls.ciphertext

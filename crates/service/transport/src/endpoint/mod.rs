@@ -408,7 +408,7 @@ impl Endpoint {
         address: SocketAddr,
         connector: &Connector,
     ) -> Result<(), CloseReason> {
-        let tls = connector.tls.clone().map(TlsSession::start_client).transpose()?;
+        let tls = connector.tls.clone().map(TlsSession::create_client);
         let stream = socket::open_stream(address, tls.is_some(), self.unacknowledged_timeout)?;
         let mut connection = Connection::new(stream, tls, Origin::Outgoing);
         connector.append_hello(&mut connection.output);

@@ -110,14 +110,14 @@ impl LoadRunner {
         let LoadProcessConfig { seed, share, namespace, load, phases, mutant } = config;
         mutant.map(|mutant| mutant.activate_in_process()).transpose()?;
         raise_descriptor_limit();
-        let cluster = Cluster::load(directory.path())?;
-        let topology = &cluster.topology;
+        let topology = Cluster::load(directory.path())?.topology;
         let dataset = Arc::new(Dataset::new(&namespace, topology.shard_count(), seed));
         let mut shares = Vec::new();
         for share in share.split_by_core(&load) {
             let mut workload = Workload::new(&load, &phases, dataset.clone(), share, seed);
             let client_config = workload.build_client_config(topology.replica_count());
-            let mut driver = Driver::with_host(client_config, cluster.clone())?;
+            // A clone of `cluster` would share its TLS session tickets.
+            let mut driver = Driver::with_host(client_config, Cluster::load(directory.path())?)?;
             workload.open_sessions(read_clock(), driver.core_mut());
             shares.push(ShareRunner { workload, driver });
         }
