@@ -175,7 +175,7 @@ impl<T> ClientCore<T> {
                 }
             }
             ServerMessage::InitialCredits(count) => {
-                self.shared.leader_mut(sender.shard).credits.initial_count = count;
+                self.shared.leader_mut(sender.shard).credits.initial_count = Some(count);
             }
             ServerMessage::Leader(hint) => self.handle_hint(sender, hint),
             ServerMessage::Members(records) => self.merge_member_records(now, records),

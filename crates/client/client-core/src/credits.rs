@@ -50,7 +50,7 @@ pub(crate) enum CreditState {
 #[derive(Default)]
 pub(crate) struct Credits {
     /// What the latest announcement has granted for the start of a term.
-    pub(crate) initial_count: u32,
+    pub(crate) initial_count: Option<u32>,
     granted_count: f64,
     used_count: u32,
     refused_count: u32,
@@ -77,8 +77,9 @@ pub(crate) struct Credits {
 
 impl Credits {
     pub(crate) fn start_term(&mut self, now: Timestamp, random: &mut Random) {
-        self.backlog.start_term(now, self.initial_count, random);
-        self.granted_count = self.initial_count.max(1).into();
+        let initial_count = self.initial_count.unwrap_or(0);
+        self.backlog.start_term(now, initial_count, random);
+        self.granted_count = initial_count.max(1).into();
     }
 
     /// Returns whether the request has a credit. Otherwise it is queued.

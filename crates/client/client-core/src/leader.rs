@@ -228,7 +228,10 @@ impl LeaderTracker {
                 + self.get_answer_delay();
         }
         let interval = (last_probe - self.credits.silence_start) / PROBE_INTERVAL_DIVISOR;
-        let repeat_time = last_probe + interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+        // All client processes together poll a stopped replica about four times per credit and second.
+        let share = self.credits.initial_count.map(|count| MAX_PROBE_INTERVAL / count.max(1));
+        let min_interval = share.unwrap_or_default().max(MIN_PROBE_INTERVAL);
+        let repeat_time = last_probe + interval.clamp(min_interval, MAX_PROBE_INTERVAL);
         repeat_time.max(self.credits.silence_start + timeout)
     }
 }

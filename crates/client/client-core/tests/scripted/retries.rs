@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Route, select_shard};
+use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Output, Route, select_shard};
 use flushline_protocol::{
     ClientEvent, ClientId, Durability, Errno, InodeId, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS,
     Operation, Outcome, Refusal, ReplyMode, Request, ServerMessage, ShardId, Success,
@@ -73,6 +73,30 @@ fn broken_connection_to_a_follower_is_subscribed_again() {
     fixture.advance_ms(0);
     let [_] = fixture.take_requests();
     assert_eq!(fixture.probe_count, 4);
+}
+
+#[test]
+fn a_process_with_fewer_initial_credits_polls_a_stopped_replica_less_often() {
+    for (initial_credit_count, expected_counts) in [(1024, 50..120), (5, 15..25), (0, 3..6)] {
+        let mut fixture = Fixture::new();
+        fixture.initial_credit_count = Some(initial_credit_count);
+        fixture.submit_sync(build_read(0));
+        let [_] = fixture.take_requests();
+        let (route, mut attempt_count) = (fixture.get_leader_route(ShardId(0)), 0);
+        fixture.hints[0] = None;
+        for _ in 0..1000 {
+            fixture.core.handle_disconnect(fixture.now, route);
+            fixture.now = fixture.now + Duration::from_millis(1);
+            fixture.core.advance(fixture.now);
+            attempt_count += std::iter::from_fn(|| fixture.core.poll_output())
+                .filter(|output| matches!(output, Output::Send { route: to, .. } if *to == route))
+                .count();
+        }
+        assert!(
+            expected_counts.contains(&attempt_count),
+            "{initial_credit_count}: {attempt_count}"
+        );
+    }
 }
 
 #[test]
