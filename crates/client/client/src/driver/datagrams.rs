@@ -13,12 +13,12 @@ use flushline_protocol::{
 use flushline_transport::{
     DatagramKind, DatagramSession, DatagramSocket, Endpoint, MAX_DATAGRAM_BYTES, Payload,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 struct Server {
     session: DatagramSession,
     port: u16,
-    /// Whether any datagram of the session has arrived.
+    /// Whether any datagram from this address has arrived, also in an earlier session.
     is_confirmed: bool,
     channels: FxHashMap<ConnectionGroup, TransportSelector>,
 }
@@ -51,6 +51,8 @@ impl Sockets {
 pub(super) struct Datagrams {
     servers: FxHashMap<ReplicaId, Server>,
     replicas: FxHashMap<DatagramSessionId, ReplicaId>,
+    /// The addresses of closed sessions that were confirmed. A restarted server needs no new ping.
+    confirmed_addresses: FxHashSet<(IpAddr, u16)>,
     sockets: Sockets,
     /// The requests of a route leave together and on one path, because a replay needs their order.
     queued_requests: Vec<(Route, ClientMessage)>,
@@ -72,14 +74,12 @@ impl Datagrams {
             && let Some(socket) =
                 self.sockets.open_socket(endpoint, ConnectionGroup::default(), session.local_ip())
         {
-            socket.send_datagram(&mut session, port, DatagramKind::Ping, &mut self.payload);
+            let is_confirmed = self.confirmed_addresses.remove(&(session.remote_ip(), port));
+            if !is_confirmed {
+                socket.send_datagram(&mut session, port, DatagramKind::Ping, &mut self.payload);
+            }
             self.replicas.insert(id, replica);
-            entry.insert(Server {
-                session,
-                port,
-                is_confirmed: false,
-                channels: FxHashMap::default(),
-            });
+            entry.insert(Server { session, port, is_confirmed, channels: FxHashMap::default() });
         }
     }
 
@@ -87,6 +87,9 @@ impl Datagrams {
     pub fn close_session(&mut self, replica: ReplicaId) -> Vec<ConnectionGroup> {
         let Some(server) = self.servers.remove(&replica) else { return Vec::new() };
         self.replicas.remove(&server.session.id());
+        if server.is_confirmed {
+            self.confirmed_addresses.insert((server.session.remote_ip(), server.port));
+        }
         server.channels.into_keys().collect()
     }
 

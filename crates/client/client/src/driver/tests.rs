@@ -191,3 +191,14 @@ fn an_idle_client_reopens_a_broken_connection() {
     fixture.run_until(|fixture, _| fixture.server.connection_count() == 1);
     assert!((0..10).any(|_| is_channel(fixture.call(GETATTR, 1))));
 }
+
+#[test]
+fn a_reopened_connection_uses_datagrams_without_a_ping() {
+    let mut fixture = Fixture::with_channel();
+    fixture.server.close(fixture.server.list_connections()[0]);
+    fixture.run_until(|fixture, _| fixture.driver.connections.is_empty());
+    // The first call reopens the connection, and a ping would be lost.
+    fixture.lost_datagram_count = 1;
+    fixture.call(GETATTR, 1);
+    assert!(is_channel(fixture.call(GETATTR, 1)));
+}
