@@ -10,6 +10,8 @@ use rayon::prelude::*;
 const MAX_PER_CLIENT_OPS_PER_S: f64 = 15_000.0;
 const MAX_SHARED_OPS_PER_S: f64 = 80_000.0;
 const MAX_ISOLATED_OPS_PER_S: f64 = 5000.0;
+/// Each isolated client makes a handshake with each restarted server, and a process has one thread.
+const MAX_ISOLATED_CLIENT_COUNT: u64 = 100;
 /// What an isolated client needs besides its connections: a poller, a waker and UDP sockets.
 const ISOLATED_CLIENT_DESCRIPTOR_COUNT: u64 = 4;
 /// For a process's files, and its standard streams.
@@ -67,7 +69,7 @@ pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_
         ConnectionMode::Isolated => {
             let client_limit =
                 descriptor_count / (replica_count + ISOLATED_CLIENT_DESCRIPTOR_COUNT);
-            (MAX_ISOLATED_OPS_PER_S, client_limit.max(1))
+            (MAX_ISOLATED_OPS_PER_S, client_limit.clamp(1, MAX_ISOLATED_CLIENT_COUNT))
         }
         ConnectionMode::Shared => (MAX_SHARED_OPS_PER_S, u64::MAX),
     };
@@ -95,6 +97,8 @@ mod tests {
         assert_eq!(count_load_processes(&campaign, 1, 10_000), 11);
         assert_eq!(count_load_processes(&campaign, 1, 1 << 20), 6);
         assert_eq!(count_load_processes(&campaign, 4, 1 << 20), 8);
+        campaign.load.connections = ConnectionMode::Isolated;
+        assert_eq!(count_load_processes(&campaign, 16, 1 << 20), 48);
         campaign.load.clients = 2;
         assert_eq!(count_load_processes(&campaign, 4, 1 << 20), 2);
     }
