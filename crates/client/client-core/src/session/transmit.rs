@@ -18,10 +18,6 @@ use crate::{Failure, Output, Route};
 /// How often a busy session scans its operations. One timer per session replaces one per request.
 pub(super) const RETRANSMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A session with more operations scans them only once per [`RETRANSMIT_CHECK_INTERVAL`]. Its timer
-/// also fires at each deadline, and a scan per deadline would take quadratic time.
-const MAX_EAGERLY_SCANNED_OPERATIONS: usize = 256;
-
 /// Retransmission only repairs a dropped message. Probes detect a failover much earlier.
 const RETRANSMIT_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(400), max: Duration::from_secs(2) };
@@ -236,8 +232,8 @@ impl<T> Session<T> {
 
     pub(super) fn retry_due_operations(&mut self, shared: &mut Shared<T>) {
         let now = shared.now;
-        if self.retransmissions.len() > MAX_EAGERLY_SCANNED_OPERATIONS && now < self.next_retry_scan
-        {
+        // The timer also fires at each deadline, and a scan per deadline would take quadratic time.
+        if now < self.next_retry_scan {
             return;
         }
         self.next_retry_scan = now + RETRANSMIT_CHECK_INTERVAL;
