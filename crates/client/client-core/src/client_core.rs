@@ -294,8 +294,9 @@ impl<T> ClientCore<T> {
         let mut output = self.shared.outputs.pop_front()?;
         // All sessions share one connection to a relay.
         if let Output::Send { route, message } = &mut output
+            && let backoff = self.shared.leader_mut(route.replica.shard).get_probe_backoff()
             && let Some((replica, envelope)) =
-                self.relay.wrap_message(self.shared.now, route.replica, message)
+                self.relay.wrap_message(self.shared.now, route.replica, message, backoff)
         {
             (*route, *message) = (Route { group: ConnectionGroup::default(), replica }, envelope);
         }
@@ -341,6 +342,7 @@ impl<T> ClientCore<T> {
         match confirmation {
             Confirmation::NewTerm => {
                 self.shared.start_term(sender.shard);
+                self.relay.end_shard_searches(sender.shard);
                 for (_, client) in &self.group_members {
                     let session = self.sessions.get_mut(client).expect("group members are open");
                     session.handle_interruption(&mut self.shared, sender.shard);

@@ -19,6 +19,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(4);
 /// The interval for a subscribed connection, on which a probe only repairs a lost message.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Applies if the leader has more client processes than initial credits.
+const MAX_PROBE_BACKOFF_MS: u64 = 1000;
 /// A shard that is silent for this long may have moved to members that the core does not know.
 const MEMBER_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// After a refusal or a broken connection, the probe interval is this fraction of the silence so
@@ -158,6 +160,13 @@ impl LeaderTracker {
         self.relay_delay.max(2 * self.latency)
     }
 
+    /// Returns how much longer repeated probes and path searches wait. They need no credit, so those
+    /// of thousands of processes would overload a shard during its outage. Each initial credit halves it.
+    pub(crate) fn get_probe_backoff(&self) -> Duration {
+        let credit_count = self.credits.initial_count.unwrap_or(u32::MAX);
+        Duration::from_millis(MAX_PROBE_BACKOFF_MS.unbounded_shr(credit_count))
+    }
+
     /// A provisional reply does not count: a leader without a quorum still sends those.
     pub(crate) fn handle_saved_result(&mut self, now: Timestamp) {
         self.credits.count_result(now);
@@ -225,13 +234,12 @@ impl LeaderTracker {
         if probe.is_subscribed {
             return last_probe.max(self.credits.silence_start)
                 + MAX_PROBE_INTERVAL
-                + self.get_answer_delay();
+                + self.get_answer_delay()
+                + self.get_probe_backoff();
         }
         let interval = (last_probe - self.credits.silence_start) / PROBE_INTERVAL_DIVISOR;
-        // All client processes together poll a stopped replica about four times per credit and second.
-        let share = self.credits.initial_count.map(|count| MAX_PROBE_INTERVAL / count.max(1));
-        let min_interval = share.unwrap_or_default().max(MIN_PROBE_INTERVAL);
-        let repeat_time = last_probe + interval.clamp(min_interval, MAX_PROBE_INTERVAL);
+        let min_interval = MIN_PROBE_INTERVAL.max(self.get_probe_backoff() / 2);
+        let repeat_time = last_probe + interval.min(MAX_PROBE_INTERVAL).max(min_interval);
         repeat_time.max(self.credits.silence_start + timeout)
     }
 }

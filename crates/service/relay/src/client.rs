@@ -1,10 +1,11 @@
 //! A client's end of the relay layer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use flushline_protocol::{
     ClientEnvelope, ClientId, ClientMessage, ClusterMap, RelayPath, RelayPayload, ReplicaId,
-    ServerMessage, Timestamp,
+    ServerMessage, ShardId, Timestamp,
 };
 
 use crate::RelayConfig;
@@ -36,14 +37,16 @@ impl ClientRelay {
     }
 
     /// Returns the first relay and the envelope, or `None` if `message` goes directly to `server`.
+    /// `search_delay` postpones the path search that follows an unanswered query.
     pub fn wrap_message(
         &mut self,
         now: Timestamp,
         server: ReplicaId,
         message: &ClientMessage,
+        search_delay: Duration,
     ) -> Option<(ReplicaId, ClientMessage)> {
         match message {
-            ClientMessage::FindLeader => self.selector.expect_answer(now, server),
+            ClientMessage::FindLeader => self.selector.expect_answer(now + search_delay, server),
             ClientMessage::Request(_) => self.selector.monitor_relay(now, server),
             ClientMessage::Relay(_) | ClientMessage::ReportLink(_) => return None,
             _ => {}
@@ -104,6 +107,11 @@ impl ClientRelay {
     /// Call it when no operation is pending.
     pub fn end_searches(&mut self, now: Timestamp) {
         self.selector.end_searches(now);
+    }
+
+    /// Call it when `shard` has a new leader, whose predecessor then needs no path.
+    pub fn end_shard_searches(&mut self, shard: ShardId) {
+        self.selector.end_shard_searches(shard);
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {

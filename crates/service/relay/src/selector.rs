@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_faults::Mutant;
-use flushline_protocol::{BadLink, ClusterMap, RelayPath, RelayPayload, ReplicaId, Timestamp};
+use flushline_protocol::{
+    BadLink, ClusterMap, RelayPath, RelayPayload, ReplicaId, ShardId, Timestamp,
+};
 
 use crate::answer_timeout::AnswerTimeout;
 use crate::group_relay::GroupRelay;
@@ -242,6 +244,12 @@ impl PathSelector {
             self.relays.iter_mut().for_each(GroupRelay::end_probe);
             self.next_deadline = now;
             self.advance(now);
+        }
+    }
+
+    pub fn end_shard_searches(&mut self, shard: ShardId) {
+        for member in self.layout.map().list_members(shard) {
+            self.entries.entry(member).and_modify(|entry| entry.state = State::Idle);
         }
     }
 

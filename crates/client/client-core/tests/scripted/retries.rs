@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Output, Route, select_shard};
 use flushline_protocol::{
-    ClientEvent, ClientId, Durability, Errno, InodeId, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS,
-    Operation, Outcome, Refusal, ReplyMode, Request, ServerMessage, ShardId, Success,
+    ClientEvent, ClientId, ClientMessage, Durability, Errno, InodeId, Lsn,
+    MAX_UNACKNOWLEDGED_MUTATIONS, Operation, Outcome, Refusal, ReplyMode, Request, ServerMessage,
+    ShardId, Success,
 };
 
 use crate::fixture::*;
@@ -77,7 +78,7 @@ fn broken_connection_to_a_follower_is_subscribed_again() {
 
 #[test]
 fn a_process_with_fewer_initial_credits_polls_a_stopped_replica_less_often() {
-    for (initial_credit_count, expected_counts) in [(1024, 50..120), (5, 15..25), (0, 3..6)] {
+    for (initial_credit_count, expected_counts) in [(1024, 50..120), (3, 12..20), (0, 1..4)] {
         let mut fixture = Fixture::new();
         fixture.initial_credit_count = Some(initial_credit_count);
         fixture.submit_sync(build_read(0));
@@ -89,7 +90,9 @@ fn a_process_with_fewer_initial_credits_polls_a_stopped_replica_less_often() {
             fixture.now = fixture.now + Duration::from_millis(1);
             fixture.core.advance(fixture.now);
             attempt_count += std::iter::from_fn(|| fixture.core.poll_output())
-                .filter(|output| matches!(output, Output::Send { route: to, .. } if *to == route))
+                .filter(|output| {
+                    *output == Output::Send { route, message: ClientMessage::FindLeader }
+                })
                 .count();
         }
         assert!(
@@ -97,6 +100,31 @@ fn a_process_with_fewer_initial_credits_polls_a_stopped_replica_less_often() {
             "{initial_credit_count}: {attempt_count}"
         );
     }
+}
+
+#[test]
+fn a_process_without_initial_credits_postpones_its_probes_and_path_searches() {
+    let [few, many] = [1024, 0].map(|initial_credit_count| {
+        let mut fixture = Fixture::new();
+        fixture.initial_credit_count = Some(initial_credit_count);
+        fixture.submit_sync(build_read(0));
+        let [_] = fixture.take_requests();
+        // The probes and pings in each of three seconds without an answer.
+        [(); 3].map(|()| {
+            let count_messages = |_| {
+                fixture.now = fixture.now + Duration::from_millis(1);
+                fixture.core.advance(fixture.now);
+                let outputs = std::iter::from_fn(|| fixture.core.poll_output());
+                outputs.filter(is_control_message).count()
+            };
+            (0..1000).map(count_messages).sum::<usize>()
+        })
+    });
+    assert!(few[0] > 20 && many[0] == 0 && many[2] > 6, "{few:?} and {many:?}");
+}
+
+fn is_control_message<T>(output: &Output<T>) -> bool {
+    matches!(output, Output::Send { message, .. } if !matches!(message, ClientMessage::Request(_)))
 }
 
 #[test]
