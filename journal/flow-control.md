@@ -68,6 +68,18 @@ Ten VMs ran the unchanged campaign at once, shortly before 366082a. **Five passe
 The profile of a saturated machine is flat, and 16% of it is `sendto`. What is missing there is capacity. The few timeouts that we
 traced under overload were nearly all transactions that met three or more failovers in a row.
 
+### Ten more VMs
+
+At c1fe9f84, built with mutants, ten 8-core VMs ran the unchanged nightly with seeds 1 to 10. **Four passed.** No run had a timeout.
+
+| VMs | Load offered | Refused | Dropped by late load processes | CPU, s | Spurious elections |
+|---|---|---|---|---|---|
+| 3 | 99.9% | 0 | 4,700 to 8,400 | 839 to 901 | 0 to 1 |
+| 1 | 99% | 30,000 | 55,000 | 1,118 | 1 |
+| 6 | 87.8 to 96.2% | 121,000 to 185,000 | 207,000 to 1,068,000 | 1,040 to 1,164 | 0 to 4 |
+
+Most of the missing load was never submitted. Each of the six load processes needs a third of a core, and with 30 runnable threads it gets a quarter.
+
 ## The whole machine
 
 `machine-overload.toml` on 8 cores, with 12 shards and 3,000 clients. No run had a timeout.
