@@ -47,6 +47,10 @@ stopped at the first key without a good copy. A repair now splits its range at t
 converge on the intersection. Last, a discard took only one replica's survivors. Two replicas with damage in different runs lose
 nothing together, so it now takes the survivors of all.
 
+A test that crashes the store after each step of a discard then lost all survivors of its range. A repair drops its blocks before
+the checkpoint of its corrections, and the manifest distrusts the range meanwhile, which is harmless only while a peer has a copy.
+A discard now waits for that checkpoint, so on a disk without room for one it waits for space.
+
 `fsck --repair` refused directories with two names and cycles, which a rollback of one shard leaves after a rename. It now removes
 such entries, but only once no other correction remains: a stale parent pointer can show a cycle that the entries do not have.
 

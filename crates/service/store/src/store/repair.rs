@@ -10,7 +10,8 @@
 //!    put or a delete to the memtable for each difference.
 //! 3. After the last page, the tree drops the damaged blocks. Until a checkpoint holds the
 //!    corrections, every manifest lists the range as suspect, so after a crash it is repaired again
-//!    before it is read. Waiting for that checkpoint instead could deadlock on a full disk.
+//!    before it is read. Waiting for that checkpoint instead could deadlock on a full disk. A discard
+//!    does wait, because no peer could repeat its repair.
 //!
 //! Blocks with overlapping ranges are repaired and dropped together: dropping only a
 //! newer one could expose an outdated record if the older one became readable again.
@@ -69,6 +70,8 @@ struct DamagedRange {
     kind: DamageKind,
     /// The parts of `keys` that are not compared yet. Never empty.
     pending: VecDeque<KeyRange>,
+    /// Whether a part was compared with the store's own survivors.
+    is_discarded: bool,
 }
 
 /// Each kind includes those before it.
@@ -94,6 +97,8 @@ struct Page {
     keys: KeyRange,
     lsn: Lsn,
     records: VecDeque<(Vec<u8>, Vec<u8>)>,
+    /// The last page of a discarded range stays until a checkpoint holds the corrections.
+    awaits_checkpoint: bool,
 }
 
 impl Repairs {
@@ -183,7 +188,7 @@ impl Repairs {
             kind = kind.max(other.kind);
         }
         let pending = [keys.clone()].into();
-        self.ranges.push_back(DamagedRange { keys, blocks, kind, pending });
+        self.ranges.push_back(DamagedRange { keys, blocks, kind, pending, is_discarded: false });
     }
 
     fn remove_range(&mut self, index: usize) -> DamagedRange {
@@ -397,6 +402,11 @@ impl Store {
         let Some(Fetch { written_keys, page: Some(page), .. }) = &mut self.repairs.fetch else {
             unreachable!("has_repair_work requires a page");
         };
+        if page.awaits_checkpoint {
+            let blocks = self.repairs.remove_range(0).blocks;
+            self.drop_blocks(&blocks);
+            return Ok(());
+        }
         let Page { keys: KeyRange { start: next_key, end }, records, .. } = page;
         let (mut corrections, mut record_count) = (WriteBatchBuilder::default(), 0);
         let mut correct_record = |key: &[u8], value: Option<&[u8]>| {
@@ -434,11 +444,17 @@ impl Store {
     }
 
     fn finish_page(&mut self, page_end: KeyBound) {
-        self.repairs.fetch = None;
-        let pending = &mut self.repairs.ranges[0].pending;
+        let mut fetch = self.repairs.fetch.take();
+        let DamagedRange { pending, is_discarded, .. } = &mut self.repairs.ranges[0];
         match page_end {
             KeyBound::Before(key) if pending[0].end.is_above(&key) => pending[0].start = key,
             _ if pending.len() > 1 => _ = pending.pop_front(),
+            _ if *is_discarded => {
+                let page = fetch.as_mut().and_then(|fetch| fetch.page.as_mut());
+                page.expect("the fetch has the finished page").awaits_checkpoint = true;
+                self.repairs.fetch = fetch;
+                self.repairs.awaited_checkpoint = self.checkpoint_corrections();
+            }
             _ => {
                 let DamagedRange { keys, blocks, .. } = self.repairs.remove_range(0);
                 let checkpointed_count = self.checkpoint_corrections();
@@ -489,6 +505,6 @@ impl Page {
         let is_valid = !keys.is_empty()
             && records.iter().all(|(key, _)| keys.contains(key))
             && records.iter().is_sorted_by(|left, right| left.0 < right.0);
-        is_valid.then_some(Self { keys, lsn, records })
+        is_valid.then_some(Self { keys, lsn, records, awaits_checkpoint: false })
     }
 }

@@ -343,6 +343,24 @@ fn snapshot_carries_exactly_the_survivors_and_its_receiver_keeps_them() {
 }
 
 #[test]
+fn crash_at_any_step_of_a_discard_loses_no_survivor() {
+    let mut store = load_store_with_damaged_run();
+    let readable_keys = list_readable_keys(&mut store);
+    // The checkpoint of the corrections is then slower than the commit of a manifest.
+    let mut batch = WriteBatchBuilder::default();
+    readable_keys.iter().skip(50).for_each(|key| batch.put(&key.to_be_bytes(), &VALUE));
+    crate::fixture::apply_batch(&mut store.store, batch);
+    while store.store.get_integrity_status().damaged_count > 0 {
+        _ = store.store.run_discard_step(&KeyRange::default(), &[]);
+        store.run_step().unwrap();
+        let mut reopened = open_and_replay(store.device.clone());
+        run_scrub(&mut reopened);
+        reopened.run_until_idle().unwrap();
+        assert_eq!(list_keys(&mut discard_and_reopen(reopened, &[])).unwrap(), readable_keys);
+    }
+}
+
+#[test]
 fn discard_exposes_no_outdated_record_and_keeps_those_that_lookups_return() {
     let mut store = load_store_with_damaged_run();
     let mut is_readable = |key: &u64| store.retry_read(|it| it.get(&key.to_be_bytes())).is_ok();

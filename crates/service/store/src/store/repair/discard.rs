@@ -63,11 +63,17 @@ impl Store {
         }
         let lsn = self.applied_position().lsn;
         self.repairs.ranges.swap(0, index);
+        self.repairs.ranges[0].is_discarded = true;
         self.repairs.ranges[0].pending.swap(0, part_index);
         self.repairs.fetch = Some(Fetch {
             request: RangeRequest { keys: keys.clone(), min_lsn: lsn },
             written_keys: Default::default(),
-            page: Some(Page { keys, lsn, records: records.into_iter().collect() }),
+            page: Some(Page {
+                keys,
+                lsn,
+                records: records.into_iter().collect(),
+                awaits_checkpoint: false,
+            }),
         });
         Ok(false)
     }
