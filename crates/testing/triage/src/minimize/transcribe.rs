@@ -17,8 +17,8 @@ use flushline_sim::{InputTrace, RunInput};
 
 use crate::minimize::script::{Command, Script, ScriptStep, Word};
 
-/// The targets of a network fault, and its command.
-type NetworkFault = (Vec<ReplicaId>, String);
+/// The targets of a network fault, its command, and the id of its rules.
+type NetworkFault = (Vec<ReplicaId>, String, u64);
 
 #[derive(Default)]
 struct Transcriber {
@@ -138,10 +138,10 @@ impl Transcriber {
             RunInput::Action(Action::SetNetworkRules(rules)) => {
                 let faults = translate_network_rules(&rules);
                 let previous_faults = std::mem::replace(&mut self.network_faults, faults.clone());
-                for (replicas, _) in previous_faults.difference(&faults) {
+                for (replicas, ..) in previous_faults.difference(&faults) {
                     self.add_fault(replicas, "restore-network");
                 }
-                for (replicas, text) in faults.difference(&previous_faults) {
+                for (replicas, text, _) in faults.difference(&previous_faults) {
                     self.add_fault(replicas, text);
                 }
             }
@@ -290,15 +290,15 @@ fn translate_action(action: &Action) -> Option<String> {
 /// The scheduler gives one fault a rule for each direction and for each kind of peer.
 fn translate_network_rules(rules: &[NetworkRule]) -> BTreeSet<NetworkFault> {
     let mut faults = BTreeMap::<_, Vec<_>>::new();
-    for rule in rules {
+    for rule in rules.iter().filter(|rule| rule.message_type.is_none()) {
         if let (EndpointSet::Replicas(targets), peer) | (peer, EndpointSet::Replicas(targets)) =
             (&rule.from, &rule.to)
         {
             let effect = (rule.loss_percent, rule.duplicate_percent, rule.max_delay.as_millis());
-            faults.entry((targets, effect)).or_default().push((peer, *peer == rule.to));
+            faults.entry((rule.id, targets, effect)).or_default().push((peer, *peer == rule.to));
         }
     }
-    let faults = faults.into_iter().map(|((targets, effect), links)| {
+    let faults = faults.into_iter().map(|((id, targets, effect), links)| {
         let affects_clients = links.iter().any(|(peer, _)| **peer == EndpointSet::Clients);
         let is_within_shard =
             links.iter().any(|(peer, _)| matches!(peer, EndpointSet::ShardPeers(_)));
@@ -320,9 +320,21 @@ fn translate_network_rules(rules: &[NetworkRule]) -> BTreeSet<NetworkFault> {
                 format_flag(!affects_clients, " --peers-only")
             ),
         };
-        (targets.clone(), text)
+        (targets.clone(), text, id)
     });
-    faults.collect()
+    faults.chain(rules.iter().filter_map(translate_typed_rule)).collect()
+}
+
+/// Returns `None` unless `rule` drops or duplicates one type of message that its targets send.
+fn translate_typed_rule(rule: &NetworkRule) -> Option<NetworkFault> {
+    let EndpointSet::Replicas(targets) = &rule.from else { return None };
+    let message_type = rule.message_type.as_ref()?;
+    let text = if rule.loss_percent > 0 {
+        format!("drop {message_type}{}", format_option("count", rule.max_message_count))
+    } else {
+        format!("duplicate {message_type} --max-delay-ms {}", rule.max_delay.as_millis())
+    };
+    Some((targets.clone(), text, rule.id))
 }
 
 #[cfg(test)]
