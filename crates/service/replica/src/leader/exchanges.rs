@@ -145,8 +145,11 @@ impl Exchanges {
     /// Asks `sender`, which acts as a leader, for its term unless it is the known leader. Trusting
     /// it outright would let a deposed leader and its successor trigger retransmissions in turn,
     /// each of which causes more.
-    pub fn verify_sender(&self, host: &mut Host, sender: ReplicaId) {
-        if self.hints.get(&sender.shard).and_then(|hint| hint.leader) != Some(sender.index) {
+    ///
+    /// A known leader that `has_restarted` has a new term, and has lost the earlier queries.
+    pub fn verify_sender(&self, host: &mut Host, sender: ReplicaId, has_restarted: bool) {
+        let known_leader = self.hints.get(&sender.shard).and_then(|hint| hint.leader);
+        if has_restarted || known_leader != Some(sender.index) {
             host.gate.send_leader_query(sender);
         }
     }

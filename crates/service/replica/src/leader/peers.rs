@@ -48,7 +48,8 @@ impl Leader {
         from: ReplicaId,
         message: TransactionMessage,
     ) {
-        self.exchanges.verify_sender(host, from);
+        let has_restarted = matches!(message, TransactionMessage::QueryKnownLsn);
+        self.exchanges.verify_sender(host, from, has_restarted);
         self.exchanges.record_message(from.shard, host.now);
         self.scheduler.wake_waiters(Wait::Pong(from.shard));
         let (is_overloaded, detector) =

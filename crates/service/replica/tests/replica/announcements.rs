@@ -4,8 +4,8 @@ use flushline_protocol::*;
 use flushline_replica::Input;
 use flushline_store::StoreConfig;
 
-use crate::build_name;
 use crate::fixture::{Cluster, build_request};
+use crate::{assert_succeeded, build_name};
 
 #[test]
 fn probe_is_answered_at_once_and_again_at_the_election() {
@@ -38,4 +38,26 @@ fn relay_delay_postpones_probes_and_retransmissions_between_shards() {
         (cluster.probe_count, cluster.transaction_messages.len())
     });
     assert_eq!(counts, [(0, 1), (1, 1), (1, 2)]);
+}
+
+#[test]
+fn a_restarted_leader_gets_the_unanswered_messages_before_the_next_probe() {
+    let mut cluster = Cluster::start(2);
+    cluster.is_dropped = |_| true;
+    let (name, id) = (build_name("remote"), InodeId::new(ShardId(1), 10));
+    let mkdir = Operation::Mkdir { parent: InodeId::ROOT, name, id, mode: 0o755 };
+    cluster.send_request(build_request(1, 1, mkdir));
+    cluster.run_for(Duration::from_secs(2));
+    let probe_count = cluster.probe_count;
+    while cluster.probe_count == probe_count {
+        cluster.run_for(Duration::from_millis(1));
+    }
+    cluster.is_dropped = |_| false;
+    cluster.restore_disk(1, cluster.copy_disk(1));
+    let mut answers = Vec::new();
+    while !cluster.get_status(1).is_serving {
+        answers.extend(cluster.run_for(Duration::from_millis(1)));
+    }
+    answers.extend(cluster.run_for(Duration::from_millis(10)));
+    assert_succeeded(&answers);
 }
