@@ -3,12 +3,14 @@
 //! A deferred call is evaluated again after each mutation that changes what it observed. Equal calls
 //! share their results, so many waiters on one directory cost as much as one.
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 
 use flushline_history::Completion;
 use flushline_protocol::{Credentials, Lsn, Operation, RequestId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::page_changes::{PageChange, undo_page_changes};
 use super::results::{Mismatch, compare_replies, evaluate_request};
 use super::shard_model::{Execution, ShardModel};
 use crate::Rule;
@@ -23,10 +25,16 @@ struct Writer {
     provisional: Option<Timestamp>,
 }
 
+enum Expected {
+    Whole(Box<Completion>),
+    /// The page of a stripe, which differs from that of the next version by this change.
+    Preceding(PageChange),
+}
+
 struct Version {
     lsn: Lsn,
     writer: Writer,
-    expected: Completion,
+    expected: Expected,
     footprint: Footprint,
 }
 
@@ -53,6 +61,18 @@ fn to_key(request: &Request) -> (Credentials, Operation) {
 impl DeferredCall {
     fn get_footprint(&self) -> &Footprint {
         &self.versions.back().expect("a call is evaluated when it is deferred").footprint
+    }
+
+    fn build_expected(&self, index: usize) -> Cow<'_, Completion> {
+        let mut changes = Vec::new();
+        for version in self.versions.range(index..) {
+            match &version.expected {
+                Expected::Preceding(change) => changes.push(change),
+                Expected::Whole(whole) if changes.is_empty() => return Cow::Borrowed(whole),
+                Expected::Whole(whole) => return Cow::Owned(undo_page_changes(whole, &changes)),
+            }
+        }
+        unreachable!("the last version is whole")
     }
 
     fn list_observed(&self) -> impl Iterator<Item = Option<Object>> {
@@ -140,6 +160,13 @@ impl DeferredReads {
         // No reply is right for a read that needs another shard.
         let expected = evaluate_request(model, &[], &call.request, false, &mut footprint)
             .unwrap_or(Completion::Lost);
+        if let Some(previous) = call.versions.back_mut()
+            && let Expected::Whole(whole) = &previous.expected
+            && let Some(change) = PageChange::compare_pages(whole, &expected)
+        {
+            previous.expected = Expected::Preceding(change);
+        }
+        let expected = Expected::Whole(expected.into());
         let previous = call.versions.back().map(|version| &version.footprint.reads);
         let (is_first, has_same_objects) = (previous.is_none(), previous == Some(&footprint.reads));
         let version = Version { lsn, writer, expected, footprint };
@@ -170,11 +197,13 @@ impl DeferredReads {
         &self,
         request: &Request,
         lsn: Lsn,
-    ) -> Result<(&Completion, &Footprint), Mismatch> {
-        let versions = &self.calls[&self.ids[&to_key(request)]].versions;
+    ) -> Result<(Cow<'_, Completion>, &Footprint), Mismatch> {
+        let call = &self.calls[&self.ids[&to_key(request)]];
+        let versions = &call.versions;
         let next_index = versions.partition_point(|version| version.lsn <= lsn);
-        let Version { expected, footprint, .. } = &versions[next_index - 1];
-        compare_replies(request, expected)?;
+        let (expected, footprint) =
+            (call.build_expected(next_index - 1), &versions[next_index - 1].footprint);
+        compare_replies(request, &expected)?;
         // A statfs waits for no mutation.
         for later in versions.range(next_index..).take_while(|_| !footprint.reads.is_empty()) {
             let Writer { id, prepare, provisional } = later.writer;

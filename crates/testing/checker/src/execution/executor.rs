@@ -198,7 +198,7 @@ impl Executor {
                 self.model
                     .accesses
                     .record_reads(Access { lsn, request: request.id, time }, footprint);
-                self.stripes.add_read(request, expected);
+                self.stripes.add_read(request, &expected);
             }
             Err(mismatch) => self.verdicts.report_mismatch(mismatch),
         }

@@ -21,6 +21,7 @@ mod lookahead;
 mod mutations;
 mod notices;
 mod own_writes;
+mod page_changes;
 mod path_changes;
 mod reads;
 mod results;
