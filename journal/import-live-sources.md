@@ -30,3 +30,18 @@ parent has not appeared are sorted, so an ordered listing still streams.
 
 Omitting a directory for one wrong time would drop its whole subtree, so a directory loses only the attribute. Errors of the
 whole source, such as a lost connection, still end the import, because a finished import cannot be resumed.
+
+## Measurement
+
+The source had 200,000 stable files in 200 directories on tmpfs. One thread created, removed, renamed and linked other entries, and
+changed their kinds. The cluster had 2 shards of 3 replicas, in a debug build on 24 shared cores. Every import finished at its first
+attempt with exit code 5 and all stable files, and `fsck` was clean.
+
+| Seed | Changes per second | Time | Omissions |
+|---|---|---|---|
+| 1 | 1,000 | 2.4 s | 12 |
+| 2 | 1,000 | 3.2 s | 20 |
+| 3 | 999 | 3.9 s | 45 |
+| 4 | 5,394 | 4.3 s | 114 |
+
+An earlier run of each seed took 3.8 to 4.3 s and ended alike.

@@ -19,3 +19,5 @@ after its repetition had connected, and ended the deployment; the newest connect
 Seeds 1 to 200 found two more. A killed `rebalance` had stored its moves without sending them, and its repetition waited for
 moves that no agent knew of (seeds 30 and 150). The commit of a killed `add-shards` arrived after its repetition had read the
 state, which then failed instead of continuing.
+
+With all these fixes and those of [lost records](lost-records.md), seeds 1 to 200 all ended healthy at their first attempt. Five processes of a debug build took 7 minutes on 24 shared cores.
