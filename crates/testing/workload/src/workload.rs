@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::generator::{Effect, Generator, Submission, build_fsync};
 use crate::group::{ClientGroup, Submitter, build_groups};
-use crate::lateness::LatenessMonitor;
 use crate::paths::PathAction;
 use crate::resolutions::Resolutions;
 use crate::schedule::ScheduleEvent;
+use crate::schedule_lag::ScheduleLagMonitor;
 use crate::targets::Targets;
 use crate::workers::{RETRY_DELAY, Workers};
 use crate::{
@@ -125,7 +125,7 @@ pub struct Workload {
     /// When they subscribe.
     subscription_time: Timestamp,
     evicted_clients: Vec<ClientId>,
-    lateness_monitor: LatenessMonitor,
+    lag_monitor: ScheduleLagMonitor,
     /// Arrivals that were due before this time are dropped and counted.
     min_arrival_time: Timestamp,
     counts: LoadCounts,
@@ -161,7 +161,7 @@ impl Workload {
             unsubscribed_watchers: Vec::new(),
             subscription_time: Timestamp(0),
             evicted_clients: Vec::new(),
-            lateness_monitor: LatenessMonitor::default(),
+            lag_monitor: ScheduleLagMonitor::default(),
             min_arrival_time: Timestamp(0),
             counts: LoadCounts::default(),
             results: Vec::new(),
@@ -312,8 +312,8 @@ impl Workload {
             }
         }
         let mut submissions = Vec::new();
-        let lateness = self.find_next_step().map_or(Duration::ZERO, |(due, _)| now - due);
-        if self.lateness_monitor.record_lateness(now, lateness) {
+        let lag = self.find_next_step().map_or(Duration::ZERO, |(due, _)| now - due);
+        if self.lag_monitor.record_lag(now, lag) {
             self.min_arrival_time = now;
         }
         let mut step_count = 0;
