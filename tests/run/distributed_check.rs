@@ -104,6 +104,30 @@ fn lost_history_is_inconclusive_until_it_returns() {
 }
 
 #[test]
+fn histories_of_replaced_and_added_members_are_checked_and_required() {
+    let campaign = r#"
+        cluster.shards = 1
+        namespace.files = 200
+        load = { clients = 4, ops_per_s = 200 }
+        faults = [{ kind = "power-loss", replaces_member = true, count = 3 }]
+    "#;
+    let mut remote = RemoteRun::start(Some(campaign), "");
+    let report = remote.run.wait_for_report(0);
+    for replica in (0..5).map(|index| to_replica(0, index)) {
+        for source in [Source::Server(replica), Source::Disk(replica)] {
+            let (_, path) = remote.find_stream(source).unwrap();
+            let bytes = fs::read(&path).unwrap();
+            fs::remove_file(&path).unwrap();
+            remote.check_history("", 3);
+            fs::write(&path, bytes).unwrap();
+        }
+    }
+    // A server that started for one of those checks would have appended records.
+    let history = run_command(&mut remote.run.build_command("history"), 0);
+    assert_eq!(history.lines().count() as u64, report.measurements.record_count);
+}
+
+#[test]
 fn failed_checker_restarts_from_the_history() {
     let campaign = "namespace.files = 1000\nload = { clients = 8, ops_per_s = 300 }\n\
                     [[phases]]\nduration_s = 10";

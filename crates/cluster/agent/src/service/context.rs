@@ -54,7 +54,8 @@ impl MachineContext {
             && self.get_state().machines[self.machine_index].is_server()
     }
 
-    /// Whether a campaign has asked the agents to replace a member.
+    /// Whether a campaign has asked the agents to replace a member. A finished run that is reopened
+    /// for its files still has that request, but has started no server.
     pub(super) fn rebuilds_for_campaign(&self) -> bool {
         let machines = &self.get_state().machines;
         !self.is_detached.load(Ordering::Relaxed)
@@ -62,6 +63,7 @@ impl MachineContext {
             && machines
                 .iter()
                 .any(|machine| !machine.requested_replicas.is_disjoint(&machine.replicas))
+            && *self.stores_state.lock()
     }
 
     pub(super) fn is_removed(&self) -> bool {
