@@ -100,7 +100,7 @@ The leader's thread is still the limit, and no function has more than 5% of it a
 Three alternating runs on an idle VM gave 192,000, 202,000 and 193,000 creates/s at `16b26a0`, and 223,000, 204,000 and 210,000 at
 `980de81`. Applying 4,096 entries per iteration instead of 1,024 gave 216,000. The leader's thread has 12% in `memmove`, 11% in the index
 of unsaved writes, 3% in the memtable, and no other function above 3%. So one log entry and one index update for a batch could gain an
-estimated fifth, and not the factor of 2.4 that is missing. It was not built.
+estimated fifth, and not the factor of 2.4 that is missing. A [prototype](speed-targets.md#creates-on-one-shard) gained 7 to 16%.
 
 `saturation.toml` at 1,000,000 operations/s for 6 s served 776,000/s at `16b26a0` and 808,000/s at `980de81`, in one `inconclusive` run each.
 Servers, load processes and the agent then need 38 µs per operation, which limits 32 cores to 840,000/s even without the checker.

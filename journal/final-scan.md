@@ -130,5 +130,5 @@ of a busy machine. In million files a second on one thread, with `measure_load 6
 | Also overlapping copies for varints, and fewer divisions for dates; not kept | 2.7, 2.9, 4.2, 5.4 |
 
 The healthy p99 of 50 ms and the net latency of 2 s are missed. On one two-core server, the server's threads took 12% of the machine,
-its reader threads 6%, and the network tunnel 14%. We did not build warm followers: with a Zipf exponent of 0.99 over
-all directories, we estimate that most misses are of blocks that no earlier leader has read either.
+its reader threads 6%, and the network tunnel 14%. [speed-targets.md](speed-targets.md) measures
+warm followers, and the scan and the replay by themselves.

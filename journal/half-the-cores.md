@@ -65,8 +65,8 @@ The full nightly with seeds 201 to 203, alternating on one VM, with `taskset` fo
 
 **Both targets are missed.** The cost is 60 to 61% of that of `16b26a0`, within the latency targets. On 6 cores the nightly passes three
 times in a row, but its load takes 91 s and most of the check follows it. The whole run needs about 575 CPU seconds, or 96 s of 6 cores.
-A pass there needs a fast host: on a slow one, an earlier build cost 138 µs and was `inconclusive`. The operations behind the net
-latencies above 1 s were not traced.
+A pass there needs a fast host: on a slow one, an earlier build cost 138 µs and was `inconclusive`. [speed-targets.md](speed-targets.md) has
+further designs, and traces the net latencies above 1 s.
 
 ## What failed
 

@@ -63,8 +63,8 @@ The *hot load* is the reduced nightly for 6 s without faults, with 20,000 files,
 
 `flushline sim campaigns/nightly.toml` passes with the final code. For seeds 1 to 3 the slowest operation takes 2.01, 2.17 and 1.32 s
 net, and 3.7, 4.0 and 4.2 s with its own outages. A build that still let any waiter wound a transaction with three participants had
-1.16 s with seed 1, but [failed the rename storm](#what-failed), and it differs in unrelated changes too. The final maxima were not
-traced. A longer timeout for such waiters might satisfy both campaigns, and was not tried.
+1.16 s with seed 1, but [failed the rename storm](#what-failed), and it differs in unrelated changes too. The final maxima are
+[two outages in series](speed-targets.md#the-slowest-operation). A longer timeout for such waiters might satisfy both campaigns, and was not tried.
 
 ## The form of parallel prepares
 
