@@ -59,3 +59,25 @@ The kernel moves a dentry during a lookup only if the rename lock is free, and r
 `stat` failed with `ESTALE` in 36 of 100 calls with two moved directories, and in 66 with three. Pausing the renaming threads was
 rejected on paper, because the mount cannot see who holds that lock. During the retry it now lists each directory below the first
 moved one and relocates its moved children. All 300 calls then succeeded.
+
+## Removed directories and stale ancestors
+
+A review found two faults that the random test cannot reach, because it neither removes a directory nor changes its depth.
+
+Another client moves a working directory up, moves its old parent out of the chroot, and removes the working directory. The
+service no longer knows the last parent, so `..` followed the old one out of the chroot. An audit also found that `fstat` of such a
+directory missed a `chmod` that preceded the removal.
+
+| Option | Result |
+|---|---|
+| Fail the getattr of the stale parent that follows | An `O_PATH` open of `..` sends none. |
+| Allow one getattr after each `opendir` | A caller can spend it on a walk, any time later. |
+| Fail every getattr of a directory that another client has removed (chosen) | `opendir` can now fail with `ESTALE` when a rename replaces the directory between its `open` and its `fstat`, so the race test repeats it once. |
+
+A directory that this mount removes keeps working. If another client exchanges it between the kernel's lookup and the removal,
+the mount takes the wrong one for removed until its next use.
+
+The kernel also refuses a rename with `EINVAL` or `ENOTEMPTY` if its dentries show one operand above the other. The lookup of the
+target now verifies those dentries, which costs requests only for a rename that the kernel is about to refuse. A sequential
+comparison with a local tree covers both faults. Of its first 24 seeds with 1,500 steps each, one had a rename whose two paths
+each needed the kernel's single retry. The test repeats such a call, as the manual advises.

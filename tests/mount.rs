@@ -10,6 +10,8 @@ mod paths;
 mod races;
 #[path = "mount/random_calls.rs"]
 mod random_calls;
+#[path = "mount/stale_dentries.rs"]
+mod stale_dentries;
 #[path = "mount/stripes.rs"]
 mod stripes;
 #[path = "mount/two_mounts.rs"]
@@ -196,8 +198,8 @@ fn second_mount_sees_each_rename_at_once_and_lists_across_pages() {
         done
         mkdir a/removed
         cd b/removed
-        rmdir ../../a/removed
-        test $(stat -c %h .) = 0",
+        rmdir ../removed
+        test $(stat -c %h .) = 0 -a .. -ef ../remote/..",
     );
     let options = "--interface mount --count 20 --outstanding 4 --mountpoint";
     run_command(

@@ -117,8 +117,9 @@ impl Call {
     fn execute_on_paths(self, paths: Vec<PathBuf>) -> CallResult {
         let execute_call = || execute_action(self.0, &paths[0], &paths[paths.len() - 1]);
         let mut result = execute_call();
-        // Linux does not retry the lookup of these calls' new name, so docs/client.md leaves that to the caller.
-        if matches!(self.0, Mkdir | Mknod | Symlink | Link)
+        // Linux retries neither the lookup of these calls' new name nor the `fstat` in `opendir`, so
+        // docs/client.md leaves that to the caller.
+        if matches!(self.0, Mkdir | Mknod | Symlink | Link | Readdir)
             && result
                 .as_ref()
                 .is_err_and(|error| error.kind() == io::ErrorKind::StaleNetworkFileHandle)

@@ -193,6 +193,28 @@ fn server_refuses_an_open_that_the_cached_mode_allows() {
     assert_eq!(output, "opened\nopened\nrefused\nrefused\n");
 }
 
+#[test]
+fn server_refuses_an_open_that_the_callers_capabilities_do_not_cover() {
+    let programs = ["setpriv", "unshare"];
+    let Some(mounts) =
+        Mounts::start_with_options(CLUSTER_OPTIONS, "--cache-timeout 600", &programs)
+    else {
+        return;
+    };
+    let output = mounts.run_script(
+        "open_for_writing() {
+            setpriv --reuid 7 \"$@\" sh -c ': >> a/file' 2>/dev/null && echo opened || echo refused
+        }
+        touch a/file
+        for mode in 666 644; do
+            chmod $mode b/file
+            open_for_writing unshare --map-root-user
+            open_for_writing --inh-caps +dac_read_search --ambient-caps +dac_read_search
+        done",
+    );
+    assert_eq!(output, "opened\nopened\nrefused\nrefused\n");
+}
+
 /// Threads of low priority share a busy core, so the kernel applies their replies late.
 #[test]
 fn late_reply_to_another_thread_hides_no_change() {

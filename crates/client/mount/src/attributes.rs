@@ -2,7 +2,7 @@
 //!
 //! The kernel still refers to such an inode if it is a working directory, an open directory or
 //! FIFO, or was deleted after its lookup. As on a local filesystem, it keeps its attributes, has
-//! no links, and can be changed.
+//! no links, and can be changed. A directory that another client has removed is stale instead.
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;

@@ -96,9 +96,12 @@ pub(crate) fn read_credentials(request: &Request) -> Credentials {
 
 /// The service knows no capabilities. It treats the open of a caller that may have one to override
 /// permissions as root's, so that the kernel's check decides.
-pub(crate) fn read_open_credentials(request: &Request) -> Credentials {
+pub(crate) fn read_open_credentials(request: &Request, access_mask: u8) -> Credentials {
     let (credentials, status) = read_caller(request);
-    if status.lacks_permission_override() { credentials } else { Credentials::default() }
+    let may_override = status
+        .has_permission_override(access_mask == libc::R_OK as u8)
+        .is_none_or(|has_override| has_override && ThreadId::from(request).has_uid_map_of_mount());
+    if may_override { Credentials::default() } else { credentials }
 }
 
 fn read_caller(request: &Request) -> (Credentials, ThreadStatus) {

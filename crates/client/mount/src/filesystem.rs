@@ -24,6 +24,7 @@ use crate::convert::{
     BLOCK_BYTES, GENERATION, read_credentials, read_open_credentials, to_bytes, to_changes,
     to_file_attr, to_file_kind, to_inode, to_location, to_saved_attributes,
 };
+use crate::open::to_access_mask;
 use crate::requests::Target;
 use crate::state::MountState;
 
@@ -110,9 +111,13 @@ impl Filesystem {
         reply: ReplyEmpty,
         build_operation: fn(InodeId, Name) -> Operation,
     ) {
-        let (client, location) = (self.get_client(request), to_location(parent, name));
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let location = to_location(parent, name);
         self.spawn_empty(request, Target::Name, reply, async move {
-            client.execute(build_operation(to_inode(parent), location?.name)).await
+            let location = location?;
+            client.execute(build_operation(to_inode(parent), location.name.clone())).await?;
+            state.lock_tables().nodes.record_removal(&location);
+            Ok(())
         });
     }
 
@@ -376,7 +381,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let (state, thread) = (self.state.clone(), request.into());
-        let client = state.get_client(read_open_credentials(request));
+        let client = state.get_client(read_open_credentials(request, to_access_mask(flags)));
         let operation = async move { state.open_file(&client, thread, node, flags).await };
         self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
             let Some(handle) = handle else { return reply.error(fuser::Errno::ESTALE) };
@@ -461,7 +466,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let state = self.state.clone();
-        let client = state.get_client(read_open_credentials(request));
+        let client = state.get_client(read_open_credentials(request, libc::R_OK as u8));
         let operation = async move { state.open_directory(&client, node).await };
         self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
             reply.opened(handle, FopenFlags::empty());

@@ -45,6 +45,18 @@ impl MountState {
         thread: ThreadId,
         location: Location,
     ) -> Result<Option<Attributes>, Error> {
+        let result = self.resolve_entry(thread, location.clone()).await;
+        if matches!(result, Err(Error::Errno(Errno::ENOENT))) {
+            self.lock_tables().nodes.record_absence(&location);
+        }
+        result
+    }
+
+    async fn resolve_entry(
+        &self,
+        thread: ThreadId,
+        location: Location,
+    ) -> Result<Option<Attributes>, Error> {
         if let Some(attributes) = self.repeat_last_lookup(thread, &location) {
             return Ok(Some(attributes));
         }
@@ -53,6 +65,12 @@ impl MountState {
             self.run_deferred_checks(thread).await;
         }
         let source = self.find_rename_source(thread, &location);
+        if let Some(source) = &source
+            && let Some((node, parent)) = self.find_stale_ancestor(source, &location).await?
+        {
+            self.lock_tables().relocate_before_retry(thread, node, parent);
+            return Ok(None);
+        }
         let client = self.get_root_client();
         // A symlink's target is read now, because the link may be replaced before the readlink.
         let (attributes, symlink_target) = loop {
@@ -121,6 +139,7 @@ impl MountState {
         let tables = &mut *self.lock_tables();
         let source = tables.rename_sources.remove(&thread).filter(|source| source.location == from);
         let inode = source.map_or(moved_inode, |source| source.inode);
+        tables.nodes.record_removal(&to);
         tables.nodes.set_location(to_node(inode), to);
         tables.yield_rename_lock(thread);
         Ok(())
@@ -139,6 +158,36 @@ impl MountState {
             sources.insert(thread, source.clone());
         }
         Some(source)
+    }
+
+    /// The kernel refuses a rename if, by its dentries, one operand is an ancestor of the other.
+    /// Returns a directory between them that another client has moved, and its new parent.
+    async fn find_stale_ancestor(
+        &self,
+        source: &RenameSource,
+        target: &Location,
+    ) -> Result<Option<(INodeNo, INodeNo)>, Error> {
+        let directories: Vec<_> = {
+            let nodes = &self.lock_tables().nodes;
+            let target_pair = nodes.find_directory(target).zip(Some(source.location.parent));
+            [(to_node(source.inode), target.parent)]
+                .into_iter()
+                .chain(target_pair)
+                .filter(|&(operand, descendant)| nodes.is_ancestor_of(operand, descendant))
+                .flat_map(|(operand, descendant)| {
+                    nodes.list_ancestors(descendant).take_while(move |node| *node != operand)
+                })
+                .collect()
+        };
+        for node in directories {
+            let parent = self.get_root_client().lookup_parent(to_inode(node)).await;
+            if let Some(parent) = ignore_missing(parent)?.map(to_node)
+                && self.lock_tables().nodes.get_parent(node) != Some(parent)
+            {
+                return Ok(Some((node, parent)));
+            }
+        }
+        Ok(None)
     }
 
     async fn is_current(&self, source: &RenameSource) -> Result<bool, Error> {

@@ -25,6 +25,8 @@ pub(crate) struct Node {
     location: Option<Location>,
     /// Whether the kernel may have refused to move the directory's dentry to `location`.
     pub is_location_uncertain: bool,
+    /// Whether this mount has removed the directory, so that `location` was its last one.
+    pub is_location_final: bool,
     pub last_attributes: Attributes,
     pub kernel_attributes: KernelAttributes,
     pub symlink_target: Option<Bytes>,
@@ -38,6 +40,7 @@ impl Node {
             lookup_count: 0,
             location: None,
             is_location_uncertain: false,
+            is_location_final: false,
             last_attributes: attributes,
             kernel_attributes: KernelAttributes::default(),
             symlink_target: None,
@@ -78,11 +81,15 @@ impl NodeTable {
     }
 
     pub fn is_ancestor_of(&self, id: INodeNo, descendant: INodeNo) -> bool {
+        self.list_ancestors(descendant).any(|node| node == id)
+    }
+
+    /// Starts with `id` itself.
+    pub fn list_ancestors(&self, id: INodeNo) -> impl Iterator<Item = INodeNo> {
         // Locations from different times can form a cycle.
         let mut visited = FxHashSet::default();
-        std::iter::successors(Some(descendant), |node| self.get_parent(*node))
-            .take_while(|node| visited.insert(*node))
-            .any(|node| node == id)
+        std::iter::successors(Some(id), |node| self.get_parent(*node))
+            .take_while(move |node| visited.insert(*node))
     }
 
     pub fn find_directory(&self, location: &Location) -> Option<INodeNo> {
@@ -127,11 +134,23 @@ impl NodeTable {
         self.clear_location(id);
         match self.nodes.get_mut(&id) {
             Some(node) if node.last_attributes.kind == FileKind::Directory => {
-                node.location = Some(location.clone());
+                (node.location, node.is_location_final) = (Some(location.clone()), false);
                 self.directories.insert(location, id)
             }
             _ => self.directories.remove(&location),
         };
+    }
+
+    /// Records that the kernel was shown no entry at `location`.
+    pub fn record_absence(&mut self, location: &Location) {
+        self.directories.remove(location);
+    }
+
+    /// Records that this mount has removed or replaced what `location` referred to.
+    pub fn record_removal(&mut self, location: &Location) {
+        if let Some(node) = self.find_directory(location).and_then(|id| self.get_node(id)) {
+            node.is_location_final = true;
+        }
     }
 
     fn clear_location(&mut self, id: INodeNo) {

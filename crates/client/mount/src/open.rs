@@ -108,7 +108,7 @@ impl MountState {
     }
 }
 
-fn to_access_mask(flags: OpenFlags) -> u8 {
+pub(crate) fn to_access_mask(flags: OpenFlags) -> u8 {
     if flags.0 & EXECUTE_FLAG != 0 {
         return libc::X_OK as u8;
     }

@@ -1,7 +1,7 @@
 //! The threads that call into the mount.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, read_to_string};
 use std::sync::LazyLock;
 
 use flushline_client_core::RecentMap;
@@ -54,6 +54,12 @@ impl ThreadId {
         ThreadStatus(String::from_utf8_lossy(&text).into_owned())
     }
 
+    /// Any user has all capabilities in a user namespace of its own, but only over the ids that it maps.
+    pub fn has_uid_map_of_mount(self) -> bool {
+        let uid_map = self.open_proc_file("uid_map").and_then(|file| read_to_string(file).ok());
+        uid_map == fs::read_to_string("/proc/self/uid_map").ok()
+    }
+
     fn open_proc_file(self, file_name: &str) -> Option<File> {
         IS_PROC_USABLE.then(|| File::open(format!("/proc/{}/{file_name}", self.0)))?.ok()
     }
@@ -86,10 +92,10 @@ impl ThreadStatus {
         pending & !handled & !nonfatal != 0
     }
 
-    /// Whether the thread is known to have no capability that overrides file permissions.
-    pub fn lacks_permission_override(&self) -> bool {
-        let mask = CAP_DAC_OVERRIDE | CAP_DAC_READ_SEARCH;
-        self.get_mask("CapEff:").is_some_and(|capabilities| capabilities & mask == 0)
+    /// Whether a capability of the thread overrides permissions, or `None` for an unknown thread.
+    pub fn has_permission_override(&self, is_read_only: bool) -> Option<bool> {
+        let mask = CAP_DAC_OVERRIDE | if is_read_only { CAP_DAC_READ_SEARCH } else { 0 };
+        Some(self.get_mask("CapEff:")? & mask != 0)
     }
 
     pub fn can_open_by_handle(&self) -> bool {

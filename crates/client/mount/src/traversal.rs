@@ -81,9 +81,15 @@ impl MountState {
             let is_in_doubt = self.lock_tables().in_doubt_directories.contains(&node);
             let fetch = (!is_in_doubt).then(|| start_future(fetch));
             let parent = self.get_root_client().lookup_parent(to_inode(node)).await;
-            if let Some(parent) = ignore_missing(parent)?
-                && !self.update_parent(thread, node, to_node(parent), is_rename_source).await
-            {
+            let has_right_parent = match ignore_missing(parent)? {
+                Some(parent) => {
+                    self.update_parent(thread, node, to_node(parent), is_rename_source).await
+                }
+                // Another client may have moved it before the removal, and a stale `..` could
+                // then lead out of a chroot.
+                None => self.update_node(node, |node| node.is_location_final)?,
+            };
+            if !has_right_parent {
                 return Ok(None);
             }
             self.wait_for_directory_attributes(node, fetch).await?

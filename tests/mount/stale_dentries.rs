@@ -1,0 +1,170 @@
+//! Compares calls on descriptors with a local tree, while the other mount moves and removes directories.
+//!
+//! No calls overlap, so each has one right result. Only a directory that mount `a` has replaced has
+//! two: it is stale if the other mount had moved it to that name.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::PathBuf;
+
+use flushline_random::Random;
+use rustix::fs::{AtFlags, Mode, OFlags, fstat, open, renameat, statat};
+use rustix::io::{Errno, Result};
+
+use crate::Mounts;
+
+const STEP_COUNT: usize = 1500;
+const NAMES: [&str; 3] = ["x", "y", "z"];
+/// The indexes of the local tree and of mount `a` in each pair.
+const LOCAL: usize = 0;
+const MOUNTED: usize = 1;
+
+struct Trees {
+    local_root: PathBuf,
+    mounted_root: PathBuf,
+    /// The same directory as `mounted_root`, on mount `b`.
+    remote_root: PathBuf,
+    /// Every directory that has existed. The descriptors keep inode numbers from being reused.
+    directories: Vec<[OwnedFd; 2]>,
+    /// The mount's inode number for each local one.
+    inode_numbers: BTreeMap<u64, u64>,
+    /// The local inode numbers of the directories that mount `b` has removed.
+    stale_directories: BTreeSet<u64>,
+}
+
+impl Trees {
+    fn create(mounts: &Mounts, seed: u64) -> Self {
+        let [local_root, mounted_root, remote_root] =
+            ["", "a", "b"].map(|parent| mounts.path().join(parent).join(seed.to_string()));
+        let mut trees = Self {
+            local_root,
+            mounted_root,
+            remote_root,
+            directories: Vec::new(),
+            inode_numbers: BTreeMap::new(),
+            stale_directories: BTreeSet::new(),
+        };
+        trees.create_directory(PathBuf::new());
+        trees
+    }
+
+    fn create_directory(&mut self, path: PathBuf) {
+        let paths = [&self.local_root, &self.mounted_root].map(|root| root.join(&path));
+        if fs::create_dir(&paths[LOCAL]).is_ok() {
+            fs::create_dir(&paths[MOUNTED]).unwrap();
+            let pair = paths
+                .map(|path| open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap());
+            let [local, mounted] = pair.each_ref().map(|it| fstat(it).unwrap().st_ino);
+            self.inode_numbers.insert(local, mounted);
+            self.directories.push(pair);
+        }
+    }
+
+    /// Prefers a directory that still exists.
+    fn sample_directory(&self, random: &mut Random) -> &[OwnedFd; 2] {
+        let samples =
+            [(); 4].map(|()| &self.directories[random.sample_index(self.directories.len())]);
+        let is_linked = |pair: &&[OwnedFd; 2]| fstat(&pair[LOCAL]).unwrap().st_nlink > 0;
+        samples.into_iter().find(is_linked).unwrap_or(samples[0])
+    }
+
+    /// Returns a path relative to the roots, which may not exist.
+    fn sample_path(&self, random: &mut Random) -> PathBuf {
+        let descriptor = self.sample_directory(random)[LOCAL].as_raw_fd();
+        let parent = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap();
+        parent.strip_prefix(&self.local_root).unwrap().join(random.sample_choice(&NAMES))
+    }
+
+    /// Renames `path`, or removes it if `new_path` is `None`.
+    fn change_remotely(&mut self, path: PathBuf, new_path: Option<PathBuf>) {
+        let removed_path = self.local_root.join(new_path.as_ref().unwrap_or(&path));
+        let removed =
+            rustix::fs::stat(removed_path).ok().filter(|_| Some(&path) != new_path.as_ref());
+        let [local, remote] = [&self.local_root, &self.remote_root].map(|root| match &new_path {
+            Some(new_path) => rustix::fs::rename(root.join(&path), root.join(new_path)),
+            None => rustix::fs::rmdir(root.join(&path)),
+        });
+        assert_eq!(remote, local, "{path:?} to {new_path:?} on the other mount");
+        if local.is_ok() {
+            self.stale_directories.extend(removed.map(|it| it.st_ino));
+        }
+    }
+
+    fn is_stale(&self, inode_number: u64) -> bool {
+        self.stale_directories.contains(&inode_number)
+    }
+
+    fn compare_rename(&self, random: &mut Random) -> [Result<()>; 2] {
+        let [from, to] = [(); 2].map(|()| self.sample_directory(random));
+        let [name, new_name] = [(); 2].map(|()| random.sample_choice(&NAMES));
+        let rename_side = |side: usize| renameat(&from[side], name, &to[side], new_name);
+        // Each of the two paths can use up the kernel's single retry.
+        let results = [LOCAL, MOUNTED].map(|side| match rename_side(side) {
+            Err(Errno::STALE) => rename_side(side),
+            result => result,
+        });
+        let is_stale = [from, to].iter().any(|it| self.is_stale(fstat(&it[LOCAL]).unwrap().st_ino));
+        let has_removed = [from, to].iter().any(|it| fstat(&it[LOCAL]).unwrap().st_nlink == 0);
+        if is_stale || (has_removed && results[MOUNTED] == Err(Errno::STALE)) {
+            return [Err(Errno::STALE), results[MOUNTED]];
+        }
+        results
+    }
+
+    /// Follows `..` up to the root, or to a stale directory.
+    fn compare_ancestors(&self, random: &mut Random) -> [Result<u64>; 2] {
+        let start = &self.directories[random.sample_index(self.directories.len())];
+        let root_number = fstat(&self.directories[0][LOCAL]).unwrap().st_ino;
+        let mut path = PathBuf::from(".");
+        loop {
+            let stat_side = |side: usize| statat(&start[side], &path, AtFlags::empty());
+            let local = stat_side(LOCAL).unwrap();
+            let actual = || stat_side(MOUNTED).map(|it| it.st_ino);
+            if self.is_stale(local.st_ino) || (local.st_nlink == 0 && actual() == Err(Errno::STALE))
+            {
+                return [Err(Errno::STALE), actual()];
+            }
+            if local.st_ino == root_number || random.sample_index(3) == 0 {
+                return [Ok(self.inode_numbers[&local.st_ino]), actual()];
+            }
+            path.push("..");
+        }
+    }
+}
+
+#[test]
+fn renames_and_parents_match_a_local_tree() {
+    let Some(mounts) = Mounts::start("--shards 2 --replicas 1", &[]) else { return };
+    for seed in 0..4 {
+        let (mut trees, random) = (Trees::create(&mounts, seed), &mut Random::new(seed));
+        for step in 0..STEP_COUNT {
+            let [path, new_path] = [(); 2].map(|()| trees.sample_path(random));
+            match random.sample_index(16) {
+                0 => trees.create_directory(path),
+                1 => trees.change_remotely(path, None),
+                2..8 => trees.change_remotely(path, Some(new_path)),
+                8..15 => {
+                    let [expected, actual] = trees.compare_rename(random);
+                    assert_eq!(actual, expected, "rename in step {step} of seed {seed}");
+                }
+                _ => {
+                    let [expected, actual] = trees.compare_ancestors(random);
+                    assert_eq!(actual, expected, "stat in step {step} of seed {seed}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn parent_of_a_directory_that_the_other_mount_removed_leaves_no_chroot() {
+    let Some(mounts) = Mounts::start("--shards 2 --replicas 1", &[]) else { return };
+    let output = mounts.run_script(
+        "top=$PWD; mkdir -p a/root/parent/child a/outside; cd a/root/parent/child
+        mv $top/b/root/parent/child $top/b/root; mv $top/b/root/parent $top/b/outside
+        rmdir $top/b/root/child
+        stat -c %i ../.. 2>&1 | sed 's/.*: //' || :",
+    );
+    assert_eq!(output, "Stale file handle\n");
+}
