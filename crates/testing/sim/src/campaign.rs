@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use flushline_campaign::{Campaign, CampaignError, Report, RunResults, drive_campaign};
-use flushline_checker::Rule;
+use flushline_checker::{Rule, Violation};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 
@@ -16,6 +16,7 @@ pub const EMBEDDED_CAMPAIGN: &str = include_str!("../simulation.toml");
 
 /// In wall time. It also covers loading the namespace and the final check.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(300);
+const TESTED_DIRECTORIES: [&str; 2] = ["crates/service/", "crates/client/"];
 
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
@@ -62,9 +63,8 @@ fn build_report(
         let (campaign, options) = (campaign.clone(), options.clone());
         move || Ok((simulate_campaign(&campaign, options, &mut inputs)?, inputs))
     });
-    let (results, inputs) = outcome
-        .flatten()
-        .unwrap_or_else(|error| (RunResults { errors: vec![error], ..Default::default() }, None));
+    let (results, inputs) =
+        outcome.flatten().unwrap_or_else(|message| (build_failure_results(message), None));
     let results = RunResults {
         command: format!("{} --seed {seed}", options.command),
         wall_time: start_time.elapsed(),
@@ -75,6 +75,26 @@ fn build_report(
         report.add_error(SimulationError::Io(error).to_string());
     }
     Ok((report, inputs))
+}
+
+/// A panic in the service or in a client core is a violation. Any other failure is the harness's.
+fn build_failure_results(message: String) -> RunResults {
+    let location = message.strip_prefix("panicked at ").and_then(|text| text.split(':').next());
+    if !location.is_some_and(|path| TESTED_DIRECTORIES.iter().any(|it| path.starts_with(it))) {
+        return RunResults { errors: vec![message], ..Default::default() };
+    }
+    let mut results = RunResults::default();
+    results.schedule.violations.push(Violation {
+        promise: Rule::ServerExit.promise(),
+        rule: Rule::ServerExit,
+        message,
+        time: Default::default(),
+        shard: None,
+        occurrence_count: 1,
+        evidence: Vec::new(),
+        crash: None,
+    });
+    results
 }
 
 fn simulate_campaign(
@@ -106,4 +126,26 @@ pub fn is_mutant_detected(campaign: &Campaign, seed: u64, mutant: Mutant) -> boo
         violation.promise == mutant.violated_promise()
             && !matches!(violation.rule, Rule::ServerExit | Rule::RecoveryTimeout)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_campaign::Verdict;
+    use flushline_client_core::{ClientCore, Config};
+    use flushline_protocol::{ClientId, Timestamp};
+
+    use super::*;
+    use crate::catch_panic;
+
+    #[test]
+    fn only_a_panic_in_tested_code_is_a_violation() {
+        let campaign = Campaign::parse_text("", "", &[]).unwrap();
+        let get_verdict = |result: Result<(), String>| {
+            Report::new(&campaign, build_failure_results(result.unwrap_err())).verdict
+        };
+        let mut core = ClientCore::new(Config::new(1, 3, ClientId(1)));
+        let use_unknown_session = || _ = core.submit_fsync(Timestamp(0), ClientId(2), ());
+        assert_eq!(get_verdict(catch_panic(use_unknown_session)), Verdict::Violation);
+        assert_eq!(get_verdict(catch_panic(|| panic!("in the simulator"))), Verdict::Error);
+    }
 }
