@@ -53,7 +53,9 @@ fn spills_do_not_change_the_violations_of_a_mutant() {
     use strum::IntoEnumIterator;
 
     let is_detected = |&mutant: &Mutant| {
-        (1..4).any(|seed| !check_with_and_without_spills(seed, Some(mutant)).violations.is_empty())
+        let reports = (1..4).map(|seed| check_with_and_without_spills(seed, Some(mutant)));
+        let detections: Vec<_> = reports.map(|report| !report.violations.is_empty()).collect();
+        detections.contains(&true)
     };
     let detected_count = Mutant::iter().par_bridge().filter(is_detected).count();
     assert!(2 * detected_count > Mutant::iter().count(), "only {detected_count} were detected");
