@@ -98,7 +98,7 @@ the disk 2 to 3.5%, and the network tunnel 3%.
 | Cold followers; kept | 77, 115, 281 | 142, 112, 103 |
 | Warm followers: every 20 ms, the leader logs the keys that missed its cache, and followers look them up | 152, 113, 38 | 185, 159, 143 |
 | Lazy reply records: a read only tests whether its client is evicted | 381, 237, 86 | 121, 117, 102 |
-| A bound for any warming: the whole image is in the page cache; one run | 110 | 79 |
+| A bound for any warming: the whole image is in the page cache; one complete run | 110 | 79 |
 
 The wrong guess was that a cold leader sets this p99. The 281 ms come from a stall of 0.4 s before the first fault, and the bound is no
 better than the cold runs. We did not find out whether such stalls are the host's. Warm followers cost 30 to 40% more CPU time in
@@ -118,6 +118,10 @@ had lost its quorum.
 | 1.0 to 1.2 s | 707; 1,655 | The outage of the deciding shard. **This is the roofline.** |
 | 1.2 to 1.4 s | 43; 63 | That shard came back with the same leader, which had lost the queries for its election. The vote was repeated only after the next query, up to 250 ms later. **Fixed:** the rollback check of a restarted leader now triggers that query. |
 | 2.0 s | 27; 2, with all above 1.4 s | Two outages in series. With seed 1, the deciding shard had restarted, and could not abort before another participant had answered its rollback check. With seed 2, the reader met the prepare of a second transaction, whose deciding shard then failed too. |
+
+With the fix, `flushline sim campaigns/nightly.toml` has maxima of 1.17, 1.15 and 1.17 s for seeds 1 to 3, against 2.01, 2.17 and 1.32 s.
+Only the second row is its gain. Any change alters a seed's schedule, and these three happen to have no two outages in series. The
+reduced nightly gave 1.10, 1.16, 1.71 and 1.15 s with the fix, and 1.17, 1.43, 1.09 and 1.14 s without it.
 
 An abort without that check could contradict a commit that a restored shard has lost, so it stays. Keeping the reader's queue position
 [was measured](transaction-routes.md#what-failed), and moves the same wait to every transaction of the directory.

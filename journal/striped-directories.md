@@ -126,6 +126,12 @@ A first version summed all such times of a call. Reads stayed below 0.8 s in tha
 over 31 s, in which many intervals are shorter than one transaction. That run also failed the final measure, through a
 [real fault](transaction-routes.md#what-failed). With that fixed, seed 1 passes in the simulator, with a stripe wait of at most 326 ms.
 
+### The checker's memory
+
+On real processes, the checker exceeded 28 GB and was killed. It kept each version of each pending page of a stripe as a whole. It now
+keeps the differences. With the settings above and a fifth of the faults, the simulator's peak memory fell from 1,423 MiB to 496, in one
+run each.
+
 ## Contended names
 
 Seed 141 of a sweep with 90% of the load in one striped directory timed out, and the shipped profile was then limited to 10%
