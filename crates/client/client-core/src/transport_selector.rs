@@ -64,8 +64,13 @@ impl TransportSelector {
         if self.request_counts.iter().any(|&count| count > MAX_REQUESTS_PER_INTERVAL) {
             return Transport::OwnConnection;
         }
-        let is_silent = now - *self.unanswered_since.get_or_insert(now) > ROUTE_TIMEOUT;
-        if is_confirmed && !is_silent && !has_overdue_request {
+        let is_silent = self.unanswered_since.is_some_and(|time| now - time > ROUTE_TIMEOUT);
+        // A ping would add two packets to each request of a backlog.
+        if is_confirmed && !is_silent && has_overdue_request {
+            return Transport::SharedConnection;
+        }
+        self.unanswered_since.get_or_insert(now);
+        if is_confirmed && !is_silent {
             return Transport::Datagram;
         }
         if now >= self.next_ping_time {
