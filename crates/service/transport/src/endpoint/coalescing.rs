@@ -14,10 +14,10 @@ use rustc_hash::FxBuildHasher;
 /// The bounds of the interval at which a server reads its clients. Each batch of requests costs a read
 /// round, an append and two flushes.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(9);
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Other shards are polled more often, because a transaction waits for a poll at each hop.
 const MIN_PEER_POLL_INTERVAL: Duration = Duration::from_micros(4500);
-const MAX_PEER_POLLS_PER_BATCH: u32 = 4;
+const MAX_PEER_POLLS_PER_BATCH: u32 = 8;
 /// For an endpoint without a listener, where an operation waits for two polls. Each costs only a wakeup.
 const CLIENT_POLLS_PER_BATCH: u32 = 7;
 /// With fewer sessions than one per this time, batches would save too little to be worth their delay.
