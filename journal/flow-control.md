@@ -80,6 +80,19 @@ At c1fe9f84, built with mutants, ten 8-core VMs ran the unchanged nightly with s
 
 Most of the missing load was never submitted. Each of the six load processes needs a third of a core, and with 30 runnable threads it gets a quarter.
 
+That suggested more load processes, which was wrong. Four VMs each ran five variants of a nightly with a fifth of the faults and 100,000
+operations/s, in rotated order, with seed 1. The cells are the load offered, in percent. VM C was disturbed, and D had spare capacity.
+
+| Longest batch; load processes | A | B | C | D | Healthy p50 on D, ms |
+|---|---|---|---|---|---|
+| 32 ms; 7 | 91.8 | 94.6 | 78.3 | 99.8 | 30 |
+| 32 ms; 12 | 91.0 | 91.5 | 92.3 | 100 | 40 |
+| 64 ms; 7 | 95.7 | 90.7 | 61.5 | 99.7 | 48 |
+| 64 ms; 12 | 95.9 | 90.0 | 87.6 | 100 | 60 |
+| **100 ms, with 8 polls of the peers instead of 4; 7** | 97.7 | 97.6 | 72.2 | 99.4 | 82 |
+
+More processes only turn dropped arrivals into refusals. Longer batches gain 3 to 6 points on the two undisturbed saturated VMs, and cost latency there.
+
 ## The whole machine
 
 `machine-overload.toml` on 8 cores, with 12 shards and 3,000 clients. No run had a timeout.
@@ -96,6 +109,23 @@ Most of the missing load was never submitted. Each of the six load processes nee
 **The unchanged campaign on 32 cores misses:** at 4e5fc22 it served 75.5% and did not recover, without a timeout or an election. The
 load processes share the cores, and generate and record 2 million arrivals per second, which is the likely cause.
 
+A quarter of the campaign (12 shards, 3,000 clients, 500,000/s) ran on 8-core VMs. As a full mesh at c1fe9f84 it served 89, 94, 98, 100 and
+100% at 4.2 to 5.3 times the peak, with 2, 0, 3, 0 and 0 spurious elections. The full campaign uses relays, so the rows below force them. Each has
+four VMs, seed 1, and no timeout. Two runs had an election; the one with a logged reason was the handover of a leader with slow disk reads.
+
+| Variant | Multiple of the peak | Share served, % | Recovery, s |
+|---|---|---|---|
+| Unchanged | 3.0 to 5.8 | 82, 87, 90, 86 | 3.1 to 4.6 |
+| A standing queue grows by 16 instead of 64 | 3.8 to 5.7 | 91, 80, 89, 87 | 2.9 to 3.9 |
+| The limit stays for 3 s after a refusal | 3.7 to 5.2 | 98, 86, 77, 91 | 3.4 to 4.5 |
+| No exemption for a leader with spare capacity | 3.0 to 4.8 | 82, 85, 94, 88 | 2.3 to 3.2 |
+| 1,024 requests per iteration | 3.2 to 5.4 | 80, 94, 76, 82 | 3.8 to 4.7 |
+| 13 load processes instead of 34 | 2.4 to 3.2 | 99, 91, 94, 90 | 3.8 to 4.3 |
+
+No rule of flow control changes the share. A profile of the mesh has the load processes at 55% of the machine, and about half of that generates and
+records arrivals: 4 µs for each, refused or not, spread over names, copies, encoding and compression. At five times the peak, the refused ones thus
+take a fifth of the cores. The last row passes only because its processes drop a third of the arrivals, so it was not kept.
+
 ## Isolated clients
 
 A shortened nightly with `connections = "isolated"` passed on 32 cores at 4e5fc22, at 343 µs per operation, with a healthy p99 of 2 s.
@@ -103,6 +133,29 @@ A shortened nightly with `connections = "isolated"` passed on 32 cores at 4e5fc2
 **On separate machines it is `inconclusive`:** 48 two-core servers, 16 four-core load machines, TLS and an MTU of 1,500 gave 96.4% of the
 load and 57,345 timeouts. A sampled load process, with 250 clients, used its whole core, and TLS handshakes led its profile. A
 second attempt with 46 load agents did not start, because of the bug that "Send the hello of a TLS connection in a short record" fixes.
+
+### Handshakes and probes
+
+The nightly restarts 648 servers, so 4,000 processes make 2.6 million handshakes. These changes were measured only together:
+
+1. A session resumes at any server, with tickets under a key derived from the certificate's. That saves a signature and two verifications.
+   rustls keeps eight tickets per name, so the handshake now starts only once TCP has connected.
+2. The first cipher suite uses SHA-256 instead of SHA-384, which had been 2.3% of a profile.
+3. Probes and path searches back off if the leader has many client processes. Each waiting process had sent an estimated 30 such messages per second of
+   an outage. After 1, 2, 4 and 5 alone, a run on overloaded cores served 871 of 20,000 operations/s, with TCP sends leading its profile.
+4. No ping goes to a restarted server, or with an overdue request.
+5. A load process runs 100 isolated clients. With 250 it had used one core of four.
+
+A quarter of the nightly (4 shards, 20,000/s, 4,000 clients, 51 failovers on two shards at a time) ran on 12 two-core servers and four four-core load
+machines, with TLS, an MTU of 1,500 and seed 1, once each:
+
+| Code | Verdict | Load offered | Refused | Timeouts | Stall p50 | Healthy p50; p99 |
+|---|---|---|---|---|---|---|
+| c1fe9f84 | `inconclusive` | 82.2% | 56,371 | 4 | 1,237 ms | 1.8 s; 14.7 s |
+| With 1 to 5 | `pass` | 100% | 0 | 0 | 556 ms | 43 ms; 3.1 s |
+
+Not built: datagram sessions that outlast a restart would need no handshake, but would need their own protection against replays, and a large
+reply would still need a connection.
 
 ## The rename storm
 
