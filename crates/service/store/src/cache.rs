@@ -176,6 +176,10 @@ impl BlockCache {
         self.pending.len() < MAX_PENDING_READS.get()
     }
 
+    pub fn count_pending_reads(&self) -> usize {
+        self.pending.len()
+    }
+
     pub fn is_pending(&self, token: ReadToken) -> bool {
         self.pending.contains_key(&IoId(token.0))
     }

@@ -196,6 +196,10 @@ impl Store {
         }
     }
 
+    pub fn count_pending_reads(&self) -> usize {
+        self.volume.cache.count_pending_reads()
+    }
+
     /// Whether a read of a table has been pending for more than two ticks.
     pub fn has_stalled_read(&self) -> bool {
         self.volume.cache.has_stalled_read()

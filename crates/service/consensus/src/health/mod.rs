@@ -41,6 +41,11 @@ const RECOVERY_TIME: Duration = Duration::from_secs(3);
 const MIN_HOLD_DOWN: Duration = Duration::from_secs(60);
 const MAX_HOLD_DOWN: Duration = Duration::from_secs(3600);
 
+/// The reads that a disk file serves at once.
+const CONCURRENT_READ_COUNT: usize = 64;
+/// A longer read counts as several.
+const BYTES_PER_SAMPLE: u32 = 64 << 10;
+
 /// The indexes in `Health::disk_latencies`.
 const FLUSH: usize = 0;
 const READ: usize = 1;
@@ -70,8 +75,15 @@ struct PeerHealth {
 /// Times one command of a kind at a time.
 #[derive(Default)]
 struct DiskLatency {
-    command: Option<(IoId, Timestamp)>,
+    command: Option<TimedCommand>,
     window: LatencyWindow,
+}
+
+struct TimedCommand {
+    id: IoId,
+    start_time: Timestamp,
+    /// The service times that a healthy disk needs for this command and those ahead of it.
+    round_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,19 +115,30 @@ fn is_much_slower(first: Latencies, second: Latencies) -> bool {
 }
 
 impl Health {
-    pub fn record_disk_request(&mut self, now: Timestamp, request: &IoRequest) {
-        let kind = match request.command {
-            IoCommand::Flush => FLUSH,
-            IoCommand::Read { .. } | IoCommand::DirectRead { .. } => READ,
+    /// The sample of a read is scaled to a small one that waits behind none of the `pending_read_count`
+    /// others. A scrub or a cold cache would otherwise make a healthy disk look slow.
+    pub fn record_disk_request(
+        &mut self,
+        now: Timestamp,
+        request: &IoRequest,
+        pending_read_count: usize,
+    ) {
+        let (kind, round_count) = match request.command {
+            IoCommand::Flush => (FLUSH, 1),
+            IoCommand::Read { length, .. } | IoCommand::DirectRead { length, .. } => {
+                let queue_rounds = pending_read_count.div_ceil(CONCURRENT_READ_COUNT) as u32;
+                (READ, queue_rounds.max(length.div_ceil(BYTES_PER_SAMPLE)).max(1))
+            }
             _ => return,
         };
-        self.disk_latencies[kind].command.get_or_insert((request.id, now));
+        let command = TimedCommand { id: request.id, start_time: now, round_count };
+        self.disk_latencies[kind].command.get_or_insert(command);
     }
 
     pub fn record_disk_completion(&mut self, now: Timestamp, id: IoId) {
         for DiskLatency { command, window } in &mut self.disk_latencies {
-            if let Some((_, start_time)) = command.take_if(|(timed, _)| *timed == id) {
-                window.add_sample(now, now - start_time);
+            if let Some(timed) = command.take_if(|timed| timed.id == id) {
+                window.add_sample(now, (now - timed.start_time) / timed.round_count);
             }
         }
     }
@@ -256,5 +279,22 @@ impl Health {
         self.hold_down = Some(HoldDown { reason, start_time: now, duration });
         // The successor must know it before it can hand back.
         self.report_deadline = now;
+    }
+}
+
+#[test]
+fn read_latency_depends_on_neither_the_queue_nor_the_length() {
+    let latency = Duration::from_millis(160);
+    for (pending_read_count, length, expected) in [
+        (1, 8 << 10, latency),
+        (64, 64 << 10, latency),
+        (1024, 8 << 10, latency / 16),
+        (1, 2 << 20, latency / 32),
+    ] {
+        let mut health = Health::default();
+        let request = IoRequest { id: IoId(1), command: IoCommand::Read { offset: 0, length } };
+        health.record_disk_request(Timestamp(0), &request, pending_read_count);
+        health.record_disk_completion(Timestamp(0) + latency, request.id);
+        assert_eq!(health.disk_latencies[READ].window.get_latest(), Some(expected));
     }
 }

@@ -45,9 +45,9 @@ impl Node {
         {
             match output {
                 StoreOutput::Io(request) => {
-                    self.context
-                        .health
-                        .record_disk_request(self.context.clock.driver_time(), &request);
+                    let (now, read_count) =
+                        (self.context.clock.driver_time(), self.store().count_pending_reads());
+                    self.context.health.record_disk_request(now, &request, read_count);
                     self.context.outputs.push_back(NodeOutput::Disk(request))
                 }
                 StoreOutput::CrashPoint(point) => self.context.report_crash_point(point),
