@@ -21,6 +21,8 @@ use crate::message::{ExchangeBatches, Fragment, StartCheck};
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The checker shares the machine with servers or load processes.
 const CORES_PER_THREAD: usize = 2;
+/// A follower beside the checker may become a leader, and then needs the cores.
+const NICE_INCREMENT: i32 = 19;
 
 type Output = Result<Vec<(NodeId, Bytes)>, String>;
 
@@ -94,16 +96,20 @@ impl TestExtension {
         });
         let outputs = links.each_ref().map(|link| link.outputs.clone());
         let has_stopped = Arc::downgrade(&self.has_stopped);
-        let mut node = Node::new(
-            config,
-            Arc::new(self.build_dataset(machine)),
-            (node, layout, links),
-            std::thread::available_parallelism()?.get() / CORES_PER_THREAD,
-            self.directory.clone(),
-            move || has_stopped.upgrade().is_none_or(|flag| flag.load(Ordering::SeqCst)),
-        );
-        node.require_streams(sources);
+        let (dataset, directory) = (Arc::new(self.build_dataset(machine)), self.directory.clone());
+        let thread_count = std::thread::available_parallelism()?.get() / CORES_PER_THREAD;
         let run_node = move || {
+            // This affects only the calling thread, and the workers that it starts.
+            _ = rustix::process::nice(NICE_INCREMENT);
+            let mut node = Node::new(
+                config,
+                dataset,
+                (node, layout, links),
+                thread_count,
+                directory,
+                move || has_stopped.upgrade().is_none_or(|flag| flag.load(Ordering::SeqCst)),
+            );
+            node.require_streams(sources);
             let output = node.serve_coordinator().map(|()| Vec::new()).map_err(|it| it.to_string());
             // A send fails if the controller has given up this attempt.
             outputs.iter().for_each(|sender| _ = sender.send(output.clone()));
