@@ -198,6 +198,7 @@ impl Planner<'_> {
     /// participant that missed the successor's decisions repeats its votes to every replica.
     fn plan_deposed_leader(&mut self, affects_clients: bool) {
         let mut leaders = [self.targets[0], self.targets[self.targets.len() / 2]];
+        // The higher shard decides unless the lower one has the contended objects.
         leaders.sort_unstable();
         let [participant, decider] = leaders;
         let partition = NetworkRule { loss_percent: 100, ..NetworkRule::default() };
@@ -357,7 +358,7 @@ impl Planner<'_> {
         let mut replicas = self.targets.clone();
         let mut participant = None;
         if self.fault.target == Target::Transaction {
-            // Of two participants, the one with the higher shard number decides.
+            // The higher shard decides most transactions, and the trigger waits for one of them.
             let half = replicas.len() / 2;
             if is_decision(point) != (replicas[0].shard > replicas[half].shard) {
                 replicas.rotate_left(half);
