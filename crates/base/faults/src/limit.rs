@@ -77,6 +77,8 @@ pub enum LimitName {
     TablesPerCommit,
     /// The bytes in one read of a scrub of the log.
     ScrubReadBytes,
+    /// The unanswered fetches of a leader to one other shard.
+    FetchWindow,
 }
 
 thread_local! {

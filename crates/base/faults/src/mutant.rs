@@ -192,6 +192,8 @@ pub enum Mutant {
     SentRequestRefused,
     /// The client keeps refusing operations after its backlog has drained.
     RefusalOutlastsBacklog,
+    /// A leader never sends a fetch that it has queued for a full window.
+    QueuedFetchNotSent,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -307,6 +309,7 @@ impl Mutant {
             | Self::ResendLeaksCredit
             | Self::ParkedRequestNotRepeated
             | Self::RefusalOutlastsBacklog
+            | Self::QueuedFetchNotSent
             | Self::TimeoutCountsPause
             | Self::NoDetour
             | Self::NoWound

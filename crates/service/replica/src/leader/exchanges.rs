@@ -1,6 +1,6 @@
 //! Finds the leaders of other shards, and repeats messages until they are answered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_protocol::{
@@ -9,6 +9,8 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+use super::fetch_window::FetchWindows;
+use super::scheduler::tasks::TaskId;
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
@@ -18,6 +20,11 @@ const PROBE_DELAY: Duration = Duration::from_millis(40);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_RETRANSMIT_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRANSMIT_DELAY: Duration = Duration::from_secs(1);
+/// Many overdue messages indicate a queue rather than a loss, and their copies would lengthen it. Each one
+/// delays all retransmissions to its shard by this time for each other shard, which may be sending too.
+const BACKOFF_PER_MESSAGE: Duration = Duration::from_millis(1);
+/// Shorter than the time after which a participant drops a begin.
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Names a message that awaits an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +46,7 @@ struct Unanswered {
     dependency: Dependency,
     message: Box<TransactionMessage>,
     started_at: Timestamp,
+    sent_at: Timestamp,
     retransmit_at: Timestamp,
 }
 
@@ -55,6 +63,7 @@ pub struct Exchanges {
     next_probe_times: BTreeMap<ReplicaId, Timestamp>,
     /// At most one for each parked request, and a vote and a wound for each prepared transaction.
     unanswered: BTreeMap<Exchange, Unanswered>,
+    fetch_windows: FetchWindows<(Dependency, Box<TransactionMessage>)>,
 }
 
 /// Without a hint it tries the preferred leader, which otherwise answers with one. Trying every
@@ -102,11 +111,48 @@ impl Exchanges {
         let retransmit_at = started_at + host.config.relay_delay + MIN_RETRANSMIT_DELAY;
         self.unanswered.insert(
             exchange,
-            Unanswered { shard, dependency, message: Box::new(message), started_at, retransmit_at },
+            Unanswered {
+                shard,
+                dependency,
+                message: Box::new(message),
+                started_at,
+                sent_at: started_at,
+                retransmit_at,
+            },
         );
     }
 
+    /// Like [`Self::send_until_answered`], once the window to `shard` has a free slot.
+    pub fn send_fetch(
+        &mut self,
+        host: &mut Host,
+        call @ (_, request): (TaskId, RequestId),
+        shard: ShardId,
+        dependency: Dependency,
+        fetch: TransactionMessage,
+    ) {
+        let (shard_count, fetch) = (host.config.shard_count, (dependency, Box::new(fetch)));
+        if let Some((_, fetch)) = self.fetch_windows.admit_fetch(shard_count, shard, call, fetch) {
+            self.send_until_answered(host, Exchange::Request(request), shard, dependency, *fetch);
+        }
+    }
+
+    pub fn has_sendable_fetch(&self) -> bool {
+        self.fetch_windows.has_ready_window()
+    }
+
+    pub fn send_queued_fetches(&mut self, host: &mut Host) {
+        while let Some((shard, request, (dependency, fetch))) =
+            self.fetch_windows.pop_fetch(host.config.shard_count)
+        {
+            self.send_until_answered(host, Exchange::Request(request), shard, dependency, *fetch);
+        }
+    }
+
     pub fn end_exchange(&mut self, exchange: Exchange) {
+        if let Exchange::Request(request) = exchange {
+            self.fetch_windows.remove_fetch(request);
+        }
         self.unanswered.remove(&exchange);
     }
 
@@ -167,11 +213,20 @@ impl Exchanges {
 
     pub fn handle_tick(&mut self, host: &mut Host) {
         let now = host.now;
-        let overdue = self.unanswered.values().filter(|unanswered| unanswered.is_overdue(host));
-        for shard in overdue.map(|unanswered| unanswered.shard).collect::<BTreeSet<_>>() {
-            self.probe_shard(host, shard);
+        let mut overdue_counts = BTreeMap::<ShardId, u32>::new();
+        for unanswered in self.unanswered.values().filter(|unanswered| unanswered.is_overdue(host))
+        {
+            *overdue_counts.entry(unanswered.shard).or_default() += 1;
         }
-        self.retransmit_if(host, |unanswered| now >= unanswered.retransmit_at);
+        overdue_counts.keys().for_each(|&shard| self.probe_shard(host, shard));
+        let sender_count = u32::from(host.config.shard_count) - 1;
+        self.retransmit_if(host, |unanswered| {
+            now >= unanswered.retransmit_at && {
+                let count = overdue_counts.get(&unanswered.shard).copied().unwrap_or(0);
+                let backoff = BACKOFF_PER_MESSAGE * count.saturating_mul(sender_count);
+                now - unanswered.sent_at >= backoff.min(MAX_BACKOFF)
+            }
+        });
     }
 
     pub fn probe_shard(&mut self, host: &mut Host, shard: ShardId) {
@@ -192,6 +247,7 @@ impl Exchanges {
     fn retransmit_if(&mut self, host: &mut Host, predicate: impl Fn(&Unanswered) -> bool) {
         for unanswered in self.unanswered.values_mut().filter(|unanswered| predicate(unanswered)) {
             let age = host.now - unanswered.started_at;
+            unanswered.sent_at = host.now;
             unanswered.retransmit_at = host.now
                 + host.config.relay_delay
                 + age.clamp(MIN_RETRANSMIT_DELAY, MAX_RETRANSMIT_DELAY);

@@ -5,6 +5,7 @@
 mod backup;
 mod corrections;
 mod exchanges;
+mod fetch_window;
 mod peers;
 mod reads;
 mod requests;
@@ -67,9 +68,9 @@ pub struct Leader {
     sweep_schedule: SweepSchedule,
     /// Whether the stored prepares hold their locks again. Nothing executes before that.
     is_loaded: bool,
-    /// Each block that was loaded since the last `advance` lets one more woken task run. Otherwise a
-    /// leader with a cold cache would admit requests faster than it finishes them.
-    loaded_block_count: usize,
+    /// Each loaded block and each transaction message since the last `advance` lets one more woken task
+    /// run. Otherwise a busy leader would admit requests faster than it finishes them.
+    extra_task_count: usize,
     tick_deadline: Timestamp,
     cleanup_deadline: Timestamp,
 }
@@ -85,7 +86,7 @@ impl Leader {
             transactions: Transactions::default(),
             sweep_schedule: SweepSchedule::default(),
             is_loaded: false,
-            loaded_block_count: 0,
+            extra_task_count: 0,
             tick_deadline: host.now,
             cleanup_deadline: host.now + CLEANUP_INTERVAL,
         }
@@ -102,7 +103,7 @@ impl Leader {
 
     pub fn handle_block_loaded(&mut self, token: ReadToken) {
         self.scheduler.wake_waiters(Block(token));
-        self.loaded_block_count += 1;
+        self.extra_task_count += 1;
     }
 
     pub fn handle_request(&mut self, host: &mut Host, connection: ConnectionId, request: Request) {
@@ -206,17 +207,18 @@ impl Leader {
             self.scheduler.wake_waiters(LogSpace);
         }
         self.run_spawned_tasks(host);
-        for _ in 0..MAX_TASKS_PER_ADVANCE.get() + std::mem::take(&mut self.loaded_block_count) {
+        for _ in 0..MAX_TASKS_PER_ADVANCE.get() + std::mem::take(&mut self.extra_task_count) {
             let Some((task_id, task)) = self.scheduler.take_woken() else { break };
             self.run_task(host, task_id, task);
             self.run_spawned_tasks(host);
         }
+        self.exchanges.send_queued_fetches(host);
         self.advance_stripes(host);
         self.state.watches.send_notices(&mut host.gate);
     }
 
     pub fn next_deadline(&self, now: Timestamp) -> Timestamp {
-        let deadline = if self.scheduler.has_runnable() {
+        let deadline = if self.scheduler.has_runnable() || self.exchanges.has_sendable_fetch() {
             now
         } else if self.scheduler.parked_count() > 0 || !self.transactions.prepared.is_empty() {
             self.tick_deadline.min(self.cleanup_deadline)

@@ -48,6 +48,7 @@ impl Leader {
         from: ReplicaId,
         message: TransactionMessage,
     ) {
+        self.extra_task_count += 1;
         let has_restarted = matches!(message, TransactionMessage::QueryKnownLsn);
         self.exchanges.verify_sender(host, from, has_restarted);
         self.exchanges.record_message(from.shard, host.now);

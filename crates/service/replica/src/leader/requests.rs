@@ -178,7 +178,7 @@ impl RequestExecutor<'_> {
             evaluation.execution.as_ref().is_ok_and(|execution| has_conflict(request, execution));
         if !is_local && !is_lost {
             task.request.age_ms = task_id.compute_age_ms(self.host.now);
-            return self.start_transaction(task, evaluation, predecessor);
+            return self.start_transaction(task_id, task, evaluation, predecessor);
         }
         self.log_mutation(
             task_id,

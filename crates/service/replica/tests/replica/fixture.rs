@@ -211,7 +211,7 @@ impl Cluster {
         answers.collect()
     }
 
-    fn step_shard(&mut self, shard: u16) -> usize {
+    pub fn step_shard(&mut self, shard: u16) -> usize {
         let replica = &mut self.shards[usize::from(shard)].replica;
         replica.advance(self.now);
         let outputs: Vec<_> = std::iter::from_fn(|| replica.poll_output()).collect();

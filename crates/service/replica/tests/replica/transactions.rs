@@ -196,3 +196,50 @@ fn a_late_begin_does_not_execute_after_the_release_of_its_session() {
     assert_eq!(cluster.count_records(2), InternalRecordCounts::default());
     assert_succeeded(&cluster.call(build_request(4, 1, build_lookup(LAST, "target"))));
 }
+
+/// Sends `count` cross-shard mkdirs from shard 0 to shard 1, each from its own client.
+fn send_remote_mkdirs(cluster: &mut Cluster, count: u64) {
+    for client in 1..=count {
+        let (name, id) = (build_name(&client.to_string()), InodeId::new(ShardId(1), 100 + client));
+        let mkdir = Operation::Mkdir { parent: ROOT, name, id, mode: 0o755 };
+        cluster.send_request(build_request(client, 1, mkdir));
+    }
+}
+
+fn count_fetches(cluster: &Cluster) -> usize {
+    let is_fetch = |envelope: &&Envelope| matches!(&envelope.message, PeerMessage::Transaction(message) if matches!(**message, TransactionMessage::Fetch { .. }));
+    cluster.transaction_messages.iter().filter(is_fetch).count()
+}
+
+#[test]
+fn a_silent_shard_gets_one_window_of_fetches_and_few_retransmissions() {
+    let mut cluster = Cluster::start(3);
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Fetched { .. });
+    send_remote_mkdirs(&mut cluster, 2000);
+    assert_eq!(cluster.run_for(Duration::from_millis(900)), []);
+    assert_eq!(count_fetches(&cluster), 512);
+
+    let id = InodeId::new(ShardId(2), 10);
+    let mkdir = Operation::Mkdir { parent: ROOT, name: build_name("other"), id, mode: 0o755 };
+    cluster.call(build_request(3000, 1, mkdir));
+    assert_eq!(count_fetches(&cluster), 513);
+
+    cluster.is_dropped = |_| false;
+    let answers = cluster.run_for(Duration::from_millis(300));
+    assert_eq!(answers.len(), 2001);
+    assert!(answers.iter().all(|answer| matches!(answer, Ok(Outcome::Succeeded(_)))));
+}
+
+#[test]
+fn an_iteration_resumes_every_request_whose_fetch_was_answered() {
+    let mut cluster = Cluster::start(2);
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Fetched { .. });
+    send_remote_mkdirs(&mut cluster, 1000);
+    assert_eq!(cluster.run_for(Duration::from_millis(10)), []);
+    let answers = std::mem::take(&mut cluster.transaction_messages).into_iter();
+    answers.filter(|it| it.to.shard == ShardId(0)).for_each(|envelope| cluster.deliver(envelope));
+    cluster.step_shard(0);
+    let is_begin = |envelope: &&Envelope| matches!(&envelope.message, PeerMessage::Transaction(message) if matches!(**message, TransactionMessage::Begin(..)));
+    let begin_count = cluster.transaction_messages.iter().filter(is_begin).count() as u64;
+    assert_eq!(cluster.get_status(0).in_doubt_count + begin_count, 1000);
+}

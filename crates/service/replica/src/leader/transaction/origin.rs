@@ -14,7 +14,7 @@ use crate::gate::Dependency;
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock};
 use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
+use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use crate::leader::state::Evaluation;
 
 #[derive(Default)]
@@ -53,6 +53,7 @@ impl RequestExecutor<'_> {
     /// the entry of the client's previous mutation, which must be saved first.
     pub fn start_transaction(
         &mut self,
+        task_id: TaskId,
         task: &mut RequestTask,
         evaluation: Evaluation,
         predecessor: Dependency,
@@ -76,7 +77,18 @@ impl RequestExecutor<'_> {
             task.prediction.phase = Phase::Fetching(missing);
             let is_retry = task.prediction.attempt > 0;
             let fetch = TransactionMessage::Fetch { request: request.id, objects, is_retry };
-            self.exchanges.send_until_answered(self.host, exchange, shard, dependency, fetch);
+            if is_retry {
+                // It replaces an admitted transaction, and could hold a slot for a third shard's outage.
+                self.exchanges.send_until_answered(self.host, exchange, shard, dependency, fetch);
+            } else {
+                self.exchanges.send_fetch(
+                    self.host,
+                    (task_id, request.id),
+                    shard,
+                    dependency,
+                    fetch,
+                );
+            }
             return Err(Stop::Wait(Wait::Message));
         }
 
