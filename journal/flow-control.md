@@ -159,7 +159,8 @@ reply would still need a connection.
 
 ## The rename storm
 
-`long-rename-storm.toml` on 48 two-core servers and 12 load machines. **No run passed.** Its first 40 s had no timeout or refusal in the simulator.
+`long-rename-storm.toml` on 48 two-core servers and 12 load machines. **None of these runs passed;** [transaction-overload.md](transaction-overload.md)
+has the causes and the later ones. Its first 40 s had no timeout or refusal in the simulator.
 
 | Transactions | `conflict_percent` | Result |
 |---|---|---|
@@ -173,4 +174,4 @@ renames. The shipped campaign therefore has 0.3%. The last design was not run wi
 
 In the last run, 48 of the elections were handovers of slow leaders. In the six that we read, the median disk read took 34 to 273 ms, while
 the other latencies were normal. Our reading is that the data outgrows the cache after three minutes, that only leaders read much, and
-that each handover starts with a cold cache. It is not confirmed, and neither is why those reads are slow.
+that each handover starts with a cold cache. That reading was wrong.
