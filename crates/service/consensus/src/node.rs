@@ -196,6 +196,12 @@ impl Node {
         {
             leader.transfer_to_best_peer(&mut self.context);
         }
+        // The commit of those entries may need a snapshot, which waits for the repair.
+        if let Some(leader) = self.state.as_leader_mut().filter(|leader| leader.is_starting())
+            && self.integrity.is_repair_awaiting_entries(&self.context)
+        {
+            leader.transfer_to_best_peer(&mut self.context);
+        }
     }
 
     /// Whether [`Store::is_low_on_space`] holds for any replica that this one hears from.

@@ -127,6 +127,10 @@ impl Integrity {
         is_due
     }
 
+    pub fn is_repair_awaiting_entries(&self, context: &Context) -> bool {
+        self.range_fetcher.is_awaiting_entries(context)
+    }
+
     pub fn get_status(&self, context: &Context) -> IntegrityStatus {
         IntegrityStatus {
             scrub_count: self.scrubs.finished_count,

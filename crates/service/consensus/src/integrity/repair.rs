@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use flushline_faults::{Limit, LimitName};
-use flushline_protocol::{IntegrityMessage, RangeContent, RangeRequest, ReplicaIndex, Timestamp};
+use flushline_protocol::{
+    IntegrityMessage, Lsn, RangeContent, RangeRequest, ReplicaIndex, Timestamp,
+};
 use flushline_store::{CacheMiss, ReadToken};
 
 use super::{broadcast_message, send_message};
@@ -19,6 +21,7 @@ pub struct RangeFetcher {
     /// Since when the store has had damage.
     start_time: Option<Timestamp>,
     last_content_time: Timestamp,
+    last_content_lsn: Lsn,
     retry_deadline: Timestamp,
     pub fetched_bytes: u64,
 }
@@ -51,15 +54,22 @@ impl RangeFetcher {
         from: ReplicaIndex,
         content: RangeContent,
     ) {
-        let content_bytes = content.data.len() as u64;
+        let (content_bytes, lsn) = (content.data.len() as u64, content.lsn);
         match context.raft.store_mut().handle_range_content(content) {
             Ok(true) => {
-                self.last_content_time = context.now();
+                (self.last_content_time, self.last_content_lsn) = (context.now(), lsn);
                 self.fetched_bytes += content_bytes;
             }
             Ok(false) => {}
             Err(error) => tracing::warn!(%from, %error, "dropped a peer's response"),
         }
+    }
+
+    /// Whether a page has waited for the entries up to its LSN for as long as a flush may stall.
+    pub fn is_awaiting_entries(&self, context: &Context) -> bool {
+        self.start_time.is_some()
+            && context.raft.applied_lsn() < self.last_content_lsn
+            && context.now() - self.last_content_time >= context.config.timeouts.flush_stall
     }
 
     /// Whether a repair makes progress, but has lasted as long as a flush may stall.

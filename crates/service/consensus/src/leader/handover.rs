@@ -23,7 +23,7 @@ impl Leader {
         if is_ready { Ok(()) } else { Err(TransferError::TargetNotReady(target)) }
     }
 
-    /// Requires `is_serving`. The node does not serve again in this term.
+    /// Requires `is_serving` or `is_starting`. The node does not serve again in this term.
     pub fn start_transfer(
         &mut self,
         context: &mut Context,
@@ -34,9 +34,9 @@ impl Leader {
         // The target needs one round trip to catch up, and one to be asked and to campaign.
         let round_trip = context.health.quorum_latency().min(context.config.timeouts.max_election);
         let deadline = context.now() + context.config.timeouts.election + 2 * round_trip;
+        context.outputs.extend(self.is_serving().then_some(NodeOutput::StoppedServing));
         self.phase = Phase::Transferring { target, deadline };
         self.heartbeat_deadline = context.now();
-        context.outputs.push_back(NodeOutput::StoppedServing);
         Ok(())
     }
 
@@ -56,7 +56,7 @@ impl Leader {
         target.is_some_and(|target| self.start_transfer(context, target).is_ok())
     }
 
-    /// Requires `is_serving`. Does nothing if no peer is ready, so the caller must try again.
+    /// Like [`Self::start_transfer`]. Does nothing if no peer is ready, so the caller must try again.
     pub fn transfer_to_best_peer(&mut self, context: &mut Context) {
         self.transfer_to_best_of(context, |_, _| true);
     }

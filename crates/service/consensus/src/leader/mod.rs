@@ -105,6 +105,10 @@ impl Leader {
         }
     }
 
+    pub fn is_starting(&self) -> bool {
+        self.phase == Phase::Starting
+    }
+
     pub fn is_serving(&self) -> bool {
         self.phase == Phase::Serving
     }

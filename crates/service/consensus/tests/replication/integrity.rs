@@ -245,3 +245,23 @@ fn damage_is_not_passed_on_while_an_absent_replica_may_have_a_good_copy() {
     wait_for_repairs(&mut cluster, &[leader]);
     cluster.check_convergence();
 }
+
+/// Its repair needs a commit, the commit needs a snapshot, and the snapshot needs the repair.
+#[test]
+fn new_leader_whose_only_good_peer_has_applied_more_hands_over() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, 5, RECORD_COUNT);
+        let damaged = cluster.wait_for_leader();
+        let [empty, first_stale, second_stale] = [2, 3, 4].map(|offset| (damaged + offset) % 5);
+        [first_stale, second_stale].into_iter().for_each(|index| cluster.power_off(index));
+        cluster.load_interval = Some(millis(1));
+        cluster.run_for(millis(1000));
+        cluster.load_interval = None;
+        cluster.run_for(millis(100));
+        [damaged, empty].into_iter().for_each(|index| cluster.power_off(index));
+        damage_table(&mut cluster, damaged, 41, SectorDamage::Inverted);
+        cluster.apply_disk_fault(empty, DriveFault::Erase);
+        cluster.start_all();
+        cluster.check_convergence();
+    }
+}
