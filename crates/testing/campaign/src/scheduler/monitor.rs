@@ -26,6 +26,8 @@ pub(super) struct ReplicaMonitor {
     pub restart_time: Option<Timestamp>,
     /// The highest flushed LSN, applied LSN and snapshot chunk in the current recovery.
     max_progress: [u64; 3],
+    /// The term in which that chunk was counted.
+    progress_term: Term,
     /// The last two times at which the count of each crash point was seen to grow, older first.
     point_times: BTreeMap<CrashPoint, [Option<Timestamp>; 2]>,
 }
@@ -40,8 +42,13 @@ impl ReplicaMonitor {
         older_time.is_some_and(|time| now - time <= FREQUENT_POINT_WINDOW)
     }
 
-    /// Returns whether a counter has a new maximum. A transfer that keeps restarting has none.
+    /// Returns whether a counter has a new maximum. A transfer that keeps restarting within one term
+    /// has none, but a new leader has to start its own.
     fn record_progress(&mut self, status: &ReplicaStatus) -> bool {
+        let (term, chunk_count) = (status.log.term, status.log.installed_chunk_count);
+        if chunk_count != self.max_progress[2] && term > self.progress_term {
+            (self.progress_term, self.max_progress[2]) = (term, 0);
+        }
         let (previous, log) = (self.max_progress, &status.log);
         let counters = [log.flushed.0, log.frontier.lsn.0, log.installed_chunk_count];
         self.max_progress = std::array::from_fn(|index| previous[index].max(counters[index]));
