@@ -199,6 +199,12 @@ impl Context {
         }
     }
 
+    /// Also drops the held vote requests, whose answers would echo the old nonce and not count.
+    pub fn renew_nonce(&mut self) {
+        self.nonce = Nonce(self.random.next_u64());
+        self.held_messages.retain(|(.., it)| !matches!(it, ConsensusMessage::VoteRequest(_)));
+    }
+
     /// Withdraws all votes and acknowledgements of this process, as a restart would.
     pub fn renew_process_id(&mut self) {
         self.held_messages.clear();

@@ -49,7 +49,7 @@ impl Node {
     }
 
     fn handle_peer_restart(&mut self, peer: ReplicaIndex) {
-        self.context.nonce = Nonce(self.context.random.next_u64());
+        self.context.renew_nonce();
         self.context.health.forget_peer(peer);
         match &mut self.state {
             State::Joined(member) => member.handle_peer_restart(&mut self.context, peer),
