@@ -43,7 +43,8 @@ hold-down limits how often.
 
 ## Scrubs
 
-The [rename storm](transaction-overload.md) had 93 spurious elections in 10 minutes. Nearly all were handovers with a median read of
-35 to 325 ms. We blamed the queue of a cold cache, and divided each sample by the rounds of 64 reads ahead of it. That run already
+The [rename storm](transaction-overload.md) had 93 spurious elections in 10 minutes. All were handovers with a median read of
+30 ms or more. We blamed the queue of a cold cache, and divided each sample by the rounds of 64 reads ahead of it. That run already
 had this change. But a scrub reads a table of 2 MiB at once, and the socket of a simulated disk delivers about 200 KiB per iteration of
-the event loop. That takes a busy leader ten iterations of 4 ms, and an idle follower almost nothing. A sample now counts per 64 KiB.
+the event loop. That takes a busy leader ten iterations of 4 ms, and an idle follower almost nothing. A sample now counts per 64 KiB,
+and the same machines then had no spurious election in 200 s. The division by the queue was not measured alone.

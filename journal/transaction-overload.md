@@ -74,6 +74,7 @@ loops. One run each, on a machine with a load average near 80, so the rows compa
 | Code | Seed | Verdict | Timeouts, refusals | p99; slowest | Spurious elections |
 |---|---|---|---|---|---|
 | bf1f00fe with the changes above, and reads scaled by their queue only | 1 | **Pass** in 607 s; 45.0 million operations, 178 failovers, chain depth 7 | 0, 0 | 3.0 s; 8.0 s | 93 |
+| The changes of 985e1163, for 200 s on the same machines | 1 | `inconclusive` only for its 58 failovers | 0, 499 | 2.9 s; 9.6 s | 0 |
 
 Between 4,000 and 53,000 operations were pending throughout. [leader-health.md](leader-health.md#scrubs) explains the elections.
 
