@@ -50,3 +50,32 @@ fn nothing_is_refused_below_capacity_after_an_outage() {
         require.max_refused_operations = 0"
     ));
 }
+
+#[test]
+fn a_burst_of_cross_shard_renames_causes_no_timeout() {
+    assert_campaign_passes(
+        "cluster.shards = 4
+        cpu.slowdown = 3
+        network.client_processes = 4
+        namespace.files = 250_000
+        phases = [{ duration_s = 2 }, { duration_s = 4, ops_per_s = 34_000 }, { duration_s = 18 }]
+        [load]
+        clients = 200
+        ops_per_s = 9000
+        cross_shard_percent = 90
+        conflict_percent = 0.3
+        [load.mix_percent]
+        rename = 33
+        lookup = 22
+        getattr = 22
+        readdir = 3
+        create = 10
+        setattr = 4
+        unlink = 4
+        mkdir = 1
+        fsync = 1
+        [require]
+        offered_load_percent = 90
+        max_overload_recovery_s = 15",
+    );
+}
