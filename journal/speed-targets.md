@@ -123,6 +123,10 @@ With the fix, `flushline sim campaigns/nightly.toml` has maxima of 1.17, 1.15 an
 Only the second row is its gain. Any change alters a seed's schedule, and these three happen to have no two outages in series. The
 reduced nightly gave 1.10, 1.16, 1.71 and 1.15 s with the fix, and 1.17, 1.43, 1.09 and 1.14 s without it.
 
+On processes we traced three runs of 8 shards, 30,000 operations/s and 142 failovers, on 8 cores and with the fix. Their maxima are 1.49,
+1.55 and 1.52 s. Each of the twelve slowest groups waited for a prepare whose deciding shard was down, for 1.15 to 1.35 s. The remaining 0.2 to 0.4 s
+mostly passed in the backlog of the operation's own outage, before it reached the lock.
+
 An abort without that check could contradict a commit that a restored shard has lost, so it stays. Keeping the reader's queue position
 [was measured](transaction-routes.md#what-failed), and moves the same wait to every transaction of the directory.
 

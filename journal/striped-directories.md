@@ -126,11 +126,26 @@ A first version summed all such times of a call. Reads stayed below 0.8 s in tha
 over 31 s, in which many intervals are shorter than one transaction. That run also failed the final measure, through a
 [real fault](transaction-routes.md#what-failed). With that fixed, seed 1 passes in the simulator, with a stripe wait of at most 326 ms.
 
+### On real processes
+
+The net latency is limited to 20 s again, which bounds the operations on single names. **The campaign does not pass on processes yet.**
+These are all its runs, with seed 1, on VMs with 8 cores each and busy hosts. No completed check found a violation or a timeout.
+
+| Machines | Faults | Slowest, net | Stripe wait, p50; maximum | Result |
+|---|---|---|---|---|
+| One | All | | | The checker ran out of memory |
+| One | A quarter | 5.3 s | 1.2 s; 1.6 s | `inconclusive`: the stripe wait, and 97.9% of the load offered |
+| Three for servers and two for the load, with `--inventory` | All | 9.3 s | 1.5 s; 3.9 s | `inconclusive`: only the stripe wait |
+
+In the last run, calls on all stripes waited for up to 99 s. The oldest were answered only in the 3 s after the last fault. A wait of 99 s leaves
+8,000 listings, a batch holds at most 1,500, and each batch makes 16 stripes scan and send 32,768 entries. The simulator charges no time for that.
+We infer that such batches do not fit between two outages, but did not trace them. Smaller batches for short intervals were not tried.
+
 ### The checker's memory
 
 On real processes, the checker exceeded 28 GB and was killed. It kept each version of each pending page of a stripe as a whole. It now
 keeps the differences. With the settings above and a fifth of the faults, the simulator's peak memory fell from 1,423 MiB to 496, in one
-run each.
+run each. In the run with an inventory, neither checking machine used more than 4.3 GB.
 
 ## Contended names
 
