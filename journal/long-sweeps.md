@@ -1,0 +1,39 @@
+# Long sweeps
+
+**Problem.** A sweep of 20,000 new seeds should pass, and none had. Each ran as processes of 250 seeds, on a busy 32-core machine, at about 0.75 CPU-seconds per seed.
+
+| Build | Seeds | Not passed |
+|---|---|---|
+| `c1fe9f84`, with two profiles restored | 5,250 from 200000 | One `inconclusive`: [consecutive outages](shrunk-limits.md#inconclusive-seeds) |
+| With that fixed; only the slowest disks and network | 2,000 from 300000 | 301765: `wrong-election` |
+| `3be0efc6` | 11,500 from 400000 | 410307: `recovery-timeout` |
+| `3be0efc6`, `--randomize` | 600000..605000 | 600664: a false `recovery-timeout`; 180 `inconclusive`, so 96.4% pass |
+| With the handover below | 4,250 from 700000 | 700587: `wrong-election` |
+
+## A repair that waited for itself
+
+In seed 410307, three of five replicas needed a snapshot, and the new leader had a damaged table. Its only good peer had applied more, so the page that
+it sent was usable only after the leader's first commit. That commit needed a snapshot, and the snapshot needed the repair.
+
+| Option | Result |
+|---|---|
+| Take the page's LSN as committed | Rejected on paper: a deposed leader may have other entries up to that LSN, and a page names no term. |
+| Hand over after 2 s, although the leader does not serve yet (chosen) | The peer leads and sends the snapshots. A scripted test stalls without it. |
+
+## A vote request with a retired nonce
+
+In seed 700587, a candidate held its requests for the flush of its term, became a follower in that term, and learned of a restart. The
+flush then released them with the old nonce. Their answers could not have counted, so no election was wrong. Rather than add an exception to
+the audit, the replica now drops such requests. Seed 301765 had the same message, and was not traced.
+
+## A slow snapshot was no progress
+
+In seed 600664, a window of 1 KiB made a snapshot take over a minute, and the leader changed meanwhile. The new transfer needed more than 20 s to pass the chunk
+number of the old one, which the scheduler took for a stall. It now counts chunks per term. The seed is then `inconclusive`, as still catching up after 400 s.
+
+## Two faults of the harness on the side
+
+- `minimize` transcribed the loss of typed messages as a partition. It thus reproduced none of 20 seeds that detect `abort-on-timeout` by a
+  lost decision, and now reduces the first to 4 steps in 5 s.
+- We suspected that a check on the agents omits the streams of added members. It finds them by listing the directory. But the test for that showed
+  that reopening such a run restarted its rebuild, whose servers appended to the history. The extra records hid a deleted stream from the record count.
