@@ -24,7 +24,7 @@ const CLIENT_POLLS_PER_BATCH: u32 = 7;
 const MAX_SESSION_GAP: Duration = Duration::from_millis(1);
 /// Batches grow while the thread waits for a core for more than this fraction of the time.
 const MAX_RUN_QUEUE_FRACTION: f64 = 0.2;
-/// The factors by which one sample changes the batch interval.
+/// The factors by which a contended sample, and any other `SAMPLE_INTERVAL`, change the batch interval.
 const INTERVAL_GROWTH: f64 = 1.3;
 const INTERVAL_DECAY: f64 = 0.9;
 /// Traffic is sparse if the average active session has fewer than two messages in this time.
@@ -72,7 +72,7 @@ impl Coalescer {
     pub fn start_iteration(&mut self, now: Timestamp, read_run_queue_time: impl Fn() -> Duration) {
         self.iteration_start = now;
         let elapsed = now - self.sample_start;
-        if elapsed < SAMPLE_INTERVAL {
+        if elapsed < self.get_sample_interval() {
             return;
         }
         let session_count = self.sessions.take_count();
@@ -82,9 +82,11 @@ impl Coalescer {
 
         let total = self.is_active.then(read_run_queue_time);
         let previous_total = std::mem::replace(&mut self.run_queue_time, total);
-        let Some((total, previous_total)) = total.zip(previous_total) else { return };
-        let is_contended = total > previous_total + elapsed.mul_f64(MAX_RUN_QUEUE_FRACTION);
-        let factor = if is_contended { INTERVAL_GROWTH } else { INTERVAL_DECAY };
+        let is_contended = total.zip(previous_total).is_some_and(|(total, previous_total)| {
+            total > previous_total + elapsed.mul_f64(MAX_RUN_QUEUE_FRACTION)
+        });
+        let decay = INTERVAL_DECAY.powf(elapsed.div_duration_f64(SAMPLE_INTERVAL));
+        let factor = if is_contended { INTERVAL_GROWTH } else { decay };
         let interval = self.get_batch_interval().mul_f64(factor).min(MAX_BATCH_INTERVAL);
         self.extra_interval = interval.saturating_sub(MIN_BATCH_INTERVAL);
     }
@@ -131,6 +133,11 @@ impl Coalescer {
         } else {
             self.iteration_start + interval / CLIENT_POLLS_PER_BATCH - now
         }
+    }
+
+    /// A sample that falls between two batches would have no input, and end the batching.
+    fn get_sample_interval(&self) -> Duration {
+        SAMPLE_INTERVAL.max(self.get_batch_interval() * 3 / 2)
     }
 
     fn get_batch_interval(&self) -> Duration {
@@ -202,9 +209,33 @@ mod tests {
             [(0.1, MIN_BATCH_INTERVAL), (0.5, MAX_BATCH_INTERVAL), (0.1, MIN_BATCH_INTERVAL)]
         {
             for _ in 0..40 {
-                (0..100).for_each(|id| coalescer.record_input(id));
-                total += SAMPLE_INTERVAL.mul_f64(fraction);
-                coalescer.start_iteration(coalescer.sample_start + SAMPLE_INTERVAL, || total);
+                let interval = coalescer.get_sample_interval();
+                (0..300).for_each(|id| coalescer.record_input(id));
+                total += interval.mul_f64(fraction);
+                coalescer.start_iteration(coalescer.sample_start + interval, || total);
+            }
+            assert_eq!(coalescer.get_batch_interval(), expected, "fraction {fraction}");
+        }
+    }
+
+    #[test]
+    fn the_longest_batches_stay_sparse_and_shrink_soon_after_the_contention() {
+        const STEP: Duration = Duration::from_millis(1);
+        let (mut coalescer, mut total) = (Coalescer::default(), Duration::ZERO);
+        let mut read_count = 0;
+        for (fraction, duration_ms, expected) in
+            [(0.5, 3000, MAX_BATCH_INTERVAL), (0.0, 1500, MIN_BATCH_INTERVAL)]
+        {
+            for _ in 0..duration_ms {
+                total += STEP.mul_f64(fraction);
+                coalescer.start_iteration(coalescer.iteration_start + STEP, || total);
+                let elapsed_ms = coalescer.iteration_start.0 / 1_000_000;
+                assert!(coalescer.is_active() || elapsed_ms < 100, "after {elapsed_ms} ms");
+                if coalescer.admit_clients(false) {
+                    // Five requests arrive in each millisecond.
+                    let first = std::mem::replace(&mut read_count, 5 * elapsed_ms);
+                    (first..read_count).for_each(|number| coalescer.record_input(number % 4000));
+                }
             }
             assert_eq!(coalescer.get_batch_interval(), expected, "fraction {fraction}");
         }
