@@ -53,7 +53,9 @@ Three rules against false refusals came from failures:
   reads behind the refused mutations, so reads may use those credits.
 
 **The code did not shrink.** The files concerned have 1,300 lines without comments and tests, against 1,026 at 16b26a0, and
-33 constants in both. These counts include unrelated changes to the same files.
+33 constants in both. These counts include unrelated changes to the same files. At 8e0acfee there are 1,310 lines and 33 constants, in `credits`,
+`backlog_window`, `leader`, `transmit`, `credit`, `server_core/mod`, `admission`, `request_tracker`, `announcer` and `datagram_reader`. One threshold was deleted,
+and one backoff added. Deleting all rules for refusals and the backlog window would save an estimated 150 lines, and each of them has a test that needs it.
 
 ## The nightly on 8 cores
 
@@ -93,6 +95,14 @@ operations/s, in rotated order, with seed 1. The cells are the load offered, in 
 
 More processes only turn dropped arrivals into refusals. Longer batches gain 3 to 6 points on the two undisturbed saturated VMs, and cost latency there.
 
+With them (8e0acfee, without mutants), **ten of ten VMs passed** the unchanged nightly, with seeds 1 to 10, in 105 to 184 s. They offered 99.6 to 100% and
+used 702 to 1,133 CPU seconds. None had a timeout, two had one spurious election, and the slowest refused 7,325 operations. The healthy p50 was 39 to
+199 ms. These were other VMs than before, so the gain is not all the code's. On them `overload-collapse.sh` passed four times of four, and
+`small-machine-has-no-advice.sh` and `healthy-shard-refuses-after-outage.sh` three times of three.
+
+**That commit had a bug:** the scaled `machine-overload` did not recover in two runs of two. Traffic was sampled every 50 ms, so with longer batches every
+other sample was empty, and the interval stopped changing. A sample now lasts for one and a half batches.
+
 ## The whole machine
 
 `machine-overload.toml` on 8 cores, with 12 shards and 3,000 clients. No run had a timeout.
@@ -126,6 +136,10 @@ No rule of flow control changes the share. A profile of the mesh has the load pr
 records arrivals: 4 µs for each, refused or not, spread over names, copies, encoding and compression. At five times the peak, the refused ones thus
 take a fifth of the cores. The last row passes only because its processes drop a third of the arrivals, so it was not kept.
 
+The unchanged campaign also ran once at 8e0acfee with its 144 servers on six four-core VMs and its load on 16 others. It served 100% of the peak at 10.4 times
+that, but with 390 timeouts, two spurious elections and no recovery. Those servers were saturated by the baseline already, whose p99 was 2.8 s. The check was
+interrupted.
+
 ## Isolated clients
 
 A shortened nightly with `connections = "isolated"` passed on 32 cores at 4e5fc22, at 343 µs per operation, with a healthy p99 of 2 s.
@@ -153,6 +167,10 @@ machines, with TLS, an MTU of 1,500 and seed 1, once each:
 |---|---|---|---|---|---|---|
 | c1fe9f84 | `inconclusive` | 82.2% | 56,371 | 4 | 1,237 ms | 1.8 s; 14.7 s |
 | With 1 to 5 | `pass` | 100% | 0 | 0 | 556 ms | 43 ms; 3.1 s |
+
+**The whole nightly passes** with isolated clients at 8e0acfee: 48 four-core servers, 16 four-core load machines, TLS, an MTU of 1,500, seed 1, one run of 118 s.
+It offered all its load without a refusal or a timeout. The stall p50 was 255 ms, and the healthy p50 17 ms. The healthy p99 of 4.1 s and the 18 spurious
+elections were not traced. Two-core servers were tried only at a quarter of the size.
 
 Not built: datagram sessions that outlast a restart would need no handshake, but would need their own protection against replays, and a large
 reply would still need a connection.
