@@ -202,8 +202,9 @@ fn replication_sockets_have_high_descriptors() {
         for index in 0..3 {
             let pid = cluster.get_replica_status(0, index)["pid"].take();
             let entries = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
-            let descriptors = entries.map(|it| it.file_name().to_str().unwrap().parse());
-            let (low, high): (Vec<u32>, _) = descriptors.flatten().partition(|it: &u32| *it < 512);
+            let descriptors = entries.map(|entry| entry.file_name().to_str().unwrap().parse());
+            let (low, high): (Vec<u32>, _) =
+                descriptors.flatten().partition(|descriptor: &u32| *descriptor < 512);
             assert!(high.len() >= 2, "replica {index} has descriptors {low:?} and {high:?}");
         }
     }

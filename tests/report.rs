@@ -113,7 +113,8 @@ fn missed_requirement_is_a_junit_failure() {
 fn diagram_frontier_agrees_with_the_evidence() {
     let arguments = "--seed 4 --mutant early-sync-reply --set cluster.replicas=1";
     let (directory, report) = run_simulation(arguments, 1);
-    let violation = report.violations.iter().find(|it| it.rule == Rule::EarlyReply).unwrap();
+    let violation =
+        report.violations.iter().find(|violation| violation.rule == Rule::EarlyReply).unwrap();
     let write = violation.evidence.iter().find(|step| step.text.ends_with("(flushed)")).unwrap();
     let (position, _) = write.text.strip_prefix("write: log to ").unwrap().split_once(',').unwrap();
     let page = read_file(&directory, "report.html");

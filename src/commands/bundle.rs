@@ -97,7 +97,9 @@ fn write_bundle(
     for crash in crashes {
         paths.push(get_crash_path(&directory.crash_directory(), crash.crash_id));
         // The disks of the simulator have no base image.
-        paths.extend(Some(directory.base_image_path(crash.replica.shard)).filter(|it| it.exists()));
+        paths.extend(
+            Some(directory.base_image_path(crash.replica.shard)).filter(|path| path.exists()),
+        );
     }
     paths.sort();
     paths.dedup();
@@ -129,8 +131,9 @@ fn verify_bundle(path: &Path, output_directory: &Path) -> anyhow::Result<Exit> {
         replay::Arguments::for_all_crashes(output_directory).run()? == Exit::Success;
     let thread_count = std::thread::available_parallelism()?.get();
     let violations = check_directory(&directory, thread_count)?.violations;
-    let is_reproduced =
-        violations.iter().any(|it| (it.rule, it.time) == (expected.rule, expected.time));
+    let is_reproduced = violations
+        .iter()
+        .any(|violation| (violation.rule, violation.time) == (expected.rule, expected.time));
     writeln!(std::io::stdout())?;
     explain_directory(output_directory, None)?;
     let result = if is_reproduced { "finds" } else { "does not find" };

@@ -91,8 +91,9 @@ pub fn check_directory(
     let was_killed = !harness_stream.is_finished();
     let config = campaign
         .build_checker_config(read_clock_uncertainty(harness_stream).map_err(reject_input)?);
-    let record_count =
-        report.and_then(|report| report.measurements).map_or(0, |it| it.record_count);
+    let record_count = report
+        .and_then(|report| report.measurements)
+        .map_or(0, |measurements| measurements.record_count);
     if let Some(run) = RemoteRun::open_history(directory)? {
         return Ok(run.check_history(config, record_count));
     }

@@ -83,9 +83,15 @@ impl Arguments {
             mutant.activate_in_process()?;
         }
         RemoteRun::open_history(&run)?.map_or(Ok(()), RemoteRun::download_history)?;
-        let crashes = report.into_iter().flat_map(|it| it.measurements).flat_map(|it| it.crashes);
+        let crashes = report
+            .into_iter()
+            .flat_map(|report| report.measurements)
+            .flat_map(|measurements| measurements.crashes);
         let ids = crashes.map(|crash| crash.crash_id);
-        RemoteRun::download_crashes(&run, ids.filter(|&id| self.crash.is_none_or(|it| it == id)))?;
+        RemoteRun::download_crashes(
+            &run,
+            ids.filter(|&id| self.crash.is_none_or(|selected| selected == id)),
+        )?;
         let (directory, has_history) = (run.crash_directory(), run.history_directory().exists());
         let mut corrupted_ids = BTreeSet::new();
         for path in if has_history { run.list_stream_paths()? } else { Vec::new() } {

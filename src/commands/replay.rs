@@ -70,7 +70,8 @@ impl Arguments {
             )));
         }
         let crashes = report.iter().flat_map(|report| &report.crashes);
-        let reported_digests = BTreeMap::from_iter(crashes.map(|it| (it.id, it.image_digest)));
+        let reported_digests =
+            BTreeMap::from_iter(crashes.map(|crash| (crash.id, crash.image_digest)));
         let mut results = match self.crash {
             Some(id) => {
                 RemoteRun::download_crashes(&run_directory, [id])?;

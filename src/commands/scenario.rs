@@ -142,7 +142,11 @@ fn print_result(case: &Case, report: &Report, directory: &Path) -> anyhow::Resul
     for violation in &report.violations {
         writeln!(output, "  {}: {}", violation.rule, violation.message)?;
     }
-    let missed = report.requirements.iter().filter(|it| !it.is_met).map(ToString::to_string);
+    let missed = report
+        .requirements
+        .iter()
+        .filter(|requirement| !requirement.is_met)
+        .map(ToString::to_string);
     let gaps = report.gaps.iter().filter(|_| report.violations.is_empty());
     for message in report.errors.iter().chain(gaps).cloned().chain(missed) {
         writeln!(output, "  {message}")?;

@@ -104,14 +104,14 @@ impl EventSink for RunSink {
     ) -> io::Result<()> {
         self.inputs
             .iter_mut()
-            .try_for_each(|it| it.record_start(time, config, map))
+            .try_for_each(|recorder| recorder.record_start(time, config, map))
             .map_err(io::Error::other)
     }
 
     fn record_input(&mut self, time: Timestamp, input: &ServerInput) -> io::Result<()> {
         self.inputs
             .iter_mut()
-            .try_for_each(|it| it.record_input(time, input))
+            .try_for_each(|recorder| recorder.record_input(time, input))
             .map_err(io::Error::other)
     }
 

@@ -62,7 +62,8 @@ fn newer_disk_that_returns_after_an_accepted_rollback_is_rebuilt() {
     let copy_disks = |source: &str, target: &str| {
         cluster.run("cluster down");
         for index in 0..3 {
-            let [source, target] = [source, target].map(|it| get_path(&format!("s0r{index}.{it}")));
+            let [source, target] =
+                [source, target].map(|extension| get_path(&format!("s0r{index}.{extension}")));
             copy_disk(&source, &target);
         }
     };
@@ -120,7 +121,8 @@ fn disk_of_the_original_cluster_is_foreign_to_a_restored_one() {
     restored.run(&format!("cluster restore {}", backup.path().display()));
     create_file(&restored, "/saved");
     restored.run("cluster down");
-    let [source, target] = [&original, &restored].map(|it| it.path().join("disks/s0r1.disk"));
+    let [source, target] =
+        [&original, &restored].map(|cluster| cluster.path().join("disks/s0r1.disk"));
     fs::rename(source, target).unwrap();
     restored.run("cluster up");
     assert_eq!(restored.get_replica_status(0, 1)["role"], "foreign");

@@ -24,8 +24,8 @@ pub fn assert_fully_replicated(cluster: &TestCluster, shard_count: usize) {
         let status = cluster.get_status();
         assert_eq!(status["shards"][shard]["replicas"].as_array().unwrap().len(), 3);
         let machines = status["machines"].as_array().unwrap().iter();
-        let hosts =
-            machines.filter(|it| it["replicas"].to_string().contains(&format!("s{shard}r")));
+        let hosts = machines
+            .filter(|machine| machine["replicas"].to_string().contains(&format!("s{shard}r")));
         assert_eq!(BTreeSet::from_iter(hosts.map(|host| host["domain"].to_string())).len(), 3);
     }
 }

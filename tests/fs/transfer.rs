@@ -127,8 +127,9 @@ fn directory_tree_keeps_its_attributes_and_links() {
     cluster.run(&format!("import {} /a", tree.path().display()));
     let listing = export_listing(&cluster, "/a");
     let records = listing.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    let records =
-        BTreeMap::from_iter(records.map(|it| (it["path"].to_string().replace('"', ""), it)));
+    let records = BTreeMap::from_iter(
+        records.map(|record| (record["path"].to_string().replace('"', ""), record)),
+    );
     assert_eq!(records.len(), 5);
     assert_eq!(records["d"]["mtime"], "5.000000006");
     assert_eq!(

@@ -143,8 +143,10 @@ struct Walk<'a> {
 impl Walk<'_> {
     fn read_values(&self, node: NodeIndex, field: Field) -> Vec<usize> {
         let writes = &self.history.0[&(node, field)];
-        let completed_count = writes.partition_point(|it| it.interval.end < self.interval.start);
-        let started_count = writes.partition_point(|it| it.interval.start < self.interval.end);
+        let completed_count =
+            writes.partition_point(|write| write.interval.end < self.interval.start);
+        let started_count =
+            writes.partition_point(|write| write.interval.start < self.interval.end);
         writes[completed_count - 1..started_count].iter().map(|write| write.value).collect()
     }
 
@@ -183,7 +185,9 @@ impl Walk<'_> {
 
     fn apply_action(&mut self, node: NodeIndex) {
         let read_field = |field| {
-            Vec::from_iter(self.read_values(node, field).iter().map(|it| Outcome::Value(node, *it)))
+            Vec::from_iter(
+                self.read_values(node, field).iter().map(|value| Outcome::Value(node, *value)),
+            )
         };
         let (bits, outcomes) = match self.call.action {
             Action::Stat(field) => (0, read_field(field)),

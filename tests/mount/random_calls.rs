@@ -132,7 +132,8 @@ impl Tree {
         random: &mut Random,
     ) {
         let field = random.sample_choice(fields);
-        let nodes = Vec::from_iter((0..NODE_COUNT).filter(|it| field.list_values(*it).len() > 1));
+        let nodes =
+            Vec::from_iter((0..NODE_COUNT).filter(|node| field.list_values(*node).len() > 1));
         let node = random.sample_choice(&nodes);
         let (register, values) = (&self.registers[&(node, field)], field.list_values(node));
         for index in 0..WRITES_PER_ROUND {
@@ -391,8 +392,9 @@ fn check_random_calls(fields: &[Field]) {
     let Some(mounts) = Mounts::start("--shards 2 --replicas 1", &[]) else { return };
     let (history, mut records) = record_calls(&mounts, fields);
     let call_count = records.len();
-    records
-        .retain(|it| it.outcome != Errno::STALE.into() || !history.has_move_during(&it.interval));
+    records.retain(|record| {
+        record.outcome != Errno::STALE.into() || !history.has_move_during(&record.interval)
+    });
     let (mut determined_count, mut violations) = (0, Vec::new());
     for record in &records {
         let allowed = history.list_allowed_outcomes(&record.call, &record.interval);

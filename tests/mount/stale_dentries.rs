@@ -55,7 +55,8 @@ impl Trees {
             fs::create_dir(&paths[MOUNTED]).unwrap();
             let pair = paths
                 .map(|path| open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap());
-            let [local, mounted] = pair.each_ref().map(|it| fstat(it).unwrap().st_ino);
+            let [local, mounted] =
+                pair.each_ref().map(|descriptor| fstat(descriptor).unwrap().st_ino);
             self.inode_numbers.insert(local, mounted);
             self.directories.push(pair);
         }
@@ -87,7 +88,7 @@ impl Trees {
         });
         assert_eq!(remote, local, "{path:?} to {new_path:?} on the other mount");
         if local.is_ok() {
-            self.stale_directories.extend(removed.map(|it| it.st_ino));
+            self.stale_directories.extend(removed.map(|stat| stat.st_ino));
         }
     }
 
@@ -104,8 +105,9 @@ impl Trees {
             Err(Errno::STALE) => rename_side(side),
             result => result,
         });
-        let is_stale = [from, to].iter().any(|it| self.is_stale(fstat(&it[LOCAL]).unwrap().st_ino));
-        let has_removed = [from, to].iter().any(|it| fstat(&it[LOCAL]).unwrap().st_nlink == 0);
+        let is_stale =
+            [from, to].iter().any(|pair| self.is_stale(fstat(&pair[LOCAL]).unwrap().st_ino));
+        let has_removed = [from, to].iter().any(|pair| fstat(&pair[LOCAL]).unwrap().st_nlink == 0);
         if is_stale || (has_removed && results[MOUNTED] == Err(Errno::STALE)) {
             return [Err(Errno::STALE), results[MOUNTED]];
         }
@@ -120,7 +122,7 @@ impl Trees {
         loop {
             let stat_side = |side: usize| statat(&start[side], &path, AtFlags::empty());
             let local = stat_side(LOCAL).unwrap();
-            let actual = || stat_side(MOUNTED).map(|it| it.st_ino);
+            let actual = || stat_side(MOUNTED).map(|stat| stat.st_ino);
             if self.is_stale(local.st_ino) || (local.st_nlink == 0 && actual() == Err(Errno::STALE))
             {
                 return [Err(Errno::STALE), actual()];

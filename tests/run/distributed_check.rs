@@ -31,7 +31,7 @@ impl RemoteRun {
     fn check_history(&self, options: &str, expected_code: i32) -> String {
         let output = self.run.build_command(&format!("check {options}")).output().unwrap();
         let [stdout, stderr] =
-            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+            [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         assert_eq!(output.status.code(), Some(expected_code), "{stdout}{stderr}");
         stdout.rsplit_once(" records, in ").unwrap().0.to_owned()
     }

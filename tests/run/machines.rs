@@ -213,7 +213,7 @@ fn load_agent_with_its_own_secrets_gets_only_those_of_a_client() {
     let entries = agents.get_deployment_path(1).read_dir().unwrap();
     let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
     let mut secrets: Vec<_> =
-        names.filter(|it| it.ends_with(".token") || it.contains("tls")).collect();
+        names.filter(|name| name.ends_with(".token") || name.contains("tls")).collect();
     secrets.sort();
     assert_eq!(secrets, ["client.token", "tls.crt"]);
 }

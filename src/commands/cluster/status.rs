@@ -155,7 +155,7 @@ fn format_bad_link(LinkReport { client, destination, path, detour }: &LinkReport
     };
     let source = client.map_or(String::new(), |address| format!("a client at {address} "));
     let detour =
-        detour.as_ref().map_or(String::new(), |it| format!(", and sends {}", format_path(it)));
+        detour.as_ref().map_or(String::new(), |path| format!(", and sends {}", format_path(path)));
     format!("bad link: {source}cannot reach {destination} {}{detour}", format_path(path))
 }
 

@@ -37,7 +37,7 @@ impl Tables {
         }
         let walk = self.repeated_walks.remove(&thread);
         let Some(mut walk) =
-            walk.filter(|it| it.start != node && it.listing_count < MAX_LISTING_COUNT)
+            walk.filter(|walk| walk.start != node && walk.listing_count < MAX_LISTING_COUNT)
         else {
             return false;
         };

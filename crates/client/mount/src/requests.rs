@@ -76,7 +76,9 @@ implement_reply!(
 
 impl Tables {
     fn insert_request(&mut self, id: RequestId, request: PendingRequest) {
-        self.internal_threads.entry(request.thread).and_modify(|it| it.last_reply_time = None);
+        self.internal_threads
+            .entry(request.thread)
+            .and_modify(|thread| thread.last_reply_time = None);
         self.requests.insert(id, request);
     }
 

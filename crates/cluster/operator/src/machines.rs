@@ -192,12 +192,14 @@ fn check_domain_count(state: &ClusterState, drained: usize) -> Result<(), AgentE
 /// Requests at most one move per shard, because each changes the domains that the shard may use.
 fn request_moves(state: &mut ClusterState, reachable: &BTreeSet<usize>) -> usize {
     let machines = 0..state.machines.len();
-    let mut counts = Vec::from_iter(machines.map(|it| state.list_hosted_replicas(it).count()));
+    let mut counts =
+        Vec::from_iter(machines.map(|machine| state.list_hosted_replicas(machine).count()));
     let mut move_count = 0;
     for shard in state.topology.config().list_shards() {
         let moves = state.topology.list_members(shard).filter_map(|replica| {
             let source = state.find_host(replica)?;
-            let targets = state.list_eligible_machines(replica).filter(|it| reachable.contains(it));
+            let targets =
+                state.list_eligible_machines(replica).filter(|machine| reachable.contains(machine));
             let target = targets.min_by_key(|&target| counts[target])?;
             Some((counts[source].checked_sub(counts[target] + 2)?, replica, source, target))
         });

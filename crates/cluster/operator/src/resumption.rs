@@ -92,7 +92,9 @@ impl Operator<'_> {
         let (mut present, mut absent) = (Vec::new(), Vec::new());
         for replica in self.list_replicas(shard) {
             match statuses.get(&replica).map(|status| &status.log) {
-                _ if membership.is_some_and(|it| it.learners.contains_key(&replica.index)) => {}
+                _ if membership
+                    .is_some_and(|membership| membership.learners.contains_key(&replica.index)) => {
+                }
                 Some(log)
                     if !matches!(log.role, Role::Recovering | Role::Foreign | Role::Removed) =>
                 {

@@ -36,7 +36,8 @@ impl Member {
         // An inclusion counts once it is applied, and an exclusion once it is appended.
         let applied = &context.raft.configurations().applied().membership;
         let mut memberships = context.configuration().iter_memberships().chain([applied]);
-        let is_voter = memberships.all(|it| it.voters.contains(&context.config.index));
+        let is_voter =
+            memberships.all(|membership| membership.voters.contains(&context.config.index));
         match context.raft.role() {
             StateRole::Leader => Role::Leader,
             StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,

@@ -117,7 +117,11 @@ impl RestartQuery {
 
     pub fn list_awaited_voters(&self) -> Vec<ReplicaIndex> {
         let voters = self.iter_memberships().flat_map(|membership| &membership.voters);
-        BTreeSet::from_iter(voters).into_iter().copied().filter(|&it| self.is_awaited(it)).collect()
+        BTreeSet::from_iter(voters)
+            .into_iter()
+            .copied()
+            .filter(|&voter| self.is_awaited(voter))
+            .collect()
     }
 
     /// Counts the `members` that have answered and are not known to have lost data.
@@ -204,8 +208,11 @@ impl RestartQuery {
     /// as after an exclusion.
     fn is_vote_required(&self) -> bool {
         let count_intact = |membership: &Membership| self.count_intact_peers(&membership.voters);
-        self.iter_memberships().all(|it| count_intact(it) + it.quorum_size() > it.voters.len())
-            && self.iter_memberships().any(|it| count_intact(it) < it.quorum_size())
+        self.iter_memberships().all(|membership| {
+            count_intact(membership) + membership.quorum_size() > membership.voters.len()
+        }) && self
+            .iter_memberships()
+            .any(|membership| count_intact(membership) < membership.quorum_size())
     }
 }
 

@@ -211,7 +211,10 @@ impl SnapshotReceiver {
             if chunk.is_last {
                 context.raft.finish_install(install.position, *chunk.configuration);
                 let store = context.raft.store_mut();
-                chunk.damaged_ranges.into_iter().for_each(|it| store.report_missing_records(it));
+                chunk
+                    .damaged_ranges
+                    .into_iter()
+                    .for_each(|range| store.report_missing_records(range));
                 (context.has_data, *lineage) = (true, Lineage::Shared);
                 context.report_crash_point(CrashPoint::SnapshotInstalled);
                 self.install = None;

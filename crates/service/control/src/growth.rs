@@ -119,8 +119,9 @@ fn place_shards(
 ) -> Result<BTreeMap<ReplicaId, usize>, InvalidRequest> {
     let (cluster, machines) = (state.topology.config(), &state.machines);
     let domains = Vec::from_iter(machines.iter().map(|machine| machine.agent.get_domain()));
-    let mut replica_counts =
-        Vec::from_iter((0..machines.len()).map(|it| state.list_hosted_replicas(it).count()));
+    let mut replica_counts = Vec::from_iter(
+        (0..machines.len()).map(|machine| state.list_hosted_replicas(machine).count()),
+    );
     let mut leader_counts = vec![0; machines.len()];
     let leaders = cluster.list_shards().map(|shard| state.topology.get_preferred_leader(shard));
     leaders.filter_map(|leader| state.find_host(leader)).for_each(|host| leader_counts[host] += 1);
@@ -131,7 +132,8 @@ fn place_shards(
         candidates.retain(|&machine| machines[machine].status == MachineStatus::Active);
         let mut selected = Vec::new();
         for domain_count in 0..cluster.replicas {
-            let Some(&host) = candidates.iter().min_by_key(|&&it| replica_counts[it]) else {
+            let Some(&host) = candidates.iter().min_by_key(|&&machine| replica_counts[machine])
+            else {
                 return Err(InvalidRequest(format!(
                     "{} replicas need as many failure domains with an active machine; the cluster has {domain_count}",
                     cluster.replicas

@@ -71,7 +71,7 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
         Operation::Import { entries, .. } => {
             let mut inodes = entries.iter().filter_map(|entry| entry.inode.as_new());
             operation.origin_shard() == shard
-                || inodes.any(|it| it.attributes.id.has_stripe_on(shard))
+                || inodes.any(|inode| inode.attributes.id.has_stripe_on(shard))
         }
         Operation::Mkdir { id, .. } => operation.origin_shard() == shard || id.has_stripe_on(shard),
         Operation::Rename { new_parent, new_name, .. } => {

@@ -57,7 +57,8 @@ impl<V: View> Context<'_, V> {
             } else {
                 inode.attributes = update_stripe(first);
                 let hidden = hidden.iter().filter(|_| !Mutant::SetattrSkipsStripes.is_active());
-                self.effects.extend(hidden.map(|it| Effect::UpdateInode(update_stripe(it).into())));
+                self.effects
+                    .extend(hidden.map(|stripe| Effect::UpdateInode(update_stripe(stripe).into())));
             }
         }
         self.write_inode(inode);
@@ -140,7 +141,8 @@ mod tests {
             for (index, entry) in entries.iter().enumerate() {
                 stripes[assignment >> index & 1].push(entry.clone());
             }
-            for (limit, stripe_limit) in (1..8).flat_map(|it| (1..9).map(move |other| (it, other)))
+            for (limit, stripe_limit) in
+                (1..8).flat_map(|limit| (1..9).map(move |other| (limit, other)))
             {
                 let pages = stripes.each_ref().map(|all| &all[..all.len().min(stripe_limit)]);
                 let expected = Success::Page {

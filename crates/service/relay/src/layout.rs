@@ -164,8 +164,10 @@ impl Layout {
 
     /// Omits a relay that is an end of the path.
     pub fn build_path(&self, relays: &[ReplicaId], destination: ReplicaId) -> RelayPath {
-        let mut relays =
-            relays.iter().copied().filter(|&it| it != destination && Some(it) != self.sender);
+        let mut relays = relays
+            .iter()
+            .copied()
+            .filter(|&relay| relay != destination && Some(relay) != self.sender);
         match (relays.next(), relays.next()) {
             (Some(first), Some(second)) if first != second => RelayPath::Two(first, second),
             (first, _) => RelayPath::from_relay(first),
@@ -216,7 +218,9 @@ mod tests {
         for sender in config.list_shards().map(get_leader) {
             let layout =
                 Layout::new(map.clone(), RelayConfig::default(), Some(sender), sender.shard.0);
-            for destination in config.list_shards().map(get_leader).filter(|&it| it != sender) {
+            for destination in
+                config.list_shards().map(get_leader).filter(|&leader| leader != sender)
+            {
                 let home = layout.iter_home_relays().nth(layout.get_group(destination.shard));
                 let relays = layout.build_path(home.as_slice(), destination).iter_relays();
                 assert!(relays.clone().all(|relay| relay != get_leader(relay.shard)));

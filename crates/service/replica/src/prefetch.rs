@@ -20,7 +20,10 @@ impl Replica {
 
     pub(crate) fn prefetch_sessions(&self, inputs: &[Input]) {
         if let Some(leader) = &self.leader {
-            inputs.iter().filter_map(Input::as_request).for_each(|it| leader.prefetch_session(it));
+            inputs
+                .iter()
+                .filter_map(Input::as_request)
+                .for_each(|request| leader.prefetch_session(request));
         }
     }
 }

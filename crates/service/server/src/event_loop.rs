@@ -175,7 +175,9 @@ impl Server {
             return Ok(());
         }
         let mut completions = std::mem::take(&mut self.disk_completions);
-        completions.drain(..).try_for_each(|it| self.deliver_input(Input::Disk(it).into()))?;
+        completions
+            .drain(..)
+            .try_for_each(|completion| self.deliver_input(Input::Disk(completion).into()))?;
         self.disk_completions = completions;
         Ok(())
     }

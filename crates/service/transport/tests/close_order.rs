@@ -28,7 +28,10 @@ fn count_epoll_registrations() -> usize {
 }
 
 fn count_sockets_near(table_size: u64) -> usize {
-    list_sockets().iter().filter(|it| (table_size - 64..table_size).contains(it)).count()
+    list_sockets()
+        .iter()
+        .filter(|descriptor| (table_size - 64..table_size).contains(descriptor))
+        .count()
 }
 
 /// Opens files until every descriptor below `end` is in use.

@@ -367,7 +367,8 @@ fn a_large_first_request_arrives_over_tls_in_small_segments() {
     let (address, mut upstream) = (proxy.local_addr().unwrap(), server.send_raw(&[]));
     thread::spawn(move || {
         let (mut downstream, _) = proxy.accept().unwrap();
-        let [mut reader, mut writer] = [&upstream, &downstream].map(|it| it.try_clone().unwrap());
+        let [mut reader, mut writer] =
+            [&upstream, &downstream].map(|stream| stream.try_clone().unwrap());
         thread::spawn(move || std::io::copy(&mut reader, &mut writer));
         let mut segment = [0; 1448];
         while let Ok(length @ 1..) = downstream.read(&mut segment)

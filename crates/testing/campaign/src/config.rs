@@ -408,7 +408,9 @@ impl Campaign {
         check_range("network.stale_copies_percent", self.network.stale_copies_percent, PERCENT)?;
         self.cpu.map_or(Ok(()), CpuConfig::validate)?;
         check_range("network.client_processes", self.network.client_processes, 1..=1000)?;
-        self.network.link_setup_ms.map_or(Ok(()), |it| it.validate("network.link_setup_ms"))?;
+        self.network
+            .link_setup_ms
+            .map_or(Ok(()), |latency| latency.validate("network.link_setup_ms"))?;
         self.network.latency_ms.validate("network.latency_ms")?;
         self.namespace.validate()?;
         validate_store_config(self.build_store_config())?;

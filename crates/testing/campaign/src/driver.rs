@@ -119,7 +119,7 @@ pub fn find_busy_shard(
     driver: &mut impl Driver,
     cluster: ClusterConfig,
 ) -> anyhow::Result<Option<ShardId>> {
-    let members: Vec<_> = cluster.list_shards().map(|it| driver.list_members(it)).collect();
+    let members: Vec<_> = cluster.list_shards().map(|shard| driver.list_members(shard)).collect();
     let find_shard = |get_status: &dyn Fn(ReplicaId) -> Option<ReplicaStatus>| {
         let mut shards = cluster.list_shards();
         shards.find(|&shard| {

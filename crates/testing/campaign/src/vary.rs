@@ -38,7 +38,8 @@ impl Campaign {
 
     /// Removes whatever conflicts with `overridden_keys`, and checks each remaining value by itself.
     pub(crate) fn validate_vary(&mut self, overridden_keys: &[&str]) -> Result<(), ConfigError> {
-        let is_overridden = |key: &str| overridden_keys.iter().any(|it| do_keys_overlap(it, key));
+        let is_overridden =
+            |key: &str| overridden_keys.iter().any(|overridden| do_keys_overlap(overridden, key));
         let mut profiles = self.vary.remove(PROFILES_KEY).unwrap_or_default();
         self.vary.retain(|key, _| !is_overridden(key));
         for (key, values) in &self.vary {

@@ -153,8 +153,8 @@ fn profile_sets_its_keys_together_unless_an_override_conflicts() {
         let campaign = parse_campaign(text, overrides).unwrap();
         let resolved = (0..400).map(|seed| campaign.resolve(seed).unwrap());
         resolved
-            .filter(|it| it.load.clients == 2)
-            .inspect(|it| assert_eq!(it.cluster.shards, 1))
+            .filter(|variant| variant.load.clients == 2)
+            .inspect(|variant| assert_eq!(variant.cluster.shards, 1))
             .count()
     };
     assert!(count_profile_seeds(&["cluster.replicas=5"]).abs_diff(100) < 30);

@@ -198,7 +198,7 @@ impl Checker {
         let replicas = self.exchange.broadcast_messages(Scope::All, &replicas);
         for source in replicas.iter().copied().map(Source::Scan) {
             if let Some(Partition { decoder, .. }) =
-                self.partitions.iter_mut().find(|it| it.key == source)
+                self.partitions.iter_mut().find(|partition| partition.key == source)
             {
                 (decoder.digester, decoder.is_repetition) = (None, true);
                 self.add_streams(directory, [source]);

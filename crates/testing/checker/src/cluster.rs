@@ -131,7 +131,8 @@ impl Cluster {
             return self.shards.iter_mut().for_each(ShardChecker::stop_execution);
         }
         if statuses.iter().any(|status| status.has_stripe_events) {
-            let events = self.shards.iter_mut().flat_map(|it| it.executor.stripes.events.drain(..));
+            let events =
+                self.shards.iter_mut().flat_map(|shard| shard.executor.stripes.events.drain(..));
             let events = self.exchange.send_to_shards(events).unwrap_or_default();
             self.deliver_messages(events, |shard, event| shard.snapshots.add_event(event));
         }

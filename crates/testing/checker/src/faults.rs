@@ -113,7 +113,8 @@ impl FaultTimeline {
     ) -> impl Iterator<Item = Duration> {
         let Range { start, mut end } = period;
         let recent = self.outages.iter().rev().take_while(move |(outage, _)| outage.end > start);
-        let outages = recent.filter(move |(_, shard)| is_needed(*shard)).map(|it| it.0.clone());
+        let outages =
+            recent.filter(move |(_, shard)| is_needed(*shard)).map(|entry| entry.0.clone());
         outages.chain(std::iter::once(start..start)).map(move |outage| {
             let uptime = end - outage.end.min(end);
             end = end.min(outage.start.max(start));

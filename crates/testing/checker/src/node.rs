@@ -165,7 +165,8 @@ impl Node {
         let directory = self.directory.history_directory();
         let paths = directory.exists().then(|| self.directory.list_stream_paths()).transpose();
         let paths = paths.map_err(|error| StreamError { path: directory, kind: error.into() })?;
-        for path in paths.into_iter().flatten().filter(|it| self.known_paths.insert(it.clone())) {
+        for path in paths.into_iter().flatten().filter(|path| self.known_paths.insert(path.clone()))
+        {
             match StreamReader::open(&path)?.source() {
                 Source::Scan(replica) => self.scans.push(replica),
                 source => self.checker.add_streams(&self.directory, [source]),

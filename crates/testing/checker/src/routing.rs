@@ -100,7 +100,10 @@ impl Routing {
 
         let reports = self.lanes.finish_window(std::mem::take(&mut self.fault_events), workers);
         self.shard_batches.extend(self.router.take_inboxes().chain(self.lanes.take_outboxes()));
-        reports.into_iter().map(|it| (NodeId::COORDINATOR, Message::Report(it.into()))).collect()
+        reports
+            .into_iter()
+            .map(|report| (NodeId::COORDINATOR, Message::Report(report.into())))
+            .collect()
     }
 
     fn address_horizon(&self, scope: Scope) -> impl Iterator<Item = (NodeId, Message)> {
@@ -113,7 +116,8 @@ impl Routing {
     /// Ends the operations that are pending after the last window.
     pub fn finish_lanes(&mut self) {
         let summaries = self.lanes.abandon_operations(self.output.horizon.now).into_iter();
-        let outbox = summaries.map(|it| (NodeId::COORDINATOR, Message::Summary(it.into())));
+        let outbox =
+            summaries.map(|summary| (NodeId::COORDINATOR, Message::Summary(summary.into())));
         self.shard_batches.extend(self.lanes.take_outboxes());
         self.send_messages(Scope::LanesAndShards, outbox.collect());
         self.output.horizon.now = END_OF_TIME;

@@ -66,7 +66,10 @@ pub(crate) fn check_tree(
         }
     });
     while let Some(received) = exchange.send_to_shards(
-        checks.iter_mut().flat_map(|check| check.outbox.drain(..)).map(|it| (it.0.shard(), it)),
+        checks
+            .iter_mut()
+            .flat_map(|check| check.outbox.drain(..))
+            .map(|message| (message.0.shard(), message)),
     ) {
         for (shard, message) in received {
             checks[states.partition_point(|state| state.shard < shard)].inbox.push(message);
@@ -268,7 +271,7 @@ mod tests {
     fn wrong_parent_pointer_is_reported() {
         assert_reported("which is not its parent", |entry| {
             let mut entries = build_state().list_entries(entry.child.id, None, 99).into_iter();
-            let old = entries.find(|it| it.child.kind == FileKind::Directory).unwrap();
+            let old = entries.find(|entry| entry.child.kind == FileKind::Directory).unwrap();
             let moved = DirectoryEntry { name: Name::new("moved").unwrap(), ..old };
             [change_entry(entry.child.id, &old, -1), change_entry(InodeId::ROOT, &moved, 1)]
                 .concat()

@@ -130,7 +130,7 @@ struct State {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Step {
+enum Transition {
     Prepare(Proposal),
     Decide {
         proposal: Proposal,
@@ -208,7 +208,7 @@ impl Protocol {
         merges.chain([vote]).collect()
     }
 
-    fn list_message_steps(&self, state: &State, index: usize, message: Message) -> Vec<Step> {
+    fn list_message_steps(&self, state: &State, index: usize, message: Message) -> Vec<Transition> {
         let records = state.shards[index].executed();
         let prepares = records.prepared.unwrap_or_default().prepares;
         let prepared_id = prepares[0].map(|position| position.lsn);
@@ -229,7 +229,7 @@ impl Protocol {
                     outcomes
                         .into_iter()
                         .flatten()
-                        .map(move |has_all_locks| Step::Decide { proposal, has_all_locks })
+                        .map(move |has_all_locks| Transition::Decide { proposal, has_all_locks })
                 });
                 steps.collect()
             }
@@ -239,18 +239,18 @@ impl Protocol {
                     && prepared_id.is_none()
                     && records.next_lsn < self.bounds.max_prepares[index] =>
             {
-                vec![Step::Prepare(proposal)]
+                vec![Transition::Prepare(proposal)]
             }
             Message::Decision(decision) if prepared_id == Some(decision.get_id()) => {
                 let is_named = prepares[index] == decision.prepares[index]
                     || self.variant == Variant::DecisionIgnoresPrepares;
-                vec![Step::Resolve { is_commit: decision.is_commit && is_named }]
+                vec![Transition::Resolve { is_commit: decision.is_commit && is_named }]
             }
             Message::Retired(id) if prepared_id == Some(id) => {
-                vec![Step::Resolve { is_commit: false }]
+                vec![Transition::Resolve { is_commit: false }]
             }
             Message::ResolvedBelow { shard, lsn } if index == DECIDING_SHARD => {
-                vec![Step::RecordReport { shard, lsn }]
+                vec![Transition::RecordReport { shard, lsn }]
             }
             _ => vec![],
         }
@@ -312,7 +312,7 @@ impl Protocol {
 
 impl Model for Protocol {
     type State = State;
-    type Action = (usize, Step);
+    type Action = (usize, Transition);
 
     fn init_states(&self) -> Vec<State> {
         vec![State { network: [Message::Proposal(Proposal::default())].into(), ..State::default() }]
@@ -328,17 +328,17 @@ impl Model for Protocol {
             let records = shard.executed();
             let may_abort = self.variant == Variant::AbortOnTimeout && records.prepared.is_some();
             let local_steps = [
-                (is_current && !shard.unsaved.is_empty()).then_some(Step::SaveEntry),
-                (is_current && may_fail_over).then_some(Step::FailOver),
-                (index == DECIDING_SHARD && may_fail_over).then_some(Step::DeposeLeader),
-                (index != DECIDING_SHARD).then_some(Step::ReportResolved),
-                may_abort.then_some(Step::Resolve { is_commit: false }),
+                (is_current && !shard.unsaved.is_empty()).then_some(Transition::SaveEntry),
+                (is_current && may_fail_over).then_some(Transition::FailOver),
+                (index == DECIDING_SHARD && may_fail_over).then_some(Transition::DeposeLeader),
+                (index != DECIDING_SHARD).then_some(Transition::ReportResolved),
+                may_abort.then_some(Transition::Resolve { is_commit: false }),
             ];
             let retirable =
                 records.decisions.iter().filter(|(_, decision)| self.can_retire(shard, decision));
             let steps = (state.network.iter())
                 .flat_map(|&message| self.list_message_steps(state, index, message))
-                .chain(retirable.map(|(&id, _)| Step::Retire(id)))
+                .chain(retirable.map(|(&id, _)| Transition::Retire(id)))
                 .chain(local_steps.into_iter().flatten());
             actions.extend(steps.map(|step| (index, step)));
         }
@@ -348,27 +348,29 @@ impl Model for Protocol {
         let mut next = state.clone();
         let shard = &mut next.shards[index];
         match step {
-            Step::Prepare(proposal) => self.prepare_transaction(&mut next, index, proposal)?,
-            Step::Decide { proposal, has_all_locks } => {
+            Transition::Prepare(proposal) => {
+                self.prepare_transaction(&mut next, index, proposal)?
+            }
+            Transition::Decide { proposal, has_all_locks } => {
                 self.decide_transaction(&mut next, index, proposal, has_all_locks)?
             }
-            Step::Resolve { is_commit } => {
+            Transition::Resolve { is_commit } => {
                 let records = shard.append_entry(self.bounds)?;
                 records.prepared = None;
                 records.execution_count += u8::from(is_commit);
             }
-            Step::ReportResolved => {
+            Transition::ReportResolved => {
                 let records = shard.executed();
                 let lsn = records.next_lsn - u8::from(records.prepared.is_some());
                 let report =
                     (lsn > 0).then_some(Message::ResolvedBelow { shard: index as u8, lsn })?;
                 next.send_message(index, report, self.variant == Variant::EarlyResolutionReport);
             }
-            Step::RecordReport { shard: sender, lsn } => {
+            Transition::RecordReport { shard: sender, lsn } => {
                 let known = &mut shard.resolved_below[usize::from(sender)];
                 *known = lsn.max(*known);
             }
-            Step::Retire(id) => {
+            Transition::Retire(id) => {
                 let bound = shard.resolved_below[0];
                 let records = shard.append_entry(self.bounds)?;
                 records.decisions.remove(&id);
@@ -376,13 +378,13 @@ impl Model for Protocol {
                     records.retired_below = bound;
                 }
             }
-            Step::SaveEntry => {
+            Transition::SaveEntry => {
                 let (records, gated) = shard.unsaved.remove(0);
                 shard.saved = records;
                 next.network.extend(gated);
             }
-            Step::FailOver => shard.start_next_term(),
-            Step::DeposeLeader => {
+            Transition::FailOver => shard.start_next_term(),
+            Transition::DeposeLeader => {
                 let deposed = Shard { term: 0, ..shard.clone() };
                 shard.start_next_term();
                 (next.shards[DEPOSED_LEADER], next.has_deposed_leader) = (deposed, true);

@@ -232,7 +232,7 @@ fn collect_results(
                 .into_iter()
                 .filter_map(|result| result.inspect_err(|error| progress.print_line(error)).ok());
             results.replayed_crash_count =
-                Some(replayed.filter(|it| results.crashes.contains(it)).count() as u64);
+                Some(replayed.filter(|crash| results.crashes.contains(crash)).count() as u64);
         }
         progress.print_line("completing the check");
         join_thread(checker)

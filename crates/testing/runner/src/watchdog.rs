@@ -98,7 +98,8 @@ impl Watchdog {
                 break failure;
             }
         };
-        if let Some(Err(error)) = self.get_deployment().map(|it| write_status_dump(&it, directory))
+        if let Some(Err(error)) =
+            self.get_deployment().map(|deployment| write_status_dump(&deployment, directory))
         {
             tracing::warn!("cannot write the status dump: {error:#}");
         }
@@ -116,7 +117,8 @@ impl Watchdog {
     }
 
     fn check_tasks(&self, RunLimits { hang_timeout, .. }: RunLimits) -> anyhow::Result<()> {
-        let have_agents_progressed = self.get_deployment().is_some_and(|it| it.take_progress());
+        let have_agents_progressed =
+            self.get_deployment().is_some_and(|deployment| deployment.take_progress());
         let mut tasks = self.tasks.lock().expect("no holder panics");
         tasks.retain(|task| task.strong_count() > 0);
         for task in tasks.iter().filter_map(Weak::upgrade) {
@@ -136,7 +138,8 @@ impl Watchdog {
 fn check_disk(directory: &RunDirectory, limits: RunLimits) -> anyhow::Result<()> {
     // A file may be renamed or removed during the walk.
     let entries = walkdir::WalkDir::new(directory.path()).into_iter().flatten();
-    let block_count: u64 = entries.flat_map(|entry| entry.metadata()).map(|it| it.blocks()).sum();
+    let block_count: u64 =
+        entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.blocks()).sum();
     ensure!(
         block_count * 512 <= limits.max_output_bytes,
         "the output directory exceeds {} MiB (--max-output-mib)",

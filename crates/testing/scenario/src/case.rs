@@ -60,7 +60,9 @@ pub fn read_cases(path: &Path) -> Result<Vec<Case>, ScenarioError> {
     }
     let entries = path.read_dir().map_err(reject_path)?.map(|entry| Ok(entry?.path()));
     let mut paths = entries.collect::<Result<Vec<_>, _>>().map_err(reject_path)?;
-    paths.retain(|path| path.is_dir() || path.extension().is_some_and(|it| it == FILE_EXTENSION));
+    paths.retain(|path| {
+        path.is_dir() || path.extension().is_some_and(|extension| extension == FILE_EXTENSION)
+    });
     paths.sort();
     let mut cases = Vec::new();
     for path in paths {
@@ -83,7 +85,9 @@ impl<'a> Sections<'a> {
     fn split_text(text: &'a str) -> Result<Self, LineError> {
         let mut sections = Self::default();
         for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
-            sections.add_line(number, strip_comment(line).trim()).map_err(|it| (number, it))?;
+            sections
+                .add_line(number, strip_comment(line).trim())
+                .map_err(|message| (number, message))?;
         }
         if sections.statements.is_empty() {
             return Err((1, "expected at least one statement".to_owned()));
@@ -128,10 +132,12 @@ impl<'a> Sections<'a> {
         let mut overrides = Vec::new();
         for &(number, text) in &self.settings {
             let text = substitute_parameters(text, row).map_err(|message| (number, message))?;
-            overrides.push(text.parse::<Override>().map_err(|it| (number, it.to_owned()))?);
+            overrides
+                .push(text.parse::<Override>().map_err(|message| (number, message.to_owned()))?);
         }
         Campaign::parse_text("", BASE_CAMPAIGN, &overrides).map_err(|error| {
-            let is_cause = |it| format!("--set {it}").starts_with(&format!("{}=", error.location));
+            let is_cause =
+                |setting| format!("--set {setting}").starts_with(&format!("{}=", error.location));
             let index = overrides.iter().position(is_cause).unwrap_or(0);
             (self.settings[index].0, error.message)
         })

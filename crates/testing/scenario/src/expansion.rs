@@ -26,7 +26,9 @@ impl Matrix {
         }
         for value in split_cells(values) {
             match value.strip_prefix("subsets(").and_then(|rest| rest.strip_suffix(')')) {
-                Some(items) => list_subsets(items)?.iter().try_for_each(|it| matrix.add_row(it))?,
+                Some(items) => {
+                    list_subsets(items)?.iter().try_for_each(|subset| matrix.add_row(subset))?
+                }
                 None => matrix.add_row(&value)?,
             }
         }
@@ -65,8 +67,8 @@ pub fn substitute_parameters(text: &str, row: &Row) -> Result<String, String> {
     let mut parts = text.split('$');
     let mut result = parts.next().unwrap_or_default().to_owned();
     for part in parts {
-        let (name, rest) =
-            part.split_at(part.find(|it| !is_name_character(it)).unwrap_or(part.len()));
+        let (name, rest) = part
+            .split_at(part.find(|character| !is_name_character(character)).unwrap_or(part.len()));
         let Some((_, value)) = row.iter().find(|(declared, _)| declared == name) else {
             let names: Vec<_> = row.iter().map(|(name, _)| name).collect();
             return Err(format!("unknown parameter `${name}`; the matrix declares {names:?}"));

@@ -50,11 +50,11 @@ impl Outcome {
             }
             Success::Page { entries, .. } => {
                 words.extend(describe_names(
-                    entries.iter().map(|it| format_bytes(it.name.as_bytes())).collect(),
+                    entries.iter().map(|entry| format_bytes(entry.name.as_bytes())).collect(),
                 ));
             }
             Success::XattrNames(names) => {
-                words.extend(describe_names(names.iter().map(|it| format_bytes(it)).collect()));
+                words.extend(describe_names(names.iter().map(|name| format_bytes(name)).collect()));
             }
             Success::Bytes(bytes) => words.push(format!("value={}", format_bytes(bytes))),
             Success::Usage { inode_count, .. } => words.push(format!("count={inode_count}")),

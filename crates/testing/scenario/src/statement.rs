@@ -217,7 +217,7 @@ impl FromStr for Path {
 impl std::fmt::Display for Path {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let names: Vec<_> =
-            self.0.iter().map(|it| String::from_utf8_lossy(it.as_bytes())).collect();
+            self.0.iter().map(|name| String::from_utf8_lossy(name.as_bytes())).collect();
         write!(formatter, "/{}", names.join("/"))
     }
 }
@@ -297,7 +297,8 @@ impl StatementParser {
         is_optional: bool,
         cluster: ClusterConfig,
     ) -> Result<ClientCall, String> {
-        let expected = words.iter().position(|word| word == "->").map(|it| words.split_off(it));
+        let expected =
+            words.iter().position(|word| word == "->").map(|index| words.split_off(index));
         let is_background = words.pop_if(|word| word == "&").is_some();
         let is_async = words.extract_if(.., |word| word == "--async").count() > 0;
         let command = parse_command(&mut self.client, &words)?;
@@ -348,7 +349,8 @@ fn parse_command<T: Subcommand>(grammar: &mut Command, words: &[String]) -> Resu
         let names: Vec<_> = grammar.get_subcommands().map(Command::get_name).collect();
         return Err(format!("expected a command for {}: {}", grammar.get_name(), names.join(", ")));
     }
-    let command = grammar.try_get_matches_from_mut(words).and_then(|it| T::from_arg_matches(&it));
+    let command =
+        grammar.try_get_matches_from_mut(words).and_then(|matches| T::from_arg_matches(&matches));
     command.map_err(|error| {
         let text = error.to_string();
         let message = text.trim_start_matches("error: ").split("Usage:").next().unwrap_or_default();

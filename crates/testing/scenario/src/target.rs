@@ -73,7 +73,8 @@ fn parse_item(item: &str, cluster: ClusterConfig) -> Option<Vec<Target>> {
         _ => (item, Selector::All),
     };
     let needs_follower = matches!(selector, Selector::Role(Role::Follower | Role::Followers));
-    let shards = cluster.list_shards().filter(|it| shards == "all" || shards == format!("s{it}"));
+    let shards =
+        cluster.list_shards().filter(|shard| shards == "all" || shards == format!("s{shard}"));
     let targets: Vec<_> = shards.map(|shard| Target { shard, selector }).collect();
     (!targets.is_empty() && (cluster.replicas > 1 || !needs_follower)).then_some(targets)
 }

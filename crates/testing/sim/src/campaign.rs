@@ -71,7 +71,9 @@ fn build_report(
         ..results
     };
     let mut report = Report::new(&campaign, results);
-    if let Some(Err(error)) = options.output_directory.as_ref().map(|it| report.write_file(it)) {
+    if let Some(Err(error)) =
+        options.output_directory.as_ref().map(|directory| report.write_file(directory))
+    {
         report.add_error(SimulationError::Io(error).to_string());
     }
     Ok((report, inputs))
@@ -80,7 +82,9 @@ fn build_report(
 /// A panic in the service or in a client core is a violation. Any other failure is the harness's.
 fn build_failure_results(message: String) -> RunResults {
     let location = message.strip_prefix("panicked at ").and_then(|text| text.split(':').next());
-    if !location.is_some_and(|path| TESTED_DIRECTORIES.iter().any(|it| path.starts_with(it))) {
+    if !location
+        .is_some_and(|path| TESTED_DIRECTORIES.iter().any(|directory| path.starts_with(directory)))
+    {
         return RunResults { errors: vec![message], ..Default::default() };
     }
     let mut results = RunResults::default();
@@ -121,7 +125,7 @@ fn simulate_campaign(
 pub fn is_mutant_detected(campaign: &Campaign, seed: u64, mutant: Mutant) -> bool {
     let options = RunOptions { mutant: Some(mutant), ..RunOptions::default() };
     let mut violations =
-        run_seed(campaign, seed, &options).into_iter().flat_map(|it| it.violations);
+        run_seed(campaign, seed, &options).into_iter().flat_map(|report| report.violations);
     violations.any(|violation| {
         violation.promise == mutant.violated_promise()
             && !matches!(violation.rule, Rule::ServerExit | Rule::RecoveryTimeout)

@@ -144,7 +144,10 @@ impl SweepReport {
                 seed,
                 seed_count,
             };
-            match self.violations.binary_search_by_key(&violation.rule, |it| it.violation.rule) {
+            match self
+                .violations
+                .binary_search_by_key(&violation.rule, |entry| entry.violation.rule)
+            {
                 Err(index) => self.violations.insert(index, build_entry(1)),
                 Ok(index) if self.violations[index].seed < seed => {
                     self.violations[index].seed_count += 1

@@ -75,7 +75,7 @@ fn passing_runs_pass_on_nodes_with_the_same_counts() {
             // A wrong digest would add a window after the last record, to read a scan again.
             let last_time = history.records.last().unwrap().1.time;
             let check_window =
-                |it: nodes::CheckedWindow| assert!(it.end <= last_time, "seed {seed}");
+                |window: nodes::CheckedWindow| assert!(window.end <= last_time, "seed {seed}");
             let CheckReport { violations, gaps, measurements, .. } =
                 history.check_on_nodes(window, check_window);
             assert_eq!((violations, gaps), Default::default(), "seed {seed}, window {window:?}");

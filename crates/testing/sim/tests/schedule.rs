@@ -157,7 +157,7 @@ fn timetable_ignores_the_pacing_and_the_run_covers_all_phases() {
         faults = [{ kind = 'kill', shards = [1], at_s = 0.5, every_s = 1.5, count = 3 }]",
     );
     let starts: Vec<_> =
-        report.faults.iter().map(|it| (it.targets[0].shard.0, it.start_s)).collect();
+        report.faults.iter().map(|fault| (fault.targets[0].shard.0, fault.start_s)).collect();
     assert_eq!(starts, [(1, 0.5), (1, 2.0), (1, 3.5)]);
     assert!(report.load_s >= 5.0);
 }
@@ -173,7 +173,7 @@ fn corruption_never_reaches_a_majority_of_a_shard() {
         let is_corruption =
             |event: &Event| matches!(event, Event::Disk(DiskEvent::Corrupted { .. }));
         let by_disk: BTreeMap<_, _> =
-            history.into_iter().filter(|it| is_corruption(&it.1)).collect();
+            history.into_iter().filter(|record| is_corruption(&record.1)).collect();
         assert_eq!(by_disk.len(), replica_count / 2);
     }
 }

@@ -94,7 +94,11 @@ fn limits_of_a_group_see_only_its_own_operations() {
     ";
     let campaign = Campaign::parse_text("test.toml", text, &[]).unwrap();
     let report = run_seed(&campaign, 1, &RunOptions::default()).unwrap();
-    let missed = report.requirements.iter().filter(|it| !it.is_met).map(|it| &it.key);
+    let missed = report
+        .requirements
+        .iter()
+        .filter(|requirement| !requirement.is_met)
+        .map(|requirement| &requirement.key);
     assert!(missed.eq(["load.b.succeeded_operations", "load.b.max_latency_ms.p99"]), "{report}");
     assert_eq!(report.verdict, Verdict::Inconclusive);
 }

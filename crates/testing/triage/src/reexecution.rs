@@ -242,7 +242,8 @@ mod tests {
             Input::Admin { connection: ConnectionId(id), request: AdminRequest::GetCounters }.into()
         };
         for (recorded_id, actual_id) in [(1, 1), (2, 2), (3, 9), (4, 4)] {
-            std::iter::from_fn(|| core.poll_output()).for_each(|it| recorder.record_output(&it));
+            std::iter::from_fn(|| core.poll_output())
+                .for_each(|output| recorder.record_output(&output));
             recorder.record_input(time, &build_input(recorded_id)).unwrap();
             core.handle_input(time, build_input(actual_id));
         }

@@ -54,7 +54,8 @@ pub(crate) fn build_groups(
     let mut first_number = 0;
     let build_group = |(config, name, phases): (LoadConfig, _, _)| {
         let numbers = first_number..first_number + config.clients;
-        let [start, end] = [numbers.start, numbers.end].map(|it| share.divide_total(it) as usize);
+        let [start, end] =
+            [numbers.start, numbers.end].map(|number| share.divide_total(number) as usize);
         let rate_fraction = (end - start) as f64 / f64::from(config.clients);
         let schedule = Schedule::new(Arc::new(config), name, phases, rate_fraction, seed);
         let index = (share.index + share.count - numbers.start % share.count) % share.count;

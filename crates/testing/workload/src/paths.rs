@@ -86,12 +86,14 @@ impl Generator {
     ) -> Vec<Submission> {
         let missing = resolution.missing_component.as_ref();
         let child = resolution.result.ok().map(|target| target.child);
-        let directory = child.filter(|it| it.kind == FileKind::Directory && it.id != InodeId::ROOT);
+        let directory =
+            child.filter(|child| child.kind == FileKind::Directory && child.id != InodeId::ROOT);
         let operations =
             match (action, directory.map(|child| child.id)) {
                 (PathAction::Create { max_missing_bytes }, _) => {
-                    let missing = missing.filter(|it| it.path_suffix.len() < max_missing_bytes);
-                    Vec::from_iter(missing.and_then(|it| self.build_component(it)))
+                    let missing =
+                        missing.filter(|missing| missing.path_suffix.len() < max_missing_bytes);
+                    Vec::from_iter(missing.and_then(|missing| self.build_component(missing)))
                 }
                 (PathAction::Unlink, Some(parent)) => {
                     vec![Operation::Unlink { parent, name: to_name(SYMLINK_NAME) }]

@@ -99,7 +99,9 @@ impl Schedule {
             self.burst_fsyncs_s = self.phase_end_s.min(time_s + burst.delay_s);
             self.burst_mutations_s += burst.interval_s;
             ScheduleEvent::BurstMutations
-        } else if let Some(index) = self.load_bursts.iter().position(|it| it.arrival_s == time_s) {
+        } else if let Some(index) =
+            self.load_bursts.iter().position(|burst| burst.arrival_s == time_s)
+        {
             let burst = self.load_bursts.swap_remove(index);
             self.continue_load_burst(burst);
             ScheduleEvent::Arrival
@@ -116,7 +118,7 @@ impl Schedule {
         };
         let bursts = self.load_bursts.iter();
         let burst_count: f64 =
-            bursts.map(|it| count_overdue(it.ops_per_s, it.arrival_s, it.end_s)).sum();
+            bursts.map(|burst| count_overdue(burst.ops_per_s, burst.arrival_s, burst.end_s)).sum();
         (count_overdue(self.config.ops_per_s, self.arrival_s, f64::INFINITY) + burst_count) as u64
     }
 

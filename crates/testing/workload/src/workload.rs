@@ -357,7 +357,7 @@ impl Workload {
             }
             Output::FsyncReturned { context, unsaved, .. } => {
                 self.counts.returned += 1;
-                self.count_result(now, &context, unsaved.first().map(|it| it.failure));
+                self.count_result(now, &context, unsaved.first().map(|mutation| mutation.failure));
             }
             Output::Watch { client, event: WatchEvent::Ended(_), .. } => {
                 self.unsubscribed_watchers.push(client)

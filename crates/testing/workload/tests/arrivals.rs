@@ -95,7 +95,8 @@ fn watcher_waits_after_a_subscription_that_is_refused_at_once() {
         let now = workload.next_deadline().unwrap();
         assert_eq!(now - Timestamp(0), attempt_count * Duration::from_millis(100));
         workload.advance(now, &mut core);
-        std::iter::from_fn(|| core.poll_output()).for_each(|it| workload.handle_output(now, it));
+        std::iter::from_fn(|| core.poll_output())
+            .for_each(|output| workload.handle_output(now, output));
     }
 }
 

@@ -53,7 +53,9 @@ impl Leases {
     }
 
     fn is_subscribing(&self, stripe: InodeId) -> bool {
-        self.subscriptions.get(&stripe).is_some_and(|it| it.is_renewing && !it.is_established)
+        self.subscriptions
+            .get(&stripe)
+            .is_some_and(|subscription| subscription.is_renewing && !subscription.is_established)
     }
 
     /// Returns the directory that the application watches through `stripe`.

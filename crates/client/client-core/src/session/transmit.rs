@@ -241,7 +241,7 @@ impl<T> Session<T> {
         for sequence in BTreeSet::from_iter(due.map(|(_, sequence)| sequence)) {
             self.retry_if_due(shared, sequence);
             // Without a leader or a credit, it was not sent.
-            if self.operations.get(&sequence).is_some_and(|it| it.retry_time <= now) {
+            if self.operations.get(&sequence).is_some_and(|operation| operation.retry_time <= now) {
                 self.retransmissions.push((now, sequence));
             }
         }

@@ -130,7 +130,8 @@ impl Datagrams {
         self.queued_requests.sort_by_cached_key(|(route, _)| *route);
         let mut requests = self.queued_requests.drain(..).peekable();
         while let Some(&(route, _)) = requests.peek() {
-            let messages = std::iter::from_fn(|| Some(requests.next_if(|it| it.0 == route)?.1));
+            let messages =
+                std::iter::from_fn(|| Some(requests.next_if(|request| request.0 == route)?.1));
             let Server { session, port, is_confirmed, channels } =
                 self.servers.get_mut(&route.replica).expect("no session closes before a flush");
             let channel = channels.get_mut(&route.group).expect("its requests were counted");

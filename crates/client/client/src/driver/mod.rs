@@ -216,7 +216,11 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         let mut routes = vec![route];
         if route.group == ConnectionGroup::default() {
             let groups = self.datagrams.close_session(route.replica).into_iter();
-            routes.extend(groups.map(|group| Route { group, ..route }).filter(|it| *it != route));
+            routes.extend(
+                groups
+                    .map(|group| Route { group, ..route })
+                    .filter(|candidate| *candidate != route),
+            );
         }
         routes
     }
@@ -284,7 +288,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         self.cluster.topology.map.merge(&self.applied_map);
         let map = &self.cluster.topology.map.clone();
         self.is_grouped |= self.endpoint.adapt_pacing(map.open_shard_count());
-        self.close_routes(|it| map.get_address(it.replica) != previous.get_address(it.replica));
+        self.close_routes(|route| {
+            map.get_address(route.replica) != previous.get_address(route.replica)
+        });
         if let Some(cache) = &mut self.map_cache {
             cache.queue_merge(map);
         }

@@ -47,7 +47,7 @@ impl Batcher {
             inode_shard: inode.id().shard(),
             is_directory: inode
                 .as_new()
-                .is_some_and(|it| it.attributes.kind == FileKind::Directory),
+                .is_some_and(|new_inode| new_inode.attributes.kind == FileKind::Directory),
         };
         self.lanes.entry(key).or_default().items.push_back(item);
     }
@@ -68,7 +68,7 @@ impl Batcher {
                 let mut byte_count = 0;
                 let fitting = lane.items.iter().take(MAX_IMPORT_ENTRIES).take_while(|item| {
                     byte_count +=
-                        item.entry.inode.as_new().map_or(0, |it| it.count_variable_bytes());
+                        item.entry.inode.as_new().map_or(0, |inode| inode.count_variable_bytes());
                     // The other half is for the parents.
                     byte_count <= MAX_IMPORT_BYTES / 2
                 });

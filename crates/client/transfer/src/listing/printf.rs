@@ -74,7 +74,10 @@ impl FromStr for PrintfFormat {
                 compile_pattern(&pattern.replace(PATH, SHORTEST_PATH))?,
             ],
             terminator: terminator as u8,
-            terminators_per_record: literals.iter().filter(|it| **it == terminator).count(),
+            terminators_per_record: literals
+                .iter()
+                .filter(|literal| **literal == terminator)
+                .count(),
         })
     }
 }
@@ -167,7 +170,9 @@ impl PrintfFormat {
     /// Returns `None` unless `text` has this format.
     fn parse_record(&self, text: &[u8]) -> Result<Option<Record>, String> {
         let is_symlink = |fields: &Captures| parse_kind(fields) == FileKind::Symlink;
-        if let Some(fields) = self.without_target.captures(text).filter(|it| !is_symlink(it)) {
+        if let Some(fields) =
+            self.without_target.captures(text).filter(|fields| !is_symlink(fields))
+        {
             return build_record(&fields).map(Some);
         }
         let [Some(longest), Some(shortest)] =
@@ -185,7 +190,8 @@ impl PrintfFormat {
 }
 
 fn build_record(fields: &Captures) -> Result<Record, String> {
-    let (kind, target) = (parse_kind(fields), fields.name("target").filter(|it| !it.is_empty()));
+    let (kind, target) =
+        (parse_kind(fields), fields.name("target").filter(|target| !target.is_empty()));
     let mode = parse_field(fields, "mode", |text| u16::from_str_radix(text, 8).ok())?;
     let mode =
         mode.or_else(|| Some(parse_symbolic_mode(&fields.name("symbolic")?.as_bytes()[1..])));

@@ -178,7 +178,8 @@ impl Leaders {
             }
         }
         self.0.iter().try_for_each(|leader| {
-            let own = corrections.iter().filter(|it| it.owner().shard() == leader.shard);
+            let own =
+                corrections.iter().filter(|correction| correction.owner().shard() == leader.shard);
             let scanned = leader.initial_status.log.frontier.lsn;
             let batch = CorrectionBatch { scanned, time, corrections: own.cloned().collect() };
             match leader.call(&AdminRequest::Correct(batch))? {

@@ -122,7 +122,9 @@ impl Evidence {
         let (stored, expected) = (self.parent_pointer, parents.first().copied());
         if parents.len() > 1 {
             defects.push(Defect::DirectoryHardLink(parents.len() as u64));
-        } else if stored != expected && !defects.iter().any(|it| matches!(it, Defect::Orphan(_))) {
+        } else if stored != expected
+            && !defects.iter().any(|defect| matches!(defect, Defect::Orphan(_)))
+        {
             defects.push(Defect::ParentPointer { stored, expected });
         }
         defects

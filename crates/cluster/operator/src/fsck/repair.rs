@@ -39,7 +39,8 @@ pub fn repair_cluster(
     let mut repair = Repair { environment, orphan_directory: None, corrected: Vec::new() };
     run_on_verified_cluster(topology, connector, timeout, |topology| {
         loop {
-            let result = run_on_leaders(topology, connector, timeout, |it| repair.run_pass(it))?;
+            let result =
+                run_on_leaders(topology, connector, timeout, |leaders| repair.run_pass(leaders))?;
             if let Some(mut report) = result {
                 report.truncate_problems(MAX_PROBLEMS);
                 return Ok(report);
@@ -61,7 +62,9 @@ impl Repair<'_> {
         let report = find_problems(leaders, MAX_PROBLEMS_PER_PASS)?;
         let mut planned = Vec::new();
         for problem in &report.problems {
-            planned.extend(self.plan_correction(leaders, problem)?.map(|it| (it, problem)));
+            planned.extend(
+                self.plan_correction(leaders, problem)?.map(|correction| (correction, problem)),
+            );
         }
         let lacks_orphan_directory = self.orphan_directory.is_none()
             && report.problems.iter().any(|problem| matches!(problem.defect, Defect::Orphan(_)));

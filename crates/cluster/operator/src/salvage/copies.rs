@@ -170,7 +170,7 @@ impl ShardCopies {
     pub fn scan_range(&mut self, mut keys: KeyRange, visit: Visitor) -> Result<(), AgentError> {
         while !keys.is_empty() {
             let segments =
-                Vec::from_iter(self.members.iter().map(|it| it.find_segment(&keys.start)));
+                Vec::from_iter(self.members.iter().map(|member| member.find_segment(&keys.start)));
             let intact_index = segments.iter().position(|(is_damaged, _)| !is_damaged);
             let end =
                 segments.into_iter().map(|(_, end)| end).fold(keys.end.clone(), KeyBound::min);

@@ -222,7 +222,8 @@ impl<'a> LossSurvey<'a> {
         let mut counts = BTreeMap::new();
         self.scan_range(self.shard, KeyRange { start: start.to_vec(), end }, &mut |key, value| {
             let attributes = decode_inode(decode_id(key), value).map(|inode| inode.attributes);
-            let directory = attributes.ok().filter(|it| it.kind == FileKind::Directory);
+            let directory =
+                attributes.ok().filter(|attributes| attributes.kind == FileKind::Directory);
             counts.extend(directory.map(|directory| (directory.id, directory.size)));
         })?;
         let entry_keys =
@@ -261,7 +262,8 @@ impl<'a> LossSurvey<'a> {
         })?;
         for stripe in parent.into_iter().flat_map(InodeId::iter_stripes) {
             self.scan_range(stripe.shard(), get_directory_range(stripe), &mut |key, value| {
-                let entry = decode_entry(key, value).ok().filter(|it| it.child.id == directory);
+                let entry =
+                    decode_entry(key, value).ok().filter(|entry| entry.child.id == directory);
                 name = entry.map(|entry| entry.name).or(name.take());
             })?;
         }

@@ -254,7 +254,9 @@ impl Health {
 
     pub fn is_fit(&self, now: Timestamp) -> bool {
         now >= self.unfit_until
-            && self.hold_down.is_none_or(|it| now - it.start_time >= it.duration)
+            && self
+                .hold_down
+                .is_none_or(|hold_down| now - hold_down.start_time >= hold_down.duration)
     }
 
     /// `None` without a recent report.
@@ -273,8 +275,11 @@ impl Health {
     }
 
     pub fn start_hold_down(&mut self, now: Timestamp, reason: HandoverReason) {
-        let recent = self.hold_down.filter(|it| now - it.start_time < it.duration + MAX_HOLD_DOWN);
-        let duration = recent.map_or(MIN_HOLD_DOWN, |it| (2 * it.duration).min(MAX_HOLD_DOWN));
+        let recent = self
+            .hold_down
+            .filter(|hold_down| now - hold_down.start_time < hold_down.duration + MAX_HOLD_DOWN);
+        let duration =
+            recent.map_or(MIN_HOLD_DOWN, |previous| (2 * previous.duration).min(MAX_HOLD_DOWN));
         tracing::warn!(?reason, latencies = ?self.latencies, hold_down = ?duration, "handing over");
         self.hold_down = Some(HoldDown { reason, start_time: now, duration });
         // The successor must know it before it can hand back.

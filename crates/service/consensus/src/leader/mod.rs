@@ -183,7 +183,7 @@ impl Leader {
             for peer in self.peers.iter().filter(|peer| peer.counted >= lsn) {
                 context.processes.assert_response_is_current(peer.index);
             }
-            let has_flushed = |index| self.find_peer(index).is_some_and(|it| it.counted >= lsn);
+            let has_flushed = |index| self.find_peer(index).is_some_and(|peer| peer.counted >= lsn);
             if context.is_batching {
                 context.read_rounds.prefer_quorum(has_flushed);
             }

@@ -75,7 +75,7 @@ impl Peer {
             && context
                 .raft
                 .count_unsent_entries(self.index)
-                .is_some_and(|it| it < MAX_DEFERRED_ENTRIES)
+                .is_some_and(|unsent_count| unsent_count < MAX_DEFERRED_ENTRIES)
         {
             return;
         }

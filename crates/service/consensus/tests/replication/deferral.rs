@@ -29,7 +29,9 @@ fn batching_saves_a_quarter_of_the_appends_and_all_replicas_converge() {
 
 #[test]
 fn commits_do_not_wait_for_a_heartbeat_when_either_follower_fails() {
-    for (offset, phase_ms) in [1, 2].into_iter().flat_map(|it| [0, 10, 20, 30].map(|ms| (it, ms))) {
+    for (offset, phase_ms) in
+        [1, 2].into_iter().flat_map(|offset| [0, 10, 20, 30].map(|ms| (offset, ms)))
+    {
         let (mut cluster, leader) = start_cluster(3, true);
         cluster.load_interval = None;
         cluster.run_for(Duration::from_millis(100 + phase_ms));

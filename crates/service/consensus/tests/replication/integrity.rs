@@ -98,7 +98,9 @@ fn learner_does_not_replace_the_member_with_the_last_good_copy() {
     for index in [leader, follower] {
         damage_table(&mut cluster, index, 41, SectorDamage::Inverted);
     }
-    cluster.wait_until("the leader adds a learner", |it| it.add_learner(Some(replaced)).is_ok());
+    cluster.wait_until("the leader adds a learner", |cluster| {
+        cluster.add_learner(Some(replaced)).is_ok()
+    });
     let count_learners =
         |cluster: &mut Cluster| cluster.get_node(leader).get_status().membership.learners.len();
     cluster.run_for(millis(8000));
@@ -238,7 +240,8 @@ fn damage_is_not_passed_on_while_an_absent_replica_may_have_a_good_copy() {
     cluster.power_off(empty);
     cluster.apply_disk_fault(empty, DriveFault::Erase);
     cluster.start_all();
-    cluster.wait_until("the snapshot starts", |it| it.get_sent_count("snapshot-chunk") > 0);
+    cluster
+        .wait_until("the snapshot starts", |cluster| cluster.get_sent_count("snapshot-chunk") > 0);
     cluster.replicas[intact].paused_until = cluster.now + millis(5000);
     cluster.load_interval = Some(millis(1));
     cluster.run_for(millis(5000));

@@ -255,7 +255,7 @@ fn follower_that_restarts_with_a_full_log_rejoins_in_a_later_term() {
     // Compactions cannot read, so checkpoints stop once the tree has too many runs.
     cluster.apply_disk_fault(2, DriveFault::BlockReads);
     let load_interval = cluster.load_interval.replace(std::time::Duration::from_micros(200));
-    cluster.wait_until("the log is full", |it| !it.get_node(2).store().has_log_space());
+    cluster.wait_until("the log is full", |cluster| !cluster.get_node(2).store().has_log_space());
     cluster.kill_process(2);
     cluster.apply_disk_fault(2, DriveFault::ResumeReads);
     cluster.load_interval = load_interval;

@@ -152,7 +152,8 @@ pub fn select_machine(
     required_bytes: u64,
 ) -> Result<usize, RebuildBlocker> {
     let machines = state.list_eligible_machines(replaced);
-    let mut candidates: Vec<_> = machines.filter_map(|it| capacities.get_key_value(&it)).collect();
+    let mut candidates: Vec<_> =
+        machines.filter_map(|machine| capacities.get_key_value(&machine)).collect();
     // Rotating by shard spreads the rebuilds that several agents plan at the same moment.
     let offset = usize::from(replaced.shard.0) % candidates.len().max(1);
     candidates.rotate_left(offset);

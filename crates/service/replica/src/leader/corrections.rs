@@ -63,13 +63,15 @@ impl ExecutedState {
             }
             (_, None) => return Ok(None),
             (&Correction::PutDirectory(_, (mode, uid, gid)), Some(inode)) => {
-                update_inode(inode, &|it| (it.mode, it.uid, it.gid) = (mode & MODE_MASK, uid, gid))
+                update_inode(inode, &|attributes| {
+                    (attributes.mode, attributes.uid, attributes.gid) = (mode & MODE_MASK, uid, gid)
+                })
             }
             (&Correction::SetLinkCount(_, link_count), Some(inode)) => {
-                update_inode(inode, &|it| it.link_count = link_count)
+                update_inode(inode, &|attributes| attributes.link_count = link_count)
             }
             (&Correction::SetSize(_, size), Some(inode)) => {
-                update_inode(inode, &|it| it.size = size)
+                update_inode(inode, &|attributes| attributes.size = size)
             }
             (&Correction::SetEntry { ref name, child, .. }, Some(_)) => {
                 let old = self.overlay.get(store, &Key::for_entry(id, name))?;

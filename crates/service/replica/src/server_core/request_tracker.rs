@@ -81,7 +81,8 @@ impl RequestTracker {
     }
 
     fn remove_arrival(&mut self, id: RequestId) -> Option<Arrival> {
-        let oldest = self.queues.iter_mut().find_map(|queue| queue.pop_front_if(|it| it.0 == id));
+        let oldest =
+            self.queues.iter_mut().find_map(|queue| queue.pop_front_if(|entry| entry.0 == id));
         oldest.map(|(_, arrival)| arrival).or_else(|| self.older_arrivals.remove(&id)).or_else(
             || {
                 self.drain_queues();

@@ -70,7 +70,8 @@ pub(super) struct SearchQueue {
 impl SearchQueue {
     /// Queues `requests`, which arrived at the serving leader `replica`.
     pub fn push_batch(&mut self, replica: &Replica, requests: Vec<Input>) -> Search {
-        let operations = requests.iter().filter_map(Input::as_request).map(|it| &it.call.operation);
+        let operations =
+            requests.iter().filter_map(Input::as_request).map(|request| &request.call.operation);
         let cost = operations.map(estimate_cost).sum();
         self.total_cost += cost;
         let create_searcher = || Arc::new(replica.host.node.store().create_searcher());

@@ -208,7 +208,10 @@ fn full_shard_limits_its_prepares_for_each_deciding_shard() {
 
     cluster.is_dropped = |_| false;
     let answers = cluster.run_for(Duration::from_secs(5));
-    assert_eq!(answers.iter().filter(|it| matches!(it, Ok(Outcome::Succeeded(_)))).count(), 101);
+    assert_eq!(
+        answers.iter().filter(|answer| matches!(answer, Ok(Outcome::Succeeded(_)))).count(),
+        101
+    );
 }
 
 #[test]

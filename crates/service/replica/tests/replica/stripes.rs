@@ -54,7 +54,8 @@ fn is_request_to_stripe<const INDEX: u16>(message: &TransactionMessage) -> bool 
 #[test]
 fn a_lock_that_expired_and_was_taken_again_gives_no_snapshot() {
     let (mut cluster, directory) = start_cluster();
-    cluster.is_dropped = |it| matches!(get_step_of_last_stripe(it), Some(StripeStep::Read { .. }));
+    cluster.is_dropped =
+        |message| matches!(get_step_of_last_stripe(message), Some(StripeStep::Read { .. }));
     cluster.send_request(build_readdir(directory, 10));
     assert_eq!(cluster.run_for(Duration::from_millis(150)), []);
     // Stripe 1 has reported that it is empty, so this snapshot must not contain the later `b`.

@@ -237,7 +237,9 @@ fn an_iteration_resumes_every_request_whose_fetch_was_answered() {
     send_remote_mkdirs(&mut cluster, 1000);
     assert_eq!(cluster.run_for(Duration::from_millis(10)), []);
     let answers = std::mem::take(&mut cluster.transaction_messages).into_iter();
-    answers.filter(|it| it.to.shard == ShardId(0)).for_each(|envelope| cluster.deliver(envelope));
+    answers
+        .filter(|answer| answer.to.shard == ShardId(0))
+        .for_each(|envelope| cluster.deliver(envelope));
     cluster.step_shard(0);
     let is_begin = |envelope: &&Envelope| matches!(&envelope.message, PeerMessage::Transaction(message) if matches!(**message, TransactionMessage::Begin(..)));
     let begin_count = cluster.transaction_messages.iter().filter(is_begin).count() as u64;

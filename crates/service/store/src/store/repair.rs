@@ -150,7 +150,8 @@ impl Repairs {
     /// Fails if the record of `key` may be wrong.
     #[inline]
     pub fn check_correct(&self, key: &[u8]) -> Result<(), CacheMiss> {
-        let is_wrong = self.iter_ranges_of(DamageKind::WrongRecords).any(|it| it.contains(key));
+        let is_wrong =
+            self.iter_ranges_of(DamageKind::WrongRecords).any(|range| range.contains(key));
         if is_wrong { Err(CacheMiss(ReadToken::REPAIR)) } else { Ok(()) }
     }
 
@@ -158,7 +159,7 @@ impl Repairs {
     #[inline]
     pub fn check_complete(&self, is_read: impl Fn(&KeyRange) -> bool) -> Result<(), CacheMiss> {
         let is_suspect =
-            self.ranges.iter().any(|it| it.kind > DamageKind::Blocks && is_read(&it.keys));
+            self.ranges.iter().any(|range| range.kind > DamageKind::Blocks && is_read(&range.keys));
         if is_suspect { Err(CacheMiss(ReadToken::REPAIR)) } else { Ok(()) }
     }
 
@@ -217,7 +218,7 @@ impl Store {
         for DamagedRange { pending, .. } in &mut self.repairs.ranges {
             if pending.len() < MAX_PENDING_PARTS
                 && let Some(part) =
-                    pending.iter_mut().find(|it| it.contains(key) && it.start != key)
+                    pending.iter_mut().find(|part| part.contains(key) && part.start != key)
             {
                 let end = std::mem::replace(&mut part.end, KeyBound::Before(key.to_vec()));
                 pending.push_back(KeyRange { start: key.to_vec(), end });

@@ -72,7 +72,8 @@ fn gap_of_any_length_in_the_flushed_log_is_reported() {
         let mut log = vec![0; 128 << 10];
         store.device.read_at(0, &mut log).unwrap();
         let end_offset = log.iter().rposition(|byte| *byte != 0).unwrap() as u64;
-        for offset in [4096, end_offset / 4, end_offset - 1000, end_offset].map(|it| it / 512 * 512)
+        for offset in
+            [4096, end_offset / 4, end_offset - 1000, end_offset].map(|offset| offset / 512 * 512)
         {
             for length in [512, 32 << 10, 1 << 20, 4096 + config.log_bytes + 512 - offset] {
                 let mut image = store.device.clone();

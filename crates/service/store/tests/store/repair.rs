@@ -302,7 +302,7 @@ fn load_store_with_damaged_run() -> BlockingStore<Image> {
 }
 
 fn list_readable_keys(store: &mut BlockingStore<Image>) -> Vec<u64> {
-    let is_readable = |key: &u64| store.retry_read(|it| it.get(&key.to_be_bytes())).is_ok();
+    let is_readable = |key: &u64| store.retry_read(|store| store.get(&key.to_be_bytes())).is_ok();
     (0..KEY_COUNT).filter(is_readable).collect()
 }
 
@@ -310,7 +310,10 @@ fn discard_and_reopen(
     mut store: BlockingStore<Image>,
     replacements: &[StoredRecord],
 ) -> BlockingStore<Image> {
-    while !store.retry_read(|it| it.run_discard_step(&KeyRange::default(), replacements)).unwrap() {
+    while !store
+        .retry_read(|store| store.run_discard_step(&KeyRange::default(), replacements))
+        .unwrap()
+    {
         store.run_until_idle().unwrap();
     }
     store.run_until_idle().unwrap();
@@ -324,7 +327,8 @@ fn snapshot_carries_exactly_the_survivors_and_its_receiver_keeps_them() {
     let mut snapshot = sender.store.create_snapshot_with_damage();
     receiver.store.begin_install(snapshot.size_bytes()).unwrap();
     loop {
-        let chunk = sender.retry_read(|it| it.read_snapshot_chunk(&mut snapshot, 4096)).unwrap();
+        let chunk =
+            sender.retry_read(|store| store.read_snapshot_chunk(&mut snapshot, 4096)).unwrap();
         receiver.store.install_chunk(chunk.data).unwrap();
         receiver.run_until_idle().unwrap();
         if chunk.is_last {
@@ -363,7 +367,8 @@ fn crash_at_any_step_of_a_discard_loses_no_survivor() {
 #[test]
 fn discard_exposes_no_outdated_record_and_keeps_those_that_lookups_return() {
     let mut store = load_store_with_damaged_run();
-    let mut is_readable = |key: &u64| store.retry_read(|it| it.get(&key.to_be_bytes())).is_ok();
+    let mut is_readable =
+        |key: &u64| store.retry_read(|store| store.get(&key.to_be_bytes())).is_ok();
     let readable_keys = Vec::from_iter((0..KEY_COUNT).filter(&mut is_readable));
     assert!(readable_keys.len() > 380 && [10, 200, 390].iter().all(|key| !is_readable(key)));
     let replacements = [390u64, 20].map(|key| (key.to_be_bytes().to_vec(), VALUE.to_vec()));

@@ -89,7 +89,8 @@ fn reordered_datagrams_arrive_and_copies_do_not() {
         let channel = fixture.open_channel();
         let first = fixture.seal_texts(DatagramKind::Frames, &["a", "b"]);
         let second = fixture.seal_texts(DatagramKind::Frames, &["c"]);
-        let events = [&second, &first, &second, &first].map(|it| fixture.deliver_datagram(it));
+        let events =
+            [&second, &first, &second, &first].map(|datagram| fixture.deliver_datagram(datagram));
         assert_eq!(events.concat(), ["c", "a", "b"].map(|text| (channel, Some(text.into()))));
     }
 }

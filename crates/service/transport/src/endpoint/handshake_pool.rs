@@ -67,7 +67,9 @@ impl HandshakeThread {
                     endpoint.wait(None).expect("the epoll descriptor is valid");
                     continue;
                 };
-                if endpoint.detach_connection(connection).is_some_and(|it| sender.send(it).is_ok())
+                if endpoint
+                    .detach_connection(connection)
+                    .is_some_and(|detached| sender.send(detached).is_ok())
                 {
                     receiver_waker.wake();
                 }

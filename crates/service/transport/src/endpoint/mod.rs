@@ -174,7 +174,9 @@ impl Endpoint {
     pub fn count_server_connections(&self) -> usize {
         let origins = self.connections.values().map(|connection| connection.origin);
         origins
-            .filter(|it| matches!(it, Origin::Outgoing | Origin::Accepted(Identity::Peer(_))))
+            .filter(|origin| {
+                matches!(origin, Origin::Outgoing | Origin::Accepted(Identity::Peer(_)))
+            })
             .count()
     }
 
@@ -386,7 +388,8 @@ impl Endpoint {
         if result.unwrap_or(0) == 0 {
             return false;
         }
-        let ready_flags = Vec::from_iter(descriptors.iter().map(|it| !it.revents().is_empty()));
+        let ready_flags =
+            Vec::from_iter(descriptors.iter().map(|descriptor| !descriptor.revents().is_empty()));
         let (stream_flags, descriptor_flag) = ready_flags.split_at(self.prioritized_ids.len());
         self.is_descriptor_ready = descriptor_flag == [true];
         self.input.poll_time = read_clock();

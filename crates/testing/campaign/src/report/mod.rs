@@ -241,7 +241,8 @@ impl Report {
         let faults = results.schedule.faults;
         let Measurements { operations, latency, healthy_latency, .. } = &measurements;
         let stalls = measurements.stalls.iter().filter(|stall| stall.is_quorum_intact);
-        let elections = measurements.leader_changes.iter().filter(|it| it.fault_id.is_none());
+        let elections =
+            measurements.leader_changes.iter().filter(|change| change.fault_id.is_none());
         let mut report = Self {
             version: REPORT_VERSION,
             verdict: Verdict::Error,

@@ -66,7 +66,7 @@ impl LoadRequirements {
         ];
         let counts = counts.map(|(key, required, count)| {
             let measured = summary.map(|_| count as f64);
-            (format!("load.{name}.{key}"), required.map(|it| it as f64), measured)
+            (format!("load.{name}.{key}"), required.map(|limit| limit as f64), measured)
         });
         let key = format!("load.{name}.max_latency_ms");
         counts

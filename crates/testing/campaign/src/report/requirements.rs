@@ -247,16 +247,16 @@ impl Requirements {
             ("ops_per_s", self.ops_per_s, Some(operations.per_s)),
             ("renames_per_s", self.renames_per_s, Some(report.compute_rate(rename_count))),
             ("cross_shard_rename_percent", self.cross_shard_rename_percent, cross_shard),
-            ("overload_factor", self.overload_factor, overload.map(|it| it.factor)),
+            ("overload_factor", self.overload_factor, overload.map(|result| result.factor)),
             (
                 "overload_throughput_percent",
                 self.overload_throughput_percent,
-                overload.map(|it| it.throughput_percent),
+                overload.map(|result| result.throughput_percent),
             ),
             (
                 "max_overload_recovery_s",
                 self.max_overload_recovery_s,
-                overload.and_then(|it| it.recovery_s),
+                overload.and_then(|result| result.recovery_s),
             ),
             ("max_healthy_p99_ratio", self.max_healthy_p99_ratio, p99_ratio),
         ];

@@ -9,7 +9,7 @@ use flushline_protocol::{NetworkRule, ReplicaId, ReplicaStatus, Role, ShardId, T
 use flushline_random::Random;
 
 use super::monitor::{ClusterMonitor, ShardMonitor};
-use super::plan::{Step, plan_cancellation, plan_disk_replacement};
+use super::plan::{PlanStep, plan_cancellation, plan_disk_replacement};
 use super::queue::QueuedFault;
 use super::trigger::Condition;
 use super::{FaultRecord, SchedulerOutput};
@@ -101,7 +101,7 @@ pub(super) struct RunningFault {
     isolated_replicas: BTreeSet<ReplicaId>,
     /// Started by this fault, and not yet seen to have installed a snapshot.
     restarted_replicas: BTreeSet<ReplicaId>,
-    steps: VecDeque<Step>,
+    steps: VecDeque<PlanStep>,
     outstanding_actions: BTreeMap<ActionId, Action>,
     wait: Option<Wait>,
     /// When each replica that this fault keeps frozen last reported its status.
@@ -113,7 +113,7 @@ impl RunningFault {
         start_time: Timestamp,
         queued: QueuedFault,
         record: FaultRecord,
-        steps: VecDeque<Step>,
+        steps: VecDeque<PlanStep>,
         monitor: &ClusterMonitor,
     ) -> Self {
         let mut terms = BTreeMap::new();
@@ -268,10 +268,10 @@ impl RunningFault {
         self.record.failover_count + successors.count() as u64
     }
 
-    fn start_step(&mut self, now: Timestamp, step: Step, context: &mut Context) {
+    fn start_step(&mut self, now: Timestamp, step: PlanStep, context: &mut Context) {
         let deadline = now + STEP_TIMEOUT;
         match step {
-            Step::Apply(actions) => {
+            PlanStep::Apply(actions) => {
                 let is_repair = |action| {
                     matches!(
                         action,
@@ -286,8 +286,8 @@ impl RunningFault {
                     self.apply_action(action, context);
                 }
             }
-            Step::Sleep(duration) => self.wait = Some(Wait::Time(now + duration)),
-            Step::SetNetworkRules(mut rules) => {
+            PlanStep::Sleep(duration) => self.wait = Some(Wait::Time(now + duration)),
+            PlanStep::SetNetworkRules(mut rules) => {
                 rules.iter_mut().for_each(|rule| rule.id = self.record.id.into());
                 self.record_isolation(now, &rules, context);
                 context.network_rules.insert(self.record.id, rules);
@@ -295,17 +295,18 @@ impl RunningFault {
                 let rules = context.network_rules.values().flatten().cloned().collect();
                 self.apply_action(Action::SetNetworkRules(rules), context);
             }
-            Step::PowerOffSuccessor(shard) => {
+            PlanStep::PowerOffSuccessor(shard) => {
                 let term = self.terms[&shard];
                 self.wait = Some(Wait::Successor { shard, term, deadline, cuts_power: true });
             }
-            Step::PowerOnStopped => {
+            PlanStep::PowerOnStopped => {
                 let shards = self.terms.keys().map(|&shard| context.monitor.get_shard(shard));
-                let stopped = shards.flat_map(|shard| &shard.replicas).filter(|it| it.is_held_down);
+                let stopped =
+                    shards.flat_map(|shard| &shard.replicas).filter(|replica| replica.is_held_down);
                 let actions = stopped.map(|replica| Action::build_restart(replica.id)).collect();
-                self.steps.push_front(Step::Apply(actions));
+                self.steps.push_front(PlanStep::Apply(actions));
             }
-            Step::TransferLeadership(replica) => {
+            PlanStep::TransferLeadership(replica) => {
                 let monitor = context.monitor.get_shard(replica.shard);
                 if let Some((leader, status)) = monitor.find_leader()
                     && leader == replica
@@ -317,7 +318,7 @@ impl RunningFault {
                     self.apply_action(action, context);
                 }
             }
-            Step::RestoreLeaders => {
+            PlanStep::RestoreLeaders => {
                 // The transfers must not count as failovers.
                 self.record.failover_count = self.count_failovers(&context.monitor);
                 self.terms.values_mut().for_each(|term| *term = Term(u64::MAX));
@@ -327,13 +328,13 @@ impl RunningFault {
                 }
                 self.wait = Some(Wait::PreferredLeaders { deadline });
             }
-            Step::WaitForCondition(condition) => {
+            PlanStep::WaitForCondition(condition) => {
                 let deadline =
                     now + self.queued.config.get_trigger_timeout().unwrap_or(CONDITION_TIMEOUT);
                 self.wait = Some(Wait::Condition { condition, deadline });
             }
-            Step::WaitForFlushFailures => self.wait = Some(Wait::FlushFailures { deadline }),
-            Step::WaitForRecovery => {
+            PlanStep::WaitForFlushFailures => self.wait = Some(Wait::FlushFailures { deadline }),
+            PlanStep::WaitForRecovery => {
                 for &shard in self.terms.keys() {
                     context.monitor.get_shard_mut(shard).start_recovery(now);
                 }
@@ -399,12 +400,16 @@ impl RunningFault {
     fn replace_unidentified_disk(&mut self, monitor: &ClusterMonitor) -> bool {
         let mut targets = self.record.targets.iter().map(|&id| monitor.get_replica(id));
         if let Fault::RandomSequence { damages_sectors: true, .. } = self.queued.config.kind
-            && let Some(replica) = targets.find(|it| {
-                it.is_corrupted && it.status.as_ref().is_some_and(|it| it.log.role == Role::Foreign)
+            && let Some(replica) = targets.find(|replica| {
+                replica.is_corrupted
+                    && replica
+                        .status
+                        .as_ref()
+                        .is_some_and(|status| status.log.role == Role::Foreign)
             })
         {
             let steps =
-                plan_disk_replacement(replica.id).into_iter().chain([Step::WaitForRecovery]);
+                plan_disk_replacement(replica.id).into_iter().chain([PlanStep::WaitForRecovery]);
             self.steps = steps.chain(self.steps.drain(..)).collect();
             return true;
         }

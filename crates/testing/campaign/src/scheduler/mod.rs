@@ -231,7 +231,8 @@ impl Scheduler {
             .queue
             .iter()
             .map_while(|fault| Some(self.report.load_start_time + fault.due_offset?));
-        let healthy_times = self.context.monitor.0.iter().map(|it| it.stable_since + min_healthy);
+        let healthy_times =
+            self.context.monitor.0.iter().map(|shard| shard.stable_since + min_healthy);
         let times = step_times.chain(start_times).chain(healthy_times);
         times.filter(|&time| time > self.now).fold(self.now + MAX_ADVANCE_INTERVAL, Timestamp::min)
     }
@@ -340,7 +341,7 @@ impl Scheduler {
             Planner { fault, cluster, targets, duration, now, monitor, random, steps: [].into() };
         let mut steps = planner.plan_fault();
         if self.config.restore_leaders && !fault.is_background() {
-            steps.push_back(plan::Step::RestoreLeaders);
+            steps.push_back(plan::PlanStep::RestoreLeaders);
         }
         self.running.push(RunningFault::new(now, queued, record, steps, monitor));
     }

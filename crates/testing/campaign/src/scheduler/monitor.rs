@@ -127,8 +127,9 @@ impl ShardMonitor {
         {
             self.progress_time = now;
         }
-        let removed =
-            self.replicas.extract_if(.., |it| status.log.membership.is_removed(it.id.index));
+        let removed = self
+            .replicas
+            .extract_if(.., |replica| status.log.membership.is_removed(replica.id.index));
         self.removed_replicas.extend(removed);
         self.get_replica_mut(index).set_status(now, status);
         self.update_health(now);

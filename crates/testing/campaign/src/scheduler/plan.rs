@@ -30,7 +30,7 @@ const MAX_REPLACEMENT_LEAD_TIME: Duration = Duration::from_millis(400);
 const RARE_POINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
-pub(super) enum Step {
+pub(super) enum PlanStep {
     /// Applies the actions concurrently, and waits for all their results.
     Apply(Vec<Action>),
     Sleep(Duration),
@@ -60,11 +60,11 @@ pub(super) struct Planner<'a> {
     pub now: Timestamp,
     pub monitor: &'a ClusterMonitor,
     pub random: &'a mut Random,
-    pub steps: VecDeque<Step>,
+    pub steps: VecDeque<PlanStep>,
 }
 
 impl Planner<'_> {
-    pub fn plan_fault(mut self) -> VecDeque<Step> {
+    pub fn plan_fault(mut self) -> VecDeque<PlanStep> {
         if self.fault.replaces_member == Some(true) {
             self.plan_replacements();
         }
@@ -94,12 +94,12 @@ impl Planner<'_> {
                 AdminRequest::Verify,
             ]),
             Fault::TransferLeadership {} => {
-                self.steps.extend(self.targets.iter().copied().map(Step::TransferLeadership));
+                self.steps.extend(self.targets.iter().copied().map(PlanStep::TransferLeadership));
             }
             Fault::RollingRestart {} | Fault::ReplaceReplica {} => self.plan_restarts(),
             Fault::AddShards { .. } => {
                 let scope = FaultScope { cluster: self.cluster, targets: &self.targets, seed: 0 };
-                self.steps.push_back(Step::Apply(self.fault.kind.build_actions(scope)));
+                self.steps.push_back(PlanStep::Apply(self.fault.kind.build_actions(scope)));
             }
             _ => self.plan_interval(),
         }
@@ -109,7 +109,7 @@ impl Planner<'_> {
             self.steps.extend(damaged.into_iter().flat_map(plan_disk_replacement));
         }
         self.plan_load_burst(true);
-        self.steps.push_back(Step::WaitForRecovery);
+        self.steps.push_back(PlanStep::WaitForRecovery);
         self.steps
     }
 
@@ -148,11 +148,11 @@ impl Planner<'_> {
             let is_erased = self.fault.kind == Fault::ReplaceReplica {}
                 && !select_redundant_replicas(&[replica], self.monitor).is_empty();
             let disk = if is_erased { DiskContent::Empty } else { DiskContent::Same };
-            self.steps.push_back(Step::TransferLeadership(replica));
+            self.steps.push_back(PlanStep::TransferLeadership(replica));
             self.apply_action(Action::Kill(replica));
             self.add_sleep(self.duration);
             self.apply_action(Action::PowerOn { replica, disk, crash_points: Vec::new() });
-            self.steps.push_back(Step::WaitForRecovery);
+            self.steps.push_back(PlanStep::WaitForRecovery);
         }
     }
 
@@ -161,10 +161,10 @@ impl Planner<'_> {
         self.targets = select_redundant_replicas(&self.targets, self.monitor);
         let (cluster, seed) = (self.cluster, self.random.next_u64());
         let scope = FaultScope { cluster, targets: &self.targets, seed };
-        self.steps.push_back(Step::Apply(self.fault.kind.build_actions(scope)));
+        self.steps.push_back(PlanStep::Apply(self.fault.kind.build_actions(scope)));
         self.sleep_and_kill_clients(self.duration);
         self.apply_to_targets(Action::Kill);
-        self.steps.push_back(Step::PowerOnStopped);
+        self.steps.push_back(PlanStep::PowerOnStopped);
     }
 
     /// Starts the fault, and ends it after its duration.
@@ -176,18 +176,18 @@ impl Planner<'_> {
         let undo_actions: Vec<_> = actions.iter().map(Action::list_undo_actions).collect();
 
         let rebuilding_replica = self.prepare_state();
-        self.steps.push_back(Step::Apply(actions));
-        self.steps.extend(rules.clone().map(Step::SetNetworkRules));
+        self.steps.push_back(PlanStep::Apply(actions));
+        self.steps.extend(rules.clone().map(PlanStep::SetNetworkRules));
         self.apply_to_stalled_peers(DriveFault::ResumeFlushes);
         self.continue_rebuild(rebuilding_replica);
         if matches!(self.fault.kind, Fault::FlushFailure { .. }) {
-            self.steps.push_back(Step::WaitForFlushFailures);
+            self.steps.push_back(PlanStep::WaitForFlushFailures);
         }
         self.sleep_and_kill_clients(self.duration);
-        self.steps.extend(rules.map(|_| Step::SetNetworkRules(Vec::new())));
+        self.steps.extend(rules.map(|_| PlanStep::SetNetworkRules(Vec::new())));
         for index in 0..undo_actions.iter().map(Vec::len).max().unwrap_or(0) {
             let actions = undo_actions.iter().filter_map(|sequence| sequence.get(index).cloned());
-            self.steps.push_back(Step::Apply(actions.collect()));
+            self.steps.push_back(PlanStep::Apply(actions.collect()));
         }
         if self.fault.flush_stall_s.is_some() {
             self.apply_to_drives(DriveFault::ResumeFlushes);
@@ -218,7 +218,7 @@ impl Planner<'_> {
             let mut rules = build_link_rules(&[decider], &[peers], Direction::Both, &partition);
             rules.push(other_rule);
             rules.extend(lost_client_messages.clone());
-            Step::SetNetworkRules(rules)
+            PlanStep::SetNetworkRules(rules)
         };
 
         // A paused leader does not notice that it has lost its quorum.
@@ -235,7 +235,7 @@ impl Planner<'_> {
         // The participant's next leader does not know who leads the deciding shard.
         self.apply_action(Action::Kill(participant));
         self.restart_after(self.duration / 4);
-        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+        self.steps.push_back(PlanStep::SetNetworkRules(Vec::new()));
     }
 
     fn plan_power_loss(&mut self) {
@@ -252,11 +252,11 @@ impl Planner<'_> {
             if self.monitor.get_shard(shard).replicas.len() == 1 {
                 self.restart_after(self.duration);
             }
-            self.steps.push_back(Step::PowerOffSuccessor(shard));
+            self.steps.push_back(PlanStep::PowerOffSuccessor(shard));
         }
         self.add_sleep(self.duration);
         self.plan_damaged_return();
-        self.steps.push_back(Step::PowerOnStopped);
+        self.steps.push_back(PlanStep::PowerOnStopped);
     }
 
     /// The hardest case for the restart rule: the target was part of a bare majority that saved
@@ -268,7 +268,8 @@ impl Planner<'_> {
         let others = replicas.iter().rev().copied().filter(|&replica| replica != target);
         let minority: Vec<_> = others.take(replicas.len() / 2).collect();
         if self.random.sample_bool(0.5) {
-            let is_witness = |it: &&ReplicaId| **it != target && !minority.contains(it);
+            let is_witness =
+                |replica: &&ReplicaId| **replica != target && !minority.contains(replica);
             self.targets.extend(replicas[1..].iter().filter(is_witness));
         }
         let peers = [EndpointSet::ReplicasExcept(minority.clone())];
@@ -276,11 +277,11 @@ impl Planner<'_> {
 
         self.apply_to_drives(DriveFault::SaveImage);
         let rules = build_link_rules(&minority, &peers, Direction::Both, &partition);
-        self.steps.push_back(Step::SetNetworkRules(rules));
+        self.steps.push_back(PlanStep::SetNetworkRules(rules));
         self.add_sleep(self.duration);
         self.plan_cut();
         self.power_off(vec![replicas[0]], Trigger::Now);
-        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+        self.steps.push_back(PlanStep::SetNetworkRules(Vec::new()));
         self.plan_damaged_return();
         self.restart_after(self.duration);
     }
@@ -320,7 +321,7 @@ impl Planner<'_> {
         let rebuilding_replica = self.prepare_state();
         if let Some(kill_s) = loss.kill_s {
             self.apply_to_targets(Action::Kill);
-            self.steps.push_back(Step::PowerOnStopped);
+            self.steps.push_back(PlanStep::PowerOnStopped);
             self.add_sleep(Duration::from_secs_f64(kill_s));
         }
         if let Some(pattern) = &loss.crash_point {
@@ -428,7 +429,7 @@ impl Planner<'_> {
                 replicas.into_iter().max_by_key(|replica| !self.targets.contains(replica));
             let replica = replica.expect("a fault starts on healthy shards");
             self.cycle_power(replica, DiskContent::Empty, vec![CrashPoint::SnapshotChunkReceived]);
-            self.steps.push_back(Step::WaitForCondition(Condition::Frozen(replica)));
+            self.steps.push_back(PlanStep::WaitForCondition(Condition::Frozen(replica)));
             replica
         });
         if let Some(flush_stall_s) = self.fault.flush_stall_s {
@@ -437,7 +438,7 @@ impl Planner<'_> {
             self.add_sleep(Duration::from_secs_f64(flush_stall_s));
         }
         if state.waiters > 0 || state.in_doubt > 0 || state.lock_chain_depth > 0 {
-            self.steps.push_back(Step::WaitForCondition(Condition::Contention(state)));
+            self.steps.push_back(PlanStep::WaitForCondition(Condition::Contention(state)));
         }
         rebuilding_replica
     }
@@ -455,14 +456,14 @@ impl Planner<'_> {
             let replicas = shards.flat_map(|shard| self.monitor.get_shard(shard).rank_replicas());
             let peers = replicas.filter(|replica| !self.targets.contains(replica));
             self.steps
-                .push_back(Step::Apply(peers.map(|peer| Action::Drive(peer, fault)).collect()));
+                .push_back(PlanStep::Apply(peers.map(|peer| Action::Drive(peer, fault)).collect()));
         }
     }
 
     /// Kills the clients halfway, when their requests are parked.
     fn sleep_and_kill_clients(&mut self, duration: Duration) {
         if let Some(count @ 1..) = self.fault.wait_for.map(|state| state.parked_waiters) {
-            self.steps.push_back(Step::WaitForCondition(Condition::ParkedWaiters(count)));
+            self.steps.push_back(PlanStep::WaitForCondition(Condition::ParkedWaiters(count)));
         }
         self.add_sleep(duration / 2);
         self.kill_clients(self.fault.killed_clients);
@@ -477,15 +478,15 @@ impl Planner<'_> {
     }
 
     fn restart_after(&mut self, duration: Duration) {
-        self.steps.extend([Step::Sleep(duration), Step::PowerOnStopped]);
+        self.steps.extend([PlanStep::Sleep(duration), PlanStep::PowerOnStopped]);
     }
 
     fn add_sleep(&mut self, duration: Duration) {
-        self.steps.push_back(Step::Sleep(duration));
+        self.steps.push_back(PlanStep::Sleep(duration));
     }
 
     fn apply_action(&mut self, action: Action) {
-        self.steps.push_back(Step::Apply(vec![action]));
+        self.steps.push_back(PlanStep::Apply(vec![action]));
     }
 
     fn apply_to_drives(&mut self, fault: DriveFault) {
@@ -493,23 +494,25 @@ impl Planner<'_> {
     }
 
     fn apply_to_targets(&mut self, build_action: impl FnMut(ReplicaId) -> Action) {
-        self.steps.push_back(Step::Apply(self.targets.iter().copied().map(build_action).collect()));
+        self.steps
+            .push_back(PlanStep::Apply(self.targets.iter().copied().map(build_action).collect()));
     }
 }
 
 /// The steps that replace the rest of a plan when the state for which it waits was not reached.
-pub(super) fn plan_cancellation(targets: &[ReplicaId]) -> VecDeque<Step> {
+pub(super) fn plan_cancellation(targets: &[ReplicaId]) -> VecDeque<PlanStep> {
     // The thaw covers a point that is reached between the timeout and the disarming.
     let actions: [fn(ReplicaId) -> Action; 3] = [build_disarming, Action::Thaw, |replica| {
         Action::Drive(replica, DriveFault::ResumeFlushes)
     }];
-    let steps = actions.map(|action| Step::Apply(targets.iter().copied().map(action).collect()));
-    steps.into_iter().chain([Step::PowerOnStopped, Step::WaitForRecovery]).collect()
+    let steps =
+        actions.map(|action| PlanStep::Apply(targets.iter().copied().map(action).collect()));
+    steps.into_iter().chain([PlanStep::PowerOnStopped, PlanStep::WaitForRecovery]).collect()
 }
 
-pub(super) fn plan_disk_replacement(replica: ReplicaId) -> [Step; 2] {
+pub(super) fn plan_disk_replacement(replica: ReplicaId) -> [PlanStep; 2] {
     let restart = Action::PowerOn { replica, disk: DiskContent::Empty, crash_points: Vec::new() };
-    [Action::Kill(replica), restart].map(|action| Step::Apply(vec![action]))
+    [Action::Kill(replica), restart].map(|action| PlanStep::Apply(vec![action]))
 }
 
 fn build_disarming(replica: ReplicaId) -> Action {

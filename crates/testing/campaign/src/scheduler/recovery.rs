@@ -104,7 +104,9 @@ impl Scheduler {
     }
 
     fn report_violation(&mut self, time: Timestamp, shard: ShardId, rule: Rule, message: String) {
-        if let Some(first) = self.report.violations.iter_mut().find(|it| it.rule == rule) {
+        if let Some(first) =
+            self.report.violations.iter_mut().find(|violation| violation.rule == rule)
+        {
             first.occurrence_count += 1;
             return;
         }

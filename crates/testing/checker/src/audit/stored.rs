@@ -156,9 +156,9 @@ impl StoredClusterEvent {
                     complete_until: offset.convert_time(complete_until),
                     violations: violations
                         .into_iter()
-                        .map(|it| offset.convert_violation(it))
+                        .map(|violation| offset.convert_violation(violation))
                         .collect(),
-                    crashes: crashes.into_iter().map(|it| offset.convert_crash(it)).collect(),
+                    crashes: crashes.into_iter().map(|crash| offset.convert_crash(crash)).collect(),
                 }))
             }
             Self::MisplacedRecord => ClusterEvent::MisplacedRecord,

@@ -97,7 +97,8 @@ fn find_fault_blocking_fsync(
     let fsyncs =
         operations.clone().filter(|operation| operation.invocation.kind == OperationKind::Fsync);
     let invoked = fsyncs.map(|fsync| fsync.invoked).max()?;
-    let covered = operations.filter(|it| it.provisional.is_some_and(|reply| reply < invoked));
+    let covered =
+        operations.filter(|operation| operation.provisional.is_some_and(|reply| reply < invoked));
     covered.filter_map(|mutation| faults.find_cause(mutation.invocation.shard, time)).max()
 }
 
@@ -295,7 +296,7 @@ impl Lane {
         if let Some(fault_id) = find_fault_blocking_fsync(&pending, time, faults) {
             self.events.push((time, LaneEvent::WaiterKilled(fault_id)));
         }
-        for Invocation { id, shard, .. } in pending.iter().map(|it| it.invocation) {
+        for Invocation { id, shard, .. } in pending.iter().map(|operation| operation.invocation) {
             self.route_input(time, shard, ShardInput::Completed(id, Completion::TimedOut.into()));
         }
     }

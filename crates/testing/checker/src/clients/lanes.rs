@@ -123,14 +123,16 @@ impl Lanes {
         let summarize_lane = |lane: &mut Lane| {
             let mut pending: Vec<_> = std::mem::take(&mut lane.pending).into_values().collect();
             pending.sort_by_key(|operation| operation.invoked.number);
-            for Invocation { id, shard, .. } in pending.iter().map(|it| it.invocation) {
+            for Invocation { id, shard, .. } in pending.iter().map(|operation| operation.invocation)
+            {
                 lane.route_input(
                     now,
                     shard,
                     ShardInput::Completed(id, Completion::TimedOut.into()),
                 );
             }
-            let max_reply_counts = lane.outboxes.iter().map(|it| it.max_reply_count).collect();
+            let max_reply_counts =
+                lane.outboxes.iter().map(|outbox| outbox.max_reply_count).collect();
             LaneSummary { pending, latency: std::mem::take(&mut lane.latency), max_reply_counts }
         };
         self.lanes.iter_mut().map(summarize_lane).collect()

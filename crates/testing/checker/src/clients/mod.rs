@@ -220,7 +220,9 @@ impl Clients {
     /// subscriptions until they stop, so a recent read among them is normal.
     pub fn add_summary(&mut self, summary: LaneSummary, load_end: Timestamp) {
         let Self { liveness, findings, faults, .. } = self;
-        if let Some(operation) = summary.pending.iter().find(|it| it.invocation.is_mutation) {
+        if let Some(operation) =
+            summary.pending.iter().find(|operation| operation.invocation.is_mutation)
+        {
             findings.report_gap(format!("the history ends while {operation} is pending"));
         }
         for operation in &summary.pending {

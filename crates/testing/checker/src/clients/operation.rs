@@ -58,7 +58,7 @@ impl PendingOperation {
         if faults.was_faulted(shard, self.invocation.scheduled) {
             self.is_faulted = true;
             if self.iter_shards().all(|other| other != shard)
-                && let Some(slot) = self.faulted_participants.iter_mut().find(|it| it.is_none())
+                && let Some(slot) = self.faulted_participants.iter_mut().find(|slot| slot.is_none())
             {
                 *slot = Some(shard);
             }

@@ -101,7 +101,10 @@ mod tests {
         for count in 0..40 {
             let changes = Vec::from_iter((0..count).map(build_change));
             for expected in 0..=count {
-                assert_eq!(search_from_end(&changes, |it| it.number < expected) as u64, expected);
+                assert_eq!(
+                    search_from_end(&changes, |change| change.number < expected) as u64,
+                    expected
+                );
             }
         }
     }

@@ -94,7 +94,7 @@ impl Executor {
         let (executed, abandoned) = (self.log.executed, self.log.truncate_entries(end));
         self.reads.move_completed(end, |position| {
             position == executed
-                || abandoned.binary_search_by_key(&position, |it| it.position).is_ok()
+                || abandoned.binary_search_by_key(&position, |entry| entry.position).is_ok()
         });
         move_items(&mut self.facts, end.lsn);
         self.notices.move_observations(end.lsn);

@@ -52,7 +52,9 @@ impl Executor {
     pub fn add_decision(&mut self, decision: &Entry) {
         let shard = self.model.state.shard;
         let Some(transaction) = Transaction::new(decision) else { return };
-        let Some(&(_, lsn)) = transaction.members.iter().find(|it| it.0 == shard) else { return };
+        let Some(&(_, lsn)) = transaction.members.iter().find(|member| member.0 == shard) else {
+            return;
+        };
         self.lookahead.unannounced.push((decision.time, lsn));
         if let Some(first) = self.lookahead.transactions.insert(lsn, transaction.into()) {
             let message = format!("two decisions execute the prepare at LSN {lsn} of s{shard}");
@@ -123,7 +125,9 @@ impl Executor {
         *has_extended_votes |= !extensions.is_empty();
         let mut outbox = Outbox::new();
         for (lsn, vote) in extensions {
-            transactions.entry(lsn).and_modify(|it| it.replace_vote(vote, &mut outbox));
+            transactions
+                .entry(lsn)
+                .and_modify(|transaction| transaction.replace_vote(vote, &mut outbox));
         }
         outbox
     }
@@ -186,7 +190,7 @@ impl Executor {
                 && !self
                     .prepares
                     .get(&transaction.id)
-                    .is_some_and(|it| transaction.has_entry(&it.entry));
+                    .is_some_and(|prepare| transaction.has_entry(&prepare.entry));
         }
     }
 }
@@ -271,7 +275,7 @@ impl Pass<'_> {
             }
             EntryLabel::Resolved { transaction, is_executed: true } => {
                 let lsn = self.prepares.remove(&transaction)?;
-                let prepare = prepares.get(&transaction).filter(|it| it.get_lsn() == lsn);
+                let prepare = prepares.get(&transaction).filter(|prepare| prepare.get_lsn() == lsn);
                 let Some(commit) = prepare.and_then(|prepare| prepare.commit.as_ref()) else {
                     return self.apply_transaction(lsn);
                 };
@@ -296,7 +300,10 @@ impl Pass<'_> {
     fn cast_vote(&mut self, entry: &Entry) {
         let (Executor { log, model, .. }, lsn) = (self.executor, entry.position.lsn);
         let transaction = self.lookahead.transactions.get_mut(&lsn);
-        let Some(transaction) = transaction.filter(|it| it.has_entry(entry)) else { return };
+        let Some(transaction) = transaction.filter(|transaction| transaction.has_entry(entry))
+        else {
+            return;
+        };
         let mut vote = Vote {
             shard: model.state.shard,
             values: Vec::new(),
@@ -328,7 +335,8 @@ impl Pass<'_> {
         let joined = transaction.join_votes(self.order);
         transaction.orders = Some([std::mem::replace(&mut self.order, joined), joined]);
         transaction.effects.iter().for_each(|effect| self.overlay.apply_effect(effect.clone()));
-        let (invoked, id) = transaction.request.as_ref().map(|it| (it.invoked, it.id))?;
+        let (invoked, id) =
+            transaction.request.as_ref().map(|request| (request.invoked, request.id))?;
         self.order_after(invoked, id);
         Some(())
     }

@@ -51,7 +51,8 @@ impl PageChange {
 /// Returns the page before `changes`, which are in order and end with the page in `latest`.
 pub(super) fn undo_page_changes(latest: &Completion, changes: &[&PageChange]) -> Completion {
     let (entries, is_last) = get_page(latest).expect("a change leads to a page");
-    let mut children = BTreeMap::from_iter(entries.iter().map(|it| (it.name.clone(), it.child)));
+    let mut children =
+        BTreeMap::from_iter(entries.iter().map(|entry| (entry.name.clone(), entry.child)));
     for (name, child) in changes.iter().rev().flat_map(|change| &change.children) {
         match child {
             Some(child) => children.insert(name.clone(), *child),
@@ -80,8 +81,8 @@ mod tests {
     fn every_sequence_of_two_changes_is_undone() {
         for number in 0..27 * 27 * 27 {
             let pages = [1, 27, 27 * 27].map(|weight| build_page(number / weight % 27));
-            let [first, second] =
-                [0, 1].map(|it| PageChange::compare_pages(&pages[it], &pages[it + 1]).unwrap());
+            let [first, second] = [0, 1]
+                .map(|index| PageChange::compare_pages(&pages[index], &pages[index + 1]).unwrap());
             assert_eq!(undo_page_changes(&pages[2], &[&first, &second]), pages[0]);
         }
         assert!(PageChange::compare_pages(&build_page(1), &Completion::Lost).is_none());

@@ -47,7 +47,8 @@ pub(super) fn evaluate_request(
     footprint: &mut Footprint,
 ) -> Result<Completion, Mismatch> {
     let excerpts: Vec<_> = votes.iter().map(Vote::to_excerpt).collect();
-    let mut states: SmallVec<[_; 4]> = excerpts.iter().map(|it| it as &dyn StateView).collect();
+    let mut states: SmallVec<[_; 4]> =
+        excerpts.iter().map(|excerpt| excerpt as &dyn StateView).collect();
     states.push(&model.state);
     let mut result =
         evaluate_call(&states, request, footprint).map_err(|ForeignShard(shard)| {

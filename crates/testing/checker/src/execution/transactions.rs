@@ -79,7 +79,9 @@ impl Executor {
     /// re-execution stops.
     fn evaluate_transaction(&mut self, entry: &Entry) -> Option<Commit> {
         let (lsn, transactions) = (entry.position.lsn, &mut self.lookahead.transactions);
-        transactions.get(&lsn).filter(|it| it.has_all_votes() && !self.verdicts.is_stopped)?;
+        transactions
+            .get(&lsn)
+            .filter(|transaction| transaction.has_all_votes() && !self.verdicts.is_stopped)?;
         let mut transaction = transactions.remove(&lsn)?;
         let vote = transaction.own_vote.take()?;
         // The other members rely on these values.
@@ -113,7 +115,9 @@ impl Executor {
         let claims_no_space = votes.iter().chain([own_vote]).any(|vote| vote.claims_no_space);
         let origin = match &invocation {
             Some(request) => request.call.operation.origin_shard(),
-            None if members.iter().any(|it| it.0 == transaction.id.shard) => transaction.id.shard,
+            None if members.iter().any(|member| member.0 == transaction.id.shard) => {
+                transaction.id.shard
+            }
             None => decision.replica.shard,
         };
         let result = if origin == own_vote.shard {
@@ -139,7 +143,8 @@ impl Executor {
             self.verdicts.report_mismatch(mismatch);
             return None;
         }
-        let (request, expected) = result.map_err(|it| self.verdicts.report_mismatch(it)).ok()?;
+        let (request, expected) =
+            result.map_err(|mismatch| self.verdicts.report_mismatch(mismatch)).ok()?;
         if origin == own_vote.shard {
             // The replay of a mutation may span shards although its first execution did not.
             let reply = request.provisional.as_ref().filter(|_| !votes.is_empty());

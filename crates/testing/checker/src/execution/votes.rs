@@ -145,7 +145,8 @@ impl Transaction {
                 .with_source(guess)
         });
         let excerpts: SmallVec<[_; 3]> = excerpts.collect();
-        let mut states: SmallVec<[_; 4]> = excerpts.iter().map(|it| it as &dyn StateView).collect();
+        let mut states: SmallVec<[_; 4]> =
+            excerpts.iter().map(|excerpt| excerpt as &dyn StateView).collect();
         states.push(local);
         let has_failed = get_result(request).is_some_and(Result::is_err);
         let is_evaluated = evaluate_call(&states, request, footprint).is_ok()
@@ -154,6 +155,8 @@ impl Transaction {
         let is_refused = votes.clone().any(|vote| vote.claims_no_space)
             && votes
                 .any(|vote| vote.may_be_full && can_add_bytes(&request.call.operation, vote.shard));
-        footprint.effects.retain(|it| is_evaluated && !is_refused && it.shard() == own_vote.shard);
+        footprint
+            .effects
+            .retain(|effect| is_evaluated && !is_refused && effect.shard() == own_vote.shard);
     }
 }

@@ -31,8 +31,9 @@ mod recorded_values {
         histogram: &Histogram<u64>,
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
-        let values =
-            histogram.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
+        let values = histogram
+            .iter_recorded()
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()));
         Vec::from_iter(values).serialize(serializer)
     }
 

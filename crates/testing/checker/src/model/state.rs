@@ -207,7 +207,8 @@ impl ShardState {
     }
 
     pub fn apply_effect(&mut self, effect: Effect) {
-        let Some((mut digest, key)) = self.digest.and_then(|it| Some((it, effect.to_key()?)))
+        let Some((mut digest, key)) =
+            self.digest.and_then(|digest| Some((digest, effect.to_key()?)))
         else {
             return self.store_effect(effect);
         };

@@ -163,7 +163,8 @@ fn timeout_is_a_gap_only_while_older_transactions_are_decided() {
         }
         history.complete_operation(id, Completion::TimedOut);
         let report = history.check_history();
-        let is_violation = report.violations.iter().any(|it| it.rule == Rule::UnexplainedTimeout);
+        let is_violation =
+            report.violations.iter().any(|violation| violation.rule == Rule::UnexplainedTimeout);
         assert_eq!(is_violation, !is_gap, "{decision_times_s:?}");
         assert_eq!(report.gaps.iter().any(|gap| gap.contains("contended locks")), is_gap);
     }

@@ -96,7 +96,8 @@ pub fn check_records_on_nodes(
             |node| ClockMap { samples: vec![(Timestamp(0), -(get_offset_ns(node) as i64))] };
         while coordinator.check_window(end, get_clock).unwrap() {
             let directories = layout.nodes.iter().copied().map(get_directory).collect();
-            let exchange_count = channels.iter().map(|it| it.2.swap(0, Ordering::Relaxed)).sum();
+            let exchange_count =
+                channels.iter().map(|channel| channel.2.swap(0, Ordering::Relaxed)).sum();
             after_window(CheckedWindow { end, exchange_count, directories });
             end = find_next_end(end);
         }

@@ -125,8 +125,8 @@ impl BaseFile {
                 Ok(sum.wrapping_add(hash_chunk(index, &buffer)))
             });
             if evicts_pages {
-                let [start, end] =
-                    [indexes[0], indexes[indexes.len() - 1] + 1].map(|it| it * CHUNK_BYTES as u64);
+                let [start, end] = [indexes[0], indexes[indexes.len() - 1] + 1]
+                    .map(|index| index * CHUNK_BYTES as u64);
                 fadvise(&self.file, start, NonZeroU64::new(end - start), Advice::DontNeed)?;
             }
             sum

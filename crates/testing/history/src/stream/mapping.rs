@@ -68,7 +68,8 @@ impl Mapping {
         if !header.starts_with(MAGIC) {
             return Err(StreamErrorKind::InvalidHeader);
         }
-        let layout = [Layout::Rows, Layout::Columns].into_iter().find(|&it| it as u32 == version);
+        let layout =
+            [Layout::Rows, Layout::Columns].into_iter().find(|&layout| layout as u32 == version);
         let layout = layout.ok_or(StreamErrorKind::UnsupportedVersion(version))?;
         let source = postcard::from_bytes(&header[SOURCE_RANGE]).ok();
         let source = source.filter(|&source| encode_header(source, layout).starts_with(&header));

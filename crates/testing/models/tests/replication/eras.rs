@@ -61,7 +61,7 @@ struct State {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Step {
+enum Transition {
     Elect {
         voter: usize,
     },
@@ -156,17 +156,17 @@ impl Shard {
         follower.verified_leader = leader.verified_leader;
     }
 
-    fn apply_peer_step(&self, state: &mut State, index: usize, step: Step) -> Option<()> {
-        let (Step::Elect { voter: peer }
-        | Step::Replicate { follower: peer }
-        | Step::Commit { follower: peer }
-        | Step::Resume { peer }) = step
+    fn apply_peer_step(&self, state: &mut State, index: usize, step: Transition) -> Option<()> {
+        let (Transition::Elect { voter: peer }
+        | Transition::Replicate { follower: peer }
+        | Transition::Commit { follower: peer }
+        | Transition::Resume { peer }) = step
         else {
             return None;
         };
         let [replica, peer] = state.replicas.get_disjoint_mut([index, peer]).ok()?;
         match step {
-            Step::Elect { .. }
+            Transition::Elect { .. }
                 if replica.last_position() >= peer.last_position()
                     && !replica.is_learner
                     && !peer.is_learner =>
@@ -177,10 +177,10 @@ impl Shard {
                 (replica.term, replica.is_leader, replica.verified_leader) = (term, true, Some(id));
                 state.election_count += 1;
             }
-            Step::Replicate { .. } if replica.is_leader && replica.term >= peer.term => {
+            Transition::Replicate { .. } if replica.is_leader && replica.term >= peer.term => {
                 self.replicate_log(replica, peer)
             }
-            Step::Commit { .. }
+            Transition::Commit { .. }
                 if peer.is_following(replica)
                     && peer.last_position() == replica.last_position()
                     && replica.applied_count < replica.log.len() =>
@@ -188,7 +188,7 @@ impl Shard {
                 replica.applied_count = replica.log.len();
                 state.saved_log = replica.log.clone();
             }
-            Step::Resume { .. } if !replica.is_learner => {
+            Transition::Resume { .. } if !replica.is_learner => {
                 *peer = Replica { term: replica.term, ..Replica::default() };
                 state.era_count += 1;
                 self.start_era(replica, state.era_count);
@@ -203,7 +203,7 @@ impl Shard {
 
 impl Model for Shard {
     type State = State;
-    type Action = (usize, Step);
+    type Action = (usize, Transition);
 
     fn init_states(&self) -> Vec<State> {
         vec![State::default()]
@@ -212,7 +212,10 @@ impl Model for Shard {
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         if *state == State::default() {
             // The replicas are interchangeable until the first step.
-            return actions.extend([(0, Step::Elect { voter: 1 }), (0, Step::Resume { peer: 1 })]);
+            return actions.extend([
+                (0, Transition::Elect { voter: 1 }),
+                (0, Transition::Resume { peer: 1 }),
+            ]);
         }
         let can_start_era = state.era_count < self.max_era_count;
         // A restored shard has reused terms, so the fence holds only once its replicas know of it.
@@ -223,17 +226,20 @@ impl Model for Shard {
         for (index, replica) in state.replicas.iter().enumerate() {
             let mut steps = Vec::new();
             for peer in 0..REPLICA_COUNT {
-                steps.extend([Step::Replicate { follower: peer }, Step::Commit { follower: peer }]);
+                steps.extend([
+                    Transition::Replicate { follower: peer },
+                    Transition::Commit { follower: peer },
+                ]);
                 if state.election_count < self.max_election_count {
-                    steps.push(Step::Elect { voter: peer });
+                    steps.push(Transition::Elect { voter: peer });
                 }
-                steps.extend(can_start_era.then_some(Step::Resume { peer }));
+                steps.extend(can_start_era.then_some(Transition::Resume { peer }));
             }
             let is_serving = replica.is_leader && replica.applied_count == replica.log.len();
-            steps.extend((can_start_era && is_serving).then_some(Step::AcceptRollback));
+            steps.extend((can_start_era && is_serving).then_some(Transition::AcceptRollback));
             let can_restore = state.era_count == 0 && !state.has_restored;
-            steps.extend((can_restore && !replica.log.is_empty()).then_some(Step::Restore));
-            steps.extend(is_fenced.then_some(Step::ReturnDisk));
+            steps.extend((can_restore && !replica.log.is_empty()).then_some(Transition::Restore));
+            steps.extend(is_fenced.then_some(Transition::ReturnDisk));
             actions.extend(steps.into_iter().map(|step| (index, step)));
         }
     }
@@ -241,17 +247,17 @@ impl Model for Shard {
     fn next_state(&self, state: &State, (index, step): Self::Action) -> Option<State> {
         let mut next = state.clone();
         match step {
-            Step::Restore => {
+            Transition::Restore => {
                 let (removed_disk, election_count) =
                     (Some(state.replicas[index].clone()), state.election_count);
                 next =
                     State { removed_disk, election_count, has_restored: true, ..State::default() };
             }
-            Step::AcceptRollback => {
+            Transition::AcceptRollback => {
                 next.era_count += 1;
                 self.start_era(&mut next.replicas[index], next.era_count);
             }
-            Step::ReturnDisk => {
+            Transition::ReturnDisk => {
                 let mut disk = Replica { is_learner: true, ..next.removed_disk.take()? };
                 let terms = state.replicas.iter().map(|replica| replica.term);
                 disk.enter_term(terms.fold(disk.term, u8::max));
@@ -267,12 +273,15 @@ impl Model for Shard {
             Property::always(SAVED_ENTRIES_STAY, |_, state: &State| {
                 let saved_term = state.saved_log.last().map_or(0, |entry| entry.term);
                 let mut leaders = state.replicas.iter().filter(|replica| replica.is_leader);
-                leaders.all(|it| it.term < saved_term || it.log.starts_with(&state.saved_log))
+                leaders.all(|leader| {
+                    leader.term < saved_term || leader.log.starts_with(&state.saved_log)
+                })
             }),
             Property::always(FOLLOWERS_AGREE, |_, state: &State| {
                 state.replicas.iter().all(|follower| {
                     let applied = &follower.log[..follower.applied_count];
-                    let mut leaders = state.replicas.iter().filter(|it| follower.is_following(it));
+                    let mut leaders =
+                        state.replicas.iter().filter(|replica| follower.is_following(replica));
                     leaders.all(|leader| leader.log.starts_with(applied))
                 })
             }),

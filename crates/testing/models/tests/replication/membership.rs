@@ -87,7 +87,7 @@ struct State {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Step {
+enum Transition {
     Campaign,
     RequestVote { peer: usize },
     Replicate { peer: usize, is_response_lost: bool },
@@ -212,7 +212,12 @@ impl Shard {
         }
     }
 
-    fn exchange_messages(&self, state: &mut State, [index, peer_index]: [usize; 2], step: Step) {
+    fn exchange_messages(
+        &self,
+        state: &mut State,
+        [index, peer_index]: [usize; 2],
+        step: Transition,
+    ) {
         let [replica, peer] = state.replicas.get_disjoint_mut([index, peer_index]).unwrap();
         peer.learn_restart(replica.knows_restart);
         if let Role::Restarting { answers } = &mut replica.role {
@@ -221,7 +226,7 @@ impl Shard {
             return;
         }
         (peer.term, peer.role) = (replica.term, Role::Follower);
-        if let Step::Replicate { is_response_lost, .. } = step {
+        if let Transition::Replicate { is_response_lost, .. } = step {
             peer.log.clone_from(&replica.log);
             if peer.last_position() >= peer.floor {
                 peer.floor = (0, 0);
@@ -241,7 +246,7 @@ impl Shard {
 
 impl Model for Shard {
     type State = State;
-    type Action = (usize, Step);
+    type Action = (usize, Transition);
 
     fn init_states(&self) -> Vec<State> {
         let membership = Membership { epoch: 0, voters: 0b111, excluded: 0 };
@@ -264,15 +269,16 @@ impl Model for Shard {
         for (index, replica) in state.replicas.iter().enumerate() {
             let (last, mut steps) = (replica.last_entry(), Vec::new());
             if !state.replicas.iter().any(|replica| replica.knows_restart) {
-                steps
-                    .extend((1..=replica.log.len()).map(|log_length| Step::Restart { log_length }));
+                steps.extend(
+                    (1..=replica.log.len()).map(|log_length| Transition::Restart { log_length }),
+                );
             }
             for (peer, other) in
                 state.replicas.iter().enumerate().filter(|(peer, _)| *peer != index)
             {
                 match &replica.role {
                     Role::Restarting { answers } if answers[peer].is_none() => {
-                        steps.push(Step::Query { peer })
+                        steps.push(Transition::Query { peer })
                     }
                     _ if matches!(other.role, Role::Restarting { .. }) => {}
                     Role::Candidate { .. }
@@ -280,22 +286,24 @@ impl Model for Shard {
                             && replica.last_position()
                                 >= other.last_position().max(other.floor) =>
                     {
-                        steps.push(Step::RequestVote { peer })
+                        steps.push(Transition::RequestVote { peer })
                     }
-                    Role::Leader { .. } if other.term <= replica.term => steps.extend(
-                        [false, true]
-                            .map(|is_response_lost| Step::Replicate { peer, is_response_lost }),
-                    ),
+                    Role::Leader { .. } if other.term <= replica.term => {
+                        steps.extend([false, true].map(|is_response_lost| Transition::Replicate {
+                            peer,
+                            is_response_lost,
+                        }))
+                    }
                     _ => {}
                 }
             }
             match replica.role {
                 Role::Leader { committed, .. } if committed == replica.log.len() => {
                     if last.next.is_some() {
-                        steps.push(Step::CompleteChange);
+                        steps.push(Transition::CompleteChange);
                     } else if state.change_count < self.max_change_count {
                         let changes = self.list_changes(index, last.membership);
-                        steps.extend(changes.into_iter().map(Step::BeginChange));
+                        steps.extend(changes.into_iter().map(Transition::BeginChange));
                     }
                 }
                 Role::Follower | Role::Candidate { .. }
@@ -303,7 +311,7 @@ impl Model for Shard {
                         && last.is_voter(index)
                         && replica.last_position() >= replica.floor =>
                 {
-                    steps.push(Step::Campaign)
+                    steps.push(Transition::Campaign)
                 }
                 _ => {}
             }
@@ -316,25 +324,25 @@ impl Model for Shard {
         let replica = &mut next.replicas[index];
         let last = replica.last_entry();
         match step {
-            Step::Campaign => {
+            Transition::Campaign => {
                 (replica.term, replica.role) = (replica.term + 1, Role::Candidate { votes: 0 });
                 next.campaign_count += 1;
             }
-            Step::BeginChange(membership) => {
+            Transition::BeginChange(membership) => {
                 replica.log.push(Entry { next: Some(membership), ..last });
                 next.change_count += 1;
             }
-            Step::CompleteChange => {
+            Transition::CompleteChange => {
                 replica.log.push(Entry { membership: last.next?, next: None, ..last })
             }
-            Step::Restart { log_length } => {
+            Transition::Restart { log_length } => {
                 replica.log.truncate(log_length);
                 (replica.term, replica.knows_restart) = (replica.last_entry().term, true);
                 replica.role = Role::Restarting { answers: Default::default() };
             }
-            Step::RequestVote { peer } | Step::Replicate { peer, .. } | Step::Query { peer } => {
-                self.exchange_messages(&mut next, [index, peer], step)
-            }
+            Transition::RequestVote { peer }
+            | Transition::Replicate { peer, .. }
+            | Transition::Query { peer } => self.exchange_messages(&mut next, [index, peer], step),
         }
         self.act_on_responses(&mut next, index);
         (next != *state).then_some(next)
@@ -362,7 +370,7 @@ impl Model for Shard {
                         && !state
                             .replicas
                             .iter()
-                            .any(|it| matches!(it.role, Role::Restarting { .. }))
+                            .any(|replica| matches!(replica.role, Role::Restarting { .. }))
                 },
             ),
         ]

@@ -83,7 +83,7 @@ struct State {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Step {
+enum Transition {
     Campaign,
     Flush,
     HandleRequest(Request),
@@ -187,12 +187,13 @@ impl Shard {
         }
     }
 
-    fn list_restarts(&self, index: usize, replica: &Replica) -> Vec<Step> {
+    fn list_restarts(&self, index: usize, replica: &Replica) -> Vec<Transition> {
         if index + 1 < self.replica_count {
-            return vec![Step::Restart { term: replica.term, log: replica.flushed_log }];
+            return vec![Transition::Restart { term: replica.term, log: replica.flushed_log }];
         }
         let list_old_disks = |term: u8| {
-            [0, replica.flushed_log & ((2 << term) - 1)].map(|log| Step::Restart { term, log })
+            [0, replica.flushed_log & ((2 << term) - 1)]
+                .map(|log| Transition::Restart { term, log })
         };
         (0..=replica.term).flat_map(list_old_disks).collect()
     }
@@ -200,7 +201,7 @@ impl Shard {
 
 impl Model for Shard {
     type State = State;
-    type Action = (usize, Step);
+    type Action = (usize, Transition);
 
     fn init_states(&self) -> Vec<State> {
         vec![State { replicas: vec![Replica::default(); self.replica_count], ..State::default() }]
@@ -215,15 +216,15 @@ impl Model for Shard {
             }
             if replica.role == Role::Restarting {
                 let awaited = peers.filter(|peer| replica.counted & 1 << peer == 0);
-                steps.extend(awaited.map(|peer| Step::QueryPeer { peer }));
+                steps.extend(awaited.map(|peer| Transition::QueryPeer { peer }));
             } else {
                 let responders = peers.filter(|peer| replica.in_flight[*peer].is_some());
-                steps.extend(responders.map(|peer| Step::CountResponse { peer }));
+                steps.extend(responders.map(|peer| Transition::CountResponse { peer }));
                 let requests = state.requests.iter().filter(|request| {
                     usize::from(request.sender) != index && request.term >= replica.term
                 });
-                steps.extend(requests.copied().map(Step::HandleRequest));
-                steps.extend((replica.flushed_log != replica.log).then_some(Step::Flush));
+                steps.extend(requests.copied().map(Transition::HandleRequest));
+                steps.extend((replica.flushed_log != replica.log).then_some(Transition::Flush));
                 // The replicas that keep their disks are interchangeable until they campaign.
                 let is_distinct =
                     index <= state.campaign_count.into() || index + 1 == self.replica_count;
@@ -231,7 +232,7 @@ impl Model for Shard {
                     && replica.floor == 0
                     && is_distinct
                 {
-                    steps.push(Step::Campaign);
+                    steps.push(Transition::Campaign);
                 }
             }
             actions.extend(steps.into_iter().map(|step| (index, step)));
@@ -242,15 +243,15 @@ impl Model for Shard {
         let mut next = state.clone();
         let replica = &mut next.replicas[index];
         match step {
-            Step::Campaign => {
+            Transition::Campaign => {
                 (replica.has_voted, replica.flushed_log) = (true, replica.log);
                 replica.term += 1;
                 replica.enter_role(Role::Candidate);
                 next.requests.insert(replica.build_request(index));
                 next.campaign_count += 1;
             }
-            Step::Flush => replica.flushed_log = replica.log,
-            Step::HandleRequest(request) => {
+            Transition::Flush => replica.flushed_log = replica.log,
+            Transition::HandleRequest(request) => {
                 let is_accepted = replica.handle_request(request);
                 let known =
                     if self.rule == Rule::HidesRestarts { 0 } else { replica.known_restarts };
@@ -259,12 +260,12 @@ impl Model for Shard {
                     sender.in_flight[index] = Some(known & !sender.known_restarts);
                 }
             }
-            Step::CountResponse { peer } => {
+            Transition::CountResponse { peer } => {
                 if !self.learn_restarts(replica, replica.in_flight[peer]?) {
                     replica.counted |= 1 << peer;
                 }
             }
-            Step::Restart { term, log } => {
+            Transition::Restart { term, log } => {
                 let (incarnation, role) = (replica.incarnation + 1, Role::Restarting);
                 *replica = Replica {
                     term,
@@ -276,7 +277,7 @@ impl Model for Shard {
                     ..Replica::default()
                 };
             }
-            Step::QueryPeer { peer } => self.query_peer(&mut next, index, peer),
+            Transition::QueryPeer { peer } => self.query_peer(&mut next, index, peer),
         }
         self.act_on_responses(&mut next, index);
         (next != *state).then_some(next)
@@ -348,23 +349,23 @@ fn query_floor_and_term_exclusion_are_each_necessary() {
 /// with replica 3 and the acknowledgement that replica 4 has forgotten. Then 2 and 4 elect 1.
 fn check_forgotten_acknowledgement(rule: Rule, queried_peers: &[usize]) {
     let handle = |sender, role, term, log| {
-        Step::HandleRequest(Request { sender, incarnation: 0, role, term, log })
+        Transition::HandleRequest(Request { sender, incarnation: 0, role, term, log })
     };
     let collect_responses = |sender, request, peers: [usize; 2]| {
-        peers.map(|peer| [(peer, request), (sender, Step::CountResponse { peer })]).concat()
+        peers.map(|peer| [(peer, request), (sender, Transition::CountResponse { peer })]).concat()
     };
     let append = handle(0, Role::Leader, 1, 0b10);
     let steps = [
-        vec![(0, Step::Campaign)],
+        vec![(0, Transition::Campaign)],
         collect_responses(0, handle(0, Role::Candidate, 1, 0), [1, 2]),
-        vec![(4, append), (4, Step::Restart { term: 0, log: 0 })],
-        queried_peers.iter().map(|&peer| (4, Step::QueryPeer { peer })).collect(),
+        vec![(4, append), (4, Transition::Restart { term: 0, log: 0 })],
+        queried_peers.iter().map(|&peer| (4, Transition::QueryPeer { peer })).collect(),
         vec![
             (3, append),
-            (0, Step::CountResponse { peer: 3 }),
-            (0, Step::CountResponse { peer: 4 }),
+            (0, Transition::CountResponse { peer: 3 }),
+            (0, Transition::CountResponse { peer: 4 }),
         ],
-        vec![(0, Step::Flush), (1, Step::Campaign)],
+        vec![(0, Transition::Flush), (1, Transition::Campaign)],
         collect_responses(1, handle(1, Role::Candidate, 2, 0), [2, 4]),
     ];
     let shard = Shard { rule, replica_count: 5, max_campaign_count: 2, max_restart_count: 1 };

@@ -72,7 +72,9 @@ impl<T> Cluster<T> {
 
     /// Closes every connection of a client core. It reconnects when it next sends.
     pub fn close_client_connections(&mut self, core_index: usize) {
-        for id in self.network.list_open_connections(|it| it.core_index == core_index) {
+        for id in
+            self.network.list_open_connections(|connection| connection.core_index == core_index)
+        {
             self.send_packet(Packet::ClientClose(id));
             self.disconnect_client(id);
         }

@@ -58,9 +58,9 @@ impl<T> Cluster<T> {
             }
         };
         let mut pending = self.pending_power_losses.iter();
-        if let Some(index) =
-            pending.position(|it| it.action.replicas()[0] == replica && is_met(it.trigger))
-        {
+        if let Some(index) = pending.position(|power_loss| {
+            power_loss.action.replicas()[0] == replica && is_met(power_loss.trigger)
+        }) {
             let PendingPowerLoss { id, fault_id, action, .. } =
                 self.pending_power_losses.remove(index);
             self.execute_action(id, fault_id, action);
@@ -68,7 +68,9 @@ impl<T> Cluster<T> {
     }
 
     pub(super) fn handle_trigger_timeout(&mut self, id: ActionId) {
-        let Some(index) = self.pending_power_losses.iter().position(|it| it.id == id) else {
+        let Some(index) =
+            self.pending_power_losses.iter().position(|power_loss| power_loss.id == id)
+        else {
             return;
         };
         let PendingPowerLoss { fault_id, action, trigger, .. } =
@@ -141,7 +143,9 @@ impl<T> Cluster<T> {
                 return self.start_growth(id, first.0 + count);
             }
             Action::Kill(replica) => self.kill_process(replica),
-            Action::Pause(replica) => self.change_process(replica, |it| it.is_paused = true),
+            Action::Pause(replica) => {
+                self.change_process(replica, |process| process.is_paused = true)
+            }
             Action::Resume(replica) => self.resume_process(replica),
             Action::SetNetworkRules(rules) => self.network.set_rules(rules),
             Action::Drive(replica, fault) => self.inject_drive_fault(replica, fault),
@@ -209,7 +213,9 @@ impl<T> Cluster<T> {
     }
 
     fn reset_connections(&mut self, replica: ReplicaId) {
-        for connection in self.network.list_open_connections(|it| it.route.replica == replica) {
+        for connection in
+            self.network.list_open_connections(|connection| connection.route.replica == replica)
+        {
             self.send_packet(Packet::ClientReset(connection));
         }
         for to in self.list_members(replica.shard).into_iter().filter(|&peer| peer != replica) {

@@ -153,7 +153,8 @@ impl<T> Cluster<T> {
 
     /// Takes no time and has no effect. A process that is paused or not running has no status.
     pub fn get_status(&self, replica: ReplicaId, with_details: bool) -> Option<ReplicaStatus> {
-        let process = self.get_machine(replica).process.as_ref().filter(|it| !it.is_paused)?;
+        let process =
+            self.get_machine(replica).process.as_ref().filter(|process| !process.is_paused)?;
         Some(process.core.get_status(with_details))
     }
 

@@ -225,7 +225,8 @@ impl Network {
     fn transmit_packet(&mut self, queue: &mut EventQueue<Event>, packet: Packet) {
         let (link, message) = packet.split();
         let (from, to) = self.get_link_ends(link);
-        let delivery = message.map_or(Delivery::Immediate, |it| self.filter_message(from, to, it));
+        let delivery =
+            message.map_or(Delivery::Immediate, |message| self.filter_message(from, to, message));
         self.has_disturbed_envelope |= delivery != Delivery::Immediate
             && matches!(packet, Packet::Peer { message: PeerMessage::Relay(_), .. });
         if self.pacers.is_none() && !self.fabric.has_limits() {
@@ -261,7 +262,7 @@ impl Network {
                 let (pacer, timer) = self
                     .pacers
                     .as_mut()
-                    .and_then(|it| it.get_mut(&machine))
+                    .and_then(|pacers| pacers.get_mut(&machine))
                     .expect("the timer has a pacer");
                 if timer.take_expiry(now) {
                     let links: Vec<_> = std::iter::from_fn(|| pacer.pop_due(now)).collect();

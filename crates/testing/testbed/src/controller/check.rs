@@ -100,7 +100,7 @@ impl Testbed {
             let is_abandoned = has_more_records
                 && [&check.has_stopped, &check.is_interrupted]
                     .iter()
-                    .all(|it| it.load(Ordering::SeqCst));
+                    .all(|flag| flag.load(Ordering::SeqCst));
             if is_abandoned {
                 node.mark_incomplete(INTERRUPTED_CHECK_GAP.to_owned());
             }
@@ -181,7 +181,7 @@ impl Testbed {
             |&agent: &usize| !self.may_restart(agent) && !lost_nodes.contains_key(&to_node(agent));
         let agents = (0..self.agents().len()).filter(is_available);
         let iter_with_role =
-            |role| agents.clone().filter(move |&it| self.agents()[it].roles.contains(&role));
+            |role| agents.clone().filter(move |&agent| self.agents()[agent].roles.contains(&role));
         let (loads, checkers) = (iter_with_role(AgentRole::Load), iter_with_role(AgentRole::Check));
         // The replica after the preferred leader is usually a follower, with time to spare.
         let cluster = self.config().cluster;
@@ -189,7 +189,7 @@ impl Testbed {
             shard: ShardId(shard),
             index: ReplicaIndex(((shard + 1) % u16::from(cluster.replicas)) as u8),
         });
-        let hosts = followers.flat_map(|it| self.find_agent(it)).filter(is_available);
+        let hosts = followers.flat_map(|follower| self.find_agent(follower)).filter(is_available);
         let hosts: Vec<_> = hosts.chain(loads.clone()).take(MAX_SHARD_NODES).map(to_node).collect();
         // A skewed load is heaviest on the lowest shards.
         let shard_nodes = checkers.map(to_node).chain(hosts.into_iter().cycle());

@@ -112,7 +112,7 @@ impl Testbed {
             // An agent that may restart runs no checker, so the controller checks its scans.
             self.measure_clocks(&|agent| self.may_restart(agent))?;
             self.download_history(
-                (0..self.agents().len()).filter(|&it| self.may_restart(it)),
+                (0..self.agents().len()).filter(|&agent| self.may_restart(agent)),
                 true,
             )?;
         }

@@ -110,7 +110,8 @@ impl TestExtension {
                 move || has_stopped.upgrade().is_none_or(|flag| flag.load(Ordering::SeqCst)),
             );
             node.require_streams(sources);
-            let output = node.serve_coordinator().map(|()| Vec::new()).map_err(|it| it.to_string());
+            let output =
+                node.serve_coordinator().map(|()| Vec::new()).map_err(|error| error.to_string());
             // A send fails if the controller has given up this attempt.
             outputs.iter().for_each(|sender| _ = sender.send(output.clone()));
         };

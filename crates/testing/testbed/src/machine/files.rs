@@ -109,7 +109,9 @@ pub fn replay_crashes(
     let chains = if directory.is_dir() { list_crash_chains(&directory)? } else { Vec::new() };
     let results =
         chains.par_iter().flat_map_iter(|chain| chain.replay()).inspect(|_| record_progress());
-    Ok(results.map(|it| it.map(|crash| crash.summary).map_err(|error| error.to_string())).collect())
+    Ok(results
+        .map(|result| result.map(|crash| crash.summary).map_err(|error| error.to_string()))
+        .collect())
 }
 
 #[cfg(test)]

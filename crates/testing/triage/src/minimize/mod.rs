@@ -40,7 +40,9 @@ impl Minimizer {
     ) -> Result<Option<Script>, CampaignError> {
         let options = RunOptions { mutant: self.mutant, ..RunOptions::default() };
         let (report, inputs) = record_inputs(campaign, seed, &options)?;
-        let Some(violation) = report.violations.iter().find(|it| it.rule == self.rule) else {
+        let Some(violation) =
+            report.violations.iter().find(|violation| violation.rule == self.rule)
+        else {
             return Ok(None);
         };
         Ok(Some(transcribe::transcribe_inputs(&campaign.resolve(seed)?, inputs, violation.time)))

@@ -29,7 +29,10 @@ pub fn scale_down_campaign(original: &Campaign) -> Campaign {
         let shard_count = scaled.cluster.shards;
         let scale_fault = |fault: &FaultConfig| FaultConfig {
             count: fault.count.map(|count| count.min(MAX_OCCURRENCE_COUNT)),
-            shards: fault.shards.clone().filter(|it| it.iter().all(|&shard| shard < shard_count)),
+            shards: fault
+                .shards
+                .clone()
+                .filter(|shards| shards.iter().all(|&shard| shard < shard_count)),
             killed_clients: fault.killed_clients.map(|count| count.min(MAX_KILLED_CLIENT_COUNT)),
             at_s: None,
             every_s: None,

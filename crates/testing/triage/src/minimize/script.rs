@@ -93,7 +93,9 @@ impl Script {
                 lines.push(format!("sleep {}ms", steps[0].delay_us as f64 / 1e3));
             }
             lines.extend(match &*steps[0].command {
-                Command::Setup(words) => names.format_words(words).map(|it| format!("c0: {it}")),
+                Command::Setup(words) => {
+                    names.format_words(words).map(|text| format!("c0: {text}"))
+                }
                 Command::Client(client, words) => names
                     .format_words(words)
                     .map(|text| format!("c{}: {text}", assign_number(&mut clients, *client))),
@@ -119,7 +121,8 @@ impl Script {
             if list_replicas().all(|replica| is_target(&replica)) {
                 targets.push(format!("s{shard}"));
             } else {
-                targets.extend(list_replicas().filter(is_target).map(|it| it.to_string()));
+                targets
+                    .extend(list_replicas().filter(is_target).map(|replica| replica.to_string()));
             }
         }
         targets.join(",")
@@ -164,7 +167,8 @@ impl<'a> ShortNames<'a> {
     }
 
     fn find_path(&self, inode: InodeId) -> Option<&String> {
-        let mut ancestors = std::iter::successors(Some(inode), |it| self.parents.get(it).copied());
+        let mut ancestors =
+            std::iter::successors(Some(inode), |child| self.parents.get(child).copied());
         ancestors.find_map(|ancestor| self.paths.get(&ancestor))
     }
 }
@@ -180,8 +184,9 @@ mod tests {
     use super::*;
 
     fn build_script(commands: impl IntoIterator<Item = Command>) -> Script {
-        let steps =
-            commands.into_iter().map(|it| ScriptStep { delay_us: 0, command: Arc::new(it) });
+        let steps = commands
+            .into_iter()
+            .map(|command| ScriptStep { delay_us: 0, command: Arc::new(command) });
         Script {
             seed: 0,
             cluster: ClusterConfig::default(),
@@ -211,8 +216,9 @@ mod tests {
     fn two_empty_disks_of_three_damage_a_majority() {
         for (count, expected) in [(1, false), (2, true)] {
             let replicas = ClusterConfig::default().list_replicas().take(count);
-            let script =
-                build_script(replicas.map(|it| Command::Fault(it, "power-on --empty-disk".into())));
+            let script = build_script(
+                replicas.map(|replica| Command::Fault(replica, "power-on --empty-disk".into())),
+            );
             assert_eq!(script.damages_majority(), expected);
         }
     }

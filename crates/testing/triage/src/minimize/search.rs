@@ -91,13 +91,15 @@ impl Minimizer {
                 }
             }
         };
-        Ok(reproducers.into_iter().min_by_key(|it| it.script.count_steps()).map(|mut shortest| {
-            if !shortest.is_reduced {
-                shortest = self.reduce_reproducer(shortest, usize::MAX, &mut report_event);
-            }
-            shortest.has_timed_out |= has_search_timed_out;
-            shortest
-        }))
+        Ok(reproducers.into_iter().min_by_key(|reproducer| reproducer.script.count_steps()).map(
+            |mut shortest| {
+                if !shortest.is_reduced {
+                    shortest = self.reduce_reproducer(shortest, usize::MAX, &mut report_event);
+                }
+                shortest.has_timed_out |= has_search_timed_out;
+                shortest
+            },
+        ))
     }
 
     fn reduce_reproducer(

@@ -90,7 +90,8 @@ impl Transcriber {
     fn add_initial_namespace(&mut self, campaign: &Campaign) {
         let dataset = Dataset::new(&campaign.namespace, campaign.cluster.shards, campaign.seed);
         let mut entries = BTreeMap::<_, Vec<_>>::new();
-        for record in campaign.cluster.list_shards().flat_map(|it| dataset.stream_records(it)) {
+        for record in campaign.cluster.list_shards().flat_map(|shard| dataset.stream_records(shard))
+        {
             if let NamespaceRecord::Entry { parent, entry } = record {
                 entries.entry(parent).or_default().push(entry);
             }
@@ -197,7 +198,7 @@ impl Transcriber {
                 self.translate_operation(match entries.into_iter().next() {
                     None => Statfs { shard },
                     Some(ImportedEntry { parent, name, inode }) => {
-                        match inode.as_new().map(|it| it.attributes) {
+                        match inode.as_new().map(|new_inode| new_inode.attributes) {
                             None => Link { parent, name, inode: inode.id() },
                             Some(Attributes { id, kind: FileKind::Directory, mode, .. }) => {
                                 Mkdir { parent, name, id, mode }
@@ -217,7 +218,7 @@ impl Transcriber {
                 self.parents.entry(id).or_insert(parent);
                 // A call that ended before it got an id has a placeholder, which names no shard.
                 let shard =
-                    Some(id.shard()).filter(|it| it.0 < self.shard_count).unwrap_or_default();
+                    Some(id.shard()).filter(|shard| shard.0 < self.shard_count).unwrap_or_default();
                 let mut words = vec![command, NewEntry((parent, name), id), format_shard(shard)];
                 if id.is_striped() {
                     words.push(to_word(format!("--stripes={}", id.stripe_count())));

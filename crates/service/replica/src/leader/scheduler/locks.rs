@@ -273,7 +273,8 @@ impl LockTable {
                 task,
             ));
         }
-        let has_yielded = locks.is_empty() || previous.as_ref().is_some_and(|it| it.has_yielded);
+        let has_yielded =
+            locks.is_empty() || previous.as_ref().is_some_and(|attempt| attempt.has_yielded);
         self.owners.insert(
             task,
             Owner {

@@ -213,7 +213,7 @@ fn send_response(host: &mut Host, coordinator: ReplicaId, response: StripeRespon
     };
     let message = Box::new(TransactionMessage::StripeResponse(response));
     let message = Message::Transaction(coordinator, message);
-    match read_dependency.map(|it| it.drop_if_active(Mutant::EarlyStripeRead)) {
+    match read_dependency.map(|dependency| dependency.drop_if_active(Mutant::EarlyStripeRead)) {
         Some(dependency) => {
             let round = host.node.request_read_round();
             host.gate.send_when_confirmed_and_saved(round, dependency, message);

@@ -58,7 +58,7 @@ impl Stripes {
         let deadlines = self.coordinators.values().filter_map(Coordinator::next_deadline);
         let response_time = self.local_responses.front().map(|_| now);
         let others = [self.locks.next_deadline(), self.fences.next_deadline(), response_time];
-        deadlines.chain(others.into_iter().flatten()).min().map(|it| it.max(now))
+        deadlines.chain(others.into_iter().flatten()).min().map(|deadline| deadline.max(now))
     }
 }
 

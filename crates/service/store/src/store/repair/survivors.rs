@@ -25,8 +25,9 @@ pub struct SurvivorFilter {
 impl Store {
     pub(in crate::store) fn create_survivor_filter(&self) -> SurvivorFilter {
         let Repairs { ranges, repaired_count, .. } = &self.repairs;
-        let parts =
-            ranges.iter().flat_map(|it| it.pending.iter().map(|keys| (keys.clone(), it.kind)));
+        let parts = ranges
+            .iter()
+            .flat_map(|range| range.pending.iter().map(|keys| (keys.clone(), range.kind)));
         SurvivorFilter {
             ranges: parts.collect(),
             dropped_blocks: self.tree.dropped_blocks.clone(),

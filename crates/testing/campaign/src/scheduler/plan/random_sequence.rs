@@ -11,7 +11,7 @@ use flushline_protocol::{
 use strum::{IntoEnumIterator, VariantNames};
 
 use super::sequences::{build_cut, build_divergence_rules};
-use super::{Planner, Step, build_disarming};
+use super::{PlanStep, Planner, build_disarming};
 use crate::{Action, Direction, DiskContent, Fault, FaultScope, build_link_rules};
 
 enum Change {
@@ -88,7 +88,10 @@ impl Planner<'_> {
             // The leader is not known in advance, and the others refuse.
             Fault::TransferLeadership {} => {
                 let ReplicaId { shard, index: to } = scope.targets[0];
-                let members = self.targets.iter().filter(|it| it.shard == shard && it.index != to);
+                let members = self
+                    .targets
+                    .iter()
+                    .filter(|member| member.shard == shard && member.index != to);
                 members.map(|&leader| Action::TransferLeadership { leader, to }).collect()
             }
             Fault::AdminRequests {} => {
@@ -150,13 +153,13 @@ impl Planner<'_> {
         for (time, change) in changes {
             self.add_sleep(time - std::mem::replace(&mut previous_time, time));
             self.steps.push_back(match change {
-                Change::Apply(actions) => Step::Apply(actions),
+                Change::Apply(actions) => PlanStep::Apply(actions),
                 Change::SetRules(index, rules) => {
                     active_rules.insert(index, rules);
                     let mut rules: Vec<_> = active_rules.values().flatten().cloned().collect();
                     // Only the first matching rule of a fault applies, and no delay may bridge a cut.
                     rules.sort_by_key(|rule| rule.loss_percent < 100);
-                    Step::SetNetworkRules(rules)
+                    PlanStep::SetNetworkRules(rules)
                 }
             });
         }

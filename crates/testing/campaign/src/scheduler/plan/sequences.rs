@@ -8,7 +8,7 @@ use std::time::Duration;
 use flushline_drive::DriveFault;
 use flushline_protocol::{AdminRequest, EndpointSet, NetworkRule, ReplicaId};
 
-use super::{Planner, Step, plan_disk_replacement};
+use super::{PlanStep, Planner, plan_disk_replacement};
 use crate::scheduler::target::select_redundant_replicas;
 use crate::{Action, Direction, DiskContent, Trigger, build_link_rules};
 
@@ -30,14 +30,14 @@ impl Planner<'_> {
             self.apply_action(Action::Pause(witness));
             self.add_sleep(Duration::from_secs_f64(pause_s));
         }
-        self.steps.push_back(Step::SetNetworkRules(build_divergence_rules(minority)));
+        self.steps.push_back(PlanStep::SetNetworkRules(build_divergence_rules(minority)));
         if pause_s.is_some() {
             self.add_sleep(self.duration);
             self.apply_action(Action::Resume(witness));
         }
         self.add_sleep(self.duration);
         self.power_off(majority.to_vec(), Trigger::Now);
-        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+        self.steps.push_back(PlanStep::SetNetworkRules(Vec::new()));
         for (replica, disk) in damaged {
             self.apply_action(Action::PowerOn { replica, disk, crash_points: Vec::new() });
         }
@@ -56,14 +56,14 @@ impl Planner<'_> {
             let percent = if index == 0 { max_percent } else { max_percent.min(90) };
             Action::Drive(replica, DriveFault::ZeroLog { percent })
         });
-        let gaps = Step::Apply(gaps.collect());
+        let gaps = PlanStep::Apply(gaps.collect());
 
         self.apply_to_drives(DriveFault::SaveImage);
         let rules = build_link_rules(minority, &[EndpointSet::All], Direction::Both, &build_cut());
-        self.steps.push_back(Step::SetNetworkRules(rules));
+        self.steps.push_back(PlanStep::SetNetworkRules(rules));
         self.add_sleep(self.duration);
         self.power_off(majority.to_vec(), Trigger::Now);
-        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+        self.steps.push_back(PlanStep::SetNetworkRules(Vec::new()));
         self.steps.push_back(gaps);
         self.apply_to_targets(Action::build_restart);
         self.restart_after(self.duration);
@@ -81,7 +81,7 @@ impl Planner<'_> {
         }
         let peers = [EndpointSet::Clients, EndpointSet::ReplicasExcept(replicas.clone())];
         let rules = build_link_rules(&replicas, &peers, Direction::Both, &build_cut());
-        self.steps.push_back(Step::SetNetworkRules(rules));
+        self.steps.push_back(PlanStep::SetNetworkRules(rules));
         self.add_sleep(self.duration);
         self.power_off(minority.to_vec(), Trigger::Now);
         for _ in 0..self.random.sample_between(1, 4) {
@@ -90,7 +90,7 @@ impl Planner<'_> {
             let transfers = majority.iter().zip(successors).map(|(&leader, successor)| {
                 Action::TransferLeadership { leader, to: successor.index }
             });
-            self.steps.push_back(Step::Apply(transfers.collect()));
+            self.steps.push_back(PlanStep::Apply(transfers.collect()));
         }
         self.add_sleep(self.duration);
         self.call_targets([AdminRequest::Checkpoint]);
@@ -101,7 +101,7 @@ impl Planner<'_> {
         self.apply_action(Action::Kill(majority[0]));
         self.targets = replicas[..=minority.len()].to_vec();
         self.apply_to_targets(Action::ForceStart);
-        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+        self.steps.push_back(PlanStep::SetNetworkRules(Vec::new()));
         self.restart_after(3 * self.duration);
     }
 
