@@ -9,7 +9,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
 
 use flushline_random::Random;
-use rustix::fs::{AtFlags, Mode, OFlags, fstat, open, renameat, statat};
+use rustix::fs::{AtFlags, Mode, OFlags, Stat, fstat, open, renameat, statat};
 use rustix::io::{Errno, Result};
 
 use crate::Mounts;
@@ -31,6 +31,8 @@ struct Trees {
     inode_numbers: BTreeMap<u64, u64>,
     /// The local inode numbers of the directories that mount `b` has removed.
     stale_directories: BTreeSet<u64>,
+    /// The same for those that it has moved.
+    moved_directories: BTreeSet<u64>,
 }
 
 impl Trees {
@@ -44,6 +46,7 @@ impl Trees {
             directories: Vec::new(),
             inode_numbers: BTreeMap::new(),
             stale_directories: BTreeSet::new(),
+            moved_directories: BTreeSet::new(),
         };
         trees.create_directory(PathBuf::new());
         trees
@@ -88,12 +91,18 @@ impl Trees {
         });
         assert_eq!(remote, local, "{path:?} to {new_path:?} on the other mount");
         if local.is_ok() {
+            let moved = new_path.map(|path| rustix::fs::stat(self.local_root.join(path)).unwrap());
+            self.moved_directories.extend(moved.map(|stat| stat.st_ino));
             self.stale_directories.extend(removed.map(|stat| stat.st_ino));
         }
     }
 
     fn is_stale(&self, inode_number: u64) -> bool {
         self.stale_directories.contains(&inode_number)
+    }
+
+    fn may_be_stale(&self, local: &Stat) -> bool {
+        local.st_nlink == 0 && self.moved_directories.contains(&local.st_ino)
     }
 
     fn compare_rename(&self, random: &mut Random) -> [Result<()>; 2] {
@@ -107,8 +116,9 @@ impl Trees {
         });
         let is_stale =
             [from, to].iter().any(|pair| self.is_stale(fstat(&pair[LOCAL]).unwrap().st_ino));
-        let has_removed = [from, to].iter().any(|pair| fstat(&pair[LOCAL]).unwrap().st_nlink == 0);
-        if is_stale || (has_removed && results[MOUNTED] == Err(Errno::STALE)) {
+        let may_be_stale =
+            [from, to].iter().any(|pair| self.may_be_stale(&fstat(&pair[LOCAL]).unwrap()));
+        if is_stale || (may_be_stale && results[MOUNTED] == Err(Errno::STALE)) {
             return [Err(Errno::STALE), results[MOUNTED]];
         }
         results
@@ -123,7 +133,8 @@ impl Trees {
             let stat_side = |side: usize| statat(&start[side], &path, AtFlags::empty());
             let local = stat_side(LOCAL).unwrap();
             let actual = || stat_side(MOUNTED).map(|stat| stat.st_ino);
-            if self.is_stale(local.st_ino) || (local.st_nlink == 0 && actual() == Err(Errno::STALE))
+            if self.is_stale(local.st_ino)
+                || (self.may_be_stale(&local) && actual() == Err(Errno::STALE))
             {
                 return [Err(Errno::STALE), actual()];
             }

@@ -167,6 +167,20 @@ fn path_through_several_moved_directories_resolves_during_unrelated_renames() {
 }
 
 #[test]
+fn directory_stays_usable_while_its_own_mount_removes_it() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    let path = mounts.path().join("a/directory");
+    for _ in 0..ROUND_COUNT {
+        fs::create_dir(&path).unwrap();
+        let directory = File::open(&path).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| while system::fstat(&directory).unwrap().st_nlink > 0 {});
+            fs::remove_dir(&path).unwrap();
+        });
+    }
+}
+
+#[test]
 fn former_ancestor_is_found_below_the_working_directory() {
     let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
     mounts.run_script(

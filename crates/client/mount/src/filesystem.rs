@@ -115,9 +115,8 @@ impl Filesystem {
         let location = to_location(parent, name);
         self.spawn_empty(request, Target::Name, reply, async move {
             let location = location?;
-            client.execute(build_operation(to_inode(parent), location.name.clone())).await?;
-            state.lock_tables().nodes.record_removal(&location);
-            Ok(())
+            let operation = build_operation(to_inode(parent), location.name.clone());
+            state.run_removal(&location, client.execute(operation)).await
         });
     }
 

@@ -14,6 +14,7 @@ mod name_log;
 mod nodes;
 mod open;
 mod relocation;
+mod removal;
 mod repeated_walks;
 mod requests;
 mod state;

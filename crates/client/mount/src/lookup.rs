@@ -134,12 +134,11 @@ impl MountState {
         let [parent, new_parent] = [from.parent, to.parent].map(to_inode);
         let rename =
             client.rename(parent, from.name.clone(), new_parent, to.name.clone(), no_replace);
-        let moved_inode = rename.await?.value;
+        let moved_inode = self.run_removal(&to, rename).await?.value;
         // The kernel moves the dentry that it looked up, even if the name has since been replaced.
         let tables = &mut *self.lock_tables();
         let source = tables.rename_sources.remove(&thread).filter(|source| source.location == from);
         let inode = source.map_or(moved_inode, |source| source.inode);
-        tables.nodes.record_removal(&to);
         tables.nodes.set_location(to_node(inode), to);
         tables.yield_rename_lock(thread);
         Ok(())

@@ -3,11 +3,13 @@
 //! A FUSE node id is the inode id, so the kernel has one dentry for each directory.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use flushline_client::{Attributes, FileKind, Name};
 use fuser::INodeNo;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::convert::to_node;
 use crate::kernel_attributes::KernelAttributes;
@@ -25,8 +27,8 @@ pub(crate) struct Node {
     location: Option<Location>,
     /// Whether the kernel may have refused to move the directory's dentry to `location`.
     pub is_location_uncertain: bool,
-    /// Whether this mount has removed the directory, so that `location` was its last one.
-    pub is_location_final: bool,
+    /// Locked while this mount removes the directory. If that has succeeded, `location` was its last one.
+    pub is_location_final: Option<Arc<Mutex<bool>>>,
     pub last_attributes: Attributes,
     pub kernel_attributes: KernelAttributes,
     pub symlink_target: Option<Bytes>,
@@ -40,7 +42,7 @@ impl Node {
             lookup_count: 0,
             location: None,
             is_location_uncertain: false,
-            is_location_final: false,
+            is_location_final: None,
             last_attributes: attributes,
             kernel_attributes: KernelAttributes::default(),
             symlink_target: None,
@@ -134,7 +136,7 @@ impl NodeTable {
         self.clear_location(id);
         match self.nodes.get_mut(&id) {
             Some(node) if node.last_attributes.kind == FileKind::Directory => {
-                (node.location, node.is_location_final) = (Some(location.clone()), false);
+                (node.location, node.is_location_final) = (Some(location.clone()), None);
                 self.directories.insert(location, id)
             }
             _ => self.directories.remove(&location),
@@ -146,11 +148,10 @@ impl NodeTable {
         self.directories.remove(location);
     }
 
-    /// Records that this mount has removed or replaced what `location` referred to.
-    pub fn record_removal(&mut self, location: &Location) {
-        if let Some(node) = self.find_directory(location).and_then(|id| self.get_node(id)) {
-            node.is_location_final = true;
-        }
+    /// Locks `is_location_final` of the directory at `location`, if there is one.
+    pub fn begin_removal(&mut self, location: &Location) -> Option<OwnedMutexGuard<bool>> {
+        let node = self.get_node(self.find_directory(location)?)?;
+        Arc::clone(node.is_location_final.insert(Arc::default())).try_lock_owned().ok()
     }
 
     fn clear_location(&mut self, id: INodeNo) {

@@ -85,9 +85,7 @@ impl MountState {
                 Some(parent) => {
                     self.update_parent(thread, node, to_node(parent), is_rename_source).await
                 }
-                // Another client may have moved it before the removal, and a stale `..` could
-                // then lead out of a chroot.
-                None => self.update_node(node, |node| node.is_location_final)?,
+                None => self.is_location_final(node).await?,
             };
             if !has_right_parent {
                 return Ok(None);
