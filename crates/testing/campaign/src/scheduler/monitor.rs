@@ -10,6 +10,9 @@ use crate::{Action, CatchUpTarget, rank_replicas};
 
 /// A crash point is frequent if two separate statuses within this window showed it advancing.
 const FREQUENT_POINT_WINDOW: Duration = Duration::from_secs(1);
+/// Further snapshots of one recovery count only beyond the last one's progress, so that endless
+/// elections end in a timeout.
+const MAX_TRANSFER_COUNT: u32 = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct ReplicaMonitor {
@@ -28,6 +31,8 @@ pub(super) struct ReplicaMonitor {
     max_progress: [u64; 3],
     /// The term in which that chunk was counted.
     progress_term: Term,
+    /// How often a new term has restarted that count in the current recovery.
+    transfer_count: u32,
     /// The last two times at which the count of each crash point was seen to grow, older first.
     point_times: BTreeMap<CrashPoint, [Option<Timestamp>; 2]>,
 }
@@ -46,8 +51,10 @@ impl ReplicaMonitor {
     /// has none, but a new leader has to start its own.
     fn record_progress(&mut self, status: &ReplicaStatus) -> bool {
         let (term, chunk_count) = (status.log.term, status.log.installed_chunk_count);
-        if chunk_count != self.max_progress[2] && term > self.progress_term {
+        let is_new_transfer = chunk_count != self.max_progress[2] && term > self.progress_term;
+        if is_new_transfer && self.transfer_count < MAX_TRANSFER_COUNT {
             (self.progress_term, self.max_progress[2]) = (term, 0);
+            self.transfer_count += 1;
         }
         let (previous, log) = (self.max_progress, &status.log);
         let counters = [log.flushed.0, log.frontier.lsn.0, log.installed_chunk_count];
@@ -136,7 +143,9 @@ impl ShardMonitor {
     }
 
     pub fn start_recovery(&mut self, now: Timestamp) {
-        self.replicas.iter_mut().for_each(|replica| replica.max_progress = [0; 3]);
+        for replica in &mut self.replicas {
+            (replica.max_progress, replica.transfer_count) = ([0; 3], 0);
+        }
         self.discard_statuses(now);
     }
 
@@ -212,5 +221,24 @@ impl ClusterMonitor {
 
     pub fn get_replica_mut(&mut self, replica: ReplicaId) -> &mut ReplicaMonitor {
         self.get_shard_mut(replica.shard).get_replica_mut(replica.index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshots_of_new_leaders_count_as_progress_up_to_a_limit() {
+        let (mut monitor, mut status) = (ReplicaMonitor::default(), ReplicaStatus::default());
+        let mut record_chunk = |term, chunk_count| {
+            (status.log.term, status.log.installed_chunk_count) = (Term(term), chunk_count);
+            monitor.record_progress(&status)
+        };
+        for term in 1..=u64::from(2 * MAX_TRANSFER_COUNT) {
+            let expected = term <= MAX_TRANSFER_COUNT.into();
+            let results = [1, 2, 1].map(|chunk_count| record_chunk(term, chunk_count));
+            assert_eq!(results, [expected, expected, false], "term {term}");
+        }
     }
 }
