@@ -51,6 +51,21 @@ A test that crashes the store after each step of a discard then lost all survivo
 the checkpoint of its corrections, and the manifest distrusts the range meanwhile, which is harmless only while a peer has a copy.
 A discard now waits for that checkpoint, so on a disk without room for one it waits for space.
 
+That wait covered only the last page, but peers copy each page as soon as it is compared, and then drop their own blocks. Every page
+of a discard now stays pending until the manifest of its checkpoint is durable, which costs one checkpoint per 256 KiB.
+That alone failed its test: a replacement that equals the record of an older run caused no correction. It is now always written.
+
+A review then made a discard restore a removed file. The other replicas' survivors are read for the plan, and were stored wherever the
+source could not read the key. A receiver of a snapshot cannot tell a lost key from one whose tombstone a compaction has dropped, and a
+replica with wrong records trusts no newer write either.
+
+| Fix | Objection |
+|---|---|
+| Keep tombstones while a range is incomplete | It does not cover wrong records, and keeps removals from freeing space. |
+| Refuse replacements if anything was applied since their read | It needs an idle shard. |
+| Look for later writes in the log | A busy shard truncates its log during the plan. |
+| The source records the written keys from before the read, and skips their replacements | The set is in memory and bounded, so a restart or a million keys make the operator repeat the command. |
+
 `fsck --repair` refused directories with two names and cycles, which a rollback of one shard leaves after a rename. It now removes
 such entries, but only once no other correction remains: a stale parent pointer can show a cycle that the entries do not have.
 

@@ -14,13 +14,17 @@ pub enum SalvageRequest {
     /// Reads a prefix of the range, without the records that a damaged block may have replaced.
     ReadSurvivors(KeyRange),
     /// Does one step of a repair of `keys` from the replica's own survivors. `Done` means that `keys`
-    /// needs no further step. Each of `replacements` is stored if its key cannot be read.
+    /// needs no further step. Each of `replacements` is stored if its key cannot be read, and no
+    /// entry has written it since `watch_start`, which is from [`SalvageReply::WatchStarted`].
     Discard {
         keys: KeyRange,
         replacements: Vec<StoredRecord>,
+        watch_start: LogPosition,
     },
     /// For the leader. The reply does not wait for the entry to be saved.
     Invalidate(Invalidation),
+    /// Records which keys of the ranges are written from now on. It ends an earlier watch.
+    WatchWrites(Vec<KeyRange>),
 }
 
 /// A log entry. Each of `members` that applies it replaces its records in `keys` by those of a peer.
@@ -39,6 +43,9 @@ pub enum SalvageReply {
     },
     Survivors(SurvivorPage),
     Appended(LogPosition),
+    WatchStarted(LogPosition),
+    /// The replica does not know the writes since `watch_start`, so it stores no replacement.
+    WatchEnded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

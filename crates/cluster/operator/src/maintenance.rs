@@ -12,7 +12,7 @@ use crate::verification::verify_replicas;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Operator<'a> {
     pub deployment: &'a Deployment,

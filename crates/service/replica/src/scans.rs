@@ -11,7 +11,7 @@ use flushline_protocol::{
     AdminReply, ConnectionId, InternalRecordCounts, KeyRange, MAX_SCAN_RECORDS, RecordKey,
     SalvageReply, SalvageRequest, StateDigest, Verification,
 };
-use flushline_store::{CacheMiss, ReadToken, RecordDigest, Snapshot, Store};
+use flushline_store::{CacheMiss, DiscardProgress, ReadToken, RecordDigest, Snapshot, Store};
 
 use crate::host::Host;
 
@@ -170,9 +170,16 @@ fn run_salvage_step(node: &mut Node, request: &SalvageRequest) -> Result<AdminRe
         SalvageRequest::ReadSurvivors(keys) => {
             store.read_survivors(keys).map(SalvageReply::Survivors).map(AdminReply::Salvage)
         }
-        SalvageRequest::Discard { keys, replacements } => store
-            .run_discard_step(keys, replacements)
-            .map(|is_done| if is_done { AdminReply::Done } else { refuse("more steps remain") }),
+        SalvageRequest::WatchWrites(ranges) => {
+            Ok(AdminReply::Salvage(SalvageReply::WatchStarted(store.watch_writes(ranges.clone()))))
+        }
+        SalvageRequest::Discard { keys, replacements, watch_start } => store
+            .run_discard_step(keys, replacements, *watch_start)
+            .map(|progress| match progress {
+                DiscardProgress::Running => refuse("more steps remain"),
+                DiscardProgress::Finished => AdminReply::Done,
+                DiscardProgress::WatchEnded => AdminReply::Salvage(SalvageReply::WatchEnded),
+            }),
     };
     match result {
         Err(CacheMiss(ReadToken::REPAIR)) => Ok(refuse("this replica has found further damage")),

@@ -53,7 +53,9 @@ pub use identity::{DiskIdentity, ForeignContent};
 pub use log::Log;
 pub use merge_step::MergeStep;
 pub use prefetch::{RunSearcher, SearchResults};
-pub use store::{RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store, TICK_INTERVAL};
+pub use store::{
+    DiscardProgress, RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store, TICK_INTERVAL,
+};
 pub use types::{
     CacheMiss, FlushedState, HardState, LogEntry, LogVersion, MalformedData, ReadToken, StoreError,
     StoreOutput,

@@ -23,6 +23,7 @@ use self::fullness::Fullness;
 use self::opening::Phase;
 use self::ranges::DigestJob;
 pub use self::ranges::RecordDigest;
+pub use self::repair::DiscardProgress;
 use self::repair::Repairs;
 use self::reservation::Reservation;
 pub use self::scrub::ScrubProgress;

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use flushline_agent::AgentError;
 use flushline_protocol::{
-    AdminReply, AdminRequest, KeyBound, KeyRange, Lsn, ReplicaId, SalvageReply, SalvageRequest,
-    ShardId, StoredRecord,
+    AdminReply, AdminRequest, KeyBound, KeyRange, LogPosition, Lsn, ReplicaId, SalvageReply,
+    SalvageRequest, ShardId, StoredRecord,
 };
-use flushline_transport::BlockingConnection;
+use flushline_transport::{BlockingConnection, read_running_clock};
 
 use crate::Operator;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]);
 
@@ -40,6 +42,18 @@ impl Member {
         let request = AdminRequest::Salvage(SalvageRequest::ListDamage);
         let reply = self.connection.call(&request, STATUS_TIMEOUT);
         matches!(reply, Ok(AdminReply::Salvage(SalvageReply::Damage { applied, .. })) if applied >= lsn)
+    }
+
+    /// Returns false if the member does not apply `lsn` within `CATCH_UP_TIMEOUT`.
+    fn wait_until_applied(&mut self, lsn: Lsn) -> bool {
+        let deadline = read_running_clock() + CATCH_UP_TIMEOUT;
+        while !self.has_applied(lsn) {
+            if read_running_clock() >= deadline {
+                return false;
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        true
     }
 
     fn read_survivors(
@@ -141,17 +155,32 @@ impl ShardCopies {
         Ok(replica)
     }
 
+    /// Makes the source record the writes to `lost_ranges`, and returns its applied position.
+    pub fn watch_writes(&mut self, lost_ranges: &[KeyRange]) -> Result<LogPosition, AgentError> {
+        let source = &mut self.members[self.source_index];
+        let request = AdminRequest::Salvage(SalvageRequest::WatchWrites(lost_ranges.to_vec()));
+        match source.connection.call(&request, READ_TIMEOUT) {
+            Ok(AdminReply::Salvage(SalvageReply::WatchStarted(position))) => Ok(position),
+            result => Err(AgentError::Failed(format!(
+                "{} answered a request to watch writes with {result:?}; repeat the command",
+                source.replica
+            ))),
+        }
+    }
+
     /// Returns the records in `lost_ranges` that another member can read, but the source cannot.
-    /// Damage in a newer table hides more keys than damage in an older one.
+    /// Damage in a newer table hides more keys than damage in an older one. Each is read at or above
+    /// `min_lsn`.
     pub fn collect_other_survivors(
         &mut self,
         lost_ranges: &[KeyRange],
+        min_lsn: Lsn,
     ) -> Result<Vec<StoredRecord>, AgentError> {
         let source = &mut self.members[self.source_index];
-        let (source_replica, source_lsn) = (source.replica, source.applied);
+        let source_replica = source.replica;
         let source_records = source.read_survivors(lost_ranges)?;
         for member in self.members.iter_mut().filter(|member| member.replica != source_replica) {
-            let is_current = member.has_applied(source_lsn);
+            let is_current = member.wait_until_applied(min_lsn);
             let mut records = member.read_survivors(lost_ranges)?;
             records.retain(|key, _| !source_records.contains_key(key));
             if !is_current && !records.is_empty() {

@@ -16,6 +16,7 @@ use self::copies::ShardCopies;
 pub use self::losses::Loss;
 use self::losses::LossSurvey;
 use crate::Operator;
+use crate::maintenance::CALL_TIMEOUT;
 use crate::status::find_leader;
 use crate::verification::verify_replicas;
 
@@ -28,6 +29,8 @@ pub struct DiscardPlan {
     /// The replica whose survivors all others take. `None` if every range has a good copy.
     source: Option<ReplicaId>,
     ranges: Vec<KeyRange>,
+    /// The position since which `source` records the writes to `ranges`. It precedes the reads below.
+    watch_start: LogPosition,
     /// The records that only other members than `source` can read.
     other_survivors: Vec<StoredRecord>,
     rebuilt_counters: Vec<StoredRecord>,
@@ -46,25 +49,25 @@ impl DiscardPlan {
         let records = self.rebuilt_counters.iter().chain(&self.other_survivors);
         let records = BTreeMap::from_iter(records.filter(|(key, _)| keys.contains(key)).cloned());
         let (mut requests, mut remaining) = (Vec::new(), keys.clone());
-        let (mut replacements, mut size_bytes) = (Vec::new(), 0);
+        let (mut replacements, mut size_bytes, watch_start) = (Vec::new(), 0, self.watch_start);
         for (key, value) in records {
             if size_bytes >= MAX_REPLACEMENT_BYTES {
                 let start = std::mem::replace(&mut remaining.start, key.clone());
                 let keys = KeyRange { start, end: KeyBound::Before(key.clone()) };
                 let replacements = std::mem::take(&mut replacements);
-                requests.push(SalvageRequest::Discard { keys, replacements });
+                requests.push(SalvageRequest::Discard { keys, replacements, watch_start });
                 size_bytes = 0;
             }
             size_bytes += key.len() + value.len();
             replacements.push((key, value));
         }
-        requests.push(SalvageRequest::Discard { keys: remaining, replacements });
+        requests.push(SalvageRequest::Discard { keys: remaining, replacements, watch_start });
         requests
     }
 }
 
 impl Operator<'_> {
-    /// Changes nothing.
+    /// Changes no record.
     pub fn plan_discard(&self, shard: ShardId) -> Result<DiscardPlan, AgentError> {
         self.check_shard(shard)?;
         let members = self.list_replicas(shard);
@@ -77,6 +80,7 @@ impl Operator<'_> {
         let mut plan = DiscardPlan {
             source: None,
             ranges,
+            watch_start: LogPosition::default(),
             other_survivors: vec![],
             rebuilt_counters: vec![],
             losses: vec![],
@@ -84,7 +88,9 @@ impl Operator<'_> {
         };
         if !plan.ranges.is_empty() {
             plan.source = Some(copies.select_source(&plan.ranges)?);
-            plan.other_survivors = copies.collect_other_survivors(&plan.ranges)?;
+            plan.watch_start = copies.watch_writes(&plan.ranges)?;
+            plan.other_survivors =
+                copies.collect_other_survivors(&plan.ranges, plan.watch_start.lsn)?;
             let mut survey = LossSurvey::new(self, shard, copies, &plan.ranges)?;
             (plan.losses, plan.rebuilt_counters) =
                 (survey.list_losses()?, survey.rebuild_counters()?);
@@ -103,8 +109,18 @@ impl Operator<'_> {
             for request in plan.build_discard_requests(keys).into_iter().map(AdminRequest::Salvage)
             {
                 self.wait_until(shard, &format!("{source} to discard a range"), |_| {
-                    self.try_request(source, &request).then_some(())
-                })?;
+                    let replies = self.deployment.call_servers([source], &request, CALL_TIMEOUT);
+                    match replies.ok()?.get(&source)? {
+                        AdminReply::Done => Some(Ok(())),
+                        AdminReply::Salvage(SalvageReply::WatchEnded) => {
+                            Some(Err(AgentError::Failed(format!(
+                                "{source} no longer knows which records were written since the \
+                                 command began; repeat it, with fewer concurrent writes if this recurs"
+                            ))))
+                        }
+                        _ => None,
+                    }
+                })??;
             }
         }
         self.wait_until(shard, "the replicas to finish their repairs", |statuses| {

@@ -142,6 +142,7 @@ impl Store {
             && !self.log_writer.is_resetting()
             && !self.watermark.is_in_flight;
         let unflushed_write = (!skips_flush).then_some(id);
+        self.repairs.committing_checkpoint = self.tree.checkpointed_count;
         self.committer.commit =
             Some(Commit { superblock, manifest, unflushed_write, crash_points });
         if skips_flush {
@@ -171,6 +172,7 @@ impl Store {
         self.log.truncate_prefix(log_start.base.lsn);
         self.log_writer.commit_start(log_start);
         (self.committer.superblock, self.committer.manifest) = (commit.superblock, commit.manifest);
+        self.repairs.durable_checkpoint = self.repairs.committing_checkpoint;
         self.measure_space();
         self.count_replaced_structures();
         let extent_ids = self.volume.allocator.collect_used_ids();

@@ -11,7 +11,7 @@
 //! 3. After the last page, the tree drops the damaged blocks. Until a checkpoint holds the
 //!    corrections, every manifest lists the range as suspect, so after a crash it is repaired again
 //!    before it is read. Waiting for that checkpoint instead could deadlock on a full disk. A discard
-//!    does wait, because no peer could repeat its repair.
+//!    does wait, after each page, because no peer could repeat its repair.
 //!
 //! Blocks with overlapping ranges are repaired and dropped together: dropping only a
 //! newer one could expose an outdated record if the older one became readable again.
@@ -26,6 +26,8 @@ use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{KeyBound, KeyRange, Lsn, RangeContent, RangeRequest};
 use rustc_hash::FxHashSet;
 
+pub use self::discard::DiscardProgress;
+use self::discard::WriteWatch;
 pub use self::survivors::SurvivorFilter;
 use super::{RecordDigest, Store};
 use crate::block::BlockCursor;
@@ -52,12 +54,17 @@ pub struct Repairs {
     /// Disjoint. `fetch` belongs to the first pending part of the first.
     ranges: VecDeque<DamagedRange>,
     fetch: Option<Fetch>,
+    write_watch: Option<WriteWatch>,
     /// Repaired ranges, each with the `Tree::checkpointed_count` that covers its corrections.
     unsaved_ranges: Vec<(KeyRange, u64)>,
     /// The corrections since the last checkpoint that a repair requested.
     correction_bytes: u64,
     /// Comparisons wait for this `Tree::checkpointed_count`, which bounds their memory.
     awaited_checkpoint: u64,
+    /// The `Tree::checkpointed_count` of the manifest that is being committed.
+    pub committing_checkpoint: u64,
+    /// The `Tree::checkpointed_count` of the durable manifest.
+    pub durable_checkpoint: u64,
     awaited_read: Option<ReadToken>,
     /// The hashes of the malformed records for which a repair was started.
     malformed_records: FxHashSet<u64>,
@@ -97,7 +104,7 @@ struct Page {
     keys: KeyRange,
     lsn: Lsn,
     records: VecDeque<(Vec<u8>, Vec<u8>)>,
-    /// The last page of a discarded range stays until a checkpoint holds the corrections.
+    /// A page of a discarded range stays pending until a durable checkpoint holds its corrections.
     awaits_checkpoint: bool,
 }
 
@@ -138,9 +145,9 @@ impl Repairs {
         self.ranges.iter().filter(move |range| range.kind == kind).map(|range| &range.keys)
     }
 
-    /// The page may be from a history that the store's own no longer leads to.
+    /// A page or a replacement may be from a history that the store's own no longer leads to.
     pub fn discard_fetch(&mut self) {
-        self.fetch = None;
+        (self.fetch, self.write_watch) = (None, None);
     }
 
     pub fn count_unsaved(&self) -> usize {
@@ -168,6 +175,11 @@ impl Repairs {
         if let Some(Fetch { request, written_keys, .. }) = &mut self.fetch {
             let keys = batch.iter().map(|(key, _)| key).filter(|key| request.keys.contains(key));
             written_keys.extend(keys.map(<[u8]>::to_vec));
+        }
+        if let Some(watch) = &mut self.write_watch
+            && (self.ranges.is_empty() || !watch.record_writes(batch))
+        {
+            self.write_watch = None;
         }
     }
 
@@ -334,8 +346,12 @@ impl Store {
         let Repairs { unlocated, fetch, awaited_checkpoint, awaited_read, .. } = &self.repairs;
         let can_compare =
             fetch.as_ref().and_then(|fetch| fetch.page.as_ref()).is_some_and(|page| {
-                page.lsn <= self.applied_position().lsn
-                    && *awaited_checkpoint <= self.tree.checkpointed_count
+                let checkpointed_count = if page.awaits_checkpoint {
+                    self.repairs.durable_checkpoint
+                } else {
+                    self.tree.checkpointed_count
+                };
+                page.lsn <= self.applied_position().lsn && *awaited_checkpoint <= checkpointed_count
             });
         (can_compare || !unlocated.is_empty())
             && !awaited_read.is_some_and(|token| self.volume.cache.is_pending(token))
@@ -404,8 +420,7 @@ impl Store {
             unreachable!("has_repair_work requires a page");
         };
         if page.awaits_checkpoint {
-            let blocks = self.repairs.remove_range(0).blocks;
-            self.drop_blocks(&blocks);
+            self.finish_page();
             return Ok(());
         }
         let Page { keys: KeyRange { start: next_key, end }, records, .. } = page;
@@ -429,32 +444,33 @@ impl Store {
             let should_stop = record_count == MAX_STEP_RECORDS.get();
             if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
-        let page_end = (result == Ok(ControlFlow::Continue(()))).then(|| {
+        let is_compared = result == Ok(ControlFlow::Continue(()));
+        if is_compared {
             records.iter().for_each(|(missing, value)| correct_record(missing, Some(value)));
-            end.clone()
-        });
+        }
+        // A peer that copies a discarded page drops its own survivors, so the page must be durable first.
+        let awaits_checkpoint = is_compared && self.repairs.ranges[0].is_discarded;
+        page.awaits_checkpoint = awaits_checkpoint;
         self.repairs.correction_bytes += corrections.as_bytes().len() as u64;
         self.tree.apply_batch(self.applied_position(), &corrections.finish());
-        if self.repairs.correction_bytes >= self.config.log_bytes / 8 {
+        if awaits_checkpoint || self.repairs.correction_bytes >= self.config.log_bytes / 8 {
             self.repairs.awaited_checkpoint = self.checkpoint_corrections();
         }
-        if let Some(page_end) = page_end {
-            self.finish_page(page_end);
+        if is_compared && !awaits_checkpoint {
+            self.finish_page();
         }
         result.map(drop)
     }
 
-    fn finish_page(&mut self, page_end: KeyBound) {
-        let mut fetch = self.repairs.fetch.take();
+    fn finish_page(&mut self) {
+        let page = self.repairs.fetch.take().and_then(|fetch| fetch.page);
         let DamagedRange { pending, is_discarded, .. } = &mut self.repairs.ranges[0];
-        match page_end {
+        match page.expect("the fetch has the finished page").keys.end {
             KeyBound::Before(key) if pending[0].end.is_above(&key) => pending[0].start = key,
             _ if pending.len() > 1 => _ = pending.pop_front(),
             _ if *is_discarded => {
-                let page = fetch.as_mut().and_then(|fetch| fetch.page.as_mut());
-                page.expect("the fetch has the finished page").awaits_checkpoint = true;
-                self.repairs.fetch = fetch;
-                self.repairs.awaited_checkpoint = self.checkpoint_corrections();
+                let blocks = self.repairs.remove_range(0).blocks;
+                self.drop_blocks(&blocks);
             }
             _ => {
                 let DamagedRange { keys, blocks, .. } = self.repairs.remove_range(0);

@@ -1,12 +1,16 @@
 //! Repairs from a peer that leads or lags, under writes, crashes and transient damage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use flushline_disk::Image;
+use flushline_device::IoCompletion;
+use flushline_disk::{BlockDevice, Image};
 use flushline_protocol::{KeyRange, LogPosition, Lsn, RangeContent, StoredRecord, Term};
 use flushline_random::Random;
-use flushline_store::{BlockingStore, LogEntry, ScrubProgress, WriteBatch, WriteBatchBuilder};
+use flushline_store::{
+    BlockingStore, DiscardProgress, LogEntry, ScrubProgress, Store, StoreOutput, WriteBatch,
+    WriteBatchBuilder,
+};
 
 use crate::fixture::{VALUE, build_config, flip_bit, list_keys, load_store, put_record};
 
@@ -306,18 +310,104 @@ fn list_readable_keys(store: &mut BlockingStore<Image>) -> Vec<u64> {
     (0..KEY_COUNT).filter(is_readable).collect()
 }
 
+fn watch_all_writes(store: &mut BlockingStore<Image>) -> LogPosition {
+    store.store.watch_writes(vec![KeyRange::default()])
+}
+
+/// Returns the progress that ends the discard.
+fn run_discard(
+    store: &mut BlockingStore<Image>,
+    replacements: &[StoredRecord],
+    watch_start: LogPosition,
+) -> DiscardProgress {
+    loop {
+        let keys = &KeyRange::default();
+        let progress =
+            store.retry_read(|store| store.run_discard_step(keys, replacements, watch_start));
+        store.run_until_idle().unwrap();
+        if progress != Ok(DiscardProgress::Running) {
+            return progress.unwrap();
+        }
+    }
+}
+
 fn discard_and_reopen(
     mut store: BlockingStore<Image>,
     replacements: &[StoredRecord],
 ) -> BlockingStore<Image> {
-    while !store
-        .retry_read(|store| store.run_discard_step(&KeyRange::default(), replacements))
-        .unwrap()
-    {
-        store.run_until_idle().unwrap();
-    }
-    store.run_until_idle().unwrap();
+    let watch_start = watch_all_writes(&mut store);
+    assert_eq!(run_discard(&mut store, replacements, watch_start), DiscardProgress::Finished);
     BlockingStore::open(store.device, build_config()).unwrap()
+}
+
+fn build_record(key: u64, value: &[u8]) -> StoredRecord {
+    (key.to_be_bytes().to_vec(), value.to_vec())
+}
+
+#[test]
+fn replacement_overrides_no_write_or_delete_that_followed_its_read() {
+    for report_damage in [Store::report_missing_records, Store::report_wrong_records] {
+        let mut store = load_store(0);
+        report_damage(&mut store.store, KeyRange::default());
+        let watch_start = watch_all_writes(&mut store);
+        let replacements =
+            [build_record(1, &VALUE), build_record(2, b"deleted"), build_record(3, b"overwritten")];
+        let mut batch = WriteBatchBuilder::default();
+        batch.delete(&2u64.to_be_bytes());
+        batch.put(&3u64.to_be_bytes(), &VALUE);
+        crate::fixture::apply_batch(&mut store.store, batch);
+        // The checkpoint writes the oldest run, which keeps no tombstone.
+        store.store.request_checkpoint();
+        store.run_until_idle().unwrap();
+        assert_eq!(run_discard(&mut store, &replacements, watch_start), DiscardProgress::Finished);
+        assert_eq!(list_keys(&mut store), Ok(vec![1, 3]));
+    }
+}
+
+#[test]
+fn discard_stores_no_replacement_after_its_watch_has_ended() {
+    let (mut store, replacements) = (load_store_with_damaged_run(), [build_record(390, &VALUE)]);
+    let watch_start = watch_all_writes(&mut store);
+    put_record(&mut store.store, 5);
+    watch_all_writes(&mut store);
+    assert_eq!(run_discard(&mut store, &replacements, watch_start), DiscardProgress::WatchEnded);
+
+    let watch_start = watch_all_writes(&mut store);
+    let mut store = open_and_replay(store.device);
+    run_scrub(&mut store);
+    store.run_until_idle().unwrap();
+    assert_eq!(run_discard(&mut store, &replacements, watch_start), DiscardProgress::WatchEnded);
+}
+
+#[test]
+fn peers_can_copy_a_discarded_record_only_once_it_is_durable() {
+    let mut store = load_store_with_damaged_run();
+    store.store.split_damaged_range(&100u64.to_be_bytes());
+    let watch_start = watch_all_writes(&mut store);
+    let replacements = [10, 200, 390].map(|key| build_record(key, &VALUE));
+    let mut copied_keys = BTreeSet::new();
+    while store.store.is_repairing() {
+        _ = store.store.run_discard_step(&KeyRange::default(), &replacements, watch_start);
+        // A peer's request can arrive before the commands of this step complete.
+        store.store.advance();
+        let damaged_ranges = store.store.list_damaged_ranges();
+        for (key, _) in &replacements {
+            if !damaged_ranges.iter().any(|keys| keys.contains(key)) && copied_keys.insert(key) {
+                let mut reopened = open_and_replay(store.device.clone());
+                assert_eq!(
+                    reopened.retry_read(|store| store.get(key)),
+                    Ok(Some(VALUE.to_vec().into()))
+                );
+            }
+        }
+        while let Some(output) = store.store.poll_output() {
+            if let StoreOutput::Io(request) = output {
+                let result = store.device.execute_command(request.command);
+                store.store.handle_completion(IoCompletion { id: request.id, result });
+            }
+        }
+    }
+    assert_eq!(copied_keys.len(), replacements.len());
 }
 
 #[test]
@@ -355,7 +445,7 @@ fn crash_at_any_step_of_a_discard_loses_no_survivor() {
     readable_keys.iter().skip(50).for_each(|key| batch.put(&key.to_be_bytes(), &VALUE));
     crate::fixture::apply_batch(&mut store.store, batch);
     while store.store.get_integrity_status().damaged_count > 0 {
-        _ = store.store.run_discard_step(&KeyRange::default(), &[]);
+        _ = store.store.run_discard_step(&KeyRange::default(), &[], LogPosition::default());
         store.run_step().unwrap();
         let mut reopened = open_and_replay(store.device.clone());
         run_scrub(&mut reopened);

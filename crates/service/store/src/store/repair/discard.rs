@@ -1,20 +1,66 @@
 //! Gives up the records of which no replica has a good copy.
 //!
 //! One replica repairs the lost range from its own survivors, and the others then repair it from that
-//! replica as usual.
+//! replica as usual. It also takes *replacements*, which the operator has read or computed earlier. A
+//! [`WriteWatch`] that began before that keeps them from overriding a later write or delete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use flushline_protocol::{KeyBound, KeyRange, RangeRequest, StoredRecord, SurvivorPage};
+use flushline_protocol::{
+    KeyBound, KeyRange, LogPosition, RangeRequest, StoredRecord, SurvivorPage,
+};
 
-use super::{Fetch, Page};
+use super::{DamageKind, Fetch, Page};
 use crate::merge::Merge;
-use crate::{CacheMiss, Store};
+use crate::{CacheMiss, ReadToken, Store, WriteBatch, WriteBatchBuilder};
 
 const MAX_PAGE_BYTES: usize = 256 << 10;
+/// Bounds the memory of a [`WriteWatch`], which ends at this many written keys.
+const MAX_WATCHED_KEYS: usize = 1 << 20;
+
+/// The keys of `ranges` that entries above `start` have written. The tree cannot tell them, because
+/// a compaction drops tombstones, and a range with wrong records has no trusted record.
+pub struct WriteWatch {
+    start: LogPosition,
+    ranges: Vec<KeyRange>,
+    written_keys: BTreeSet<Vec<u8>>,
+}
+
+impl WriteWatch {
+    /// Returns false if the watch must end.
+    pub fn record_writes(&mut self, batch: &WriteBatch) -> bool {
+        let keys = batch.iter().map(|(key, _)| key);
+        let keys = keys.filter(|key| self.ranges.iter().any(|range| range.contains(key)));
+        self.written_keys.extend(keys.map(<[u8]>::to_vec));
+        self.written_keys.len() < MAX_WATCHED_KEYS
+    }
+
+    fn is_covering(&self, start: LogPosition, keys: &KeyRange) -> bool {
+        let includes_keys = |range: &KeyRange| range.start <= keys.start && keys.end <= range.end;
+        self.start == start && self.ranges.iter().any(includes_keys)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiscardProgress {
+    Running,
+    /// No repair needs any of the keys any more.
+    Finished,
+    /// The writes since `watch_start` are unknown, so the replacements must be read again.
+    WatchEnded,
+}
 
 impl Store {
+    /// Starts to record which keys of `ranges` are written, and returns the applied position. The
+    /// watch ends with the next one, a restart, an install, an era, or too many keys.
+    pub fn watch_writes(&mut self, ranges: Vec<KeyRange>) -> LogPosition {
+        let start = self.applied_position();
+        self.repairs.write_watch =
+            Some(WriteWatch { start, ranges, written_keys: BTreeSet::new() });
+        start
+    }
+
     /// Returns the survivors in a prefix of `keys`. [`crate::ReadToken::REPAIR`] means further damage.
     pub fn read_survivors(&mut self, keys: &KeyRange) -> Result<SurvivorPage, CacheMiss> {
         let filter = self.create_survivor_filter();
@@ -35,32 +81,57 @@ impl Store {
         Ok(SurvivorPage { keys: KeyRange { start: keys.start.clone(), end }, records })
     }
 
-    /// Supplies one page of survivors to a repair that has reached `keys`. Returns whether no repair
-    /// needs any of `keys` any more. Each of `replacements` is stored if its key is lost.
+    /// Supplies one page of survivors to a repair that has reached `keys`. Each of `replacements` is
+    /// stored if its key is lost and no entry has written it since `watch_start`. That is a result of
+    /// [`Self::watch_writes`], and the replacements must be read at or above it.
     pub fn run_discard_step(
         &mut self,
         keys: &KeyRange,
         replacements: &[StoredRecord],
-    ) -> Result<bool, CacheMiss> {
+        watch_start: LogPosition,
+    ) -> Result<DiscardProgress, CacheMiss> {
         let mut ranges = self.repairs.ranges.iter().enumerate();
         let Some((index, part_index, remaining)) = ranges.find_map(|(index, range)| {
             let mut parts = range.pending.iter().enumerate();
             parts.find_map(|(part_index, part)| Some((index, part_index, part.intersect(keys)?)))
         }) else {
-            return Ok(true);
+            return Ok(DiscardProgress::Finished);
         };
         let is_comparing = self.repairs.fetch.as_ref().is_some_and(|fetch| fetch.page.is_some());
         if is_comparing || remaining.start != self.repairs.ranges[index].pending[part_index].start {
-            return Ok(false);
+            return Ok(DiscardProgress::Running);
         }
         let SurvivorPage { keys, records } = self.read_survivors(&remaining)?;
         let mut records = BTreeMap::from_iter(records);
         let (filter, merge) = (self.create_survivor_filter(), self.tree.build_merge(0));
-        for (key, value) in replacements {
-            if keys.contains(key) && filter.find_record(&merge, &mut self.volume, key)?.is_none() {
+        let watch = self.repairs.write_watch.as_ref();
+        let watch = watch.filter(|watch| watch.is_covering(watch_start, &keys));
+        let mut batch = WriteBatchBuilder::default();
+        for (key, value) in replacements.iter().filter(|(key, _)| keys.contains(key)) {
+            let Some(watch) = watch else { return Ok(DiscardProgress::WatchEnded) };
+            if !watch.written_keys.contains(key)
+                && filter.find_record(&merge, &mut self.volume, key)?.is_none()
+            {
                 records.insert(key.clone(), value.clone());
+                batch.put(key, value);
             }
         }
+        // Among wrong records, those that were written during the watch are known to be current.
+        if let Some(watch) = watch
+            && self.repairs.ranges[index].kind == DamageKind::WrongRecords
+        {
+            let written_keys = watch.written_keys.range(keys.start.clone()..);
+            for key in written_keys.take_while(|key| keys.contains(key)) {
+                match merge.find_record(&mut self.volume, key) {
+                    Ok(Some(Some(value))) => _ = records.insert(key.clone(), value.to_vec()),
+                    Ok(_) | Err(CacheMiss(ReadToken::REPAIR)) => {}
+                    Err(miss) => return Err(miss),
+                }
+            }
+        }
+        // The comparison would omit a replacement that equals an older run's record, which the damaged
+        // block hides again after a crash.
+        self.tree.apply_batch(self.applied_position(), &batch.finish());
         let lsn = self.applied_position().lsn;
         self.repairs.ranges.swap(0, index);
         self.repairs.ranges[0].is_discarded = true;
@@ -75,6 +146,6 @@ impl Store {
                 awaits_checkpoint: false,
             }),
         });
-        Ok(false)
+        Ok(DiscardProgress::Running)
     }
 }
