@@ -48,3 +48,4 @@ The [rename storm](transaction-overload.md) had 93 spurious elections in 10 minu
 had this change. But a scrub reads a table of 2 MiB at once, and the socket of a simulated disk delivers about 200 KiB per iteration of
 the event loop. That takes a busy leader ten iterations of 4 ms, and an idle follower almost nothing. A sample now counts per 64 KiB,
 and the same machines then had no spurious election in 200 s. The division by the queue was not measured alone.
+A full run on other machines had one handover, at a median read of 26 ms.

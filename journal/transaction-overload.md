@@ -75,8 +75,10 @@ loops. One run each, on a machine with a load average near 80, so the rows compa
 |---|---|---|---|---|---|
 | bf1f00fe with the changes above, and reads scaled by their queue only | 1 | **Pass** in 607 s; 45.0 million operations, 178 failovers, chain depth 7 | 0, 0 | 3.0 s; 8.0 s | 93 |
 | The changes of 985e1163, for 200 s on the same machines | 1 | `inconclusive` only for its 58 failovers | 0, 499 | 2.9 s; 9.6 s | 0 |
+| fbe2fdf8, on other machines with a round trip of 3 ms | 1 | **Pass** in 607 s; 44.9 million operations, 178 failovers, chain depth 7 | 0, 145,073 | 4.4 s; 12.5 s | 1 |
 
-Between 4,000 and 53,000 operations were pending throughout. [leader-health.md](leader-health.md#scrubs) explains the elections.
+At most 53,000 operations were pending in the first run, and 78,000 in the last. Its refusals are 0.3% of the load, where the campaign
+allows 1%; we did not trace them. [leader-health.md](leader-health.md#scrubs) explains the elections.
 
 ## Not solved
 
