@@ -103,6 +103,21 @@ used 702 to 1,133 CPU seconds. None had a timeout, two had one spurious election
 **That commit had a bug:** the scaled `machine-overload` did not recover in two runs of two. Traffic was sampled every 50 ms, so with longer batches every
 other sample was empty, and the interval stopped changing. A sample now lasts for one and a half batches.
 
+With that fix (9916feb0), **only three of six other VMs passed** the nightly, with seeds 11 to 16, so the target is not met. Each first ran the quarter of
+`machine-overload` as a full mesh, with seed 1. The failed nightlies were interrupted in their check after 200 s, so their counts of refusals and timeouts are lower bounds.
+
+| Nightly | Load offered, at most | Timeouts | CPU, s | Overload: peak; multiple | Share served | Recovery, s | Spurious elections |
+|---|---|---|---|---|---|---|---|
+| Pass in 96 s | 99.9% | 0 | 635 | 185,000; 2.7 | 100% | 2.7 | 0 |
+| Pass in 120 s | 99.8% | 0 | 797 | 131,000; 3.8 | 100% | 3.8 | 0 |
+| Pass in 154 s | 99.9% | 0 | 966 | 116,000; 4.3 | 100% | 3.8 | 1 |
+| `inconclusive` | 97.6% | 4 | 1,197 | 98,000; 5.1 | 100% | 4.1 | 0 |
+| `inconclusive` | 97.4% | 101 | 1,200 | 136,000; 3.7 | 100% | none | 0 |
+| `inconclusive` | 78.5% | 51 | 1,400 | 89,000; 5.6 | 96% | 4.5 | 0 |
+
+Two of the three failures were on the VMs with the lowest peaks. The timeouts are new and were not traced. The two commits did not run on the same VMs,
+so a regression by the fix is not excluded: peers are now polled every 12 ms throughout, which may prolong the transactions that meet several outages.
+
 ## The whole machine
 
 `machine-overload.toml` on 8 cores, with 12 shards and 3,000 clients. No run had a timeout.
