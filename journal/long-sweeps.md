@@ -1,6 +1,6 @@
 # Long sweeps
 
-**Problem.** A sweep of 20,000 new seeds should pass, and none had. Each ran as processes of 250 seeds, on a busy 32-core machine, at about 0.75 CPU-seconds per seed.
+**Problem.** A sweep of 20,000 new seeds should pass, and none had before. Each ran as processes of 250 seeds, on a busy 32-core machine, at about 0.75 CPU-seconds per seed.
 
 | Build | Seeds | Not passed |
 |---|---|---|
@@ -9,6 +9,7 @@
 | `3be0efc6` | 11,500 from 400000 | 410307: `recovery-timeout` |
 | `3be0efc6`, `--randomize` | 600000..605000 | 600664: a false `recovery-timeout`; 180 `inconclusive`, so 96.4% pass |
 | With the handover below | 4,250 from 700000 | 700587: `wrong-election` |
+| `8511718f`, with all fixes below | 800000..820000 | None |
 
 ## A repair that waited for itself
 
