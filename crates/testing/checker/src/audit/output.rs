@@ -126,7 +126,8 @@ impl OutputAudit {
             }
             Received::Vote { nonce, .. } if self.process.nonces.is_retired(nonce) => {}
             Received::Acknowledgement { from, nonce, term, lsn, read_round } => {
-                // A restart can revoke a flush, but not that the peer was in `term` during a round.
+                // A restart can revoke a flush, but not that the peer has answered in `term`.
+                self.record_answer(from, LogPosition { term, lsn });
                 let lsn = if self.process.nonces.is_retired(nonce) { Lsn(0) } else { lsn };
                 let (flushed, nonce) = (LogPosition { term, lsn }, Some(nonce));
                 self.receive_acknowledgement(Acknowledgement {
@@ -158,9 +159,15 @@ impl OutputAudit {
         }
     }
 
+    fn record_answer(&mut self, from: ReplicaIndex, flushed: LogPosition) {
+        if flushed.term == self.process.led_term && flushed.lsn > Lsn(0) {
+            self.process.acknowledged_terms.insert(from, flushed.term);
+        }
+    }
+
     pub(super) fn receive_acknowledgement(&mut self, mut new: Acknowledgement) {
-        let Process { acknowledgements, acknowledged_terms, led_term, read_rounds, .. } =
-            &mut self.process;
+        self.record_answer(new.from, new.flushed);
+        let Process { acknowledgements, led_term, read_rounds, .. } = &mut self.process;
         // A peer cannot confirm a round that it was never sent.
         if new.read_round > read_rounds.sent {
             new.read_round = ReadRound(0);
@@ -168,8 +175,6 @@ impl OutputAudit {
         // The rounds of an earlier term may be those of an earlier process.
         if new.flushed.term != *led_term {
             new.read_round = ReadRound(0);
-        } else if new.flushed.lsn > Lsn(0) {
-            acknowledged_terms.insert(new.from, *led_term);
         }
         if let Some(latest) = acknowledgements
             .iter_mut()

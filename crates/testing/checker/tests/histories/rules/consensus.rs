@@ -30,6 +30,7 @@ super::define_scenarios! {
     EarlyApply: count_quorum_for_earlier_term,
     WrongElection: keep_nonce_after_restart,
     WrongMembership: promote_silent_learner,
+    WrongMembership: promote_learner_after_restart_of_another_member,
     EarlyErasure: erase_disk_before_verifications,
     UnconfirmedRead: answer_read_in_earlier_round,
     UnconfirmedRead: read_stripe_in_unsent_round,
@@ -268,6 +269,21 @@ fn promote_silent_learner(history: &mut History, is_faulty: bool) {
     let next =
         Membership { index_count: 4 + u16::from(is_faulty), ..build_membership(1, &[0, 1, 3]) };
     append_configuration(history, Membership::new(3), Some(next));
+}
+
+/// The learner's only acknowledgement has a nonce that the restart has retired.
+fn promote_learner_after_restart_of_another_member(history: &mut History, is_faulty: bool) {
+    elect_diskless_replica(history);
+    let (term, position) = (Term(2), to_position(2, 6));
+    let stamp = build_stamp(2, None);
+    history.send_message(DISKLESS, Sent::RestartResponse { stamp, term, position });
+    let (from, nonce, read_round) = (ReplicaIndex(3), Fingerprint(1), ReadRound(0));
+    let lsn = if is_faulty { Lsn(0) } else { position.lsn };
+    history
+        .receive_input(DISKLESS, Received::Acknowledgement { from, nonce, term, lsn, read_round });
+    let (membership, next) = (Membership::new(3), Some(build_membership(1, &[0, 2, 3])));
+    let configuration = Configuration { position: to_position(2, 7), membership, next };
+    history.record_server(DISKLESS, ServerEvent::ConfigurationAdopted(configuration.into()));
 }
 
 fn erase_disk_before_verifications(history: &mut History, is_faulty: bool) {
