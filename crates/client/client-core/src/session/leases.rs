@@ -235,16 +235,37 @@ impl<T> Session<T> {
             }
             // The application gets this failure as the result of its watch.
             Err(_) if !is_established && stripe == directory => {
-                self.leases.remove_subscriptions(directory);
+                if !self.transfer_subscriptions(directory) {
+                    self.leases.remove_subscriptions(directory);
+                }
             }
             // Stripe 0 decides that result. If it is a success, a renewal tries this stripe again.
             Err(_) if !is_established => subscription.has_unreported_gap = true,
             Ok(_) | Err(Failure::TimedOut | Failure::Unavailable | Failure::QueueFull) => {}
             Err(&failure) => {
-                self.leases.remove_subscriptions(directory);
-                self.emit_watch_event(shared, directory, WatchEvent::Ended(failure));
+                if !self.transfer_subscriptions(directory) {
+                    self.leases.remove_subscriptions(directory);
+                    self.emit_watch_event(shared, directory, WatchEvent::Ended(failure));
+                }
             }
         }
+    }
+
+    /// Transfers the subscriptions of `directory` to a pending watch of the application, and returns
+    /// whether there is one. That watch can still succeed, so another's failure must not remove them.
+    fn transfer_subscriptions(&mut self, directory: InodeId) -> bool {
+        let Some(watch) = self.operations.values().find(|pending| {
+            !pending.is_internal() && pending.call.operation == Operation::Watch { directory }
+        }) else {
+            return false;
+        };
+        for stripe in directory.iter_stripes() {
+            if let Some(subscription) = self.leases.subscriptions.get_mut(&stripe) {
+                subscription.caller = watch.call.caller.clone();
+                subscription.is_renewing |= stripe == directory;
+            }
+        }
+        true
     }
 
     fn report_gap(&self, shared: &mut Shared<T>, stripe: InodeId) {

@@ -2,8 +2,9 @@
 
 use flushline_client_core::WatchEvent::{self, Changed, Ended, Gap};
 use flushline_protocol::{
-    EntryChange, Errno, LogPosition, Lsn, Notice, NoticeBatch, Operation, Outcome, SESSION_TIMEOUT,
-    ServerMessage, ShardId, Success, Term,
+    Call, Credentials, Durability, EntryChange, Errno, FileTime, LogPosition, Lsn, Notice,
+    NoticeBatch, Operation, Outcome, Request, SESSION_TIMEOUT, ServerMessage, ShardId, Success,
+    Term,
 };
 
 use crate::fixture::Observed::Watch;
@@ -94,6 +95,47 @@ fn renewal_detects_lost_last_notices_a_dropped_subscription_and_a_removed_direct
     assert_eq!(fixture.take_observed(), [Watch(Ended(Errno::ENOENT.into()))]);
     fixture.advance_ms(5000);
     let [] = fixture.take_requests();
+}
+
+/// Fails one watch with `EACCES`, and returns the pending request of a second with another caller.
+fn fail_first_of_two_watches(fixture: &mut Fixture) -> Request {
+    let operation = Operation::Watch { directory: build_directory(0) };
+    let failed_sequence = fixture.submit_sync(operation.clone());
+    let caller = Credentials { uid: 7, ..Credentials::default() };
+    let call = Call { caller, time: FileTime(5), operation };
+    fixture.core.submit(fixture.now, CLIENT, call, Durability::Sync, ());
+    fixture.advance_ms(0);
+    let [first, second] = fixture.take_requests();
+    fixture.send_reply(&first, Outcome::Failed(Errno::EACCES));
+    assert_eq!(fixture.take_observed(), [Observed::Failed(failed_sequence, Errno::EACCES.into())]);
+    second
+}
+
+#[test]
+fn watch_delivers_notices_and_is_renewed_after_a_concurrent_watch_fails() {
+    for mut fixture in [Fixture::new(), start_watch()] {
+        let request = fail_first_of_two_watches(&mut fixture);
+        let since = LogPosition { term: Term(1), lsn: Lsn(1) };
+        let success = Success::Watching { since, notice_count: 0 };
+        fixture.send_reply(&request, Outcome::Succeeded(success));
+        let notice = send_notice(&mut fixture, 1, 1);
+        assert_eq!(fixture.take_observed(), [Observed::Saved(request.id.sequence), Watch(notice)]);
+        fixture.advance_ms(1000);
+        let [renewal] = fixture.take_requests();
+        assert_eq!(renewal.call.caller, request.call.caller);
+    }
+}
+
+#[test]
+fn subscription_ends_when_the_last_concurrent_watch_fails() {
+    for (mut fixture, is_established) in [(Fixture::new(), false), (start_watch(), true)] {
+        let request = fail_first_of_two_watches(&mut fixture);
+        fixture.send_reply(&request, Outcome::Failed(Errno::EACCES));
+        let has_ended = fixture.take_observed().contains(&Watch(Ended(Errno::EACCES.into())));
+        assert_eq!(has_ended, is_established);
+        fixture.advance_ms(5000);
+        let [] = fixture.take_requests();
+    }
 }
 
 #[test]
