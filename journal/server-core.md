@@ -19,6 +19,10 @@ the simulator would lose the messages that arrive after a restart.
 We first put the setting into `flush-window.toml`. A copy of the released file then became inconclusive, so a campaign
 with a `pending_writes` fault now defaults it to 1.
 
+Reading clients every 9 ms broke it again, because the log has one write in flight, and so a batch makes at most two. A stall of 4 s left 928
+pending writes, against 3,821 at `16b26a0`, and one of seven attempts reached 10,000. The reduced test has too little load to start the
+batching. With `batch_mutations = 1` a server now reads each request at once, and the campaign passed in 21 s (one run, seed 1).
+
 ## The cost of recording inputs
 
 Four shards, 1,000 clients, 20,000 operations/s and 8 failovers, with a development build on a shared 32-core machine at a

@@ -70,6 +70,8 @@ impl Server {
 
         let store = read_toml(&get_store_config_path(cluster.path()))?;
         let store = StoreConfig { capacity_bytes: disk.capacity_bytes(), ..store };
+        // Requests that arrive together would share a write.
+        network.allows_batching = store.batch_mutations.get() > 1;
         let node = NodeConfig {
             cluster: cluster_id,
             preferred_leader: replica.shard.get_preferred_leader(replica_count),

@@ -48,6 +48,8 @@ enum PeerLink {
 
 pub(crate) struct Network {
     pub endpoint: Endpoint,
+    /// Whether sparse requests may wait for a batch.
+    pub allows_batching: bool,
     io_threads: IoThreads,
     datagrams: DatagramListener,
     datagram_reader: DatagramReader,
@@ -90,6 +92,7 @@ impl Network {
         Ok(Self {
             datagrams: DatagramListener::open(&endpoint, address)?,
             endpoint,
+            allows_batching: true,
             io_threads: IoThreads::new(std::thread::available_parallelism().map_or(1, usize::from)),
             datagram_reader: DatagramReader::default(),
             thread_budget: ClientBudget::default(),
@@ -372,7 +375,9 @@ impl Network {
         match &message {
             ClientMessage::Request(request) => {
                 self.io_threads.count_request();
-                self.endpoint.record_session_input(request.id.client);
+                if self.allows_batching {
+                    self.endpoint.record_session_input(request.id.client);
+                }
             }
             ClientMessage::OpenDatagrams => {
                 let offer = self.datagrams.open_session(&mut self.endpoint, connection)?;
