@@ -10,7 +10,9 @@ use flushline_transport::{CloseReason, DatagramEvent, DatagramListener};
 
 use crate::io_threads::ClientInput;
 
-const MAX_INPUTS_PER_ITERATION: usize = 1024;
+/// Far more than an iteration executes. Otherwise an overload would queue in the kernel, where the
+/// admission queue cannot measure it.
+const MAX_INPUTS_PER_ITERATION: usize = 16_384;
 
 #[derive(Default)]
 pub(crate) struct DatagramReader {
