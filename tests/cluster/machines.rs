@@ -88,6 +88,21 @@ fn rebuild_waits_for_a_failure_domain_and_says_so() {
 }
 
 #[test]
+fn drain_returns_although_every_agent_has_restarted() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1");
+    cluster.run(&format!("cluster add-machine {}", agents.start_agent()));
+    agents.kill_agent(3);
+    let arguments = format!("cluster drain-machine {}", agents.addresses[0]);
+    let mut drain = cluster.build_command(&arguments).spawn().unwrap();
+    wait_until("the rebuild waits", || cluster.run("cluster status").contains("its rebuild waits"));
+    (0..3).for_each(|index| agents.kill_agent(index));
+    (0..4).for_each(|index| agents.restart_agent(index));
+    assert!(drain.wait().unwrap().success());
+    assert_eq!(count_replicas(&cluster.get_status(), &agents.addresses[0]), 0);
+}
+
+#[test]
 fn rebuild_is_cancelled_when_its_member_returns() {
     let mut agents = TestAgents::start(3);
     let cluster = agents.start_cluster("--shards 1 --rebuild-delay 1");

@@ -93,6 +93,7 @@ impl Operator<'_> {
                 _ => {}
             }
             std::thread::sleep(POLL_INTERVAL);
+            self.deployment.reconnect_failed_agents()?;
         }
     }
 

@@ -39,6 +39,14 @@ impl Deployment {
         Ok(self.get_state())
     }
 
+    /// Opens new connections to the agents that do not answer, since they may have restarted.
+    pub fn reconnect_failed_agents(&self) -> Result<(), AgentError> {
+        let state = self.get_state();
+        let mut replies = self.call_briefly(GetState { known_digest: state.compute_digest() });
+        replies.retain(|_, reply| reply.is_err());
+        replies.into_keys().try_for_each(|agent| self.connect_agent(&state, agent))
+    }
+
     /// Applies an operator's change. It is stored here first, and the agents that miss it now learn
     /// it from the others or from the next `cluster up`.
     pub fn change_state<T>(
