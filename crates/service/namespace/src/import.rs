@@ -1,7 +1,7 @@
 //! The import operation: many entries with given attributes in one atomic step.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flushline_faults::Mutant;
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
@@ -22,6 +22,7 @@ struct Batch {
     additions: BTreeMap<InodeId, Additions>,
     linked_inodes: BTreeMap<InodeId, Inode>,
     new_ids: Vec<InodeId>,
+    counted_ids: BTreeSet<InodeId>,
     variable_bytes: usize,
 }
 
@@ -33,7 +34,9 @@ struct Additions {
 
 impl Batch {
     fn add_variable_bytes(&mut self, inode: &Inode) -> Result<(), Errno> {
-        self.variable_bytes += inode.count_variable_bytes();
+        if self.counted_ids.insert(inode.attributes.id) {
+            self.variable_bytes += inode.count_variable_bytes();
+        }
         require(self.variable_bytes <= MAX_IMPORT_BYTES, Errno::E2BIG)
     }
 }

@@ -3,6 +3,7 @@
 mod announcements;
 mod fixture;
 mod full_disk;
+mod imports;
 mod malformed_records;
 mod rollback;
 mod scans;
