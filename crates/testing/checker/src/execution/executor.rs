@@ -141,6 +141,7 @@ impl Executor {
     }
 
     pub fn add_completion(&mut self, time: Timestamp, id: RequestId, completion: Completion) {
+        self.sessions.bound_arrival(id.client, time);
         if let Some(mut read) = self.reads.take_pending(id) {
             read.request.completion = Some((time, completion));
             return self.complete_read(read);
@@ -437,6 +438,7 @@ impl Executor {
         // A transaction may be decided long after its request arrived, and on another shard.
         if matches!(entry.label, EntryLabel::Executed(_)) {
             self.sessions.add_request(request);
+            self.sessions.bound_arrival(request.id.client, entry.time);
         }
         self.reads.deferred.update_calls(affected_calls, &execution, provisional, model);
         model.add_execution(execution);

@@ -31,6 +31,8 @@ pub(crate) struct SessionAudit {
     /// The first version has no record of requests to evict.
     version: HistoryVersion,
     owners: FxHashMap<ClientId, HandleOwner>,
+    /// The latest time at which the shard may have received a request of each client.
+    latest_arrivals: FxHashMap<ClientId, Timestamp>,
     /// The actions that stop or advance the timers of a replica.
     actions: Vec<(Timestamp, ReplicaId, ActionKind)>,
     pub clock_jumps: Vec<(Timestamp, ReplicaId, Duration)>,
@@ -53,6 +55,12 @@ impl SessionAudit {
         if let Some(owner) = self.owners.get_mut(&request.id.client) {
             owner.last_request = owner.last_request.max(request.invoked);
         }
+    }
+
+    /// A fault can delay the arrival of a request until its execution or completion at `time`.
+    pub(super) fn bound_arrival(&mut self, client: ClientId, time: Timestamp) {
+        let arrival = self.latest_arrivals.entry(client).or_default();
+        *arrival = time.max(*arrival);
     }
 
     pub(super) fn update_handles(&mut self, client: ClientId, is_open: bool) {
@@ -118,13 +126,12 @@ impl SessionAudit {
         end: Timestamp,
     ) -> Option<ClientId> {
         let start = self.actions.last().map_or(term_start, |action| action.0.max(term_start));
-        let is_abandoned = |(client, owner): &(&ClientId, &HandleOwner)| {
+        let is_abandoned = |client: &ClientId| {
             let eviction = self.evicted_clients.get(client).map(|&time| time.max(start));
-            eviction.unwrap_or(owner.last_request.max(start) + SESSION_TIMEOUT * 3 / 2)
-                + MAX_RECLAIM_DELAY
-                < end
+            let arrival = self.latest_arrivals.get(client).map_or(start, |&time| time.max(start));
+            eviction.unwrap_or(arrival + SESSION_TIMEOUT * 3 / 2) + MAX_RECLAIM_DELAY < end
         };
-        self.owners.iter().filter(is_abandoned).map(|(&client, _)| client).min()
+        self.owners.keys().copied().filter(is_abandoned).min()
     }
 
     /// Returns how long the leader that appended `entry` ran since `start`, by its own clock.

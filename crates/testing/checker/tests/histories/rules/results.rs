@@ -45,6 +45,7 @@ super::define_scenarios! {
     LeakedRecord: keep_acknowledged_reply,
     NotIdle: keep_decision,
     NotIdle: keep_handle_of_silent_client,
+    NotIdle: keep_handle_after_delayed_request,
     NotIdle: leak_lock,
 }
 
@@ -297,7 +298,22 @@ fn keep_decision(history: &mut History, is_faulty: bool) {
 fn keep_handle_of_silent_client(history: &mut History, is_faulty: bool) {
     let (id, _) = history.execute_mutation(Operation::Open { inode: F, access: 4 });
     history.commit_log(S0);
-    history.record_client(ClientEvent::Died(id.client));
+    end_with_handle_of_dead_client(history, id.client, is_faulty);
+}
+
+/// The silence starts when a request arrives, not when it is invoked.
+fn keep_handle_after_delayed_request(history: &mut History, is_faulty: bool) {
+    history.execute_mutation(Operation::Open { inode: F, access: 4 });
+    history.commit_log(S0);
+    let id = history.invoke_sync(Operation::Listxattr { inode: F });
+    history.advance_time(Duration::from_secs(50));
+    let position = history.commit_entry(S0, EntryLabel::Internal);
+    history.send_reply(id, position, Ok(Success::XattrNames(Vec::new())));
+    end_with_handle_of_dead_client(history, id.client, is_faulty);
+}
+
+fn end_with_handle_of_dead_client(history: &mut History, client: ClientId, is_faulty: bool) {
+    history.record_client(ClientEvent::Died(client));
     history.advance_time(Duration::from_secs(if is_faulty { 120 } else { 60 }));
     let inode = flushline_protocol::Inode { open_count: 1, ..get_initial_attributes(F).into() };
     history.end_run(0, &[ScanEvent::Changed(NamespaceRecord::Inode(inode))]);
