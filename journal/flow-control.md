@@ -118,6 +118,10 @@ With that fix (9916feb0), **only three of six other VMs passed** the nightly, wi
 Two of the three failures were on the VMs with the lowest peaks. The timeouts are new and were not traced. The two commits did not run on the same VMs,
 so a regression by the fix is not excluded: peers are now polled every 12 ms throughout, which may prolong the transactions that meet several outages.
 
+At 3c7e981c six of ten VMs passed (seeds 9012, 9014 to 9016, 9019 and 9020), with 726 to 934 CPU seconds. Seeds 9011, 9013, 9017 and 9018 needed 1,131 to 1,651
+and had 73, 9, 3 and 1 timeouts. A shorter sampling interval in the client gained nothing on five VMs. At 01eba3db seven of ten passed; seeds 9022, 9025 and 9028 had
+9, 0 and 3,132 timeouts, and 302,000, 72,000 and 526,000 refusals.
+
 ## The whole machine
 
 `machine-overload.toml` on 8 cores, with 12 shards and 3,000 clients. No run had a timeout.
@@ -154,6 +158,15 @@ take a fifth of the cores. The last row passes only because its processes drop a
 The unchanged campaign also ran once at 8e0acfee with its 144 servers on six four-core VMs and its load on 16 others. It served 100% of the peak at 10.4 times
 that, but with 390 timeouts, two spurious elections and no recovery. Those servers were saturated by the baseline already, whose p99 was 2.8 s. The check was
 interrupted.
+
+### A queue in the kernel
+
+`overload.toml` no longer recovered on 32 cores: its median under overload was 3.7 s, against 165 ms at 16b26a0. An iteration read at most 1,024 requests from
+its UDP socket but could execute 2,048, so the backlog stood in the socket's buffer, and the admission queue looked empty. Reading up to 16,384 gave a median of 1.3 s and
+a pass, with a recovery in 3.8 s (seed 902, one run). Requiring 0.4 s of unused grants before a limit grows gave 2.3 s and no recovery.
+
+With the larger reads (01eba3db, on a faster host), the unchanged `machine-overload.toml` served 88.9% of its peak at 3.9 times that, and recovered in 4.9 s, without a
+timeout or an election. That is one run with seed 901, and still below the 90% that it requires.
 
 ## Isolated clients
 
