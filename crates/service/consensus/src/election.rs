@@ -256,21 +256,29 @@ impl Election {
             && role == campaign_role
             && (response.term == campaign_term || !response.is_granted)
         {
-            self.responses.entry(from).or_insert(response);
+            if !self.has_grant_from(from) {
+                self.responses.insert(from, response);
+            }
             context.processes.record_response(from, response.nonce);
             self.count_votes(context);
         }
     }
 
-    /// Ends the current phase of a campaign if its result is certain.
+    fn has_grant_from(&self, peer: ReplicaIndex) -> bool {
+        self.responses.get(&peer).is_some_and(|response| response.is_granted)
+    }
+
+    /// Ends the current phase of a campaign if a quorum has granted its request.
+    ///
+    /// Rejections do not end it. They name the voter's term and not the request's, so each may
+    /// answer an earlier request, and a grant may still follow.
     fn count_votes(&mut self, context: &mut Context) {
         let phase = match context.raft.role() {
             StateRole::PreCandidate => ElectionPhase::PreVote,
             StateRole::Candidate if context.raft.is_hard_state_flushed() => ElectionPhase::Vote,
             _ => return,
         };
-        let get_vote = |index| self.responses.get(&index).map(|response| response.is_granted);
-        let has_granted = |index| index == context.config.index || get_vote(index) == Some(true);
+        let has_granted = |index| index == context.config.index || self.has_grant_from(index);
         let configuration = context.configuration();
         let mut forced_membership = None;
         if !configuration.has_quorum(has_granted) || !configuration.is_voter(context.config.index) {
@@ -278,9 +286,6 @@ impl Election {
             let membership = is_forced.then(|| include_all(context.membership()));
             forced_membership = membership.filter(|membership| membership.has_quorum(has_granted));
             if forced_membership.is_none() {
-                if !is_forced && !configuration.has_quorum(|index| get_vote(index) != Some(false)) {
-                    context.raft.step_down();
-                }
                 return;
             }
         }

@@ -42,6 +42,8 @@ pub struct Network {
     pub latency: Latency,
     pub loss_probability: f64,
     pub duplicate_probability: f64,
+    /// Returns the delayed message, if any, that arrives on the same link just before its argument.
+    pub build_stale_message: fn(&ConsensusMessage) -> Option<ConsensusMessage>,
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// By sender: added to the latency.
     pub send_delays: BTreeMap<usize, Duration>,
@@ -95,6 +97,7 @@ impl Cluster {
                 latency: Latency::from_millis(0.2, 0.2),
                 loss_probability: 0.0,
                 duplicate_probability: 0.0,
+                build_stale_message: |_| None,
                 blocked_links: BTreeSet::new(),
                 send_delays: BTreeMap::new(),
                 sent_counts: BTreeMap::new(),
@@ -326,6 +329,9 @@ impl Cluster {
             if replica.paused_until > self.now {
                 self.network.schedule_arrival(replica.paused_until, (from, to, message));
             } else if let Some(node) = &mut replica.node {
+                if let Some(stale_message) = (self.network.build_stale_message)(&message.0) {
+                    node.handle_message(self.now, sender, stale_message, &message.1);
+                }
                 node.handle_message(self.now, sender, message.0, &message.1);
                 self.run_replica(to);
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flushline_consensus::TransferError;
 use flushline_drive::{DriveFault, Latency};
-use flushline_protocol::ReplicaIndex;
+use flushline_protocol::{ConsensusMessage, ReplicaIndex, Term, VoteRequest, VoteResponse};
 
 use crate::cluster::{Cluster, millis};
 
@@ -86,6 +86,44 @@ fn preferred_replica_wins_the_first_election() {
         cluster.start_all();
         assert_eq!(cluster.wait_for_leader(), usize::from(preferred.0), "seed {seed}");
     }
+}
+
+/// Requires a failover in one term, for which the successor needs the vote of every running peer.
+fn check_failover_with_stale_messages(
+    build_stale_message: fn(&ConsensusMessage) -> Option<ConsensusMessage>,
+) {
+    for replica_count in [3, 5] {
+        let mut cluster = Cluster::start_serving(0, replica_count);
+        let expected_term = Term(cluster.oracle.latest_term().0 + 1);
+        cluster.network.build_stale_message = build_stale_message;
+        (0..usize::from(replica_count / 2)).for_each(|index| cluster.power_off(index));
+        cluster.wait_for_leader();
+        assert_eq!(cluster.oracle.latest_term(), expected_term, "{replica_count} replicas");
+    }
+}
+
+#[test]
+fn rejected_pre_vote_request_of_an_earlier_term_does_not_end_a_campaign() {
+    check_failover_with_stale_messages(|message| {
+        let ConsensusMessage::PreVoteRequest(request) = *message else { return None };
+        let term = Term(request.term.0 - 1);
+        Some(ConsensusMessage::PreVoteRequest(VoteRequest { term, ..request }))
+    });
+}
+
+#[test]
+fn rejection_of_an_earlier_term_does_not_end_a_campaign() {
+    check_failover_with_stale_messages(|message| {
+        let mut stale_message = message.clone();
+        let (ConsensusMessage::PreVoteResponse(response)
+        | ConsensusMessage::VoteResponse(response)) = &mut stale_message
+        else {
+            return None;
+        };
+        *response =
+            VoteResponse { term: Term(response.term.0 - 1), is_granted: false, ..*response };
+        Some(stale_message)
+    });
 }
 
 #[test]
