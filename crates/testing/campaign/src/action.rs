@@ -296,21 +296,41 @@ pub enum DiskContent {
     Foreign,
 }
 
-/// Chooses among `candidates` whose disk `replica` gets for [`DiskContent::Foreign`].
-pub fn select_foreign_disk(replica: ReplicaId, candidates: Vec<ReplicaId>) -> Option<ReplicaId> {
-    let others = candidates.into_iter().filter(|&other| other != replica);
-    others.max_by_key(|other| (other.shard != replica.shard, other.index == replica.index))
+/// Returns the image that `replica` gets for [`DiskContent::Foreign`], or `None` if `candidates`
+/// has no other replica.
+///
+/// A candidate that has a foreign disk itself may hold a copy of the disk of `replica`. That copy
+/// would be an old disk, of which a shard tolerates only one, so it is skipped. If every candidate
+/// holds such a copy, the image is blank.
+pub fn select_foreign_image<E>(
+    replica: ReplicaId,
+    mut candidates: Vec<ReplicaId>,
+    mut read_image: impl FnMut(ReplicaId) -> Result<Image, E>,
+) -> Result<Option<Image>, E> {
+    candidates.retain(|&other| other != replica);
+    candidates.sort_by_key(|other| (other.shard != replica.shard, other.index == replica.index));
+    let mut blank_image = None;
+    for candidate in candidates.into_iter().rev() {
+        let image = read_image(candidate)?;
+        if read_identity(&image).is_none() || has_other_owner(&image, replica) {
+            return Ok(Some(image));
+        }
+        blank_image = Some(Image::new(image.capacity_bytes()));
+    }
+    Ok(blank_image)
 }
 
 /// Whether the first sector of `image` names an owner other than `replica`.
 pub fn has_other_owner(image: &Image, replica: ReplicaId) -> bool {
-    let mut sector = [0; 512];
-    let identity =
-        image.read_at(0, &mut sector).ok().and_then(|()| DiskIdentity::from_first_sector(&sector));
-    identity.is_some_and(|identity| {
+    read_identity(image).is_some_and(|identity| {
         identity.shard != replica.shard
             || identity.member.is_some_and(|index| index != replica.index)
     })
+}
+
+fn read_identity(image: &Image) -> Option<DiskIdentity> {
+    let mut sector = [0; 512];
+    image.read_at(0, &mut sector).ok().and_then(|()| DiskIdentity::from_first_sector(&sector))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -333,4 +353,34 @@ pub enum Observation {
     Unreachable { replica: ReplicaId },
     /// With external faults only: another process than before answered.
     Restarted { replica: ReplicaId },
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::ClusterId;
+    use flushline_store::{BulkLoader, StoreConfig};
+
+    use super::*;
+
+    #[test]
+    fn foreign_image_is_never_one_that_the_replica_may_use() {
+        let build_id =
+            |(shard, index)| ReplicaId { shard: ShardId(shard), index: ReplicaIndex(index) };
+        // Every member of `shard` may use a bulk-loaded image.
+        let load_image = |shard| {
+            let mut image = Image::new(8 << 20);
+            let config = StoreConfig::tiny(image.capacity_bytes(), 512);
+            BulkLoader::new(&mut image, config, ClusterId(1), ShardId(shard)).finish()?;
+            anyhow::Ok(image)
+        };
+        for (image_shards, expected_shard) in [([1, 2], Some(1)), ([0, 2], Some(2)), ([0, 0], None)]
+        {
+            let candidates = [(0, 0), (1, 0), (1, 1)].map(build_id);
+            let image = select_foreign_image(candidates[0], candidates.to_vec(), |other| {
+                load_image(image_shards[usize::from(other.index.0)])
+            });
+            let shard = read_identity(&image.unwrap().unwrap()).map(|identity| identity.shard.0);
+            assert_eq!(shard, expected_shard, "image_shards {image_shards:?}");
+        }
+    }
 }

@@ -99,13 +99,16 @@ impl DriveHost {
         self.update_state(|state| state.drive.apply_fault(fault))
     }
 
-    /// Swaps the medium for a copy of the durable content of `other`.
-    pub fn copy_image_from(
+    pub fn clone_durable_image(&self) -> io::Result<Image> {
+        self.update_state(|state| Ok(state.drive.model().durable_image().clone()))
+    }
+
+    /// Swaps the medium for `image`, the content of another replica's drive.
+    pub fn insert_foreign_image(
         &self,
-        other: &Self,
+        image: Image,
         has_other_owner: impl Fn(&Image) -> bool,
     ) -> io::Result<()> {
-        let image = other.update_state(|state| Ok(state.drive.model().durable_image().clone()))?;
         self.update_state(|state| {
             state.drive.insert_foreign_image(image, has_other_owner);
             Ok(())

@@ -1,8 +1,10 @@
 //! Applies the scheduler's actions to simulated machines.
 
+use std::convert::Infallible;
+
 use flushline_campaign::{
     Action, ActionId, ActionResult, DiskContent, Observation, ProcessState, Trigger,
-    has_other_owner, select_foreign_disk,
+    has_other_owner, select_foreign_image,
 };
 use flushline_disk::Strategy;
 use flushline_drive::DriveFault;
@@ -185,8 +187,12 @@ impl<T> Cluster<T> {
             DiskContent::Same => {}
             DiskContent::Empty => self.inject_drive_fault(replica, DriveFault::Erase),
             DiskContent::Foreign => {
-                if let Some(owner) = select_foreign_disk(replica, self.list_replicas()) {
-                    let image = self.get_machine(owner).drive.model().durable_image().clone();
+                let Ok(image) = select_foreign_image(replica, self.list_replicas(), |other| {
+                    Ok::<_, Infallible>(
+                        self.get_machine(other).drive.model().durable_image().clone(),
+                    )
+                });
+                if let Some(image) = image {
                     self.get_machine_mut(replica)
                         .drive
                         .insert_foreign_image(image, |image| has_other_owner(image, replica));

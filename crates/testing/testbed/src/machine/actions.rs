@@ -148,14 +148,17 @@ impl FaultTarget<'_> {
                     let drive = self.extension.get_drive(replica)?;
                     let replicas =
                         Vec::from_iter(self.extension.drives.read_recursive().keys().copied());
-                    let owner = flushline_campaign::select_foreign_disk(replica, replicas)
-                        .ok_or_else(|| {
-                            flushline_agent::reject_request(
-                                "a foreign disk needs a second replica on the machine",
-                            )
-                        })?;
+                    let read_image =
+                        |other| anyhow::Ok(self.extension.get_drive(other)?.clone_durable_image()?);
+                    let image =
+                        flushline_campaign::select_foreign_image(replica, replicas, read_image)?
+                            .ok_or_else(|| {
+                                flushline_agent::reject_request(
+                                    "a foreign disk needs a second replica on the machine",
+                                )
+                            })?;
                     slot.kill_process()?;
-                    drive.copy_image_from(&*self.extension.get_drive(owner)?, |image| {
+                    drive.insert_foreign_image(image, |image| {
                         flushline_campaign::has_other_owner(image, replica)
                     })?;
                 }
