@@ -25,7 +25,8 @@ pub enum LimitName {
     Subscriptions,
     /// The changes whose notices wait for a transaction.
     DelayedChanges,
-    /// The entries or attributes in the results of one snapshot of a striped directory.
+    /// The entries or attributes in the results of one snapshot of a striped directory, while no
+    /// reader has waited for 250 ms.
     BatchResultItems,
     /// The sessions in a leader's cache.
     CachedSessions,
@@ -96,6 +97,11 @@ pub struct Limit<T> {
 impl<T: Ord + From<u16>> Limit<T> {
     pub const fn new(name: LimitName, value: T) -> Self {
         Self { name, value }
+    }
+
+    /// Returns the value that a real process uses.
+    pub fn get_real_value(self) -> T {
+        self.value
     }
 
     /// Returns the value, unless this thread simulates a run with a smaller one.

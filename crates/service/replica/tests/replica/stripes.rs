@@ -1,5 +1,7 @@
+use std::num::NonZeroU16;
 use std::time::Duration;
 
+use flushline_faults::LimitName;
 use flushline_protocol::*;
 
 use crate::fixture::{Cluster, build_request};
@@ -184,6 +186,16 @@ fn one_snapshot_answers_all_listings_that_an_outage_has_delayed() {
         assert_eq!(list_names(answer), names[index + 1..names.len().min(index + 5)]);
     }
     assert_eq!(list_query_counts(&cluster), [300]);
+}
+
+#[test]
+fn a_shrunk_result_limit_does_not_throttle_delayed_listings() {
+    LimitName::shrink_during(&[(LimitName::BatchResultItems, NonZeroU16::MIN)].into(), || {
+        let (mut cluster, names) = start_listings_during_outage();
+        cluster.is_dropped = |_| false;
+        assert_eq!(cluster.run_for(Duration::from_secs(2)).len(), names.len());
+        assert_eq!(list_query_counts(&cluster), [300]);
+    });
 }
 
 #[test]

@@ -15,7 +15,7 @@ use crate::leader::scheduler::tasks::TaskId;
 pub const MAX_STRIPE_ENTRIES: u32 = 1024;
 /// A batch is also full once its results have this many entries or attributes.
 const MAX_RESULT_ITEMS: Limit<u32> = Limit::new(LimitName::BatchResultItems, 16_384);
-/// Both limits grow by their own value for each such period that the oldest reader has waited. Outages
+/// Both limits grow by their real value for each such period that the oldest reader has waited. Outages
 /// may leave time for only one snapshot, which then has to answer all readers that they have delayed.
 const LIMIT_GROWTH_PERIOD_MS: u64 = 250;
 pub const MAX_LIMIT_FACTOR: u64 = 32;
@@ -67,9 +67,12 @@ impl Batch {
     pub fn take_from(waiting: &mut Readers, now: Timestamp, max_factor: u64) -> Self {
         let age_ms = waiting.keys().next().map_or(0, |oldest| oldest.compute_age_ms(now));
         let factor = (1 + age_ms / LIMIT_GROWTH_PERIOD_MS).min(max_factor) as u32;
+        // Snapshots run one at a time, so a multiple of a shrunk limit would bound the throughput.
+        let max_result_items =
+            MAX_RESULT_ITEMS.get() + (factor - 1) * MAX_RESULT_ITEMS.get_real_value();
         let (mut batch, mut stripe_entries, mut result_items) = (Self::default(), 0, 0);
         while stripe_entries < factor * MAX_STRIPE_ENTRIES
-            && result_items < factor * MAX_RESULT_ITEMS.get()
+            && result_items < max_result_items
             && let Some((task_id, reader)) = waiting.pop_first()
         {
             result_items += reader.listing.as_ref().map_or(1, |listing| listing.limit);
