@@ -27,6 +27,8 @@ pub struct SnapshotSender {
     window: VecDeque<SnapshotChunk>,
     awaited_read: Option<ReadToken>,
     last_progress_time: Timestamp,
+    /// Whether the receiver has responded. It does not while it waits to format its disk.
+    pub is_accepted: bool,
 }
 
 impl SnapshotSender {
@@ -39,6 +41,7 @@ impl SnapshotSender {
             window: VecDeque::new(),
             awaited_read: None,
             last_progress_time: Timestamp(0),
+            is_accepted: false,
         }
     }
 
@@ -47,6 +50,7 @@ impl SnapshotSender {
     }
 
     pub fn release_chunks_below(&mut self, index: u64) {
+        self.is_accepted = true;
         self.window.retain(|chunk| chunk.index >= index);
     }
 

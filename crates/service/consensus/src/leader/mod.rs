@@ -333,8 +333,13 @@ impl Leader {
         let mut is_backlog_needed = false;
         for peer in &mut self.peers {
             let is_reachable = peer.has_responded_within(context, timeout);
+            // A follower with data may have to format, which waits until this disk verifies, and so for the
+            // checkpoint of a repair. On a full disk, the tables that a transfer pins block that checkpoint.
+            let yields_to_repair =
+                !peer.has_requested_snapshot && context.raft.store().is_saving_repairs();
             if let Some(sender) = &peer.snapshot {
                 if !is_reachable
+                    || yields_to_repair && !sender.is_accepted
                     || sender.is_damaged()
                     || !context.raft.is_awaiting_snapshot(peer.index)
                 {
@@ -342,6 +347,7 @@ impl Leader {
                 }
             } else if peer.needs_snapshot(context)
                 && peer.is_responsive(context)
+                && !yields_to_repair
                 && (!context.raft.store().is_repairing()
                     || is_damage_final && !context.membership().learners.contains_key(&peer.index))
             {

@@ -160,6 +160,33 @@ fn leader_is_low_on_space_while_the_host_of_a_follower_is_full() {
 }
 
 #[test]
+fn transfer_that_awaits_a_format_does_not_block_the_checkpoint_of_a_repair() {
+    let mut cluster = Cluster::new(10, 3, RECORD_COUNT);
+    let leader = cluster.wait_for_leader();
+    let [follower, other] = [1, 2].map(|offset| (leader + offset) % 3);
+    cluster.run_for(millis(100));
+    cluster.network.blocked_links.extend([(leader, follower), (other, follower)]);
+    for index in [leader, follower] {
+        cluster.apply_disk_fault(index, DriveFault::FillHost);
+    }
+    cluster.run_for(millis(6000));
+    // The follower has no space for two trees, and cannot format until both peers have answered.
+    cluster.network.blocked_links.remove(&(leader, follower));
+    cluster.wait_until("the pinned tables block the leader's checkpoints", |cluster| {
+        cluster.get_node(leader).store().is_waiting_for_space()
+    });
+    assert!(cluster.get_sent_count("snapshot-chunk") > 0);
+    let range = KeyRange {
+        start: b"initial1000"[..].into(),
+        end: KeyBound::Before(b"initial1001"[..].into()),
+    };
+    cluster.get_node(leader).store_mut().report_missing_records(range);
+    wait_for_repairs(&mut cluster, &[leader]);
+    cluster.network.blocked_links.clear();
+    cluster.check_convergence();
+}
+
+#[test]
 fn reads_continue_while_every_write_lacks_space() {
     let mut cluster = Cluster::start_serving(8, 3);
     (0..3).for_each(|index| cluster.apply_disk_fault(index, DriveFault::SetFull(true)));

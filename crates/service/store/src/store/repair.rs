@@ -216,6 +216,11 @@ impl Store {
         self.repairs.count_damaged() > 0
     }
 
+    /// Whether all damage is repaired, but a checkpoint has yet to save the corrections.
+    pub fn is_saving_repairs(&self) -> bool {
+        !self.is_repairing() && self.repairs.count_unsaved() > 0
+    }
+
     /// Whether [`Self::list_damaged_ranges`] is incomplete for the moment.
     pub fn has_unlocated_damage(&self) -> bool {
         !self.repairs.unlocated.is_empty()
