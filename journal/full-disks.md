@@ -135,3 +135,20 @@ suspected, and a trace of the store ruled out both. The tree took 59 to 70% of t
 compaction of all runs, which took 2 to 12 s, was followed by a forced checkpoint of one memtable. About 25 memtables waited and the log
 was full. A memtable of 32 KB gave a table of 10 KB, mostly reply records. The forced checkpoint now takes as many memtables as have a
 merged size within the bound of one. The seed then passes, with a slowest operation of 5.9 s.
+
+## Large prepares
+
+Simulator seed 2142280 at `01eba3db` stopped a shard for good. A directory had 16 KiB of extended attributes, and each prepare
+that read its inode stored a copy. The limit of 64 prepares thus allowed four times the reserve. A backup pinned the tables while
+48 memtables accumulated. Each exceeded the bound of a forced checkpoint by itself, so they were written one at a time, with
+prepares that later memtables had long deleted. After four of them a compaction found no range for its next table, and the log was full.
+
+The prepares of a full shard now have a limit in bytes too. A checkpoint that lacks space takes all memtables whose merged size
+hardly exceeds that of the oldest, also if some fit unmerged. Both changes were measured together, on 120 variants of that seed with
+slightly different flush latencies: 2 stopped a shard before, and none afterwards. Only the first participant of a transaction
+applies the limit, because a later one would wait while locks are held.
+
+Two variants then ended in a recovery timeout through a cycle of waits. A follower could format only after the leader's verification,
+which needed the checkpoint of a repair. That needed a compaction, and the transfer to this follower pinned the tables. The leader now
+suspends an unanswered transfer until the repair is saved. Suspending it whenever checkpoints wait for space was rejected on paper: a
+leader with an exhausted reserve might never send a snapshot.

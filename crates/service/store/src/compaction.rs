@@ -141,11 +141,7 @@ impl Compactor {
                 && count_intact_runs(tree, volume) == tree.runs.len()
         {
             // With nothing left to compact, only the removals in a memtable can free any space.
-            let memtable_count = if fitting_count > 0 {
-                fitting_count
-            } else {
-                count_forced_memtables(tree, volume)
-            };
+            let memtable_count = count_merged_memtables(tree, volume, fitting_count);
             (JobKind::Checkpoint { memtable_count }, 0..0)
         } else {
             return;
@@ -340,28 +336,41 @@ fn count_fitting_memtables(tree: &Tree, volume: &Volume) -> usize {
     fitting.count()
 }
 
-/// Counts the oldest memtables that a checkpoint takes although none fits. A compaction of all runs
-/// follows each such checkpoint, so with one memtable at a time the log would fill. On a full disk
-/// they mostly overwrite the same reply records, so together they are hardly larger than one.
-fn count_forced_memtables(tree: &Tree, volume: &Volume) -> usize {
-    let allocator = &volume.allocator;
-    let max_bytes = (allocator.reserved_bytes() / 8).min(allocator.find_largest_free_bytes() / 2);
-    let memtables = &tree.immutable_memtables;
+/// Counts the oldest memtables that a checkpoint takes: at least one, and at least `fitting_count`.
+/// The others wait for a compaction of all runs, so with few memtables at a time the log would fill. On
+/// a full disk they mostly overwrite or delete the same reply and transaction records, so together
+/// they are hardly larger than the oldest.
+fn count_merged_memtables(tree: &Tree, volume: &Volume, fitting_count: usize) -> usize {
+    let (allocator, memtables) = (&volume.allocator, &tree.immutable_memtables);
+    let min_count = fitting_count.max(1);
+    if min_count >= memtables.len().min(MAX_MEMTABLES_PER_CHECKPOINT) {
+        return min_count;
+    }
+    let iter_oldest = |count| memtables.range(memtables.len() - count..);
+    let extra_bytes = (allocator.reserved_bytes() / 8).min(allocator.find_largest_free_bytes() / 2);
+    // With large records, the oldest alone exceeds `extra_bytes`.
+    let oldest_bytes = measure_merged_bytes(iter_oldest(1), allocator.reserved_bytes() / 4);
+    let mut max_bytes = extra_bytes.max(oldest_bytes.unwrap_or(0) + extra_bytes / 2);
+    if fitting_count > 0 {
+        max_bytes = max_bytes.min(allocator.max_checkpoint_bytes());
+    }
+    let fits_when_merged = |count| {
+        iter_oldest(count).map(|memtable| memtable.max_record_bytes()).sum::<u64>() <= max_bytes
+            || measure_merged_bytes(iter_oldest(count), max_bytes).is_some()
+    };
     let mut count = memtables.len().min(MAX_MEMTABLES_PER_CHECKPOINT);
-    while count > 1 && !fits_when_merged(memtables.range(memtables.len() - count..), max_bytes) {
+    while count > min_count && !fits_when_merged(count) {
         count /= 2;
     }
-    count
+    count.max(min_count)
 }
 
-/// Whether the table of `memtables`, which are ordered newest first, has about `max_bytes` or fewer.
-fn fits_when_merged<'a>(
-    memtables: impl Iterator<Item = &'a Arc<Memtable>> + Clone,
+/// Estimates the size of the table of `memtables`, which are ordered newest first. Returns `None` if it
+/// exceeds `max_bytes`.
+fn measure_merged_bytes<'a>(
+    memtables: impl Iterator<Item = &'a Arc<Memtable>>,
     max_bytes: u64,
-) -> bool {
-    if memtables.clone().map(|memtable| memtable.max_record_bytes()).sum::<u64>() <= max_bytes {
-        return true;
-    }
+) -> Option<u64> {
     let cursors = memtables.filter_map(|memtable| memtable.seek(&[])).map(Cursor::Memtable);
     let mut block = BlockBuilder::default();
     let advance_run = |_: &mut _, run: &mut Infallible| Err(*run);
@@ -370,7 +379,7 @@ fn fits_when_merged<'a>(
         let fits = block.size_bytes() as u64 <= max_bytes;
         if fits { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    flow.is_continue()
+    flow.is_continue().then(|| block.size_bytes() as u64)
 }
 
 fn exceeds_space_limit(config: &StoreConfig, sizes: &[u64]) -> bool {
@@ -417,6 +426,6 @@ fn memtables_that_overwrite_each_other_fit_in_the_space_of_one() {
         Arc::new(memtable)
     };
     let max_bytes = build_memtable(0).max_record_bytes();
-    assert!(fits_when_merged([0, 0, 0].map(build_memtable).iter(), max_bytes));
-    assert!(!fits_when_merged([0, 100].map(build_memtable).iter(), max_bytes));
+    assert!(measure_merged_bytes([0, 0, 0].map(build_memtable).iter(), max_bytes).is_some());
+    assert!(measure_merged_bytes([0, 100].map(build_memtable).iter(), max_bytes).is_none());
 }

@@ -166,7 +166,9 @@ impl ExecutedState {
         let effect =
             Effect::SetNextNumber { shard: host.config.shard, number: next_number + count };
         let mut draft = self.draft_entry(host, &[effect])?;
-        new_era.inspect(|era| draft.put(&Key::new(Table::GrantEra), era));
+        if let Some(era) = &new_era {
+            draft.put(&Key::new(Table::GrantEra), era);
+        }
         self.append_entry(host, &EntryLabel::IdsSkipped(count), draft);
         Ok(())
     }

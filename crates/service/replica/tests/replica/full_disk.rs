@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use flushline_protocol::{
     Attributes, Errno, InodeId, Name, Operation, Outcome, Refusal, ReplyMode, Request, ShardId,
-    Success, TransactionMessage,
+    Success, TransactionMessage, XattrMode,
 };
 use flushline_store::StoreConfig;
 
 use crate::fixture::{Cluster, build_request};
-use crate::{build_create, build_lookup, build_name};
+use crate::{assert_succeeded, build_create, build_lookup, build_name};
 
 struct Client {
     cluster: Cluster,
@@ -212,6 +212,29 @@ fn full_shard_limits_its_prepares_for_each_deciding_shard() {
         answers.iter().filter(|answer| matches!(answer, Ok(Outcome::Succeeded(_)))).count(),
         101
     );
+}
+
+#[test]
+fn large_prepares_do_not_exhaust_the_reserve_of_a_full_shard() {
+    let (mut client, parent, names) = start_full_shard(2);
+    let target = InodeId::new(ShardId(1), 10);
+    let (name, value) = ("user.a".into(), vec![0; 16_350].into());
+    let setxattr = Operation::Setxattr { inode: target, name, value, mode: XattrMode::Create };
+    client.run_operation(setxattr).unwrap();
+    let cluster = &mut client.cluster;
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Vote(_));
+    for (client_id, name) in (10..).zip(&names[..100]) {
+        let rename = build_move(parent, name, target);
+        cluster.send_request(cluster.build_recent_request(client_id, 1, rename));
+    }
+    assert_eq!(cluster.run_for(Duration::from_secs(1)), []);
+    // The reserve of 256 KiB is smaller than 16 such prepares.
+    assert_eq!(cluster.get_status(0).in_doubt_count, 2);
+
+    cluster.is_dropped = |_| false;
+    let answers = cluster.run_for(Duration::from_secs(5));
+    assert_eq!(answers.len(), 100);
+    answers.chunks(1).for_each(assert_succeeded);
 }
 
 #[test]

@@ -44,6 +44,11 @@ impl Store {
         self.log_writer.queued_end_offset() >= self.fullness.low_space_offset
     }
 
+    /// The size of the reserve for checkpoints and compaction.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.volume.allocator.reserved_bytes()
+    }
+
     /// The share of the reserve that the compacted tree occupies. Callers must keep it below half,
     /// which belongs to compaction.
     pub fn used_reserve_percent(&self) -> u64 {

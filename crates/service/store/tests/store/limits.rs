@@ -6,10 +6,11 @@ use flushline_disk::{AtomicUnit, BlockDevice, DiskModel, IoCommand, IoCompletion
 use flushline_protocol::{LogPosition, Lsn, Term};
 use flushline_store::{
     BlockingStore, LogEntry, MAX_ENTRY_BYTES, StoreConfig, StoreError, StoreOutput, WriteBatch,
+    WriteBatchBuilder,
 };
 
 use crate::fixture::{
-    build_config, get_next_position, list_keys, load_image, load_store, put_record,
+    apply_batch, build_config, get_next_position, list_keys, load_image, load_store, put_record,
 };
 use crate::simulation::workload::export_chunks;
 
@@ -161,6 +162,30 @@ fn overfilled_disk_fills_the_log_and_keeps_serving_reads() {
     assert_eq!(list_keys(&mut store), Ok((0..key_count).collect()));
     let flushed = store.store.flushed_state().last;
     assert!(BlockingStore::open(store.device, config).unwrap().store.log().contains(flushed));
+}
+
+#[test]
+fn backlog_of_large_overwrites_on_a_full_disk_shares_its_compactions() {
+    const MEMTABLE_COUNT: usize = 12;
+    let count_steps = |memtable_count| {
+        let mut store = load_store(45_000);
+        assert!(store.store.is_low_on_space());
+        // Each batch exceeds an eighth of the reserve, and so fills one memtable.
+        for _ in 0..memtable_count {
+            let mut batch = WriteBatchBuilder::default();
+            (0..7).for_each(|index| batch.put(&[u8::MAX, index], &[0; 16 << 10]));
+            apply_batch(&mut store.store, batch);
+        }
+        let mut step_count = 0;
+        while store.store.compaction_backlog_bytes() > 0 {
+            store.run_step().unwrap();
+            step_count += 1;
+            assert!(step_count < 1_000_000, "{memtable_count} memtables were not checkpointed");
+        }
+        step_count
+    };
+    let [short_count, long_count] = [MEMTABLE_COUNT / 2, MEMTABLE_COUNT].map(count_steps);
+    assert!(long_count < short_count * 3 / 2, "{long_count} steps against {short_count}");
 }
 
 #[test]

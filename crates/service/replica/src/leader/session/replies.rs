@@ -299,7 +299,7 @@ impl Sessions {
                 draft.put(&key, &(number, draft.position.lsn));
                 draft.put(&Key::new(Table::EvictionCount), &number);
             }
-            None => draft.put(&key, &()),
+            None => _ = draft.put(&key, &()),
         }
         let active_at = session.active_at;
         *session = Session { is_evicted: true, eviction_number, active_at, ..Session::default() };

@@ -40,10 +40,12 @@ pub struct DraftEntry {
 }
 
 impl DraftEntry {
-    pub fn put(&mut self, key: &Key, value: &impl Serialize) {
+    /// Returns the encoded size of `value`.
+    pub fn put(&mut self, key: &Key, value: &impl Serialize) -> usize {
         self.buffers.value.clear();
         codec::encode_into(value, &mut self.buffers.value);
         self.buffers.batch.put(key, &self.buffers.value);
+        self.buffers.value.len()
     }
 
     pub fn delete(&mut self, key: &Key) {

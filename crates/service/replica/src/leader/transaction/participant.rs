@@ -41,7 +41,13 @@ use crate::leader::state::ExecutedState;
 /// deciding shard. They and their decisions take space even if the call fails.
 const MAX_PREPARES_ON_FULL_SHARD: usize = 64;
 
-/// A younger call may use only half of those prepares, so that it cannot starve the waiting ones.
+/// Nor does it start one while those prepares exceed their deciding shard's share of this fraction of
+/// the reserve. A prepare stores each inode that its call reads, with up to 16 KiB of extended attributes.
+const PREPARE_RESERVE_DIVISOR: u64 = 8;
+/// This many prepares are allowed at any size, so that every call can make progress.
+const MIN_PREPARES_ON_FULL_SHARD: usize = 2;
+
+/// A younger call may use only half of each of those limits, so that it cannot starve the waiting ones.
 const MIN_PRIORITY_AGE_MS: u64 = 100;
 
 pub fn list_local_locks(host: &Host, locks: &[Lock]) -> Vec<Lock> {
@@ -111,13 +117,18 @@ impl Participant<'_> {
             return false;
         }
         let is_young = task_id.compute_age_ms(self.host.now) < MIN_PRIORITY_AGE_MS;
-        let limit = MAX_PREPARES_ON_FULL_SHARD / if is_young { 2 } else { 1 };
+        let divisor = if is_young { 2 } else { 1 };
+        let peer_count = u64::from(self.host.config.shard_count - 1).max(1);
+        let max_bytes =
+            self.host.node.store().reserved_bytes() / PREPARE_RESERVE_DIVISOR / peer_count;
         let deciding_shard = find_deciding_shard(proposal);
-        let prepares = self.transactions.prepared.values();
-        prepares
+        let (prepare_count, prepare_bytes) = (self.transactions.prepared.values())
             .filter(|other| find_deciding_shard(&other.proposal) == deciding_shard)
-            .nth(limit - 1)
-            .is_some()
+            .take(MAX_PREPARES_ON_FULL_SHARD)
+            .fold((0, 0), |(count, bytes), other| (count + 1, bytes + other.record_bytes));
+        prepare_count >= MAX_PREPARES_ON_FULL_SHARD / divisor
+            || prepare_count >= MIN_PREPARES_ON_FULL_SHARD / divisor
+                && prepare_bytes >= max_bytes as usize / divisor
     }
 
     fn prepare_transaction(

@@ -43,12 +43,20 @@ pub struct PreparedTransaction {
     pub task: TaskId,
     pub prepared_at: Timestamp,
     pub is_resolving: bool,
+    /// The size of its stored record.
+    pub record_bytes: usize,
     slot: u64,
 }
 
 impl PreparedTransaction {
-    fn new(proposal: Proposal, task: TaskId, prepared_at: Timestamp, slot: u64) -> Box<Self> {
-        Box::new(Self { proposal, task, prepared_at, is_resolving: false, slot })
+    fn new(
+        proposal: Proposal,
+        task: TaskId,
+        prepared_at: Timestamp,
+        slot: u64,
+        record_bytes: usize,
+    ) -> Box<Self> {
+        Box::new(Self { proposal, task, prepared_at, is_resolving: false, record_bytes, slot })
     }
 
     pub fn own_prepare(&self) -> Prepare {
@@ -114,7 +122,8 @@ impl Transactions {
             let id = get_transaction_id(&proposal).ok_or(Stop::Malformed)?;
             let slot = self.prepare_slots.reserve(number);
             self.ids_by_task.insert(task, id);
-            self.prepared.insert(id, PreparedTransaction::new(proposal, task, now, slot));
+            let prepared = PreparedTransaction::new(proposal, task, now, slot, value.len());
+            self.prepared.insert(id, prepared);
         } else if key[0] == Table::Decision as u8 {
             let decision: Decision = codec::decode(value)?;
             let slot = self.decision_slots.reserve(number);
@@ -139,9 +148,10 @@ impl Transactions {
         now: Timestamp,
     ) {
         let slot = self.prepare_slots.allocate();
-        draft.put(&Key::new(Table::Prepare).with_integer(slot), &proposal.as_record());
+        let record_bytes =
+            draft.put(&Key::new(Table::Prepare).with_integer(slot), &proposal.as_record());
         self.ids_by_task.insert(task, id);
-        self.prepared.insert(id, PreparedTransaction::new(proposal, task, now, slot));
+        self.prepared.insert(id, PreparedTransaction::new(proposal, task, now, slot, record_bytes));
     }
 
     pub fn record_resolution(
