@@ -9,7 +9,9 @@
 | `3be0efc6` | 11,500 from 400000 | 410307: `recovery-timeout` |
 | `3be0efc6`, `--randomize` | 600000..605000 | 600664: a false `recovery-timeout`; 180 `inconclusive`, so 96.4% pass |
 | With the handover below | 4,250 from 700000 | 700587: `wrong-election` |
-| `8511718f`, with all fixes below | 800000..820000 | None |
+| `8511718f`, with the fixes of the next four sections | 800000..820000 | None |
+| `3c7e981c` | 21,000 from 1000000 | 1000375: notices lost after concurrent watches; 1015306: a false `wrong-membership` |
+| `01eba3db`, on 160 cores | 158,760 from 2000000, with 1,267,506 failovers | [Eleven violations](#a-million-failovers) |
 
 ## A repair that waited for itself
 
@@ -38,3 +40,27 @@ number of the old one, which the scheduler took for a stall. It now counts chunk
   lost decision, and now reduces the first to 4 steps in 5 s.
 - We suspected that a check on the agents omits the streams of added members. It finds them by listing the directory. But the test for that showed
   that reopening such a run restarted its rebuild, whose servers appended to the history. The extra records hid a deleted stream from the record count.
+
+## A million failovers
+
+The eleven violations had seven causes. In none did the service lose saved data within its fault model. Each fix has a test that fails without it.
+
+| Seeds | At fault | Cause |
+|---|---|---|
+| 2063972, 2064596, 2070461, 2079566, 2107535 | Service | A stale pre-vote request preceded each current one. The candidate counted its rejection, ignored the grant that followed, and stepped down. |
+| 2142280 | Service | Prepares of 16 KiB [exhausted the reserve](full-disks.md#large-prepares) of a full shard. |
+| 2009733, 2071721 | Service | An import counted a directory twice, as a parent and as a link target, and gave `E2BIG` for `EPERM`. |
+| 2030622 | Harness | Two shards exchanged "foreign" disks, so two replicas got their own disks of 70 ms before. A shard tolerates only one old disk. |
+| 2112642 | Checker | It measured a client's silence from the invocation of requests that a partition had delayed for over a minute. |
+| 2139770 | Harness | `batch_result_items = 4` limited a striped directory to 27 of 120 listings per second. It now applies only until a reader has waited 250 ms. |
+
+For the elections, the profile alone failed in 7 of the seeds 0..7000. The options were:
+
+| Option | Result |
+|---|---|
+| A nonce per term, or the request's term in the response | Rejected on paper: a voter can reject and later grant requests for the same term. |
+| A nonce per round | Rejected on paper: no pre-vote would succeed if a round trip exceeds the retry interval. |
+| A grant replaces a rejection, and rejections end no campaign (chosen) | None of the 7,000 seeds fails. Failover times are unchanged. |
+
+Five of 120 variants of seed 2142280 failed, and none does now. One showed a cycle between a snapshot transfer and a repair. In another, a learner never got its
+snapshot, while members reported up to 252% of their reserve as used. We take that for the same exhaustion, but did not trace the step that waited.
