@@ -25,7 +25,7 @@ fn read_campaign(name: &str, overrides: &[&str]) -> Campaign {
 fn simulation_campaigns_pass() {
     for name in ["simulation", "simulation-replays"] {
         let sweep =
-            run_seeds(&read_campaign(name, &[]), 0..40, &RunOptions::default(), |_| {}).unwrap();
+            run_seeds(&read_campaign(name, &[]), 0..50, &RunOptions::default(), |_| {}).unwrap();
         assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
         assert!(sweep.failover_count > 300 && sweep.operations.provisional_lost > 0, "{sweep}");
     }
