@@ -5,10 +5,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::common::{
-    BackgroundProcess, TestAgents, TestCluster, build_command, report_skipped_test, run_command,
+    BackgroundProcess, TestAgents, TestCluster, build_command, list_processes, report_skipped_test,
+    run_command, send_signal, wait_until,
 };
 
 fn list_addresses(cluster: &TestCluster) -> [Value; 3] {
@@ -177,4 +179,24 @@ fn cluster_and_backup_need_no_read_permission_on_their_parent_directory() {
         run_command(command.args(arguments.split(' ')).current_dir(parent.path()), 0);
     }
     set_mode(0o700);
+}
+
+#[test]
+fn up_succeeds_although_it_overtakes_the_disconnection_of_a_killed_one() {
+    let agents = TestAgents::start(3);
+    let arguments =
+        format!("cluster up --shards 1 --inventory {}", agents.inventory_path().display());
+    let clusters = [TestCluster::create(), TestCluster::create()];
+    // While this agent is paused, the first command owns a deployment on the others.
+    let paused_pid = list_processes(&agents.agent_path(2))[0];
+    send_signal(paused_pid, Signal::STOP);
+    let mut first = clusters[0].build_command(&arguments).spawn().unwrap();
+    wait_until("a deployment opens", || agents.agent_path(0).join("deployments").exists());
+    let mut second = clusters[1].build_command(&arguments).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    first.kill().unwrap();
+    first.wait().unwrap();
+    send_signal(paused_pid, Signal::CONT);
+    assert!(second.wait().unwrap().success());
+    clusters[1].run("fs mkdir /a");
 }

@@ -15,7 +15,7 @@ mod restore;
 mod resume;
 mod server;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
@@ -40,7 +40,8 @@ pub use self::machine::Machine;
 pub use self::monitor::fetch_status;
 pub use self::server::{ManagedServer, ProcessSlot};
 use crate::message::{
-    AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT,
+    AgentCall, AgentMessage, AgentRequest, ControlRequest, DeploymentId, HEARTBEAT_INTERVAL,
+    SILENCE_TIMEOUT,
 };
 use crate::{AgentError, ServerObservation};
 
@@ -50,6 +51,9 @@ const MAX_RUNNING_REQUESTS: usize = 1024;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A run with external faults ends if its controller stays disconnected for this long.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(300);
+/// The request of a repeated command can overtake the close of the killed command's connection. An
+/// `Open` therefore waits this long for the owner of another deployment to disconnect.
+const OWNER_CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct AgentConfig {
     /// Holds the secrets, and each deployment in a subdirectory.
@@ -113,6 +117,8 @@ pub struct Agent {
     notifications: Receiver<Notification>,
     running_request_count: usize,
     deployment: Option<ActiveDeployment>,
+    /// Each connection's `Open` that waits for [`OWNER_CLOSE_TIMEOUT`], with its deadline.
+    deferred_opens: BTreeMap<ConnectionId, (AgentCall, Timestamp)>,
     has_ended_deployment: bool,
     is_restart_requested: bool,
     /// The deployment is detached, but a full filesystem has refused its resume file so far.
@@ -160,6 +166,7 @@ impl Agent {
             notifications,
             running_request_count: 0,
             deployment: None,
+            deferred_opens: BTreeMap::new(),
             has_ended_deployment: false,
             is_restart_requested: false,
             lacks_resume_file: false,
@@ -178,7 +185,9 @@ impl Agent {
         let mut heartbeat_time = read_running_clock();
         loop {
             self.endpoint.wait(Some(heartbeat_time - read_running_clock()))?;
+            let poll_time = read_running_clock();
             self.handle_events();
+            self.resume_deferred_opens(poll_time);
             while let Ok(notification) = self.notifications.try_recv() {
                 self.handle_notification(notification);
             }
@@ -249,6 +258,10 @@ impl Agent {
                             let error = reject_request("this request needs the admin token");
                             self.send_reply(connection, call.call_id, Err(error));
                         }
+                        Ok(call) if self.is_blocked_by_owner(&call) => {
+                            let deadline = read_running_clock() + OWNER_CLOSE_TIMEOUT;
+                            self.deferred_opens.insert(connection, (call, deadline));
+                        }
                         Ok(call) => self.handle_call(connection, call),
                         Err(error) => {
                             self.endpoint.reject(connection, format!("invalid call: {error}"))
@@ -257,6 +270,7 @@ impl Agent {
                 }
                 Event::Closed { connection, .. } => {
                     self.connections.remove(&connection);
+                    self.deferred_opens.remove(&connection);
                     let Some(active) = &mut self.deployment else { continue };
                     if active.subscriber == Some(connection) {
                         (active.subscriber, active.disconnect_time) = (None, read_running_clock());
@@ -265,6 +279,22 @@ impl Agent {
                         self.end_deployment();
                     }
                 }
+            }
+        }
+    }
+
+    fn is_blocked_by_owner(&self, call: &AgentCall) -> bool {
+        matches!(call.request, AgentRequest::Control(ControlRequest::Open(_)))
+            && (self.deployment.as_ref())
+                .is_some_and(|active| active.id != call.deployment && active.owner.is_some())
+    }
+
+    fn resume_deferred_opens(&mut self, poll_time: Timestamp) {
+        for (connection, (call, deadline)) in std::mem::take(&mut self.deferred_opens) {
+            if poll_time < deadline && self.is_blocked_by_owner(&call) {
+                self.deferred_opens.insert(connection, (call, deadline));
+            } else {
+                self.handle_call(connection, call);
             }
         }
     }
