@@ -156,3 +156,22 @@ The servers gain 3 to 6 MiB after minute 20, and five of the six gain at most 0.
 operations from minute 20 on. A leak of that size would have added over 20 MiB in the fast run, which added 1 to 4. We take
 the drift for the allocator's high-water mark, but have not shown that. The controller's heap still grows by about 2 MiB an
 hour, mostly for the report's records.
+
+## The third series
+
+This series misses its target of 20 nightlies in a row, because [three of ten on 8 cores](flow-control.md#ten-more-vms) were `inconclusive` at 01eba3db.
+On 32 cores, seeds 9001 to 9010 passed at that commit, and 9041 to 9043 at 3dfb8c06. These also ran at 3dfb8c06, on 32 idle cores:
+
+| Test | Result |
+|---|---|
+| `smoke`, `full-coverage`, `backups`, `flush-window`, `fsync-freeze`, `maintenance`, `mixed-faults`, `dead-links`, `slow-leader`, `rename-storm` | Seeds 911 and 912 pass. |
+| `overload`, with 100,000 and 400,000 operations/s, because its own rates were only twice this host's peak | Seeds 911 and 912 pass. |
+| `machine-overload` | Seed 911 is `inconclusive`: 84% of the peak, and a recovery in 5.2 s. |
+
+At 01eba3db, `saturation` was `inconclusive` with seed 901, because it refused 2.5% of its load. The [long sweeps](long-sweeps.md) have their own page.
+
+**Operator commands.** Seed 113 of 200 failed once: a repeated `cluster up` reached an agent before the close of the killed one's connection, and was refused. A retry in the
+command would have needed a new error type on the wire, so the agent now holds such an `Open` for up to 3 s. All 200 seeds then passed.
+
+**Real power losses,** at 3c7e981c with 4 shards on 5 machines: 20 losses during 165,000 calls lost nothing, and neither did 9 during a drain and 40,000 calls. In a third run,
+links of 6 Mbit/s let the rebuilds make shards unavailable, and the writer's check did not complete. The shards recovered within 25 s of lifting that limit. `fsck` was clean each time.
