@@ -78,7 +78,7 @@ impl Operator<'_> {
     ) -> Result<(), AgentError> {
         let (mut min_count, mut progress_time) = (usize::MAX, read_running_clock());
         loop {
-            match count_remaining(&*self.deployment.refresh_state()?) {
+            match count_remaining(&*self.deployment.refresh_state_and_reconnect()?) {
                 0 => return Ok(()),
                 count if count < min_count => {
                     (min_count, progress_time) = (count, read_running_clock())
@@ -93,7 +93,6 @@ impl Operator<'_> {
                 _ => {}
             }
             std::thread::sleep(POLL_INTERVAL);
-            self.deployment.reconnect_failed_agents()?;
         }
     }
 

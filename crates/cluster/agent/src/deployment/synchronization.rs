@@ -26,9 +26,28 @@ impl Deployment {
 
     /// Merges the states of the agents that answer, and caches the result in the cluster directory.
     pub fn refresh_state(&self) -> Result<Arc<ClusterState>, AgentError> {
+        self.merge_agent_states().map(|_| self.get_state())
+    }
+
+    /// Like [`Self::refresh_state`], and opens new connections to the agents that did not answer,
+    /// since they may have restarted.
+    pub fn refresh_state_and_reconnect(&self) -> Result<Arc<ClusterState>, AgentError> {
+        let failed_agents = self.merge_agent_states()?;
+        let state = self.get_state();
+        failed_agents.into_iter().try_for_each(|agent| self.connect_agent(&state, agent))?;
+        Ok(state)
+    }
+
+    /// Returns the agents that did not answer.
+    fn merge_agent_states(&self) -> Result<Vec<usize>, AgentError> {
         let request = GetState { known_digest: self.get_state().compute_digest() };
-        for state in self.call_briefly(request).into_values().flatten().flatten() {
-            self.merge_state(&state)?;
+        let mut failed_agents = Vec::new();
+        for (agent, reply) in self.call_briefly(request) {
+            match reply {
+                Ok(Some(state)) => self.merge_state(&state)?,
+                Ok(None) => {}
+                Err(_) => failed_agents.push(agent),
+            }
         }
         // The directory of a monitor may be read-only, and one of release 0.1.0 awaits its upgrade.
         if self.config().cluster_id.is_some()
@@ -36,15 +55,7 @@ impl Deployment {
         {
             tracing::debug!(%error, "cannot cache the cluster state");
         }
-        Ok(self.get_state())
-    }
-
-    /// Opens new connections to the agents that do not answer, since they may have restarted.
-    pub fn reconnect_failed_agents(&self) -> Result<(), AgentError> {
-        let state = self.get_state();
-        let mut replies = self.call_briefly(GetState { known_digest: state.compute_digest() });
-        replies.retain(|_, reply| reply.is_err());
-        replies.into_keys().try_for_each(|agent| self.connect_agent(&state, agent))
+        Ok(failed_agents)
     }
 
     /// Applies an operator's change. It is stored here first, and the agents that miss it now learn
