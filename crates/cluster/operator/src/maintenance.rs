@@ -12,7 +12,7 @@ use crate::verification::verify_replicas;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Operator<'a> {
     pub deployment: &'a Deployment,
@@ -213,8 +213,16 @@ impl Operator<'_> {
 
     /// Returns whether `replica` reported success.
     pub(crate) fn try_request(&self, replica: ReplicaId, request: &AdminRequest) -> bool {
-        let replies = self.deployment.call_servers([replica], request, CALL_TIMEOUT);
-        replies.is_ok_and(|replies| replies.get(&replica) == Some(&AdminReply::Done))
+        self.call_replica(replica, request) == Some(AdminReply::Done)
+    }
+
+    /// Returns `None` if `replica` does not answer.
+    pub(crate) fn call_replica(
+        &self,
+        replica: ReplicaId,
+        request: &AdminRequest,
+    ) -> Option<AdminReply> {
+        self.deployment.call_servers([replica], request, CALL_TIMEOUT).ok()?.remove(&replica)
     }
 
     pub(crate) fn wait_until<T>(

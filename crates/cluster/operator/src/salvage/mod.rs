@@ -16,7 +16,6 @@ use self::copies::ShardCopies;
 pub use self::losses::Loss;
 use self::losses::LossSurvey;
 use crate::Operator;
-use crate::maintenance::CALL_TIMEOUT;
 use crate::status::find_leader;
 use crate::verification::verify_replicas;
 
@@ -109,8 +108,7 @@ impl Operator<'_> {
             for request in plan.build_discard_requests(keys).into_iter().map(AdminRequest::Salvage)
             {
                 self.wait_until(shard, &format!("{source} to discard a range"), |_| {
-                    let replies = self.deployment.call_servers([source], &request, CALL_TIMEOUT);
-                    match replies.ok()?.get(&source)? {
+                    match self.call_replica(source, &request)? {
                         AdminReply::Done => Some(Ok(())),
                         AdminReply::Salvage(SalvageReply::WatchEnded) => {
                             Some(Err(AgentError::Failed(format!(
