@@ -63,7 +63,7 @@ pub struct Exchanges {
     next_probe_times: BTreeMap<ReplicaId, Timestamp>,
     /// At most one for each parked request, and a vote and a wound for each prepared transaction.
     unanswered: BTreeMap<Exchange, Unanswered>,
-    fetch_windows: FetchWindows<(Dependency, Box<TransactionMessage>)>,
+    fetch_windows: FetchWindows<(Dependency, TransactionMessage)>,
 }
 
 /// Without a hint it tries the preferred leader, which otherwise answers with one. Trying every
@@ -131,9 +131,9 @@ impl Exchanges {
         dependency: Dependency,
         fetch: TransactionMessage,
     ) {
-        let (shard_count, fetch) = (host.config.shard_count, (dependency, Box::new(fetch)));
+        let (shard_count, fetch) = (host.config.shard_count, (dependency, fetch));
         if let Some((_, fetch)) = self.fetch_windows.admit_fetch(shard_count, shard, call, fetch) {
-            self.send_until_answered(host, Exchange::Request(request), shard, dependency, *fetch);
+            self.send_until_answered(host, Exchange::Request(request), shard, dependency, fetch);
         }
     }
 
@@ -145,7 +145,7 @@ impl Exchanges {
         while let Some((shard, request, (dependency, fetch))) =
             self.fetch_windows.pop_fetch(host.config.shard_count)
         {
-            self.send_until_answered(host, Exchange::Request(request), shard, dependency, *fetch);
+            self.send_until_answered(host, Exchange::Request(request), shard, dependency, fetch);
         }
     }
 
