@@ -202,7 +202,8 @@ impl Context {
     /// Also drops the held vote requests, whose answers would echo the old nonce and not count.
     pub fn renew_nonce(&mut self) {
         self.nonce = Nonce(self.random.next_u64());
-        self.held_messages.retain(|(.., it)| !matches!(it, ConsensusMessage::VoteRequest(_)));
+        self.held_messages
+            .retain(|(.., message)| !matches!(message, ConsensusMessage::VoteRequest(_)));
     }
 
     /// Withdraws all votes and acknowledgements of this process, as a restart would.

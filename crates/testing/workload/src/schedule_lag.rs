@@ -31,9 +31,9 @@ impl ScheduleLagMonitor {
 
 #[test]
 fn arrivals_are_dropped_only_if_a_great_lag_grows() {
-    for (lages_ms, expected) in [([100, 900], false), ([9000, 8000], false), ([1100, 1200], true)] {
+    for (lags_ms, expected) in [([100, 900], false), ([9000, 8000], false), ([1100, 1200], true)] {
         let mut monitor = ScheduleLagMonitor::default();
-        let [first, second] = lages_ms.map(Duration::from_millis);
+        let [first, second] = lags_ms.map(Duration::from_millis);
         assert!(!monitor.record_lag(Timestamp(0), first));
         assert_eq!(monitor.record_lag(Timestamp(0) + OBSERVATION_TIME, second), expected);
     }

@@ -206,9 +206,15 @@ fn send_remote_mkdirs(cluster: &mut Cluster, count: u64) {
     }
 }
 
+fn count_messages(cluster: &Cluster, is_counted: fn(&TransactionMessage) -> bool) -> usize {
+    let messages = cluster.transaction_messages.iter().map(|envelope| &envelope.message);
+    messages
+        .filter(|message| matches!(message, PeerMessage::Transaction(body) if is_counted(body)))
+        .count()
+}
+
 fn count_fetches(cluster: &Cluster) -> usize {
-    let is_fetch = |envelope: &&Envelope| matches!(&envelope.message, PeerMessage::Transaction(message) if matches!(**message, TransactionMessage::Fetch { .. }));
-    cluster.transaction_messages.iter().filter(is_fetch).count()
+    count_messages(cluster, |message| matches!(message, TransactionMessage::Fetch { .. }))
 }
 
 #[test]
@@ -241,7 +247,7 @@ fn an_iteration_resumes_every_request_whose_fetch_was_answered() {
         .filter(|answer| answer.to.shard == ShardId(0))
         .for_each(|envelope| cluster.deliver(envelope));
     cluster.step_shard(0);
-    let is_begin = |envelope: &&Envelope| matches!(&envelope.message, PeerMessage::Transaction(message) if matches!(**message, TransactionMessage::Begin(..)));
-    let begin_count = cluster.transaction_messages.iter().filter(is_begin).count() as u64;
+    let begin_count =
+        count_messages(&cluster, |message| matches!(message, TransactionMessage::Begin(..))) as u64;
     assert_eq!(cluster.get_status(0).in_doubt_count + begin_count, 1000);
 }
