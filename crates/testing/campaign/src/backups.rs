@@ -161,17 +161,8 @@ impl BackupSchedule {
             }
             BackupOutcome::Killed | BackupOutcome::Abandoned(_) => {}
             BackupOutcome::Unrestorable(error) => {
-                let rule = Rule::WrongRestore;
-                self.violation.get_or_insert(Violation {
-                    promise: rule.promise(),
-                    rule,
-                    message: format!("backup {number} cannot be restored: {error}"),
-                    time: now,
-                    shard: None,
-                    occurrence_count: 1,
-                    evidence: Vec::new(),
-                    crash: None,
-                });
+                let message = format!("backup {number} cannot be restored: {error}");
+                self.violation.get_or_insert(Violation::new(Rule::WrongRestore, now, message));
             }
         }
         self.schedule_next_backup(now);

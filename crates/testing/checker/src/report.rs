@@ -58,6 +58,22 @@ pub struct Violation {
     pub crash: Option<CrashSummary>,
 }
 
+impl Violation {
+    /// A single occurrence without a shard, evidence or a crash.
+    pub fn new(rule: Rule, time: Timestamp, message: String) -> Self {
+        Self {
+            promise: rule.promise(),
+            rule,
+            message,
+            time,
+            shard: None,
+            occurrence_count: 1,
+            evidence: Vec::new(),
+            crash: None,
+        }
+    }
+}
+
 /// One event of an explanation. With a `peer`, it is a message from `actor` to that peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {

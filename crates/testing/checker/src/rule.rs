@@ -197,14 +197,10 @@ impl Findings {
             evidence.sort_by_key(|step| step.time);
             evidence.dedup();
             Violation {
-                promise: rule.promise(),
-                rule,
-                message,
-                time,
                 shard: shard.into(),
                 occurrence_count: 0,
                 evidence,
-                crash: None,
+                ..Violation::new(rule, time, message)
             }
         });
         violation.occurrence_count += 1;

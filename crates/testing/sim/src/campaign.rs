@@ -88,16 +88,7 @@ fn build_failure_results(message: String) -> RunResults {
         return RunResults { errors: vec![message], ..Default::default() };
     }
     let mut results = RunResults::default();
-    results.schedule.violations.push(Violation {
-        promise: Rule::ServerExit.promise(),
-        rule: Rule::ServerExit,
-        message,
-        time: Default::default(),
-        shard: None,
-        occurrence_count: 1,
-        evidence: Vec::new(),
-        crash: None,
-    });
+    results.schedule.violations.push(Violation::new(Rule::ServerExit, Default::default(), message));
     results
 }
 

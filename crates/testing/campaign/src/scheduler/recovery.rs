@@ -117,14 +117,9 @@ impl Scheduler {
             text: replica.describe_status(),
         });
         self.report.violations.push(Violation {
-            promise: rule.promise(),
-            rule,
-            message,
-            time,
             shard: Some(shard),
-            occurrence_count: 1,
             evidence: evidence.collect(),
-            crash: None,
+            ..Violation::new(rule, time, message)
         });
     }
 }

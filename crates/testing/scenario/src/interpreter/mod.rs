@@ -160,17 +160,11 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         };
         let (path, row) = (self.case.path.display(), self.case.format_row());
         let first_index = self.executed_lines.len().saturating_sub(EXPLAINED_LINE_COUNT);
+        let message =
+            format!("{path}:{location}{row}\n    expected: {expected}\n    actual:   {actual}");
         self.violations.push(Violation {
-            promise: rule.promise(),
-            rule,
-            message: format!(
-                "{path}:{location}{row}\n    expected: {expected}\n    actual:   {actual}"
-            ),
-            time: self.driver.now(),
-            shard: None,
-            occurrence_count: 1,
             evidence: self.executed_lines[first_index..].to_vec(),
-            crash: None,
+            ..Violation::new(rule, self.driver.now(), message)
         });
         Ok(())
     }
