@@ -12,6 +12,8 @@ use serde_json::json;
 use super::common::{TestAgents, TestCluster};
 use super::machines::assert_fully_replicated;
 
+/// All but the first two have found a bug.
+const DEFAULT_SEEDS: [u64; 5] = [1, 2, 30, 113, 150];
 const COMMANDS_PER_SEED: usize = 6;
 const MAX_KILL_DELAY: Duration = Duration::from_millis(1500);
 
@@ -115,9 +117,11 @@ impl CommandSequence {
 
 #[test]
 fn killed_and_repeated_commands_leave_a_healthy_cluster() {
-    let seeds = std::env::var("FLUSHLINE_COMMAND_SEEDS").unwrap_or("1..3".into());
-    let (start, end) = seeds.split_once("..").expect("expected START..END");
-    for seed in start.parse().unwrap()..end.parse::<u64>().unwrap() {
+    let seeds = std::env::var("FLUSHLINE_COMMAND_SEEDS").map_or(DEFAULT_SEEDS.into(), |range| {
+        let (start, end) = range.split_once("..").expect("expected START..END");
+        Vec::from_iter(start.parse().unwrap()..end.parse::<u64>().unwrap())
+    });
+    for seed in seeds {
         eprintln!("seed {seed}");
         let mut sequence = CommandSequence {
             random: Random::new(seed),
