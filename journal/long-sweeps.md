@@ -43,7 +43,7 @@ number of the old one, which the scheduler took for a stall. It now counts chunk
 
 ## A million failovers
 
-The eleven violations had seven causes. In none did the service lose saved data within its fault model. Each fix has a test that fails without it.
+The eleven violations had six causes. In none did the service lose saved data within its fault model. Each fix has a test that fails without it.
 
 | Seeds | At fault | Cause |
 |---|---|---|
