@@ -123,6 +123,10 @@ impl Dataset {
         self.get_file_names(leaf).get_name(index)
     }
 
+    pub fn append_file_name(&self, leaf: &LeafDirectory, index: u64, buffer: &mut Vec<u8>) {
+        self.get_file_names(leaf).visit_names(index..index + 1, buffer, |_, _| {});
+    }
+
     pub(crate) fn count_directories(&self, shard: ShardId) -> u64 {
         if shard.0 >= self.shard_count {
             return 0;

@@ -16,7 +16,6 @@ use flushline_protocol::{
 use crate::paths::PathOperation;
 use crate::pool::Pool;
 use crate::random_calls::RandomCalls;
-use crate::sampling::sample_weighted;
 use crate::targets::{Directory, Entry, EntryKey, OwnedInode, Targets};
 use crate::workers::WorkerId;
 use crate::{MixOperation, PatternCounts};
@@ -109,8 +108,7 @@ impl Generator {
         if path_percent > 0.0 && self.targets.sample_percent(path_percent) {
             return submissions.push(self.build_path_operation());
         }
-        let mix = self.targets.config.mix_percent.iter().map(|(&kind, &percent)| (kind, percent));
-        let kind = sample_weighted(&mut self.targets.random, mix);
+        let kind = self.targets.sample_mix();
         let directory = self.targets.sample_directory();
         if kind == MixOperation::Rename && self.try_generate_pattern(directory, submissions) {
             return;
@@ -273,7 +271,7 @@ impl Generator {
             let key = targets.sample_contended_key(directory);
             (key.clone(), Effect::Entry(key))
         } else {
-            let key = targets.sample_file(directory).map(|entry| entry.key);
+            let key = targets.sample_file_key(directory);
             (key.unwrap_or_else(|| targets.create_unique_key(directory)), Effect::None)
         };
         let operation = Operation::Lookup { parent: key.parent.id, name: key.name };
@@ -283,9 +281,9 @@ impl Generator {
     /// Lists the first page, or the page after a random file.
     fn build_readdir(&mut self, directory: Directory) -> Submission {
         let is_continuation = self.targets.random.sample_bool(0.5);
-        let previous = is_continuation.then(|| self.targets.sample_file(directory)).flatten();
-        let (parent, after) = previous
-            .map_or((directory.inode, None), |entry| (entry.key.parent, Some(entry.key.name)));
+        let previous = is_continuation.then(|| self.targets.sample_file_key(directory)).flatten();
+        let (parent, after) =
+            previous.map_or((directory.inode, None), |key| (key.parent, Some(key.name)));
         Submission::new(
             parent.owner,
             Operation::Readdir { directory: parent.id, after, limit: READDIR_LIMIT },
@@ -302,12 +300,12 @@ impl Generator {
         let file = if is_change && directory.inode.id.is_striped() {
             let is_directory =
                 self.targets.sample_percent(self.targets.config.striped_change_percent);
-            if is_directory { None } else { Some(self.targets.sample_file(directory)?) }
+            if is_directory { None } else { Some(self.targets.sample_file_inode(directory)?) }
         } else {
             let is_file = self.targets.random.sample_bool(0.95);
-            is_file.then(|| self.targets.sample_file(directory)).flatten()
+            is_file.then(|| self.targets.sample_file_inode(directory)).flatten()
         };
-        let target = file.as_ref().map_or(directory.inode, |entry| entry.inode);
+        let target = file.unwrap_or(directory.inode);
         let (inode, random) = (target.id, &mut self.targets.random);
         let (operation, effect) = match kind {
             MixOperation::Setattr => {
@@ -369,7 +367,7 @@ impl Generator {
 
     fn build_link(&mut self, key: EntryKey) -> Option<Submission> {
         let directory = self.sample_second_directory(key.parent.id.shard());
-        let inode = self.targets.sample_file(directory)?.inode.id;
+        let inode = self.targets.sample_file_inode(directory)?.id;
         Some(Submission::new(
             key.parent.owner,
             Operation::Link { parent: key.parent.id, name: key.name, inode },

@@ -8,21 +8,31 @@ pub(crate) fn sample_exponential(random: &mut Random) -> f64 {
 }
 
 /// Returns one of `choices`, with a probability proportional to its weight.
-pub(crate) fn sample_weighted<T>(
+pub(crate) fn sample_weighted<T: Copy>(
     random: &mut Random,
-    choices: impl Iterator<Item = (T, f64)> + Clone,
+    choices: impl Iterator<Item = (T, f64)>,
 ) -> T {
-    let mut remainder =
-        random.sample_fraction() * choices.clone().map(|(_, weight)| weight).sum::<f64>();
-    let mut selected = None;
-    for (choice, weight) in choices.filter(|&(_, weight)| weight > 0.0) {
-        selected = Some(choice);
-        remainder -= weight;
-        if remainder < 0.0 {
-            break;
-        }
+    WeightedChoices::new(choices).sample_choice(random)
+}
+
+/// The choices with a positive weight, each with the sum of the weights up to its own.
+pub(crate) struct WeightedChoices<T>(Vec<(T, f64)>);
+
+impl<T: Copy> WeightedChoices<T> {
+    pub fn new(choices: impl Iterator<Item = (T, f64)>) -> Self {
+        let choices = choices.filter(|&(_, weight)| weight > 0.0);
+        Self(Vec::from_iter(choices.scan(0.0, |sum, (choice, weight)| {
+            *sum += weight;
+            Some((choice, *sum))
+        })))
     }
-    selected.expect("choices must contain a positive weight")
+
+    pub fn sample_choice(&self, random: &mut Random) -> T {
+        let ((_, total), others) = self.0.split_last().expect("a weight must be positive");
+        let point = random.sample_fraction() * total;
+        // Counting has no unpredictable branch.
+        self.0[others.iter().filter(|(_, sum)| *sum <= point).count()].0
+    }
 }
 
 /// An exact Zipf distribution in constant memory, by rejection-inversion: rank `k` owns the last
@@ -32,14 +42,22 @@ pub(crate) struct Zipf {
     exponent: f64,
     min_area: f64,
     max_area: f64,
+    /// A point at most this far below its rank is in that rank's area, whatever the rank.
+    squeeze_distance: f64,
 }
 
 impl Zipf {
     pub fn new(rank_count: u64, exponent: f64) -> Self {
-        let mut zipf =
-            Self { rank_count: rank_count as f64, exponent, min_area: 0.0, max_area: 0.0 };
+        let mut zipf = Self {
+            rank_count: rank_count as f64,
+            exponent,
+            min_area: 0.0,
+            max_area: 0.0,
+            squeeze_distance: 0.0,
+        };
         zipf.min_area = zipf.compute_area(1.5) - 1.0;
         zipf.max_area = zipf.compute_area(zipf.rank_count + 0.5);
+        zipf.squeeze_distance = 2.0 - zipf.invert_area(zipf.compute_area_before(2.0));
         zipf
     }
 
@@ -47,11 +65,16 @@ impl Zipf {
     pub fn sample_rank(&self, random: &mut Random) -> u64 {
         loop {
             let area = self.min_area + random.sample_fraction() * (self.max_area - self.min_area);
-            let rank = self.invert_area(area).round().clamp(1.0, self.rank_count);
-            if area >= self.compute_area(rank + 0.5) - libm::pow(rank, -self.exponent) {
+            let point = self.invert_area(area);
+            let rank = point.round().clamp(1.0, self.rank_count);
+            if rank - point <= self.squeeze_distance || area >= self.compute_area_before(rank) {
                 return rank as u64 - 1;
             }
         }
+    }
+
+    fn compute_area_before(&self, rank: f64) -> f64 {
+        self.compute_area(rank + 0.5) - libm::pow(rank, -self.exponent)
     }
 
     /// Integrates `x^-exponent` from 1 to `bound`.

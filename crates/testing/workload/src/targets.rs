@@ -14,9 +14,9 @@ use flushline_protocol::{FileKind, InodeId, Name, ShardId};
 use flushline_random::Random;
 
 use crate::pool::Pool;
-use crate::sampling::Zipf;
+use crate::sampling::{WeightedChoices, Zipf};
 use crate::stripes::SharedDirectory;
-use crate::{LoadConfig, LoadShare};
+use crate::{LoadConfig, LoadShare, MixOperation};
 
 const CONTENDED_NAMES: [&str; 2] = ["restart.lock", "latest.nc"];
 /// One in this many initial files may be renamed or removed.
@@ -83,6 +83,7 @@ pub(crate) struct Targets {
     pub shard_count: u64,
     pub shared_directory: SharedDirectory,
     dataset: Arc<Dataset>,
+    mix: WeightedChoices<MixOperation>,
     zipf: Zipf,
     /// The tracked files, directories and symlinks, by the shard of their entry.
     pools: Vec<[Pool<Entry>; 3]>,
@@ -90,6 +91,7 @@ pub(crate) struct Targets {
     added_leaves: Vec<Vec<OwnedInode>>,
     share: LoadShare,
     unique_name_count: u64,
+    name_buffer: Vec<u8>,
 }
 
 impl Targets {
@@ -104,6 +106,7 @@ impl Targets {
         let create_pool = |_| Pool::new(pool_capacity);
         Self {
             random: Random::new(seed),
+            mix: build_mix(&config),
             zipf: build_zipf(&config, &dataset),
             pools: (0..shard_count).map(|_| std::array::from_fn(create_pool)).collect(),
             config,
@@ -111,6 +114,7 @@ impl Targets {
             dataset,
             share,
             unique_name_count: 0,
+            name_buffer: Vec::new(),
             shared_directory: SharedDirectory::default(),
             added_leaves: Vec::new(),
         }
@@ -118,6 +122,7 @@ impl Targets {
 
     pub fn set_config(&mut self, config: &Arc<LoadConfig>) {
         if !Arc::ptr_eq(&self.config, config) {
+            self.mix = build_mix(config);
             self.zipf = build_zipf(config, &self.dataset);
             self.config = config.clone();
         }
@@ -135,6 +140,10 @@ impl Targets {
 
     pub fn sample_percent(&mut self, percent: f64) -> bool {
         self.random.sample_bool(percent / 100.0)
+    }
+
+    pub fn sample_mix(&mut self) -> MixOperation {
+        self.mix.sample_choice(&mut self.random)
     }
 
     pub fn sample_conflict(&mut self) -> bool {
@@ -183,9 +192,13 @@ impl Targets {
         if let Some(name) = self.sample_skewed_name(directory.inode.id, &suffix) {
             return EntryKey { parent: directory.inode, name };
         }
-        let model = self.sample_initial_file(directory, 1);
-        let stem = model.as_ref().map_or(&[][..], |entry| entry.key.name.as_bytes());
-        let name = [&stem[..stem.len().saturating_sub(suffix.len())], suffix.as_bytes()].concat();
+        let (model, name) = (self.sample_initial_index(directory, 1), &mut self.name_buffer);
+        name.clear();
+        if let Some((leaf, index)) = model {
+            self.dataset.append_file_name(&leaf, index, name);
+        }
+        name.truncate(name.len().saturating_sub(suffix.len()));
+        name.extend_from_slice(suffix.as_bytes());
         EntryKey { parent: directory.inode, name: Name::new(name).expect("the name is valid") }
     }
 
@@ -195,14 +208,27 @@ impl Targets {
     }
 
     /// Samples a file that probably exists, in `directory` or on its shard.
-    pub fn sample_file(&mut self, directory: Directory) -> Option<Entry> {
-        let is_tracked = directory.leaf.is_none() || self.sample_percent(TRACKED_ACCESS_PERCENT);
-        let tracked = is_tracked.then(|| self.sample_tracked(directory.shard(), FileKind::File));
-        tracked.flatten().or_else(|| self.sample_initial_file(directory, 1))
+    pub fn sample_file_key(&mut self, directory: Directory) -> Option<EntryKey> {
+        let tracked = self.sample_tracked_access(directory).map(|entry| entry.key.clone());
+        tracked.or_else(|| Some(self.sample_initial_file(directory, 1)?.key))
     }
 
-    pub fn sample_tracked(&mut self, shard: ShardId, kind: FileKind) -> Option<Entry> {
-        self.pools[usize::from(shard.0)][kind as usize].sample_element(&mut self.random).cloned()
+    /// Like [`Self::sample_file_key`], without the cost of a name.
+    pub fn sample_file_inode(&mut self, directory: Directory) -> Option<OwnedInode> {
+        self.sample_tracked_access(directory).map(|entry| entry.inode).or_else(|| {
+            let (leaf, index) = self.sample_initial_index(directory, 1)?;
+            Some(OwnedInode { id: leaf.get_file_id(index), ..directory.inode })
+        })
+    }
+
+    /// Returns `None` if the access should address an initial file.
+    fn sample_tracked_access(&mut self, directory: Directory) -> Option<&Entry> {
+        let is_tracked = directory.leaf.is_none() || self.sample_percent(TRACKED_ACCESS_PERCENT);
+        is_tracked.then(|| self.sample_tracked(directory.shard(), FileKind::File))?
+    }
+
+    pub fn sample_tracked(&mut self, shard: ShardId, kind: FileKind) -> Option<&Entry> {
+        self.pools[usize::from(shard.0)][kind as usize].sample_element(&mut self.random)
     }
 
     pub fn take_tracked(&mut self, shard: ShardId, kind: FileKind) -> Option<Entry> {
@@ -305,18 +331,30 @@ impl Targets {
     }
 
     /// Samples among the last files of each run of `interval` initial files.
-    fn sample_initial_file(&mut self, directory: Directory, interval: u64) -> Option<Entry> {
+    fn sample_initial_index(
+        &mut self,
+        directory: Directory,
+        interval: u64,
+    ) -> Option<(LeafDirectory, u64)> {
         let leaf = directory.leaf.filter(|leaf| leaf.file_count() >= interval)?;
-        let index = (self.random.sample_below(leaf.file_count() / interval) + 1) * interval - 1;
+        Some((leaf, (self.random.sample_below(leaf.file_count() / interval) + 1) * interval - 1))
+    }
+
+    fn sample_initial_file(&mut self, directory: Directory, interval: u64) -> Option<Entry> {
+        let (leaf, index) = self.sample_initial_index(directory, interval)?;
         Some(Entry {
             key: EntryKey {
                 parent: directory.inode,
                 name: self.dataset.get_file_name(&leaf, index),
             },
-            inode: OwnedInode { id: leaf.get_file_id(index), owner: leaf.owner() },
+            inode: OwnedInode { id: leaf.get_file_id(index), ..directory.inode },
             kind: FileKind::File,
         })
     }
+}
+
+fn build_mix(config: &LoadConfig) -> WeightedChoices<MixOperation> {
+    WeightedChoices::new(config.mix_percent.iter().map(|(&kind, &percent)| (kind, percent)))
 }
 
 fn build_zipf(config: &LoadConfig, dataset: &Dataset) -> Zipf {
