@@ -88,6 +88,13 @@ pub enum ClientEvent {
         id: RequestId,
         positions: Vec<LogPosition>,
     },
+    /// Stands for an `Invoked` and an immediate [`Completion::Refused`]. `shard` is the origin.
+    Refused {
+        id: RequestId,
+        kind: crate::OperationKind,
+        shard: crate::ShardId,
+        schedule_delay_ms: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -175,6 +175,19 @@ pub enum Operation {
 }
 
 impl OperationKind {
+    /// Whether the operation takes a log entry and a reply record, which it does even if it fails.
+    pub fn is_mutation(self) -> bool {
+        use OperationKind::*;
+        match self {
+            Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
+            | Statfs | Watch | Unwatch | Fsync | GetPermissions | Traverse | TraverseParent => {
+                false
+            }
+            Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
+            | Removexattr | Open | Close | GrantIds | Import => true,
+        }
+    }
+
     /// Whether it is a mutation other than those of handles and id ranges.
     pub fn changes_namespace(self) -> bool {
         use OperationKind::*;
@@ -200,17 +213,8 @@ impl Operation {
         self.into()
     }
 
-    /// Whether the operation takes a log entry and a reply record, which it does even if it fails.
     pub fn is_mutation(&self) -> bool {
-        use OperationKind::*;
-        match self.kind() {
-            Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
-            | Statfs | Watch | Unwatch | Fsync | GetPermissions | Traverse | TraverseParent => {
-                false
-            }
-            Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
-            | Removexattr | Open | Close | GrantIds | Import => true,
-        }
+        self.kind().is_mutation()
     }
 
     /// The `id` of a create, mkdir or symlink.

@@ -131,6 +131,22 @@ impl<T> ClientCore<T> {
         id
     }
 
+    /// If [`Self::submit`] would fail at once with [`QueueFull`](crate::Failure::QueueFull), this returns
+    /// the id of the refused call instead, without an output. It is for a caller that expects many refusals.
+    ///
+    /// # Panics
+    /// If the session `client` is not open.
+    pub fn refuse_if_full(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        operation: &Operation,
+    ) -> Option<RequestId> {
+        self.shared.advance_clock(now);
+        let session = self.sessions.get_mut(&client).expect("the session must be open");
+        session.refuse_if_full(&mut self.shared, operation)
+    }
+
     /// Starts an fsync of every operation of `client` that has returned provisionally.
     ///
     /// # Panics

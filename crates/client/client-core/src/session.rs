@@ -15,10 +15,11 @@
 
 mod fsync;
 mod leases;
+mod operation_table;
 mod resolve;
 mod transmit;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flushline_faults::Mutant;
@@ -31,6 +32,7 @@ use rustc_hash::FxHashMap;
 
 use self::fsync::Fsyncs;
 use self::leases::Leases;
+use self::operation_table::OperationTable;
 use self::transmit::RETRANSMIT_CHECK_INTERVAL;
 use crate::credits::CreditState;
 use crate::id_pool::choose_shard;
@@ -42,9 +44,7 @@ pub(crate) struct Session<T> {
     client: ClientId,
     group: ConnectionGroup,
     next_sequence: Sequence,
-    operations: BTreeMap<Sequence, Box<PendingOperation<T>>>,
-    /// Indexes `operations`. With this and `retransmissions`, a backlog makes no other work slower.
-    shard_sequences: BTreeSet<(ShardId, Sequence)>,
+    operations: OperationTable<PendingOperation<T>>,
     /// Has each operation with a `retry_time`, for that time or an earlier one, and outdated entries.
     retransmissions: Vec<(Timestamp, Sequence)>,
     windows: FxHashMap<ShardId, MutationWindow>,
@@ -173,8 +173,7 @@ impl<T> Session<T> {
             client,
             group,
             next_sequence: Sequence(1),
-            operations: BTreeMap::new(),
-            shard_sequences: BTreeSet::new(),
+            operations: OperationTable::new(),
             retransmissions: Vec::new(),
             windows: FxHashMap::default(),
             next_ordinal: 0,
@@ -217,7 +216,7 @@ impl<T> Session<T> {
             _ => durability,
         };
         let deadline = shared.now + shared.config.operation_timeout;
-        let operation = Box::new(PendingOperation {
+        let operation = PendingOperation {
             call,
             shard,
             durability,
@@ -237,9 +236,9 @@ impl<T> Session<T> {
             credit: CreditState::None,
             send_time: None,
             provisional: None,
-        });
+        };
         if let Some(failure) = rejection {
-            self.report_result(shared, id, *operation, Resolution::Failed(failure));
+            self.report_result(shared, id, operation, Resolution::Failed(failure));
             return id;
         }
         if is_mutation {
@@ -248,14 +247,22 @@ impl<T> Session<T> {
         }
         self.schedule_timer(shared, deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
         self.leases.handle_submission(&operation.call);
-        self.operations.insert(id.sequence, operation);
-        self.shard_sequences.insert((shard, id.sequence));
+        self.operations.insert(id.sequence, shard, operation);
         shared.add_operation(shard);
         self.start_operation(shared, id.sequence);
         if Mutant::PathTrustsOwnMkdir.is_active() {
             self.answer_from_own_mkdir(shared, id);
         }
         id
+    }
+
+    pub(crate) fn refuse_if_full(
+        &mut self,
+        shared: &mut Shared<T>,
+        operation: &Operation,
+    ) -> Option<RequestId> {
+        let rejection = self.find_rejection(shared, operation, true);
+        (rejection == Some(Failure::QueueFull)).then(|| self.allocate_id())
     }
 
     pub(crate) fn submit_internal(
@@ -339,9 +346,11 @@ impl<T> Session<T> {
 
     pub(crate) fn handle_timer(&mut self, shared: &mut Shared<T>) {
         self.timer = None;
-        let now = shared.now;
-        let expired = self.list_deadlines().take_while(|(_, deadline)| *deadline <= now);
-        for (sequence, _) in Vec::from_iter(expired) {
+        let (now, end) = (shared.now, self.next_sequence);
+        while self.find_first_deadline().is_some_and(|deadline| deadline <= now)
+            && self.first_unexpired < end
+        {
+            let sequence = self.first_unexpired;
             self.first_unexpired = Sequence(sequence.0 + 1);
             self.expire_operation(shared, sequence);
         }
@@ -357,9 +366,10 @@ impl<T> Session<T> {
         self.renew_leases(shared);
         if self.operations.is_empty() {
             self.retransmissions = Vec::new();
+            self.operations.release_memory();
         } else {
-            let deadlines = self.list_deadlines().map(|(_, deadline)| deadline);
-            self.schedule_timer(shared, deadlines.take(1).fold(self.next_retry_scan, Ord::min));
+            let deadline = self.find_first_deadline();
+            self.schedule_timer(shared, deadline.into_iter().fold(self.next_retry_scan, Ord::min));
         }
     }
 
@@ -377,7 +387,6 @@ impl<T> Session<T> {
     ) -> Option<Box<PendingOperation<T>>> {
         let mut operation = self.operations.remove(&sequence)?;
         operation.release_credit(shared, RequestId { client: self.client, sequence });
-        self.shard_sequences.remove(&(operation.shard, sequence));
         shared.remove_operation(operation.shard);
         Some(operation)
     }
@@ -396,15 +405,20 @@ impl<T> Session<T> {
         self.timer = Some(shared.schedule_timer(Timer::Session(self.client), self.timer, time));
     }
 
-    /// In ascending order, because all operations have the same timeout.
-    fn list_deadlines(&self) -> impl Iterator<Item = (Sequence, Timestamp)> {
-        let unexpired = self.operations.range(self.first_unexpired..);
-        unexpired.filter_map(|(sequence, operation)| Some((*sequence, operation.deadline?)))
+    /// Advances `first_unexpired` to a pending operation. Its deadline is the earliest, because all
+    /// operations have the same timeout.
+    fn find_first_deadline(&mut self) -> Option<Timestamp> {
+        while self.first_unexpired < self.next_sequence {
+            match self.operations.get(&self.first_unexpired).and_then(|pending| pending.deadline) {
+                None => self.first_unexpired.0 += 1,
+                deadline => return deadline,
+            }
+        }
+        None
     }
 
     fn find_operations(&self, predicate: impl Fn(&PendingOperation<T>) -> bool) -> Vec<Sequence> {
-        let matches = self.operations.iter().filter(|(_, operation)| predicate(operation));
-        matches.map(|(sequence, _)| *sequence).collect()
+        self.operations.find_sequences(|_, operation| predicate(operation))
     }
 
     fn find_rejection(
@@ -470,7 +484,8 @@ impl<T> Session<T> {
         let traverse = self.operations.get(&id.sequence).map(|pending| &pending.call.operation);
         let Some(Operation::Traverse { parent, name, .. }) = traverse else { return };
         let entry = (parent, name);
-        let reply = self.operations.values().find_map(|pending| {
+        let reply = self.find_operations(|_| true).iter().find_map(|sequence| {
+            let pending = self.operations.get(sequence)?;
             let ProvisionalReply { position, success, .. } = pending.provisional.as_deref()?;
             let (Operation::Mkdir { parent, name, .. }, &Success::Attributes(directory)) =
                 (&pending.call.operation, success)

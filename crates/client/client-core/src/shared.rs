@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ClientEvent, ClientId, ClientMessage, ClusterMap, InodeId, ReplicaId, RequestId, RunningClock,
-    ShardId, Timestamp,
+    ClientEvent, ClientId, ClientMessage, ClusterMap, InodeId, OutputQueue, ReplicaId, RequestId,
+    RunningClock, ShardId, Timestamp,
 };
 use flushline_random::Random;
 
@@ -45,7 +45,7 @@ pub(crate) struct Shared<T> {
     pub(crate) renews_leases: bool,
     pub(crate) schedule_delay: Duration,
     pub(crate) timers: BTreeSet<(Timestamp, Timer)>,
-    pub(crate) outputs: VecDeque<Output<T>>,
+    pub(crate) outputs: OutputQueue<Output<T>>,
     pub(crate) grant_events: VecDeque<GrantEvent>,
     /// The core sends their queued requests before it returns to the driver.
     pub(crate) sendable_shards: Vec<ShardId>,
@@ -66,7 +66,7 @@ impl<T> Shared<T> {
             schedule_delay: Duration::ZERO,
             timers: BTreeSet::new(),
             map_queries: MapQueries::default(),
-            outputs: VecDeque::new(),
+            outputs: OutputQueue::default(),
             grant_events: VecDeque::new(),
             sendable_shards: Vec::new(),
             random: Random::new(config.grant_client.0),

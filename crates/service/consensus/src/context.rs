@@ -1,12 +1,11 @@
 //! The state that all roles share, and the path of every outgoing message.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use flushline_faults::{CrashPoint, Limit, LimitName, Mutant};
 use flushline_protocol::{
-    Configuration, ConsensusMessage, Era, LogPosition, Membership, Nonce, ReplicaIndex, Term,
-    Timestamp,
+    Configuration, ConsensusMessage, Era, LogPosition, Membership, Nonce, OutputQueue,
+    ReplicaIndex, Term, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 
@@ -38,7 +37,7 @@ pub struct Context {
     pub random: Random,
     pub raft: RaftAdapter,
     pub read_rounds: ReadRounds,
-    pub outputs: VecDeque<NodeOutput>,
+    pub outputs: OutputQueue<NodeOutput>,
     /// False while the disk has neither entries nor records. Bulk-loaded records precede the log,
     /// so such a replica cannot catch up from the log alone.
     pub has_data: bool,
@@ -69,7 +68,7 @@ impl Context {
             random,
             raft: RaftAdapter::new(&config),
             read_rounds: ReadRounds::new(&config),
-            outputs: VecDeque::new(),
+            outputs: OutputQueue::default(),
             has_data: false,
             is_batching: false,
             erased_state: None,

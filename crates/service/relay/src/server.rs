@@ -1,13 +1,13 @@
 //! A server's three roles in the relay layer: source, relay and destination.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{
     BadLink, ClientEnvelope, ClientId, ClientMessage, ClusterMap, ConnectionId, Envelope,
-    EnvelopeKind, PeerMessage, RelayPath, RelayPayload, RelayToken, ReplicaId, ServerMessage,
-    Timestamp,
+    EnvelopeKind, OutputQueue, PeerMessage, RelayPath, RelayPayload, RelayToken, ReplicaId,
+    ServerMessage, Timestamp,
 };
 use flushline_random::derive_seed;
 
@@ -45,7 +45,7 @@ pub struct ServerRelay {
     combiner: ReadCombiner,
     link_status: LinkStatus,
     tick_time: Timestamp,
-    actions: VecDeque<RelayAction>,
+    actions: OutputQueue<RelayAction>,
 }
 
 impl ServerRelay {
@@ -66,7 +66,7 @@ impl ServerRelay {
             combiner: ReadCombiner::new(ClientId(derive_seed(seed, 0))),
             link_status: LinkStatus::default(),
             tick_time: now + TICK_INTERVAL,
-            actions: VecDeque::new(),
+            actions: OutputQueue::default(),
         }
     }
 

@@ -4,7 +4,6 @@
 //! contributes only witnesses that the checker verifies: log positions, the inode ids that it sends,
 //! and the requests that it issues by itself.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use flushline_client_core::{
@@ -12,10 +11,11 @@ use flushline_client_core::{
     is_placeholder,
 };
 use flushline_protocol::{
-    Call, ClientEvent, ClientId, ClientMessage, Completion, Durability, LogPosition, RequestId,
-    Success, Timestamp,
+    Call, ClientEvent, ClientId, ClientMessage, Completion, Durability, LogPosition, Operation,
+    OperationKind, OutputQueue, RequestId, Success, Timestamp,
 };
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 /// A [`ClientCore`] that emits [`Output::Record`] for every call and result.
 #[derive(derive_more::Deref, derive_more::DerefMut)]
@@ -24,24 +24,28 @@ pub struct RecordedCore<T> {
     #[deref]
     #[deref_mut]
     core: ClientCore<T>,
-    outputs: VecDeque<Output<T>>,
+    outputs: OutputQueue<Output<T>>,
     schedule_delay: Duration,
     /// The calls with placeholders that have not been sent, with the indexes of those among their new ids.
-    unassigned_calls: FxHashMap<RequestId, Vec<usize>>,
+    unassigned_calls: FxHashMap<RequestId, SmallVec<[usize; 2]>>,
     /// What the application was told of each unsettled mutation.
     provisional_results: FxHashMap<RequestId, Success>,
     error_position: LogPosition,
+    /// Enables [`Self::refuse_if_full`], which makes a refusal several times cheaper
+    /// (`journal/load-cost.md`). Leave it off if the calls will be replayed from their records.
+    pub has_compact_refusals: bool,
 }
 
 impl<T> RecordedCore<T> {
     pub fn new(config: Config) -> Self {
         Self {
             core: ClientCore::new(Config { is_recording: true, ..config }),
-            outputs: VecDeque::new(),
+            outputs: OutputQueue::default(),
             schedule_delay: Duration::ZERO,
             unassigned_calls: FxHashMap::default(),
             provisional_results: FxHashMap::default(),
             error_position: LogPosition::default(),
+            has_compact_refusals: false,
         }
     }
 
@@ -74,7 +78,7 @@ impl<T> RecordedCore<T> {
         self.drain_core();
         let id = self.core.submit(now, client, call.clone(), durability, context);
         let new_ids = call.operation.iter_new_ids_mut().enumerate();
-        let indexes = Vec::from_iter(
+        let indexes = SmallVec::from_iter(
             new_ids.filter_map(|(index, inode)| is_placeholder(*inode).then_some(index)),
         );
         if !indexes.is_empty() {
@@ -83,6 +87,28 @@ impl<T> RecordedCore<T> {
         let schedule_delay = self.schedule_delay;
         self.record_event(ClientEvent::Invoked { id, call, durability, schedule_delay });
         id
+    }
+
+    /// Like [`ClientCore::refuse_if_full`]. After `None`, [`Self::submit`] may still be refused.
+    pub fn refuse_if_full(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        operation: &Operation,
+    ) -> Option<RequestId> {
+        let kind = operation.kind();
+        // The checker follows a subscription from its invocations.
+        if !self.has_compact_refusals
+            || matches!(kind, OperationKind::Watch | OperationKind::Unwatch)
+        {
+            return None;
+        }
+        let id = self.core.refuse_if_full(now, client, operation)?;
+        let (shard, schedule_delay_ms) =
+            (operation.origin_shard(), self.schedule_delay.as_millis() as u32);
+        self.drain_core();
+        self.record_event(ClientEvent::Refused { id, kind, shard, schedule_delay_ms });
+        Some(id)
     }
 
     pub fn submit_fsync(&mut self, now: Timestamp, client: ClientId, context: T) -> RequestId {

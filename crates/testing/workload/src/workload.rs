@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_client_core::{Config, ConnectionGroup, Failure, Output, WatchEvent};
+use flushline_client_core::{Config, ConnectionGroup, Failure, Output, Response, WatchEvent};
 use flushline_dataset::Dataset;
 use flushline_protocol::{
-    Call, ClientId, Durability, FileKind, FileTime, Operation, ShardId, Timestamp,
+    Call, ClientId, Durability, FileKind, FileTime, Operation, RequestId, ShardId, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use serde::{Deserialize, Serialize};
@@ -335,25 +335,8 @@ impl Workload {
             } => {
                 self.resolutions.handle_result(now, id, step, result);
             }
-            Output::Returned { id, mut context, result } => {
-                if let (Some(operation), Ok(response)) = (context.path_mutation.take(), &result) {
-                    self.resolutions.cache.apply_mutation(*operation, response);
-                }
-                let result = result.map(|response| response.success);
-                self.counts.returned += 1;
-                self.count_result(now, &context, result.as_ref().err().copied());
-                match result {
-                    Err(Failure::Evicted) => self.evicted_clients.push(id.client),
-                    Err(_) if context.is_watch => {
-                        self.unsubscribed_watchers.push(id.client);
-                        self.subscription_time = now + RETRY_DELAY;
-                    }
-                    _ => {}
-                }
-                match context.effect {
-                    Effect::Job(worker) => self.workers.apply_result(now, worker, result),
-                    effect => self.generator.apply_result(id, effect, result),
-                }
+            Output::Returned { id, context, result } => {
+                self.handle_result(now, id, context, result)
             }
             Output::FsyncReturned { context, unsaved, .. } => {
                 self.counts.returned += 1;
@@ -363,6 +346,33 @@ impl Workload {
                 self.unsubscribed_watchers.push(client)
             }
             _ => {}
+        }
+    }
+
+    fn handle_result(
+        &mut self,
+        now: Timestamp,
+        id: RequestId,
+        mut context: Context,
+        result: Result<Response, Failure>,
+    ) {
+        if let (Some(operation), Ok(response)) = (context.path_mutation.take(), &result) {
+            self.resolutions.cache.apply_mutation(*operation, response);
+        }
+        let result = result.map(|response| response.success);
+        self.counts.returned += 1;
+        self.count_result(now, &context, result.as_ref().err().copied());
+        match result {
+            Err(Failure::Evicted) => self.evicted_clients.push(id.client),
+            Err(_) if context.is_watch => {
+                self.unsubscribed_watchers.push(id.client);
+                self.subscription_time = now + RETRY_DELAY;
+            }
+            _ => {}
+        }
+        match context.effect {
+            Effect::Job(worker) => self.workers.apply_result(now, worker, result),
+            effect => self.generator.apply_result(id, effect, result),
         }
     }
 
@@ -531,6 +541,8 @@ impl Workload {
             );
         } else if matches!(operation, Operation::Fsync { .. }) {
             core.submit_fsync(now, client, context);
+        } else if let Some(id) = core.refuse_if_full(now, client, &operation) {
+            self.handle_result(now, id, context, Err(Failure::QueueFull));
         } else {
             let call = Call { caller, time: self.read_wall_clock(now, client), operation };
             core.submit(now, client, call, durability, context);

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_client_core::Config;
+use flushline_client_core::{Config, Output};
 use flushline_dataset::{Dataset, NamespaceConfig};
-use flushline_protocol::{FileTime, Timestamp};
+use flushline_protocol::{ClientEvent, Completion, FileTime, Timestamp};
 use flushline_workload::*;
 
 struct Fixture {
@@ -131,4 +131,37 @@ fn validation_names_the_phase() {
     let mix_percent = Some([(MixOperation::Create, 90.0)].into());
     let phases = [build_phase(1.0, 1.0), PhaseConfig { mix_percent, ..build_phase(1.0, 1.0) }];
     assert_eq!(LoadConfig::default().validate(&phases, 1).unwrap_err().key, "phases.1.mix_percent");
+}
+
+#[test]
+fn compact_refusals_match_the_full_records() {
+    let mix_percent = [(MixOperation::Lookup, 50.0), (MixOperation::Create, 50.0)].into();
+    let config = LoadConfig { mix_percent, ..LoadConfig::default() };
+    let [full, compact] = [false, true].map(|is_compact| {
+        let mut fixture = Fixture::new(&config, &[], LoadShare::WHOLE);
+        let client_config = fixture.workload.build_client_config(3);
+        fixture.core = RecordedCore::new(Config { max_pending_operations: 100, ..client_config });
+        fixture.core.has_compact_refusals = is_compact;
+        fixture.workload.open_sessions(Timestamp(0), &mut fixture.core);
+        fixture.advance_until(1.0);
+        let (mut refusals, mut last_invocation) = (Vec::new(), None);
+        while let Some(output) = fixture.core.poll_output() {
+            match output {
+                Output::Record(ClientEvent::Invoked { id, call, .. }) => {
+                    last_invocation =
+                        Some((id, call.operation.kind(), call.operation.origin_shard()));
+                }
+                Output::Record(ClientEvent::Completed {
+                    completion: Completion::Refused, ..
+                }) if !is_compact => refusals.extend(last_invocation),
+                Output::Record(ClientEvent::Refused { id, kind, shard, .. }) if is_compact => {
+                    refusals.push((id, kind, shard))
+                }
+                output => fixture.workload.handle_output(Timestamp(0), output),
+            }
+        }
+        assert!(refusals.len() > 500, "{} refusals", refusals.len());
+        (refusals, fixture.workload.counts())
+    });
+    assert_eq!(full, compact);
 }

@@ -254,9 +254,10 @@ impl<T> Session<T> {
     /// Transfers the subscriptions of `directory` to a pending watch of the application, and returns
     /// whether there is one. That watch can still succeed, so another's failure must not remove them.
     fn transfer_subscriptions(&mut self, directory: InodeId) -> bool {
-        let Some(watch) = self.operations.values().find(|pending| {
+        let watches = self.find_operations(|pending| {
             !pending.is_internal() && pending.call.operation == Operation::Watch { directory }
-        }) else {
+        });
+        let Some(watch) = watches.first().and_then(|sequence| self.operations.get(sequence)) else {
             return false;
         };
         for stripe in directory.iter_stripes() {

@@ -118,7 +118,7 @@ impl<T> Session<T> {
             context: operation.context.take(),
             deadline: operation.deadline.take(),
             provisional: operation.provisional.clone(),
-            ..**operation
+            ..*operation
         };
         self.settle_operation(shared, sequence, expired, Resolution::Failed(failure));
     }

@@ -195,9 +195,7 @@ impl<T> Session<T> {
             return;
         }
         self.replay_mutations(shared, shard);
-        let sequences =
-            self.shard_sequences.range((shard, Sequence(0))..=(shard, Sequence(u64::MAX)));
-        for (_, sequence) in Vec::from_iter(sequences.copied()) {
+        for sequence in self.operations.find_sequences(|origin, _| origin == shard) {
             let operation = self.operations.get_mut(&sequence).expect("it was just found");
             if operation.needs_credit() && operation.is_sendable() {
                 let entry = operation.to_queue_entry(RequestId { client: self.client, sequence });

@@ -2,10 +2,10 @@
 //!
 //! Disk requests and messages share one ordered stream, so a freeze cuts both at the same point.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use flushline_faults::CrashPoint;
-use flushline_protocol::{Proposal, ServerEvent, ShardId};
+use flushline_protocol::{OutputQueue, Proposal, ServerEvent, ShardId};
 
 use crate::Output;
 
@@ -17,7 +17,7 @@ pub struct CrashScope {
 
 #[derive(Default)]
 pub struct Outbox {
-    ready: VecDeque<Output>,
+    ready: OutputQueue<Output>,
     /// Present while frozen: the outputs that follow the cut. A thaw releases them.
     withheld: Option<Vec<Output>>,
     armed_crash_points: Vec<CrashPoint>,
@@ -39,10 +39,6 @@ impl Outbox {
     }
 
     pub fn pop(&mut self) -> Option<Output> {
-        if self.ready.is_empty() {
-            // Restarts the ring at its beginning, which is still in the CPU cache.
-            self.ready.clear();
-        }
         self.ready.pop_front()
     }
 

@@ -1,14 +1,12 @@
 //! The output queue of a server. It derives the history and the counters from the messages
 //! themselves, so the replica cannot send anything unrecorded.
 
-use std::collections::VecDeque;
-
 use flushline_device::IoCommand;
 use flushline_faults::Mutant;
 use flushline_namespace::value::decode_child;
 use flushline_protocol::{
-    Fact, Object, PeerMessage, Received, RecordKey, Refusal, Sent, ServerCounters, ServerEvent,
-    ServerMessage, TransactionMessage, codec,
+    Fact, Object, OutputQueue, PeerMessage, Received, RecordKey, Refusal, Sent, ServerCounters,
+    ServerEvent, ServerMessage, TransactionMessage, codec,
 };
 
 use crate::Output;
@@ -17,7 +15,7 @@ use crate::Output;
 pub struct Recorder {
     pub counters: ServerCounters,
     emits_events: bool,
-    outputs: VecDeque<Output>,
+    outputs: OutputQueue<Output>,
     /// As of the end of `outputs`.
     is_frozen: bool,
     is_relaying_recorded: bool,

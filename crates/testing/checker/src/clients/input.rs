@@ -125,6 +125,7 @@ pub(crate) enum ClientInput {
     Provisional { id: RequestId, result: Box<ProvisionalResult> },
     Completed { id: RequestId, summary: CompletionSummary, completion: Box<Completion> },
     FsyncInvoked(Invocation),
+    Refused(Invocation),
     FsyncCompleted { id: RequestId, unsaved: Vec<Sequence> },
     NoticeReceived(Box<Notice>),
     Died(ClientId),
@@ -161,6 +162,12 @@ impl ClientInput {
             ClientEvent::FsyncInvoked { id, schedule_delay } => {
                 let fsync = Operation::Fsync { shard: ShardId(0) };
                 Self::FsyncInvoked(Invocation::new(id, &fsync, time, schedule_delay))
+            }
+            ClientEvent::Refused { id, kind, shard, schedule_delay_ms } => {
+                let delay = Duration::from_millis(schedule_delay_ms.into());
+                let on_shard = Invocation::new(id, &Operation::Statfs { shard }, time, delay);
+                let (is_mutation, version) = (kind.is_mutation(), *version);
+                Self::Refused(Invocation { kind, is_mutation, version, ..on_shard })
             }
             ClientEvent::FsyncCompleted { id, unsaved } => Self::FsyncCompleted { id, unsaved },
             ClientEvent::NoticeReceived(notice) => Self::NoticeReceived(notice.into()),

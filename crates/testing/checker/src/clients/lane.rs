@@ -115,8 +115,9 @@ impl Lane {
         merge_batches(&mut std::mem::take(&mut self.batches), |time, input| {
             self.event_count += 1;
             let now = Moment { number: self.event_count, time };
-            if let ClientInput::Invoked { invocation, .. } | ClientInput::FsyncInvoked(invocation) =
-                input
+            if let ClientInput::Invoked { invocation, .. }
+            | ClientInput::FsyncInvoked(invocation)
+            | ClientInput::Refused(invocation) = input
             {
                 if self.pending.contains_key(&invocation.id) {
                     return self.report_unmatched(invocation.id);
@@ -127,6 +128,8 @@ impl Lane {
                     Session::default()
                 });
             }
+            // The completion of a refusal takes the next number.
+            self.event_count += u64::from(matches!(input, ClientInput::Refused(_)));
             self.inputs.push_back((now, input));
         });
     }
@@ -187,6 +190,11 @@ impl Lane {
             }
             ClientInput::FsyncInvoked(invocation) => {
                 self.start_operation(time, invocation);
+            }
+            ClientInput::Refused(invocation) => {
+                self.start_operation(time, invocation);
+                let next = Moment { number: now.number + 1, time };
+                self.complete_operation(next, invocation.id, CompletionSummary::Refused, faults);
             }
             ClientInput::FsyncCompleted { id, unsaved } => {
                 if self.complete_fsync(time, id, &unsaved, faults).is_none() {

@@ -119,6 +119,7 @@ impl LoadRunner {
             // A clone of `cluster` would share its TLS session tickets.
             let mut driver = Driver::with_host(client_config, Cluster::load(directory.path())?)?;
             workload.open_sessions(read_clock(), driver.core_mut());
+            driver.core_mut().has_compact_refusals = true;
             shares.push(ShareRunner { workload, driver });
         }
         let drivers = shares.iter().map(|share| &share.driver);

@@ -1,13 +1,17 @@
 //! The release of idle sessions, which follows the clock of the leader.
 
 use flushline_history::EntryLabel;
-use flushline_protocol::{ClientId, Errno, Received, SESSION_RELEASE_TIMEOUT};
+use flushline_protocol::{
+    ClientEvent, ClientId, Errno, OperationKind, Received, RequestId, SESSION_RELEASE_TIMEOUT,
+    Sequence,
+};
 
 use crate::builder::{FOLLOWER, History, LEADER};
 use crate::namespace::*;
 
 super::define_scenarios! {
     UnjustifiedRefusal: refuse_without_backlog,
+    UnjustifiedRefusal: refuse_in_one_record_without_backlog,
     UnjustifiedEviction: release_after_short_clock_jump,
     UnjustifiedEviction: release_after_clock_jump_of_follower,
 }
@@ -27,6 +31,21 @@ fn release_after_clock_jump_of_follower(history: &mut History, is_faulty: bool) 
 }
 
 fn refuse_without_backlog(history: &mut History, is_faulty: bool) {
+    refuse_near_mutation(history, is_faulty, |history| {
+        let id = history.invoke_sync(build_lookup(A, "f"));
+        history.complete_operation(id, flushline_history::Completion::NotSent);
+    });
+}
+
+fn refuse_in_one_record_without_backlog(history: &mut History, is_faulty: bool) {
+    refuse_near_mutation(history, is_faulty, |history| {
+        let (id, kind) =
+            (RequestId { client: ClientId(1), sequence: Sequence(1000) }, OperationKind::Lookup);
+        history.record_client(ClientEvent::Refused { id, kind, shard: S0, schedule_delay_ms: 0 });
+    });
+}
+
+fn refuse_near_mutation(history: &mut History, is_faulty: bool, record_refusal: fn(&mut History)) {
     history.run_read(build_lookup(A, "g"), Err(Errno::ENOENT));
     let (id, position) = history.execute_mutation(build_unlink(A, "f"));
     history.commit_log(S0);
@@ -34,8 +53,7 @@ fn refuse_without_backlog(history: &mut History, is_faulty: bool) {
         history.send_reply(id, position, REMOVED);
     }
     history.drain_pipeline();
-    let refused = history.invoke_sync(build_lookup(A, "f"));
-    history.complete_operation(refused, flushline_history::Completion::NotSent);
+    record_refusal(history);
     if !is_faulty {
         history.send_reply(id, position, REMOVED);
     }
