@@ -2,12 +2,15 @@
 
 use flushline_agent::AgentError;
 use flushline_campaign::Campaign;
+use flushline_relay::RelayConfig;
 use flushline_testbed::{LoadProcessConfig, Testbed};
 use flushline_workload::{ConnectionMode, LoadRequest, LoadShare, LoadStatus};
 use rayon::prelude::*;
 
 /// Leaves a process the spare CPU time to catch up after a failover.
 const MAX_PER_CLIENT_OPS_PER_S: f64 = 15_000.0;
+/// Through relays, the clients of a process share their connections and packets.
+const MAX_RELAYED_OPS_PER_S: f64 = 30_000.0;
 const MAX_SHARED_OPS_PER_S: f64 = 80_000.0;
 const MAX_ISOLATED_OPS_PER_S: f64 = 5000.0;
 /// Each isolated client makes a handshake with each restarted server, and a process has one thread.
@@ -64,7 +67,10 @@ pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_
             let client_descriptor_count = 1 + (3 * shard_count).div_ceil(2);
             let client_limit =
                 descriptor_count.saturating_sub(replica_count) / client_descriptor_count;
-            (MAX_PER_CLIENT_OPS_PER_S, client_limit.max(1))
+            let is_relayed = RelayConfig::default().is_grouped(campaign.cluster.shards);
+            let max_rate =
+                if is_relayed { MAX_RELAYED_OPS_PER_S } else { MAX_PER_CLIENT_OPS_PER_S };
+            (max_rate, client_limit.max(1))
         }
         ConnectionMode::Isolated => {
             let client_limit =
@@ -97,6 +103,9 @@ mod tests {
         assert_eq!(count_load_processes(&campaign, 1, 10_000), 11);
         assert_eq!(count_load_processes(&campaign, 1, 1 << 20), 6);
         assert_eq!(count_load_processes(&campaign, 4, 1 << 20), 8);
+        let mut relayed = campaign.clone();
+        relayed.cluster.shards = 48;
+        assert_eq!(count_load_processes(&relayed, 1, 1 << 20), 3);
         campaign.load.connections = ConnectionMode::Isolated;
         assert_eq!(count_load_processes(&campaign, 16, 1 << 20), 48);
         campaign.load.clients = 2;
