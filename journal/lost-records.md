@@ -66,6 +66,21 @@ replica with wrong records trusts no newer write either.
 | Look for later writes in the log | A busy shard truncates its log during the plan. |
 | The source records the written keys from before the read, and skips their replacements | The set is in memory and bounded, so a restart or a million keys make the operator repeat the command. |
 
+All those tests crashed one store. `discard_crashes.rs` runs three, stalls the peers' checkpoints, and cuts all power after each step of
+the source. In a second pass the source restarts first and repairs from a peer. With damaged blocks on all three, 9 of 397 records remained,
+namely those outside the range. A peer that has copied the range distrusts it until its checkpoint, and the source's copy was not safe either:
+
+| Cause | Fix |
+|---|---|
+| The checkpoint of a page was durable, but its manifest still listed the whole range as wrong. | That manifest trusts the page. |
+| A restarted source repaired its block from a peer in the ordinary way, so for a moment every manifest distrusted the range. | The manifest lists an interrupted discard as a range that lacks records. With a damaged block, such a range waits for its checkpoints. |
+| A range took the worst kind of those that it overlapped, so one wrong record hid all survivors of a block. | A range lists its wrong parts. |
+| Until the next checkpoint, only memory knew that records were wrong. A restarted source served them, and the peers replaced their survivors. | The report commits a manifest. |
+| A plan has no replacement for what the source could read. A source that could read less by then discarded those records. | Every step needs the watch, which a restart and further damage end. |
+
+The manifest's format is unchanged. We rejected two other fixes on paper. If every repair waits for its checkpoint, a full disk deadlocks. If the
+source serves nothing before its whole range is durable, two sources of interrupted commands can wait for each other.
+
 `fsck --repair` refused directories with two names and cycles, which a rollback of one shard leaves after a rename. It now removes
 such entries, but only once no other correction remains: a stale parent pointer can show a cycle that the entries do not have.
 

@@ -44,7 +44,8 @@ pub enum SalvageReply {
     Survivors(SurvivorPage),
     Appended(LogPosition),
     WatchStarted(LogPosition),
-    /// The replica does not know the writes since `watch_start`, so it stores no replacement.
+    /// The replica does not know the writes since `watch_start`, or has found further damage since. It
+    /// discards nothing.
     WatchEnded,
 }
 

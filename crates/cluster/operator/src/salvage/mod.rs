@@ -112,8 +112,9 @@ impl Operator<'_> {
                         AdminReply::Done => Some(Ok(())),
                         AdminReply::Salvage(SalvageReply::WatchEnded) => {
                             Some(Err(AgentError::Failed(format!(
-                                "{source} no longer knows which records were written since the \
-                                 command began; repeat it, with fewer concurrent writes if this recurs"
+                                "{source} has restarted, found further damage or applied too many \
+                                 writes since the command began; repeat it, with fewer concurrent \
+                                 writes if this recurs"
                             ))))
                         }
                         _ => None,

@@ -11,11 +11,13 @@
 //! 3. After the last page, the tree drops the damaged blocks. Until a checkpoint holds the
 //!    corrections, every manifest lists the range as suspect, so after a crash it is repaired again
 //!    before it is read. Waiting for that checkpoint instead could deadlock on a full disk. A discard
-//!    does wait, after each page, because no peer could repeat its repair.
+//!    does wait, after each page, because no peer could repeat its repair. The manifest of that
+//!    checkpoint trusts the page's records, and so does every later one.
 //!
 //! Blocks with overlapping ranges are repaired and dropped together: dropping only a
 //! newer one could expose an outdated record if the older one became readable again.
 
+mod damaged_range;
 mod discard;
 mod survivors;
 
@@ -26,6 +28,7 @@ use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{KeyBound, KeyRange, Lsn, RangeContent, RangeRequest};
 use rustc_hash::FxHashSet;
 
+use self::damaged_range::{DamagedRange, decode_suspect_ranges, encode_suspect_ranges};
 pub use self::discard::DiscardProgress;
 use self::discard::WriteWatch;
 pub use self::survivors::SurvivorFilter;
@@ -44,8 +47,6 @@ const MAX_STEP_RECORDS: Limit<usize> = Limit::new(LimitName::StepRecords, 4096);
 const MAX_MALFORMED_RECORDS: usize = 1 << 16;
 /// A range with this many pending parts is not split again.
 const MAX_PENDING_PARTS: usize = 64;
-/// In `Manifest::suspect_ranges`, this empty range precedes those that only lack records.
-const SEPARATOR: KeyRange = KeyRange { start: Vec::new(), end: KeyBound::Before(Vec::new()) };
 
 #[derive(Default)]
 pub struct Repairs {
@@ -56,7 +57,7 @@ pub struct Repairs {
     fetch: Option<Fetch>,
     write_watch: Option<WriteWatch>,
     /// Repaired ranges, each with the `Tree::checkpointed_count` that covers its corrections.
-    unsaved_ranges: Vec<(KeyRange, u64)>,
+    unsaved_ranges: Vec<(DamagedRange, u64)>,
     /// The corrections since the last checkpoint that a repair requested.
     correction_bytes: u64,
     /// Comparisons wait for this `Tree::checkpointed_count`, which bounds their memory.
@@ -71,27 +72,6 @@ pub struct Repairs {
     pub repaired_count: u64,
 }
 
-struct DamagedRange {
-    keys: KeyRange,
-    blocks: Vec<BlockReport>,
-    kind: DamageKind,
-    /// The parts of `keys` that are not compared yet. Never empty.
-    pending: VecDeque<KeyRange>,
-    /// Whether a part was compared with the store's own survivors.
-    is_discarded: bool,
-}
-
-/// Each kind includes those before it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum DamageKind {
-    /// Only the reads that reach a damaged block wait.
-    Blocks,
-    /// The records are correct, but incomplete. Scans wait, and so do lookups that find nothing.
-    MissingRecords,
-    /// Records with valid checksums may be wrong, so every read waits.
-    WrongRecords,
-}
-
 struct Fetch {
     request: RangeRequest,
     /// The keys of the range that entries above `request.min_lsn` have written.
@@ -104,7 +84,7 @@ struct Page {
     keys: KeyRange,
     lsn: Lsn,
     records: VecDeque<(Vec<u8>, Vec<u8>)>,
-    /// A page of a discarded range stays pending until a durable checkpoint holds its corrections.
+    /// Whether the page is compared. See [`DamagedRange::requires_durable_pages`].
     awaits_checkpoint: bool,
 }
 
@@ -124,25 +104,16 @@ impl Repairs {
 
     /// Returns the damage that no checksum of the tree's runs reveals, for the manifest.
     pub fn encode_suspect_ranges(&self) -> Vec<KeyRange> {
-        let unsaved = self.unsaved_ranges.iter().map(|(keys, _)| keys);
-        let mut missing = self.iter_ranges_of(DamageKind::MissingRecords).peekable();
-        let separator = missing.peek().map(|_| SEPARATOR);
-        let wrong = self.iter_ranges_of(DamageKind::WrongRecords).chain(unsaved);
-        wrong.cloned().chain(separator).chain(missing.cloned()).collect()
+        let unsaved = self.unsaved_ranges.iter().map(|(range, _)| range);
+        encode_suspect_ranges(self.ranges.iter().chain(unsaved))
     }
 
     pub fn restore_suspect_ranges(&mut self, encoded: &[KeyRange]) {
-        let mut kind = DamageKind::WrongRecords;
-        for keys in encoded {
-            if *keys == SEPARATOR {
-                kind = DamageKind::MissingRecords;
-            }
-            self.add_range(keys.clone(), Vec::new(), kind);
-        }
+        decode_suspect_ranges(encoded).for_each(|range| self.add_range(range));
     }
 
-    fn iter_ranges_of(&self, kind: DamageKind) -> impl Iterator<Item = &KeyRange> {
-        self.ranges.iter().filter(move |range| range.kind == kind).map(|range| &range.keys)
+    fn iter_wrong_parts(&self) -> impl Iterator<Item = &KeyRange> {
+        self.ranges.iter().flat_map(|range| &range.wrong_parts)
     }
 
     /// A page or a replacement may be from a history that the store's own no longer leads to.
@@ -157,16 +128,14 @@ impl Repairs {
     /// Fails if the record of `key` may be wrong.
     #[inline]
     pub fn check_correct(&self, key: &[u8]) -> Result<(), CacheMiss> {
-        let is_wrong =
-            self.iter_ranges_of(DamageKind::WrongRecords).any(|range| range.contains(key));
+        let is_wrong = self.iter_wrong_parts().any(|part| part.contains(key));
         if is_wrong { Err(CacheMiss(ReadToken::REPAIR)) } else { Ok(()) }
     }
 
     /// Fails if `is_read` selects a range whose records may be missing or wrong.
     #[inline]
     pub fn check_complete(&self, is_read: impl Fn(&KeyRange) -> bool) -> Result<(), CacheMiss> {
-        let is_suspect =
-            self.ranges.iter().any(|range| range.kind > DamageKind::Blocks && is_read(&range.keys));
+        let is_suspect = self.ranges.iter().any(|range| range.is_suspect() && is_read(&range.keys));
         if is_suspect { Err(CacheMiss(ReadToken::REPAIR)) } else { Ok(()) }
     }
 
@@ -184,24 +153,17 @@ impl Repairs {
     }
 
     /// Merges the range with those that it overlaps, whose repair starts again.
-    fn add_range(
-        &mut self,
-        mut keys: KeyRange,
-        mut blocks: Vec<BlockReport>,
-        mut kind: DamageKind,
-    ) {
-        if keys.is_empty() {
+    fn add_range(&mut self, mut range: DamagedRange) {
+        if range.keys.is_empty() {
             return;
         }
-        while let Some(index) = self.ranges.iter().position(|other| other.keys.overlaps(&keys)) {
-            let other = self.remove_range(index);
-            keys.start = keys.start.min(other.keys.start);
-            keys.end = keys.end.max(other.keys.end);
-            blocks.extend(other.blocks);
-            kind = kind.max(other.kind);
+        while let Some(index) =
+            self.ranges.iter().position(|other| other.keys.overlaps(&range.keys))
+        {
+            range.merge_damage(self.remove_range(index));
         }
-        let pending = [keys.clone()].into();
-        self.ranges.push_back(DamagedRange { keys, blocks, kind, pending, is_discarded: false });
+        range.pending = [range.keys.clone()].into();
+        self.ranges.push_back(range);
     }
 
     fn remove_range(&mut self, index: usize) -> DamagedRange {
@@ -254,12 +216,19 @@ impl Store {
 
     /// Replaces the records in `keys` by those of a peer. Until then, every read of them waits.
     pub fn report_wrong_records(&mut self, keys: KeyRange) {
-        self.repairs.add_range(keys, Vec::new(), DamageKind::WrongRecords);
+        self.add_suspect_range(DamagedRange::with_wrong_records(keys));
     }
 
     /// Like [`Self::report_wrong_records`], but the records that the store has in `keys` stay readable.
     pub fn report_missing_records(&mut self, keys: KeyRange) {
-        self.repairs.add_range(keys, Vec::new(), DamageKind::MissingRecords);
+        self.add_suspect_range(DamagedRange::with_missing_records(keys));
+    }
+
+    fn add_suspect_range(&mut self, range: DamagedRange) {
+        self.repairs.write_watch = None;
+        self.repairs.add_range(range);
+        // Otherwise a restarted store would serve the range, and peers would replace their survivors.
+        self.committer.request_commit(None);
     }
 
     /// Reports that the caller cannot decode the record of its last lookup, or that at which it
@@ -318,6 +287,7 @@ impl Store {
         if !report.is_intact {
             // The compaction may hold records of the block, which comparisons take for absent.
             self.compactor.abort_compaction();
+            repairs.write_watch = None;
             return repairs.unlocated.push(report);
         }
         if repairs.iter_blocks().all(|block| block.id() != id) {
@@ -326,10 +296,10 @@ impl Store {
         repairs.unlocated.retain(|block| block.id() != id);
         let has_block = |range: &DamagedRange| range.blocks.iter().any(|block| block.id() == id);
         if let Some(index) = repairs.ranges.iter().position(has_block) {
-            let DamagedRange { keys, mut blocks, kind, .. } = repairs.remove_range(index);
-            blocks.retain(|block| block.id() != id);
-            if kind > DamageKind::Blocks || !blocks.is_empty() {
-                repairs.add_range(keys, blocks, kind);
+            let mut range = repairs.remove_range(index);
+            range.blocks.retain(|block| block.id() != id);
+            if range.is_suspect() || !range.blocks.is_empty() {
+                repairs.add_range(range);
             }
         }
         self.volume.cache.bad_blocks.remove(&id);
@@ -372,13 +342,25 @@ impl Store {
         }
         let checkpointed_count = self.tree.checkpointed_count;
         self.repairs.unsaved_ranges.retain(|(_, count)| *count > checkpointed_count);
+        // This precedes `begin_commit`, so the manifest of the awaited checkpoint trusts the page.
+        if let Some(Fetch { request, page: Some(page), .. }) = &self.repairs.fetch
+            && page.awaits_checkpoint
+            && self.repairs.awaited_checkpoint <= checkpointed_count
+        {
+            let keys = KeyRange { start: request.keys.start.clone(), end: page.keys.end.clone() };
+            self.repairs.ranges[0].trust_records(&keys);
+        }
     }
 
     fn locate_block(&mut self, block: BlockReport) -> Result<(), CacheMiss> {
         let keys = self.find_block_range(&block)?;
         self.repairs.unlocated.pop();
         match keys.filter(|keys| !keys.is_empty()) {
-            Some(keys) => self.repairs.add_range(keys, vec![block], DamageKind::Blocks),
+            Some(keys) => self.repairs.add_range(DamagedRange {
+                keys,
+                blocks: vec![block],
+                ..Default::default()
+            }),
             None => self.drop_blocks(&[block]),
         }
         Ok(())
@@ -454,7 +436,7 @@ impl Store {
             records.iter().for_each(|(missing, value)| correct_record(missing, Some(value)));
         }
         // A peer that copies a discarded page drops its own survivors, so the page must be durable first.
-        let awaits_checkpoint = is_compared && self.repairs.ranges[0].is_discarded;
+        let awaits_checkpoint = is_compared && self.repairs.ranges[0].requires_durable_pages();
         page.awaits_checkpoint = awaits_checkpoint;
         self.repairs.correction_bytes += corrections.as_bytes().len() as u64;
         self.tree.apply_batch(self.applied_position(), &corrections.finish());
@@ -469,18 +451,23 @@ impl Store {
 
     fn finish_page(&mut self) {
         let page = self.repairs.fetch.take().and_then(|fetch| fetch.page);
-        let DamagedRange { pending, is_discarded, .. } = &mut self.repairs.ranges[0];
-        match page.expect("the fetch has the finished page").keys.end {
+        let page = page.expect("the fetch has the finished page");
+        let pending = &mut self.repairs.ranges[0].pending;
+        match page.keys.end {
             KeyBound::Before(key) if pending[0].end.is_above(&key) => pending[0].start = key,
             _ if pending.len() > 1 => _ = pending.pop_front(),
-            _ if *is_discarded => {
+            _ if page.awaits_checkpoint => {
                 let blocks = self.repairs.remove_range(0).blocks;
                 self.drop_blocks(&blocks);
             }
             _ => {
-                let DamagedRange { keys, blocks, .. } = self.repairs.remove_range(0);
+                let mut range = self.repairs.remove_range(0);
+                let blocks = std::mem::take(&mut range.blocks);
+                if !blocks.is_empty() {
+                    range.wrong_parts = vec![range.keys.clone()];
+                }
                 let checkpointed_count = self.checkpoint_corrections();
-                self.repairs.unsaved_ranges.push((keys, checkpointed_count));
+                self.repairs.unsaved_ranges.push((range, checkpointed_count));
                 self.drop_blocks(&blocks);
             }
         }

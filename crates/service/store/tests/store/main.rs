@@ -1,6 +1,7 @@
 //! Tests of the store through its public interface.
 
 mod corruption;
+mod discard_crashes;
 mod fixture;
 mod limits;
 mod lookups;

@@ -32,7 +32,7 @@ struct Shard {
     repaired_count: u64,
 }
 
-fn run_scrub(store: &mut BlockingStore<Image>) {
+pub fn run_scrub(store: &mut BlockingStore<impl BlockDevice>) {
     store.store.start_scrub();
     while store.store.run_scrub_step() != ScrubProgress::Finished {
         store.run_step().unwrap();
@@ -285,7 +285,7 @@ fn wrong_records_are_not_read_until_they_are_replaced() {
 
 /// The damaged block is in a small, newer run, so its range spans records that the older run has. It
 /// overwrites the keys 10 and 390, and deletes 200.
-fn load_store_with_damaged_run() -> BlockingStore<Image> {
+pub fn load_store_with_damaged_run() -> BlockingStore<Image> {
     const NEW_VALUE: [u8; 16] = *b"overwritten-here";
     let (mut store, mut batch) = (load_store(KEY_COUNT), WriteBatchBuilder::default());
     let [first, deleted, last] = [10u64, 200, 390].map(u64::to_be_bytes);
@@ -305,7 +305,7 @@ fn load_store_with_damaged_run() -> BlockingStore<Image> {
     store
 }
 
-fn list_readable_keys(store: &mut BlockingStore<Image>) -> Vec<u64> {
+pub fn list_readable_keys(store: &mut BlockingStore<Image>) -> Vec<u64> {
     let is_readable = |key: &u64| store.retry_read(|store| store.get(&key.to_be_bytes())).is_ok();
     (0..KEY_COUNT).filter(is_readable).collect()
 }
@@ -444,8 +444,9 @@ fn crash_at_any_step_of_a_discard_loses_no_survivor() {
     let mut batch = WriteBatchBuilder::default();
     readable_keys.iter().skip(50).for_each(|key| batch.put(&key.to_be_bytes(), &VALUE));
     crate::fixture::apply_batch(&mut store.store, batch);
+    let watch_start = watch_all_writes(&mut store);
     while store.store.get_integrity_status().damaged_count > 0 {
-        _ = store.store.run_discard_step(&KeyRange::default(), &[], LogPosition::default());
+        _ = store.store.run_discard_step(&KeyRange::default(), &[], watch_start);
         store.run_step().unwrap();
         let mut reopened = open_and_replay(store.device.clone());
         run_scrub(&mut reopened);

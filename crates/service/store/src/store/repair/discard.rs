@@ -11,7 +11,7 @@ use flushline_protocol::{
     KeyBound, KeyRange, LogPosition, RangeRequest, StoredRecord, SurvivorPage,
 };
 
-use super::{DamageKind, Fetch, Page};
+use super::{Fetch, Page};
 use crate::merge::Merge;
 use crate::{CacheMiss, ReadToken, Store, WriteBatch, WriteBatchBuilder};
 
@@ -47,13 +47,14 @@ pub enum DiscardProgress {
     Running,
     /// No repair needs any of the keys any more.
     Finished,
-    /// The writes since `watch_start` are unknown, so the replacements must be read again.
+    /// The writes since `watch_start` are unknown, or the store may have fewer survivors than it had
+    /// then. The replacements must be read again.
     WatchEnded,
 }
 
 impl Store {
     /// Starts to record which keys of `ranges` are written, and returns the applied position. The
-    /// watch ends with the next one, a restart, an install, an era, or too many keys.
+    /// watch ends with the next one, a restart, an install, an era, further damage, or too many keys.
     pub fn watch_writes(&mut self, ranges: Vec<KeyRange>) -> LogPosition {
         let start = self.applied_position();
         self.repairs.write_watch =
@@ -105,10 +106,11 @@ impl Store {
         let mut records = BTreeMap::from_iter(records);
         let (filter, merge) = (self.create_survivor_filter(), self.tree.build_merge(0));
         let watch = self.repairs.write_watch.as_ref();
-        let watch = watch.filter(|watch| watch.is_covering(watch_start, &keys));
+        let Some(watch) = watch.filter(|watch| watch.is_covering(watch_start, &keys)) else {
+            return Ok(DiscardProgress::WatchEnded);
+        };
         let mut batch = WriteBatchBuilder::default();
         for (key, value) in replacements.iter().filter(|(key, _)| keys.contains(key)) {
-            let Some(watch) = watch else { return Ok(DiscardProgress::WatchEnded) };
             if !watch.written_keys.contains(key)
                 && filter.find_record(&merge, &mut self.volume, key)?.is_none()
             {
@@ -117,9 +119,7 @@ impl Store {
             }
         }
         // Among wrong records, those that were written during the watch are known to be current.
-        if let Some(watch) = watch
-            && self.repairs.ranges[index].kind == DamageKind::WrongRecords
-        {
+        if !self.repairs.ranges[index].wrong_parts.is_empty() {
             let written_keys = watch.written_keys.range(keys.start.clone()..);
             for key in written_keys.take_while(|key| keys.contains(key)) {
                 match merge.find_record(&mut self.volume, key) {

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use flushline_protocol::KeyRange;
 
-use super::{DamageKind, Repairs};
+use super::Repairs;
 use crate::cache::BlockSet;
 use crate::merge::Merge;
 use crate::volume::Volume;
@@ -16,7 +16,9 @@ use crate::{CacheMiss, ReadToken, Store};
 
 /// The damage of the tree at one moment.
 pub struct SurvivorFilter {
-    ranges: Vec<(KeyRange, DamageKind)>,
+    /// The pending parts, each with `DamagedRange::lacks_records`.
+    ranges: Vec<(KeyRange, bool)>,
+    wrong_parts: Vec<KeyRange>,
     /// Those of the tree, and so without the damaged blocks.
     dropped_blocks: BlockSet,
     repaired_count: u64,
@@ -27,9 +29,10 @@ impl Store {
         let Repairs { ranges, repaired_count, .. } = &self.repairs;
         let parts = ranges
             .iter()
-            .flat_map(|range| range.pending.iter().map(|keys| (keys.clone(), range.kind)));
+            .flat_map(|range| range.pending.iter().map(|keys| (keys.clone(), range.lacks_records)));
         SurvivorFilter {
             ranges: parts.collect(),
+            wrong_parts: self.repairs.iter_wrong_parts().cloned().collect(),
             dropped_blocks: self.tree.dropped_blocks.clone(),
             repaired_count: *repaired_count,
         }
@@ -85,14 +88,15 @@ impl SurvivorFilter {
         volume: &mut Volume,
         key: &[u8],
     ) -> Result<Option<Option<Bytes>>, CacheMiss> {
-        let kind = self.ranges.iter().find(|(keys, _)| keys.contains(key)).map(|(_, kind)| *kind);
-        if kind == Some(DamageKind::WrongRecords) {
+        let part = self.ranges.iter().find(|(keys, _)| keys.contains(key));
+        let lacks_records = part.is_some_and(|(_, lacks_records)| *lacks_records);
+        if part.is_some() && self.wrong_parts.iter().any(|keys| keys.contains(key)) {
             return Ok(None);
         }
         let (memtables, skipped_blocks) = (merge.memtables.clone(), &self.dropped_blocks);
         match (Merge { memtables, skipped_blocks, ..*merge }).find_record(volume, key) {
             Err(CacheMiss(ReadToken::REPAIR)) => Ok(None),
-            Ok(None) if kind != Some(DamageKind::MissingRecords) => Ok(Some(None)),
+            Ok(None) if !lacks_records => Ok(Some(None)),
             result => result,
         }
     }
