@@ -56,11 +56,11 @@ struct RecordedViolation {
 impl RecordedReport {
     /// Adds the findings that the history does not show, because the harness itself observed them.
     pub fn add_harness_findings(&self, check: &mut CheckReport) {
-        use Rule::{RecoveryTimeout, ScenarioResult, ScenarioTimeout, ServerExit};
+        use Rule::{Hang, RecoveryTimeout, ScenarioResult, ScenarioTimeout, ServerExit};
         let violations = self.violations.iter().filter(|recorded| {
             matches!(
                 recorded.violation.rule,
-                RecoveryTimeout | ServerExit | ScenarioResult | ScenarioTimeout
+                RecoveryTimeout | ServerExit | ScenarioResult | ScenarioTimeout | Hang
             ) && self.find_other_command(recorded).is_none()
         });
         check.violations.extend(violations.map(|recorded| recorded.violation.clone()));

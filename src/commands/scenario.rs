@@ -100,7 +100,11 @@ impl Arguments {
             results.iter().map(|result| result.2).sum::<usize>(),
         )?;
         eprintln!("finished in {:.1} s", start_time.elapsed().as_secs_f64());
-        Ok(results.iter().map(|result| result.0).max().unwrap_or_default().into())
+        Ok(results
+            .iter()
+            .map(|result| result.0)
+            .fold(Verdict::Pass, Verdict::merge_independent)
+            .into())
     }
 
     fn select_cases(&self) -> anyhow::Result<Vec<Case>> {

@@ -91,6 +91,8 @@ pub enum Rule {
     UnjustifiedRefusal,
     UnfencedHistory,
     ForeignDiskUsed,
+    /// Reported by the simulator.
+    Hang,
 }
 
 impl Rule {
@@ -130,7 +132,7 @@ impl Rule {
             EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
             TreeShape | LinkCount => Promise::Namespace,
             ScenarioResult => Promise::Linearizability,
-            ScenarioTimeout => Promise::Liveness,
+            ScenarioTimeout | Hang => Promise::Liveness,
             UnexplainedTimeout | NoResult | NotIdle | UnjustifiedLoss | UnjustifiedEviction
             | UnjustifiedRefusal | LeakedRecord | RecoveryTimeout | ServerExit => Promise::Liveness,
         }

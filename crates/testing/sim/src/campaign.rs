@@ -3,20 +3,23 @@
 use std::time::{Duration, Instant};
 
 use flushline_campaign::{Campaign, CampaignError, Report, RunResults, drive_campaign};
-use flushline_checker::{Rule, Violation};
+use flushline_checker::Rule;
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 
 use crate::random_campaign::generate_campaign;
-use crate::watchdog::run_with_watchdog;
-use crate::{InputTrace, SimulationError, run_script};
+use crate::watchdog::{Limits, run_with_watchdog};
+use crate::{InputTrace, SimulationError, build_failure_results, run_script};
 
 /// The campaign that `flushline sim` runs without a file.
 pub const EMBEDDED_CAMPAIGN: &str = include_str!("../simulation.toml");
 
-/// In wall time. It also covers loading the namespace and the final check.
-const EVENT_TIMEOUT: Duration = Duration::from_secs(300);
-const TESTED_DIRECTORIES: [&str; 2] = ["crates/service/", "crates/client/"];
+/// The wall time also covers loading the namespace and the final check.
+const LIMITS: Limits = Limits {
+    wall_time: Duration::from_secs(300),
+    cpu_time: Duration::from_secs(20),
+    growth_mib: 2048,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
@@ -59,7 +62,7 @@ fn build_report(
     let start_time = Instant::now();
     let resolve = if options.is_randomized { generate_campaign } else { Campaign::resolve };
     let campaign = resolve(campaign, seed)?;
-    let outcome = run_with_watchdog(EVENT_TIMEOUT, {
+    let outcome = run_with_watchdog(LIMITS, {
         let (campaign, options) = (campaign.clone(), options.clone());
         move || Ok((simulate_campaign(&campaign, options, &mut inputs)?, inputs))
     });
@@ -77,19 +80,6 @@ fn build_report(
         report.add_error(SimulationError::Io(error).to_string());
     }
     Ok((report, inputs))
-}
-
-/// A panic in the service or in a client core is a violation. Any other failure is the harness's.
-fn build_failure_results(message: String) -> RunResults {
-    let location = message.strip_prefix("panicked at ").and_then(|text| text.split(':').next());
-    if !location
-        .is_some_and(|path| TESTED_DIRECTORIES.iter().any(|directory| path.starts_with(directory)))
-    {
-        return RunResults { errors: vec![message], ..Default::default() };
-    }
-    let mut results = RunResults::default();
-    results.schedule.violations.push(Violation::new(Rule::ServerExit, Default::default(), message));
-    results
 }
 
 fn simulate_campaign(
@@ -121,26 +111,4 @@ pub fn is_mutant_detected(campaign: &Campaign, seed: u64, mutant: Mutant) -> boo
         violation.promise == mutant.violated_promise()
             && !matches!(violation.rule, Rule::ServerExit | Rule::RecoveryTimeout)
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use flushline_campaign::Verdict;
-    use flushline_client_core::{ClientCore, Config};
-    use flushline_protocol::{ClientId, Timestamp};
-
-    use super::*;
-    use crate::catch_panic;
-
-    #[test]
-    fn only_a_panic_in_tested_code_is_a_violation() {
-        let campaign = Campaign::parse_text("", "", &[]).unwrap();
-        let get_verdict = |result: Result<(), String>| {
-            Report::new(&campaign, build_failure_results(result.unwrap_err())).verdict
-        };
-        let mut core = ClientCore::new(Config::new(1, 3, ClientId(1)));
-        let use_unknown_session = || _ = core.submit_fsync(Timestamp(0), ClientId(2), ());
-        assert_eq!(get_verdict(catch_panic(use_unknown_session)), Verdict::Violation);
-        assert_eq!(get_verdict(catch_panic(|| panic!("in the simulator"))), Verdict::Error);
-    }
 }

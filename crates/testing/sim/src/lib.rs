@@ -6,6 +6,7 @@
 mod campaign;
 mod cluster;
 mod driver;
+mod failures;
 mod inputs;
 mod panics;
 mod queue;
@@ -17,6 +18,7 @@ mod watchdog;
 pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, record_inputs, run_seed};
 pub use cluster::Cluster;
 pub use driver::{START_WALL_TIME, Simulation, run_script};
+pub use failures::build_failure_results;
 pub use flushline_campaign::ClusterEvent;
 pub use inputs::{InputTrace, RunInput};
 pub use panics::catch_panic;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use flushline_protocol::Timestamp;
 
+use crate::failures::HANG_PREFIX;
 use crate::watchdog::report_progress;
 
 /// Far more than the hardware of a real cluster could handle in one `RATE_WINDOW`.
@@ -26,6 +27,7 @@ pub struct EventQueue<E> {
     event_count: u64,
     window_end: Timestamp,
     window_poll_count: u32,
+    window_first_event: u64,
 }
 
 impl<E> EventQueue<E> {
@@ -38,6 +40,7 @@ impl<E> EventQueue<E> {
             event_count: 0,
             window_end: Timestamp(0),
             window_poll_count: 0,
+            window_first_event: 0,
         }
     }
 
@@ -49,7 +52,7 @@ impl<E> EventQueue<E> {
         assert!(time >= self.now, "time is in the past");
         assert!(
             self.keys.len() < MAX_PENDING_EVENTS,
-            "message storm: {MAX_PENDING_EVENTS} events are pending at {:?}",
+            "{HANG_PREFIX}message storm: {MAX_PENDING_EVENTS} events are pending at {:?}",
             self.now - Timestamp(0)
         );
         let slot = self.free_slots.pop().unwrap_or_else(|| {
@@ -82,11 +85,18 @@ impl<E> EventQueue<E> {
         report_progress();
         if self.now >= self.window_end {
             (self.window_end, self.window_poll_count) = (self.now + RATE_WINDOW, 0);
+            self.window_first_event = self.event_count;
         }
         self.window_poll_count += 1;
         assert!(
             self.window_poll_count < MAX_POLLS_PER_WINDOW,
-            "livelock: {MAX_POLLS_PER_WINDOW} steps within {RATE_WINDOW:?} of virtual time at {:?}",
+            "{}livelock: {MAX_POLLS_PER_WINDOW} steps within {RATE_WINDOW:?} of virtual time at {:?}",
+            // Polls that find no event are a loop in the harness.
+            if self.event_count - self.window_first_event > u64::from(MAX_POLLS_PER_WINDOW / 4) {
+                HANG_PREFIX
+            } else {
+                ""
+            },
             self.now - Timestamp(0)
         );
     }

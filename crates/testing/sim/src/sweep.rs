@@ -9,7 +9,7 @@ use std::{fmt, io};
 use flushline_campaign::{
     Campaign, CampaignError, Coverage, Operations, Report, Verdict, divide_count,
 };
-use flushline_checker::Violation;
+use flushline_checker::{Rule, Violation};
 use flushline_faults::CrashPoint;
 use flushline_history::RunDirectory;
 use rayon::iter::{ParallelBridge, ParallelIterator};
@@ -82,7 +82,12 @@ pub fn run_seeds(
     let mut sweep = SweepReport { first_seed: seeds.start, ..SweepReport::default() };
     sweep.coverage.crash_points = CrashPoint::iter().map(|point| (point.to_string(), 0)).collect();
     let state = Mutex::new((sweep, report_progress));
-    seeds.par_bridge().try_for_each(|seed| {
+    // The thread of a hung seed keeps its core, and may go on allocating.
+    let has_hung = || {
+        let (sweep, _) = &*state.lock().expect("no thread panics with the lock");
+        sweep.violations.iter().any(|entry| entry.violation.rule == Rule::Hang)
+    };
+    seeds.take_while(|_| !has_hung()).par_bridge().try_for_each(|seed| {
         let report = run_seed(campaign, seed, &unrecorded_options)?;
         let (sweep, report_progress) = &mut *state.lock().expect("no thread panics with the lock");
         sweep.wall_s = start_time.elapsed().as_secs_f64();
@@ -110,10 +115,8 @@ pub fn run_seeds(
 }
 
 impl SweepReport {
-    /// Seeds share no state, so the error of one casts no doubt on the violation of another.
     fn add_verdict(&mut self, verdict: Verdict) {
-        let has_violation = [self.verdict, verdict].contains(&Verdict::Violation);
-        self.verdict = if has_violation { Verdict::Violation } else { self.verdict.max(verdict) };
+        self.verdict = self.verdict.merge_independent(verdict);
     }
 
     fn select_recorded_seed(&self) -> u64 {

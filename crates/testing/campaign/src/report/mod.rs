@@ -44,6 +44,13 @@ pub enum Verdict {
     Error,
 }
 
+impl Verdict {
+    /// For runs that share no state, so that the error of one casts no doubt on the other's violation.
+    pub fn merge_independent(self, other: Self) -> Self {
+        if [self, other].contains(&Self::Violation) { Self::Violation } else { self.max(other) }
+    }
+}
+
 /// What a driver collects during a run.
 #[derive(Clone, Debug, Default)]
 pub struct RunResults {

@@ -10,7 +10,9 @@ use flushline_workload::RecordedCore;
 use super::cpu::{Iteration, MESSAGE_COST, OPERATION_COST};
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event, MIN_STEP};
+use crate::failures::OutputCounter;
 use crate::queue::Timer;
+use crate::watchdog::call_state_machine;
 
 pub struct ClientProcess<T> {
     core: RecordedCore<T>,
@@ -41,8 +43,10 @@ impl<T> Cluster<T> {
         function: impl FnOnce(Timestamp, &mut RecordedCore<T>) -> R,
     ) -> R {
         let (now, mut cost) = (self.now(), Duration::ZERO);
-        let result = function(now, &mut self.clients[core_index].core);
-        while let Some(output) = self.clients[core_index].core.poll_output() {
+        let result = call_state_machine(|| function(now, &mut self.clients[core_index].core));
+        let mut counter = OutputCounter::default();
+        while let Some(output) = counter.poll_output(|| self.clients[core_index].core.poll_output())
+        {
             match output {
                 Output::Send { route, .. } if !self.has_machine(route.replica) => {}
                 Output::Send { route, message } => {

@@ -15,8 +15,10 @@ use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use super::cpu::{Iteration, estimate_input_cost, estimate_output_cost};
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event, MIN_STEP};
+use crate::failures::OutputCounter;
 use crate::panics::catch_panic;
 use crate::queue::Timer;
+use crate::watchdog::call_state_machine;
 
 /// After this share of its iterations a process is busy, so that inputs accumulate into a batch.
 const BUSY_PROBABILITY: f64 = 0.1;
@@ -138,7 +140,8 @@ impl<T> Cluster<T> {
         let completions = std::iter::from_fn(|| drive.poll_completion());
         process.inbox.extend(completions.map(|completion| (now, Input::Disk(completion).into())));
         if process.next_deadline().is_some_and(|deadline| deadline <= now) {
-            let result = catch_panic(|| process.run_iteration(now, max_client_inputs))
+            let iterate = || process.run_iteration(now, max_client_inputs);
+            let result = catch_panic(|| call_state_machine(iterate))
                 .map_err(|message| ProcessExit { cause: ExitCause::Panic, message });
             if let Err(exit) = result.and_then(|cost| self.drain_outputs(replica, cost)) {
                 self.kill_process(replica);
@@ -173,9 +176,10 @@ impl<T> Cluster<T> {
             process.core.handle_input(now, ServerInput::OffloadSearches { batch_size });
             process.core.handle_input(now, ServerInput::SetBatching(is_batching));
         }
+        let mut counter = OutputCounter::default();
         loop {
             let process = self.get_process_mut(replica).expect("the process runs");
-            let output = process.core.poll_output();
+            let output = counter.poll_output(|| process.core.poll_output());
             cost += output.as_ref().map_or(Duration::ZERO, estimate_output_cost);
             match output {
                 None => {

@@ -78,6 +78,8 @@ fn every_rule_has_a_scenario() {
         stripes::RULES,
         transactions::RULES,
         scheduler_rules,
+        // The simulator reports and tests it.
+        &[Rule::Hang],
     ];
     let missing: Vec<_> = Rule::iter().filter(|rule| !covered.concat().contains(rule)).collect();
     assert_eq!(missing, []);
