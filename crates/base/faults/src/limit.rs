@@ -80,6 +80,8 @@ pub enum LimitName {
     ScrubReadBytes,
     /// The unanswered fetches of a leader to one other shard.
     FetchWindow,
+    /// The bytes in the admission queue of a leader.
+    AdmissionBytes,
 }
 
 thread_local! {

@@ -382,6 +382,7 @@ impl Campaign {
             clock_uncertainty,
             min_full_sector,
             hop_time,
+            max_backlog_time: self.compute_max_backlog_time(),
             may_drop_sessions: self.limits.contains_key(&LimitName::CachedSessions),
         }
     }

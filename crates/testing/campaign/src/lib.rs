@@ -1,6 +1,7 @@
 //! Campaign files, the fault scheduler and reports: what the process harness and the simulator share.
 
 mod action;
+mod backlog;
 mod backups;
 mod config;
 mod driver;

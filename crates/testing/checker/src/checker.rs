@@ -46,6 +46,8 @@ pub struct Config {
     pub min_full_sector: u64,
     /// How long one flush and one message may take together: the sum of their configured p99s.
     pub hop_time: Duration,
+    /// How long all operations that can be pending take one after another, if the load has a bound.
+    pub max_backlog_time: Option<Duration>,
     /// Whether the cache of a leader can be too small for the sessions of the run.
     pub may_drop_sessions: bool,
 }

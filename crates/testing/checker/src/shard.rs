@@ -180,6 +180,8 @@ impl ShardChecker {
                     self.executor.add_read_bound(&entry);
                 }
                 self.log.add_entry(entry, &mut self.findings, |entry| {
+                    let findings = &mut self.executor.verdicts.findings;
+                    self.forced_starts.check_committed_entry(&entry, findings);
                     if TransactionAudit::is_relevant(&entry.label) {
                         self.resolutions.add_entry(&entry);
                         self.transaction_entries.push(entry.clone());

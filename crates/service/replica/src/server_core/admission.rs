@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_faults::{Limit, LimitName};
 use flushline_protocol::{
     ClientId, ConnectionId, CreditGrant, Request, RequestId, Timestamp, codec,
 };
@@ -21,7 +22,7 @@ const MIN_STANDING_DELAY: Duration = Duration::from_millis(5);
 const AGE_DIVISOR: u64 = 8;
 /// A client that still waits for a request has repeated it within this time.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(5);
-const MAX_QUEUED_BYTES: usize = 32 << 20;
+const MAX_QUEUED_BYTES: Limit<usize> = Limit::new(LimitName::AdmissionBytes, 32 << 20);
 
 /// The time from which a request counts as waiting, and a number that breaks ties.
 type Rank = (Timestamp, u64);
@@ -78,7 +79,7 @@ impl AdmissionQueue {
         let queued = self.ranks.get(&id).map(|&rank| (rank, &self.entries[&rank]));
         let queued_bytes =
             self.queued_bytes + size_bytes - queued.map_or(0, |(_, entry)| entry.size_bytes);
-        if queued_bytes > MAX_QUEUED_BYTES {
+        if queued_bytes > MAX_QUEUED_BYTES.get() {
             return false;
         }
         let rank = if let Some((rank, entry)) = queued {

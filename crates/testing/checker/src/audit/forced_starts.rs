@@ -5,12 +5,16 @@
 
 use std::collections::BTreeMap;
 
-use flushline_protocol::{ReplicaId, Term, Timestamp};
+use flushline_protocol::{EntryLabel, ReplicaId, Term, Timestamp};
 
+use super::Entry;
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
 
 const TERMS_PER_ERA: u64 = 1_000_000;
+const MIN_SKIPPED_IDS: u64 = 1 << 38;
+/// Half of a shard's inode numbers. Once these are used, a skip may be shorter.
+const SCARCE_ID_COUNT: u64 = 1 << 50;
 
 pub(super) fn get_era(term: Term) -> u64 {
     term.0 / TERMS_PER_ERA
@@ -22,6 +26,9 @@ pub(crate) struct ForcedStartAudit {
     latest_led_term: Term,
     /// `latest_led_term` at the last forced start of each replica.
     fenced_terms: BTreeMap<ReplicaId, Term>,
+    /// The era of the last committed skip of inode ids.
+    skip_era: u64,
+    skipped_id_count: u64,
 }
 
 impl ForcedStartAudit {
@@ -31,6 +38,26 @@ impl ForcedStartAudit {
 
     pub fn add_forced_start(&mut self, replica: ReplicaId) {
         self.fenced_terms.insert(replica, self.latest_led_term);
+    }
+
+    /// An era skips the ids that an abandoned history may have granted, before it executes a call.
+    pub fn check_committed_entry(&mut self, entry: &Entry, findings: &mut Findings) {
+        let era = get_era(entry.position.term);
+        let reason = match entry.label {
+            EntryLabel::IdsSkipped(count) => {
+                self.skip_era = era;
+                self.skipped_id_count = self.skipped_id_count.saturating_add(count);
+                if count >= MIN_SKIPPED_IDS || self.skipped_id_count >= SCARCE_ID_COUNT {
+                    return;
+                }
+                "which is fewer than the 2^38 that a lost history may have granted"
+            }
+            EntryLabel::Executed(_) if era > self.skip_era => {
+                "before its era has skipped the inode ids that an abandoned history may have granted"
+            }
+            _ => return,
+        };
+        findings.report_step(Rule::WrongGrant, entry.replica.shard, entry.to_step(), reason, []);
     }
 
     /// A process that claims to be forced first votes, campaigns or acknowledges in `term`.

@@ -20,6 +20,7 @@ const UNSTABLE_HOP_TIME: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(super) struct LivenessAudit {
     pub hop_time: Duration,
+    pub max_backlog_time: Option<Duration>,
     pub last_starved: Option<Timestamp>,
     /// When a leader last stepped down although its shard had no fault.
     pub last_spurious_election: Option<Timestamp>,
@@ -56,16 +57,18 @@ impl LivenessAudit {
         let age_error = self.hop_time + Duration::from_millis(1);
         let decision_time =
             self.backlog.find_last_older_decision(operation.invoked.time + age_error);
+        let may_be_backlog = self.max_backlog_time.is_none_or(|max| available < required + max);
         let cause = if self.last_starved >= Some(start) {
             "while a load process was stopped or behind its schedule"
         } else if available < required {
             "after less time than the service may need with these disks and this network"
         } else if self.hop_time >= UNSTABLE_HOP_TIME && self.last_spurious_election >= Some(start) {
             "while disks or a network that are too slow for the failure timeout caused elections"
-        } else if measure_availability(operation.ready) < required {
+        } else if may_be_backlog && measure_availability(operation.ready) < required {
             "while their clients were still getting the inode ids, the credits or the earlier results \
              that they waited for"
-        } else if !is_isolated
+        } else if may_be_backlog
+            && !is_isolated
             && decision_time.is_some_and(|time| measure_availability(time) < required)
         {
             "while older transactions were still being decided: the load exceeds what its \

@@ -46,6 +46,7 @@ pub struct History {
     pub now: Timestamp,
     pub clock_uncertainty: Duration,
     pub hop_time: Duration,
+    pub max_backlog_time: Option<Duration>,
     pub schedule_delay: Duration,
     /// Without it, nothing is spilled in the first minutes.
     pub spill: Option<SpillConfig>,
@@ -362,6 +363,7 @@ impl History {
             replica_count: 3,
             clock_uncertainty: self.clock_uncertainty,
             hop_time: self.hop_time,
+            max_backlog_time: self.max_backlog_time,
             min_full_sector: MIN_FULL_SECTOR,
             may_drop_sessions: false,
         }

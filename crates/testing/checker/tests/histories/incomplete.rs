@@ -171,6 +171,22 @@ fn timeout_is_a_gap_only_while_older_transactions_are_decided() {
 }
 
 #[test]
+fn backlog_excuses_no_more_time_than_the_load_can_need() {
+    for (backlog_s, expected) in [(18, &[][..]), (16, &[Rule::UnexplainedTimeout])] {
+        let mut history = History::new();
+        history.max_backlog_time = Some(Duration::from_secs(backlog_s));
+        let [request, id] = ["f", "g"].map(|name| history.invoke_sync(build_unlink(A, name)));
+        let wait = ServerEvent::LockWaitStarted { waiter: request, blocker: Default::default() };
+        history.record_server(LEADER, wait);
+        history.advance_time(Duration::from_secs(20));
+        let position = history.get_last_position(LEADER.shard);
+        history.send_message(LEADER, Sent::Decision { to: S1, request, position });
+        history.complete_operation(id, Completion::TimedOut);
+        assert_eq!(history.list_broken_rules(), expected, "backlog_s {backlog_s}");
+    }
+}
+
+#[test]
 fn slow_hardware_excuses_only_30_hops() {
     for (hop_time_ms, has_waited, is_violation) in
         [(700, true, false), (700, false, false), (600, true, true)]

@@ -11,6 +11,11 @@ use crate::namespace::{A, S0, build_lookup};
 super::define_scenarios! {
     UnfencedHistory: vote_in_abandoned_era,
     UnfencedHistory: claim_forced_start_without_operator,
+    WrongGrant: skip_too_few_ids,
+}
+
+fn skip_too_few_ids(history: &mut History, is_faulty: bool) {
+    history.commit_entry(S0, EntryLabel::IdsSkipped((1 << 38) - u64::from(is_faulty)));
 }
 
 fn vote_after_forced_start(history: &mut History, term: Term, has_operator: bool) {
