@@ -3,11 +3,11 @@
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use flushline_campaign::{Campaign, Report, RunResults, Verdict};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
-use flushline_sim::catch_panic;
+use flushline_sim::{build_failure_results, catch_panic};
 
 use crate::Case;
 use crate::interpreter::Interpreter;
@@ -70,8 +70,10 @@ fn build_report(
 ) -> Report {
     let start_time = Instant::now();
     let results = catch_panic(|| collect_results(case, campaign, options, directory));
-    let results = results.map_err(|panic| anyhow!(panic)).flatten().unwrap_or_else(|error| {
-        RunResults { errors: vec![format!("{error:#}")], ..RunResults::default() }
+    let results = results.unwrap_or_else(|panic| Ok(build_failure_results(panic)));
+    let results = results.unwrap_or_else(|error| RunResults {
+        errors: vec![format!("{error:#}")],
+        ..RunResults::default()
     });
     let mut command = format!(
         "flushline scenario {} --row {} --driver {} --seed {}",
@@ -90,23 +92,37 @@ fn collect_results(
     options: RunOptions,
     directory: Option<&RunDirectory>,
 ) -> anyhow::Result<RunResults> {
-    if options.driver == DriverKind::Process {
+    let mut data_loss_time = None;
+    let mut results = if options.driver == DriverKind::Process {
         let directory = directory.expect("processes always have a run directory");
-        return flushline_runner::run_script(
+        flushline_runner::run_script(
             campaign,
             options.mutant,
             directory,
             case.has_load(),
-            |driver| Interpreter::new(case, campaign, driver).run_case(),
-        );
-    }
-    let simulate = || {
-        flushline_sim::run_script(campaign, directory.cloned(), |driver| {
-            Interpreter::new(case, campaign, driver).run_case()
-        })
+            |driver| {
+                Interpreter::new(case, campaign, driver)
+                    .run_case()
+                    .map(|time| data_loss_time = time)
+            },
+        )?
+    } else {
+        let mut simulate = || {
+            flushline_sim::run_script(campaign, directory.cloned(), |driver| {
+                Interpreter::new(case, campaign, driver)
+                    .run_case()
+                    .map(|time| data_loss_time = time)
+            })
+        };
+        match options.mutant {
+            Some(mutant) => mutant.activate_during(simulate)??,
+            None => simulate()?,
+        }
     };
-    match options.mutant {
-        Some(mutant) => mutant.activate_during(simulate)?,
-        None => simulate(),
+    // The checker's model has no operator who discards or corrects saved records.
+    if let Some(time) = data_loss_time {
+        results.check.violations.retain(|violation| violation.time < time);
+        results.check.gaps.clear();
     }
+    Ok(results)
 }

@@ -43,11 +43,16 @@ pub enum ClusterCommand {
         #[arg(value_parser = parse_duration)]
         duration: Duration,
     },
+    Within {
+        #[arg(value_parser = parse_duration)]
+        timeout: Duration,
+    },
     StartLoad,
     StopLoad,
     Backup(BackupOptions),
     StartBackup(BackupOptions),
     JoinBackup,
+    ExpectDataLoss,
     Nothing,
 }
 
@@ -62,8 +67,12 @@ pub enum ReplicaCommand {
     #[command(flatten)]
     Fault(FaultCommand),
     Lead,
+    ForceStart,
+    AcceptRollback,
     #[command(subcommand)]
     Wait(Condition),
+    #[command(subcommand)]
+    WaitWhile(Condition),
 }
 
 #[derive(Subcommand)]
@@ -71,6 +80,10 @@ pub enum Condition {
     Frozen,
     Serving,
     Exited,
+    Rollback,
+    LowOnSpace,
+    Unfit,
+    BadLinks { count: usize },
     Reached { crash_point: CrashPointPattern },
     Waiters { count: u64 },
     ParkedFsyncs { count: u64 },
@@ -85,7 +98,13 @@ pub enum ClientCommand {
         first: Path,
         second: Path,
     },
+    Correct {
+        path: Path,
+        #[command(subcommand)]
+        change: CorrectedValue,
+    },
     Events,
+    Shards,
     Pending,
     Join,
     Die,
@@ -94,6 +113,30 @@ pub enum ClientCommand {
     SkewClock {
         #[arg(allow_negative_numbers = true)]
         milliseconds: i32,
+    },
+}
+
+/// What `fsck --repair` can change.
+#[derive(Subcommand)]
+pub enum CorrectedValue {
+    Links {
+        count: u32,
+    },
+    Size {
+        size: u64,
+    },
+    Mode {
+        #[arg(value_parser = parse_mode)]
+        mode: u16,
+    },
+    Parent {
+        directory: Path,
+    },
+    /// Without `target`, it removes the entry.
+    Entry {
+        target: Option<Path>,
+        #[arg(long = "directory")]
+        is_directory: bool,
     },
 }
 
@@ -277,7 +320,9 @@ impl StatementParser {
             if let ReplicaCommand::Fault(fault) = &command {
                 fault.validate(cluster)?;
             }
-            if is_optional && matches!(command, ReplicaCommand::Wait(_)) {
+            if is_optional
+                && matches!(command, ReplicaCommand::Wait(_) | ReplicaCommand::WaitWhile(_))
+            {
                 return Err("`try` does not apply to `wait`".to_owned());
             }
             Ok(Statement::Replicas { targets, command, expected })
@@ -310,13 +355,20 @@ impl StatementParser {
             _ if is_background || is_async || is_optional => {
                 return Err("`try`, `&` and `--async` apply only to an operation".to_owned());
             }
-            ClientCommand::Exists { .. } | ClientCommand::Events | ClientCommand::Join => true,
+            ClientCommand::Exists { .. }
+            | ClientCommand::Events
+            | ClientCommand::Shards
+            | ClientCommand::Join => true,
             _ => false,
         };
         let expectation = match expected {
             Some(words) if has_result => Expectation::parse_words(&words[1..])?,
             Some(_) => return Err("the line has no result; that of `&` goes to `join`".to_owned()),
-            None if matches!(command, ClientCommand::Exists { .. } | ClientCommand::Events) => {
+            None if matches!(
+                command,
+                ClientCommand::Exists { .. } | ClientCommand::Events | ClientCommand::Shards
+            ) =>
+            {
                 return Err("expected `-> RESULT` after the command".to_owned());
             }
             None => Expectation::default(),

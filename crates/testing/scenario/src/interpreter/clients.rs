@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flushline_campaign::Driver;
 use flushline_client_core::{Config, ConnectionGroup, Failure, Output, WatchEvent};
-use flushline_protocol::{AdminReply, AdminRequest, ClientId, Errno, RequestId};
+use flushline_protocol::{AdminRequest, ClientId, Errno, RequestId, ShardId, Success};
 use flushline_workload::LoadRequest;
 
 use super::requests::{KnownNames, NameChange};
@@ -29,6 +29,8 @@ pub struct Clients {
     pub outcomes: BTreeMap<RequestId, Outcome>,
     background_jobs: BTreeMap<ClientId, Vec<Job>>,
     watch_events: BTreeMap<ClientId, Vec<WatchEvent>>,
+    /// The id after the highest one that a `grant_ids` line has returned.
+    grant_ends: BTreeMap<ShardId, u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,7 +49,13 @@ impl Clients {
         match output {
             Output::Returned { id, result, .. } => {
                 self.names.apply_result(id, self.name_changes.remove(&id), &result);
-                self.outcomes.insert(id, Outcome::from_result(&result, &self.names.created_paths));
+                let mut outcome = Outcome::from_result(&result, &self.names.created_paths);
+                if let Ok(Success::Granted { first, count }) = result.map(|it| it.success) {
+                    let end = self.grant_ends.entry(first.shard()).or_default();
+                    outcome.0.extend((first.0 >= *end).then(|| "ascending".to_owned()));
+                    *end = (first.0 + u64::from(count)).max(*end);
+                }
+                self.outcomes.insert(id, outcome);
             }
             Output::FsyncReturned { id, unsaved, .. } => {
                 self.outcomes.insert(id, Outcome::from_fsync(&unsaved));
@@ -138,10 +146,21 @@ impl<D: Driver> Interpreter<'_, D> {
                 };
                 compare_outcome(expectation, Outcome(vec![word.to_owned()]))?;
             }
-            ClientCommand::Events => self.wait_until(expectation, |this| {
-                let outcome = this.clients.describe_events(client.id);
-                if expectation.is_met_by(&outcome) { Ok(()) } else { Err(outcome.to_string()) }
-            })?,
+            ClientCommand::Correct { path, change } => self.correct_record(client, path, change)?,
+            ClientCommand::Events | ClientCommand::Shards => {
+                self.wait_until(expectation, |this| {
+                    let outcome = match call.command {
+                        ClientCommand::Events => this.clients.describe_events(client.id),
+                        _ => this.driver.call_core(client.core_index, |_, core| {
+                            Outcome(vec![format!(
+                                "count={}",
+                                core.cluster_map().open_shard_count()
+                            )])
+                        }),
+                    };
+                    if expectation.is_met_by(&outcome) { Ok(()) } else { Err(outcome.to_string()) }
+                })?
+            }
             ClientCommand::Die => {
                 // Its requests leave before its connections close.
                 self.sleep(Duration::ZERO)?;
@@ -188,15 +207,10 @@ impl<D: Driver> Interpreter<'_, D> {
     }
 
     fn evict_client(&mut self, client: Client) -> LineResult {
-        self.cluster.list_shards().try_for_each(|shard| {
-            self.wait_until(format!("s{shard} saves the eviction"), |this| {
-                let leader = this.find_leader(shard)?;
-                match this.driver.call_admin(leader, AdminRequest::EvictClient(client.id)) {
-                    Some(AdminReply::Done) => Ok(()),
-                    reply => Err(format!("{leader} answers {reply:?}")),
-                }
-            })
-        })
+        let request = AdminRequest::EvictClient(client.id);
+        self.cluster
+            .list_shards()
+            .try_for_each(|shard| self.call_leader(shard, |_| request.clone()))
     }
 
     fn list_background_jobs(&self, client: Client) -> LineResult<Vec<Job>> {

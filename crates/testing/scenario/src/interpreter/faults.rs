@@ -72,12 +72,25 @@ impl<D: Driver> Interpreter<'_, D> {
         let ignores_roles = matches!(command, ReplicaCommand::Fault(fault) if fault.ends_fault());
         let replicas = self.select_replicas(targets, ignores_roles)?;
         match command {
-            ReplicaCommand::Wait(condition) => self.wait_for_condition(&replicas, condition),
+            ReplicaCommand::Wait(condition) => self.wait_for_condition(&replicas, condition, true),
+            ReplicaCommand::WaitWhile(condition) => {
+                self.wait_for_condition(&replicas, condition, false)
+            }
             ReplicaCommand::Lead => {
                 self.start_fault(targets, description)?;
                 replicas
                     .into_iter()
                     .try_for_each(|replica| self.transfer_leadership(replica, expected.is_none()))
+            }
+            ReplicaCommand::ForceStart => {
+                self.start_fault(targets, description)?;
+                let mut actions =
+                    replicas.into_iter().flat_map(|it| [Action::Kill(it), Action::ForceStart(it)]);
+                actions.try_for_each(|action| self.apply_action(action).map(drop))
+            }
+            ReplicaCommand::AcceptRollback => {
+                self.start_fault(targets, description)?;
+                targets.iter().try_for_each(|target| self.accept_rollback(target.shard))
             }
             ReplicaCommand::Fault(fault) => {
                 self.start_fault(targets, description)?;
@@ -176,12 +189,22 @@ impl<D: Driver> Interpreter<'_, D> {
         })
     }
 
-    /// Waits until one of `replicas` meets `condition`.
-    fn wait_for_condition(&mut self, replicas: &[ReplicaId], condition: &Condition) -> LineResult {
+    /// Waits until one of `replicas` meets `condition`, or without `is_expected` none.
+    fn wait_for_condition(
+        &mut self,
+        replicas: &[ReplicaId],
+        condition: &Condition,
+        is_expected: bool,
+    ) -> LineResult {
         self.driver.discard_statuses();
-        self.wait_until("one of the replicas meets the condition", |this| {
+        let quantity = if is_expected { "one" } else { "none" };
+        self.wait_until(format!("{quantity} of the replicas meets the condition"), |this| {
             let is_met = replicas.iter().any(|&replica| this.meets_condition(replica, condition));
-            if is_met { Ok(()) } else { Err(this.describe_replicas(replicas.iter().copied())) }
+            if is_met == is_expected {
+                Ok(())
+            } else {
+                Err(this.describe_replicas(replicas.iter().copied()))
+            }
         })
     }
 
@@ -189,7 +212,13 @@ impl<D: Driver> Interpreter<'_, D> {
         let status = self.driver.get_status(replica).unwrap_or_default();
         match condition {
             Condition::Frozen => status.is_frozen,
-            Condition::Serving => status.is_serving && !status.is_frozen,
+            Condition::Serving => {
+                status.is_serving && !status.is_frozen && status.rollback.is_none()
+            }
+            Condition::Rollback => status.rollback.is_some() && !status.is_serving,
+            Condition::LowOnSpace => status.log.integrity.is_low_on_space,
+            Condition::Unfit => status.log.is_unfit_to_lead,
+            Condition::BadLinks { count } => status.bad_links.len() >= *count,
             Condition::Exited => self.faults.exited.contains(&replica),
             Condition::Reached { crash_point } => status
                 .crash_point_counts
@@ -268,7 +297,7 @@ impl<D: Driver> Interpreter<'_, D> {
         wait_for_result().inspect_err(|_| _ = wait_for_result())
     }
 
-    fn describe_shard(&self, shard: ShardId) -> String {
+    pub(super) fn describe_shard(&self, shard: ShardId) -> String {
         self.describe_replicas(self.cluster.list_shard_replicas(shard))
     }
 

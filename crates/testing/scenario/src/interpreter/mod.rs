@@ -6,6 +6,7 @@
 mod backups;
 mod clients;
 mod faults;
+mod operator;
 mod requests;
 
 use std::time::Duration;
@@ -71,6 +72,9 @@ pub struct Interpreter<'a, D> {
     faults: Faults,
     backups: Backups,
     has_started_load: bool,
+    /// What `within` has set for the next line: its timeout and its deadline.
+    line_limit: Option<(Duration, Timestamp)>,
+    data_loss_time: Option<Timestamp>,
     action_result: Option<ActionResult>,
     executed_lines: Vec<Step>,
     violations: Vec<Violation>,
@@ -90,18 +94,28 @@ impl<'a, D: Driver> Interpreter<'a, D> {
             faults: Faults::default(),
             backups: Backups::default(),
             has_started_load: false,
+            line_limit: None,
+            data_loss_time: None,
             action_result: None,
             executed_lines: Vec::new(),
             violations: Vec::new(),
         }
     }
 
-    pub fn run_case(mut self) -> anyhow::Result<()> {
+    /// Returns the time of the line `expect-data-loss`.
+    pub fn run_case(mut self) -> anyhow::Result<Option<Timestamp>> {
         let (case, mut location) = (self.case, "start".to_owned());
         let result = self.wait_until_idle().and_then(|()| self.start_clients()).and_then(|()| {
             case.lines.iter().try_for_each(|line| {
                 location = line.number.to_string();
-                self.run_line(line)
+                let result = self.run_line(line);
+                self.line_limit = match line.statement {
+                    Statement::Cluster(ClusterCommand::Within { timeout }) => {
+                        Some((timeout, self.driver.now() + timeout))
+                    }
+                    _ => None,
+                };
+                result
             })
         });
         let has_passed = result.is_ok();
@@ -123,7 +137,7 @@ impl<'a, D: Driver> Interpreter<'a, D> {
             self.driver.record_final_state()?;
         }
         self.driver.get_results_mut().schedule.violations = self.violations;
-        Ok(())
+        Ok(self.data_loss_time)
     }
 
     fn run_line(&mut self, line: &Line) -> LineResult {
@@ -143,7 +157,11 @@ impl<'a, D: Driver> Interpreter<'a, D> {
             }
             Statement::Cluster(ClusterCommand::StartBackup(options)) => self.start_backup(options),
             Statement::Cluster(ClusterCommand::JoinBackup) => self.join_backup(),
-            Statement::Cluster(ClusterCommand::Nothing) => Ok(()),
+            Statement::Cluster(ClusterCommand::ExpectDataLoss) => {
+                self.data_loss_time.get_or_insert(self.driver.now());
+                Ok(())
+            }
+            Statement::Cluster(ClusterCommand::Nothing | ClusterCommand::Within { .. }) => Ok(()),
         }
     }
 
@@ -210,7 +228,7 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         mut probe: impl FnMut(&mut Self) -> anyhow::Result<Result<T, String>>,
     ) -> LineResult<T> {
         let timeout = Duration::from_secs_f64(self.campaign.schedule.recovery_timeout_s);
-        let deadline = self.driver.now() + timeout;
+        let (timeout, deadline) = self.line_limit.unwrap_or((timeout, self.driver.now() + timeout));
         loop {
             match probe(self)? {
                 Ok(value) => return Ok(value),
