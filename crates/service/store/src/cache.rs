@@ -302,7 +302,8 @@ impl BlockCache {
                 .get(range.start - read_offset..range.end - read_offset)
                 .and_then(|block| verify_checksum(block, block_id.to_checksum_seed()));
             let (is_intact, is_bad) = (block.is_some(), self.bad_blocks.contains(&block_id));
-            if is_intact == is_bad {
+            // Only a direct read clears damage, because the page cache may have served any other.
+            if is_intact == is_bad && (!is_intact || start_round.is_none()) {
                 reports.push(BlockReport {
                     extent: extent.clone(),
                     handle,

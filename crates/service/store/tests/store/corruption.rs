@@ -1,12 +1,15 @@
 //! Damaged, empty and foreign disks.
 
-use flushline_disk::Image;
+use flushline_disk::{BlockDevice, Image, IoCompletion};
 use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
 use flushline_store::{
-    BlockingStore, DiskIdentity, ForeignContent, Store, StoreConfig, StoreError,
+    BlockingStore, DiskIdentity, ForeignContent, ScrubProgress, Store, StoreConfig, StoreError,
+    StoreOutput,
 };
 
-use crate::fixture::{build_config, edit_sector, list_keys, load_image, load_store, put_record};
+use crate::fixture::{
+    build_config, edit_sector, flip_bit, list_keys, load_image, load_store, put_record,
+};
 
 /// Returns a disk with the keys `0..308`, of which the last 208 went through the log.
 fn build_used_image() -> Image {
@@ -182,4 +185,23 @@ fn disk_with_a_zero_first_sector_is_not_blank_if_it_holds_a_filesystem() {
         edit_sector(&mut image, sector, |data| data[56] = 0x53);
         check_left_untouched(OWNER, &image, ForeignContent::Unknown);
     }
+}
+
+#[test]
+fn read_from_the_page_cache_does_not_clear_damage_that_a_scrub_found() {
+    let mut blocking = load_store(30);
+    let mut page_cache = blocking.device.clone();
+    flip_bit(&mut blocking.device, build_config().log_bytes + 8192);
+    blocking.retry_read(|store| store.get(&20u64.to_be_bytes())).unwrap();
+    blocking.run_until_idle().unwrap();
+    blocking.store.get(&0u64.to_be_bytes()).unwrap_err();
+    let Some(StoreOutput::Io(read)) = blocking.store.poll_output() else { panic!("no read") };
+    blocking.store.start_scrub();
+    while blocking.store.run_scrub_step() != ScrubProgress::Finished {
+        blocking.run_step().unwrap();
+    }
+    assert!(blocking.store.is_repairing());
+    let result = page_cache.execute_command(read.command);
+    blocking.store.handle_completion(IoCompletion { id: read.id, result });
+    assert!(blocking.store.is_repairing());
 }
