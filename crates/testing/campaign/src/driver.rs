@@ -95,6 +95,11 @@ pub trait Driver {
 
     fn get_results_mut(&mut self) -> &mut RunResults;
 
+    /// If so, the environment cannot explain why a server fails to start.
+    fn is_simulated(&self) -> bool {
+        false
+    }
+
     /// Lets the driver show how far the schedule is.
     fn report_progress(&mut self, _scheduler: &Scheduler) {}
 

@@ -199,6 +199,7 @@ impl<D: Driver> CampaignRun<'_, D> {
             if let Observation::Exited { replica, exit } = &observation
                 && !scheduler.has_started()
                 && exit.cause != ExitCause::Panic
+                && !driver.is_simulated()
             {
                 bail!("{replica} exited before the load started: {exit}");
             }

@@ -93,6 +93,9 @@ pub enum Rule {
     ForeignDiskUsed,
     /// Reported by the simulator.
     Hang,
+    /// Reported by the simulations of components, as is the next.
+    WrongRepair,
+    WrongControl,
 }
 
 impl Rule {
@@ -107,6 +110,8 @@ impl Rule {
             | WrongMembership
             | EarlyApply
             | EarlyErasure
+            | WrongRepair
+            | WrongControl
             | ForeignDiskUsed
             | UnfencedHistory
             | DivergentLogs

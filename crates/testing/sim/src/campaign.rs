@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use flushline_campaign::{Campaign, CampaignError, Report, RunResults, drive_campaign};
-use flushline_checker::Rule;
+use flushline_checker::{Rule, Violation};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
+use flushline_store::StoreError;
 
 use crate::random_campaign::generate_campaign;
 use crate::watchdog::{Limits, run_with_watchdog};
@@ -87,6 +88,14 @@ fn simulate_campaign(
     options: RunOptions,
     inputs: &mut Option<InputTrace>,
 ) -> Result<RunResults, String> {
+    let report_violation = |violation| {
+        let mut results = RunResults::default();
+        results.schedule.violations.push(violation);
+        Ok(results)
+    };
+    if let Some(violation) = crate::find_component_violation(campaign.seed) {
+        return report_violation(violation);
+    }
     let simulate = || {
         let results = run_script(campaign, options.output_directory, |simulation| {
             simulation.cluster.recorder.inputs = inputs.take();
@@ -94,7 +103,17 @@ fn simulate_campaign(
             *inputs = simulation.cluster.recorder.inputs.take();
             Ok(())
         });
-        results.map_err(|error| error.to_string())
+        results.or_else(|error| match error.downcast_ref() {
+            // A disk in memory can only be too small, which is the campaign's mistake.
+            Some(SimulationError::Load(cause)) if !matches!(cause, StoreError::NoSpace { .. }) => {
+                report_violation(Violation::new(
+                    Rule::ServerExit,
+                    Default::default(),
+                    error.to_string(),
+                ))
+            }
+            _ => Err(error.to_string()),
+        })
     };
     match options.mutant {
         Some(mutant) => mutant.activate_during(simulate).map_err(|error| error.to_string())?,

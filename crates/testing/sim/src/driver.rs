@@ -244,6 +244,10 @@ impl Driver for Simulation<'_> {
         Ok(())
     }
 
+    fn is_simulated(&self) -> bool {
+        true
+    }
+
     fn get_results_mut(&mut self) -> &mut RunResults {
         &mut self.cluster.recorder.results
     }

@@ -5,6 +5,7 @@
 
 mod campaign;
 mod cluster;
+mod components;
 mod driver;
 mod failures;
 mod inputs;
@@ -17,6 +18,7 @@ mod watchdog;
 
 pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, record_inputs, run_seed};
 pub use cluster::Cluster;
+pub use components::find_component_violation;
 pub use driver::{START_WALL_TIME, Simulation, run_script};
 pub use failures::build_failure_results;
 pub use flushline_campaign::ClusterEvent;

@@ -64,6 +64,8 @@ fn every_rule_has_a_scenario() {
     let scheduler_rules =
         &[Rule::ServerExit, Rule::RecoveryTimeout, Rule::ScenarioResult, Rule::ScenarioTimeout];
     let covered = [
+        // The simulations of components report these.
+        &[Rule::WrongRepair, Rule::WrongControl][..],
         backups::RULES,
         client_order::RULES,
         consensus::RULES,

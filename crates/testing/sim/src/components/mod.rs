@@ -1,0 +1,44 @@
+//! Simulations of one component, for the promises that a campaign's cluster does not reach.
+//!
+//! Each seed runs one of them before its campaign. They call only the component's public interface,
+//! and their rules are sentences of `docs/`.
+
+mod backup_files;
+mod control;
+mod store;
+
+use flushline_checker::{Rule, Violation};
+use flushline_random::{Random, derive_seed};
+
+use crate::watchdog::call_state_machine;
+
+const SEED_LABEL: u64 = u64::from_le_bytes(*b"componen");
+
+type Simulate = fn(Random) -> anyhow::Result<()>;
+
+/// The name of each simulation, and the rule that its failure breaks.
+const SIMULATIONS: [(&str, Rule, Simulate); 7] = [
+    ("agents", Rule::WrongControl, control::simulate_agents),
+    ("repairs", Rule::WrongRepair, store::simulate_repairs),
+    ("lost records", Rule::WrongRepair, store::simulate_lost_records),
+    ("damaged starts", Rule::WrongRecovery, store::simulate_starts),
+    ("format upgrades", Rule::WrongRecovery, store::simulate_upgrade),
+    ("offline reads", Rule::WrongScan, store::simulate_offline_reads),
+    ("backup files", Rule::WrongRestore, backup_files::simulate_backup_files),
+];
+
+pub fn find_component_violation(seed: u64) -> Option<Violation> {
+    let (name, rule, simulate) = SIMULATIONS[(seed % SIMULATIONS.len() as u64) as usize];
+    let error =
+        call_state_machine(|| simulate(Random::new(derive_seed(seed, SEED_LABEL)))).err()?;
+    let message = format!("in the simulation of {name}: {error:#}");
+    Some(Violation::new(rule, Default::default(), message))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn components_keep_their_promises() {
+        assert_eq!((0..350).find_map(super::find_component_violation), None);
+    }
+}

@@ -1,0 +1,15 @@
+//! Stores on synchronous disks, compared with a map of their records.
+
+mod disk;
+mod history;
+mod lost_records;
+mod offline_reads;
+mod repairs;
+mod starts;
+mod upgrade;
+
+pub use lost_records::simulate_lost_records;
+pub use offline_reads::simulate_offline_reads;
+pub use repairs::simulate_repairs;
+pub use starts::simulate_starts;
+pub use upgrade::simulate_upgrade;

@@ -1,0 +1,86 @@
+//! A sole replica starts on a damaged, foreign or blank disk.
+//! The rules are those of "Repair" in `docs/integrity.md`, and of "Identity" in `docs/store.md`.
+
+use anyhow::{Context, Result, ensure};
+use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
+use flushline_random::Random;
+use flushline_store::{DiskIdentity, Store, StoreError};
+
+use super::disk::{CachedDisk, Damage, IDENTITY_COPY, LOG, SUPERBLOCK};
+use super::history::{History, OWNER, Replica, check_lookup, list_keys, take_checkpoint};
+
+const BLANK_PREFIX_BYTES: u64 = 256 << 10;
+
+pub fn simulate_starts(random: Random) -> Result<()> {
+    let mut history = History::new(random);
+    let (disk, _) = history.load_disk()?;
+    let mut replica = history.open_copy(&disk)?;
+    history.commit_entries(100, &mut [&mut replica])?;
+    let log_sectors = replica.device.list_written_sectors(LOG);
+    let log_end = log_sectors.last().context("the log is not written")?;
+    let checkpointed_log = LOG.start..log_end - log_end % u64::from(history.config.sector_bytes);
+    history.commit_entries(4, &mut [&mut replica])?;
+    take_checkpoint(&mut replica)?;
+    history.commit_entries(20, &mut [&mut replica])?;
+    for _ in 0..24 {
+        let (mut disk, random) = (replica.device.clone(), &mut history.random);
+        let (sector, damage) = (disk.sample_sector(random), random.sample_choice(&Damage::ALL));
+        disk.damage_sector(sector, damage, random);
+        let must_open = IDENTITY_COPY.contains(&sector)
+            || checkpointed_log.contains(&sector)
+            || LOG.contains(&sector) && damage == Damage::FlippedBit;
+        check_start(&history, &disk, must_open)
+            .with_context(|| format!("with the damage {damage:?} at offset {sector}"))?;
+    }
+    check_identities(&mut history, replica.device)
+}
+
+/// A start reports the damage, or else recovers every flushed entry.
+fn check_start(history: &History, disk: &CachedDisk, must_open: bool) -> Result<()> {
+    let mut replica = match history.open_copy(disk) {
+        Err(StoreError::Corrupt { .. }) if !must_open => {
+            let replica = format_disk(history, disk, OWNER);
+            ensure!(replica.store.is_open(), "the replica cannot format its own disk");
+            return Ok(());
+        }
+        result => result?,
+    };
+    let last = replica.store.log().last_position();
+    ensure!(last == history.last, "the log ends at {last}, but {} was flushed", history.last);
+    list_keys().try_for_each(|key| check_lookup(&mut replica, &history.records, &key).map(drop))
+}
+
+fn check_identities(history: &mut History, mut disk: CachedDisk) -> Result<()> {
+    let is_written = |history: &History, disk: &CachedDisk, owner| {
+        format_disk(history, disk, owner).device.remaining_write_count < disk.remaining_write_count
+    };
+    for sector in [SUPERBLOCK.start, IDENTITY_COPY.start] {
+        for other in [
+            DiskIdentity { cluster: ClusterId(0), ..OWNER },
+            DiskIdentity { shard: ShardId(0), ..OWNER },
+            DiskIdentity { member: Some(ReplicaIndex(0)), ..OWNER },
+        ] {
+            ensure!(!is_written(history, &disk, other), "{other} writes to the disk of {OWNER}");
+        }
+        disk.damage_sector(sector, history.random.sample_choice(&Damage::ALL), &mut history.random);
+    }
+    ensure!(!is_written(history, &disk, OWNER), "a disk without an intact identity is formatted");
+    let mut disk = CachedDisk::new();
+    disk.damage_sector(BLANK_PREFIX_BYTES, Damage::Inverted, &mut history.random);
+    ensure!(is_written(history, &disk, OWNER), "a blank disk is not formatted");
+    let sector = history.random.sample_below(BLANK_PREFIX_BYTES / 512) * 512;
+    disk.damage_sector(sector, Damage::FlippedBit, &mut history.random);
+    ensure!(!is_written(history, &disk, OWNER), "a disk with data at offset {sector} is formatted");
+    Ok(())
+}
+
+/// Starts `owner` on a copy of `disk`, and asks it to format the disk if that fails.
+fn format_disk(history: &History, disk: &CachedDisk, owner: DiskIdentity) -> Replica {
+    let store = Store::open(history.config, Some(owner));
+    let mut replica = Replica { store, device: disk.clone_without_cache() };
+    if replica.run_until_idle().is_err() {
+        replica.store.format(history.random.clone().next_u64());
+        _ = replica.run_until_idle();
+    }
+    replica
+}
