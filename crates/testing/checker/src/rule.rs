@@ -93,9 +93,10 @@ pub enum Rule {
     ForeignDiskUsed,
     /// Reported by the simulator.
     Hang,
-    /// Reported by the simulations of components, as is the next.
+    /// Reported by the simulations of components, as are the next two.
     WrongRepair,
     WrongControl,
+    WrongStoreSize,
 }
 
 impl Rule {
@@ -139,7 +140,9 @@ impl Rule {
             ScenarioResult => Promise::Linearizability,
             ScenarioTimeout | Hang => Promise::Liveness,
             UnexplainedTimeout | NoResult | NotIdle | UnjustifiedLoss | UnjustifiedEviction
-            | UnjustifiedRefusal | LeakedRecord | RecoveryTimeout | ServerExit => Promise::Liveness,
+            | UnjustifiedRefusal | WrongStoreSize | LeakedRecord | RecoveryTimeout | ServerExit => {
+                Promise::Liveness
+            }
         }
     }
 

@@ -32,10 +32,13 @@ impl Damage {
 #[derive(Clone)]
 pub struct CachedDisk {
     medium: Image,
+    /// The medium without the writes that are not durable.
+    flushed_medium: Image,
     /// Hides changes of the medium from all but direct reads.
     page_cache: Image,
     written_sectors: BTreeSet<u64>,
     pub unreadable_sectors: BTreeSet<u64>,
+    pub reserved_offset: u64,
     /// Later writes fail.
     pub remaining_write_count: u64,
 }
@@ -44,15 +47,21 @@ impl CachedDisk {
     pub fn new() -> Self {
         Self {
             medium: Image::new(CAPACITY_BYTES),
+            flushed_medium: Image::new(CAPACITY_BYTES),
             page_cache: Image::new(CAPACITY_BYTES),
             written_sectors: BTreeSet::new(),
             unreadable_sectors: BTreeSet::new(),
+            reserved_offset: 0,
             remaining_write_count: u64::MAX,
         }
     }
 
     pub fn clone_without_cache(&self) -> Self {
         Self { page_cache: self.medium.clone(), ..self.clone() }
+    }
+
+    pub fn drop_unflushed_writes(&mut self) {
+        self.medium = self.flushed_medium.clone();
     }
 
     pub fn list_written_sectors(&self, region: Range<u64>) -> Vec<u64> {
@@ -98,13 +107,20 @@ impl BlockDevice for CachedDisk {
                 return Err(error());
             }
             IoCommand::Read { .. } => return self.page_cache.execute_command(command),
-            IoCommand::Write { offset, ref data, .. } => {
+            IoCommand::Write { offset, ref data, fua } => {
                 self.remaining_write_count =
                     self.remaining_write_count.checked_sub(1).ok_or_else(error)?;
                 let range = offset..offset + data.len() as u64;
                 self.unreadable_sectors.retain(|sector| !range.contains(sector));
                 self.written_sectors.extend(range.step_by(SECTOR_BYTES));
                 self.page_cache.execute_command(command.clone())?;
+                if fua {
+                    self.flushed_medium.write_at(offset, data);
+                }
+            }
+            IoCommand::Flush => self.flushed_medium = self.medium.clone(),
+            IoCommand::Reserve { end_offset } => {
+                self.reserved_offset = self.reserved_offset.max(end_offset)
             }
             _ => {}
         }

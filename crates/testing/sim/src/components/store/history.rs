@@ -15,6 +15,8 @@ use super::disk::{CAPACITY_BYTES, CachedDisk, LOG_BYTES};
 pub const OWNER: DiskIdentity =
     DiskIdentity { cluster: ClusterId(7), shard: ShardId(1), member: Some(ReplicaIndex(2)) };
 const KEY_COUNT: usize = 300;
+const MAX_ENTRY_WRITES: u64 = 4;
+const MAX_FRAME_ENTRIES: u64 = 4;
 
 pub type Replica = BlockingStore<CachedDisk>;
 pub type Records = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -89,14 +91,24 @@ impl History {
     /// No two entries are equal.
     pub fn generate_entry(&mut self) -> LogEntry {
         let mut batch = WriteBatchBuilder::default();
-        for index in 0..=self.random.sample_below(4) {
+        for index in 0..=self.random.sample_below(MAX_ENTRY_WRITES) {
             let key = self.sample_key();
             let value = (index == 0 || self.random.sample_bool(0.5)).then(|| self.sample_value());
             batch.push(&key, value.as_deref());
-            set_record(&mut self.records, &key, value.as_deref());
         }
+        self.add_entry(batch)
+    }
+
+    pub fn add_entry(&mut self, batch: WriteBatchBuilder) -> LogEntry {
+        let batch = batch.finish();
+        batch.iter().for_each(|(key, value)| set_record(&mut self.records, key, value));
         self.last.lsn.0 += 1;
-        LogEntry { position: self.last, payload: batch.finish().as_bytes().clone() }
+        LogEntry { position: self.last, payload: batch.as_bytes().clone() }
+    }
+
+    /// A bound for the frames that [`Self::commit_entries`] causes.
+    pub fn max_frame_bytes(&self) -> u64 {
+        MAX_FRAME_ENTRIES * MAX_ENTRY_WRITES * (self.max_value_bytes as u64 + 100)
     }
 
     /// Commits 1 to `max_count` entries on all `replicas`, and leaves them idle.
@@ -105,7 +117,7 @@ impl History {
             let entry = self.generate_entry();
             for replica in &mut *replicas {
                 commit_entry(&mut replica.store, &entry);
-                if remaining_count % 4 == 0 || self.random.sample_bool(0.5) {
+                if remaining_count % MAX_FRAME_ENTRIES == 0 || self.random.sample_bool(0.5) {
                     replica.run_until_idle()?;
                 }
             }

@@ -16,8 +16,8 @@ use super::history::{
 
 pub fn simulate_lost_records(random: Random) -> Result<()> {
     let mut history = History::new(random);
-    let (disk, _) = history.load_disk()?;
-    let mut replica = history.open_copy(&disk)?;
+    let (initial_disk, _) = history.load_disk()?;
+    let mut replica = history.open_copy(&initial_disk)?;
     for _ in 0..4 {
         history.commit_entries(100, &mut [&mut replica])?;
         let (mut disk, random) = (replica.device.clone(), &mut history.random);
@@ -30,13 +30,46 @@ pub fn simulate_lost_records(random: Random) -> Result<()> {
             result => result?,
         };
         run_scrub(&mut replica)?;
-        let lost_keys = check_survivors(&mut replica, &history.records)?;
+        let mut lost_keys = check_survivors(&mut replica, &history.records)?;
+        if history.random.sample_bool(0.3) {
+            replica = install_snapshot(&mut replica, history.open_copy(&initial_disk)?)?;
+            let waiting_keys = check_survivors(&mut replica, &history.records)?;
+            let is_absent = |key| !history.records.contains_key(key);
+            ensure!(
+                waiting_keys.difference(&lost_keys).all(is_absent),
+                "a snapshot lacks a survivor"
+            );
+            replica = history.open_copy(&replica.device)?;
+            lost_keys = check_survivors(&mut replica, &history.records)?;
+            ensure!(lost_keys == waiting_keys, "a restart changes the survivors of a snapshot");
+        }
         discard_records(&mut history, &mut replica, lost_keys)?;
         check_scan(&mut replica, &history.records)?;
         replica.run_until_idle()?;
         check_scan(&mut history.open_copy(&replica.device)?, &history.records)?;
     }
     Ok(())
+}
+
+/// The snapshot carries the survivors of `leader`, and lists its damaged ranges.
+fn install_snapshot(leader: &mut Replica, mut follower: Replica) -> Result<Replica> {
+    let mut snapshot = leader.store.create_snapshot_with_damage();
+    follower.store.begin_install(snapshot.size_bytes())?;
+    loop {
+        let chunk = leader.retry_read(|store| store.read_snapshot_chunk(&mut snapshot, 2048))?;
+        follower.store.install_chunk(chunk.data)?;
+        follower.run_until_idle()?;
+        if chunk.is_last {
+            break;
+        }
+    }
+    follower.store.set_hard_state(leader.store.log().hard_state());
+    follower.store.finish_install(snapshot.position());
+    for keys in snapshot.list_damaged_ranges() {
+        follower.store.report_missing_records(keys);
+    }
+    follower.run_until_idle()?;
+    Ok(follower)
 }
 
 /// Returns the keys whose lookups wait.
@@ -81,6 +114,9 @@ fn discard_records(
         Records::from_iter((0..200).map(|_| (history.sample_key(), history.sample_value())));
     let replacements = Vec::from_iter(values.clone());
     for range in &ranges {
+        let (stale, stale_start) = ([(range.start.clone(), Vec::new())], Default::default());
+        let progress = replica.retry_read(|it| it.run_discard_step(range, &stale, stale_start))?;
+        ensure!(progress == DiscardProgress::WatchEnded, "a discard takes a stale replacement");
         loop {
             if history.random.sample_bool(0.5) {
                 let entry = history.generate_entry();

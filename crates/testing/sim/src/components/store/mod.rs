@@ -4,12 +4,16 @@ mod disk;
 mod history;
 mod lost_records;
 mod offline_reads;
+mod pinned_format;
 mod repairs;
+mod sizes;
 mod starts;
 mod upgrade;
 
 pub use lost_records::simulate_lost_records;
 pub use offline_reads::simulate_offline_reads;
+pub use pinned_format::check_pinned_disk;
 pub use repairs::simulate_repairs;
+pub use sizes::simulate_sizes;
 pub use starts::simulate_starts;
 pub use upgrade::simulate_upgrade;

@@ -11,7 +11,7 @@ use flushline_store::{LogEntry, ScrubProgress, StoreError, WriteBatchBuilder};
 use super::disk::{Damage, SUPERBLOCK};
 use super::history::{
     History, Records, Replica, append_entry, check_lookup, check_scan, commit_entry, decode_writes,
-    run_scrub, set_record, take_checkpoint, try_read,
+    list_keys, run_scrub, set_record, take_checkpoint, try_read,
 };
 
 const ROUND_COUNT: usize = 6;
@@ -40,9 +40,10 @@ pub fn simulate_repairs(random: Random) -> Result<()> {
     let mut simulation =
         Simulation { history, peer, replica, records, unapplied_entries, responses };
     (0..ROUND_COUNT).try_for_each(|_| {
-        match simulation.history.random.sample_below(5) {
+        match simulation.history.random.sample_below(6) {
             0 => simulation.repair_wrong_record().context("after a wrong record")?,
             1 => simulation.end_read_errors().context("after transient read errors")?,
+            2 => simulation.block_read().context("after a blocked read")?,
             _ => simulation.repair_sectors().context("after damage to sectors")?,
         }
         simulation.check_medium().context("after a scrub and its repairs")
@@ -80,6 +81,21 @@ impl Simulation {
         bail!("readable blocks still count as damaged")
     }
 
+    /// A read counts as blocked after 2 s, and its block as damaged after about 5 s.
+    fn block_read(&mut self) -> Result<()> {
+        self.replica = self.history.open_copy(&self.replica.device)?;
+        self.replica.run_until_idle()?;
+        let store = &mut self.replica.store;
+        ensure!(list_keys().any(|key| store.get(&key).is_err()), "no lookup reads the disk");
+        for elapsed_s in 0..5 {
+            ensure!(!store.is_repairing(), "the read fails within {elapsed_s} s");
+            ensure!(store.has_stalled_read() == (elapsed_s > 2), "has_stalled_read is wrong");
+            store.handle_tick();
+        }
+        ensure!(store.is_repairing(), "the read has no timeout");
+        self.run_repairs(true)
+    }
+
     /// The replica applies a write that its log lacks. Exactly the range of that key must differ.
     fn repair_wrong_record(&mut self) -> Result<()> {
         let Self { history, peer, replica, .. } = self;
@@ -106,7 +122,13 @@ impl Simulation {
             let KeyBound::Before(end) = expected.keys.end else { break };
             keys.start = end;
         }
-        replica.store.report_wrong_records(wrong_keys.context("the comparisons skip a key")?);
+        let wrong_keys = wrong_keys.context("the comparisons skip a key")?;
+        if is_deleted || history.random.sample_bool(0.5) {
+            replica.store.report_wrong_records(wrong_keys);
+        } else {
+            replica.retry_read(|store| store.get(&key))?;
+            try_read(replica, |store| store.report_malformed_record())?;
+        }
         check_lookup(replica, &history.records, &key)?;
         self.records = history.records.clone();
         self.run_repairs(false)

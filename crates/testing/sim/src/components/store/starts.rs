@@ -32,6 +32,7 @@ pub fn simulate_starts(random: Random) -> Result<()> {
         check_start(&history, &disk, must_open)
             .with_context(|| format!("with the damage {damage:?} at offset {sector}"))?;
     }
+    check_watermark(&mut history, &mut replica).context("without the end of the log")?;
     check_identities(&mut history, replica.device)
 }
 
@@ -48,6 +49,21 @@ fn check_start(history: &History, disk: &CachedDisk, must_open: bool) -> Result<
     let last = replica.store.log().last_position();
     ensure!(last == history.last, "the log ends at {last}, but {} was flushed", history.last);
     list_keys().try_for_each(|key| check_lookup(&mut replica, &history.records, &key).map(drop))
+}
+
+/// After a second, not even a power loss and the loss of all recent frames may shorten the log.
+fn check_watermark(history: &mut History, replica: &mut Replica) -> Result<()> {
+    replica.store.set_replicated(history.random.sample_bool(0.5));
+    history.commit_entries(3, &mut [replica])?;
+    replica.store.handle_tick();
+    replica.run_until_idle()?;
+    let mut disk = replica.device.clone();
+    disk.drop_unflushed_writes();
+    let sectors = disk.list_written_sectors(LOG).into_iter().rev();
+    for sector in sectors.take(1 + history.random.sample_index(8)) {
+        disk.damage_sector(sector, Damage::Zeroed, &mut history.random);
+    }
+    check_start(history, &disk, false)
 }
 
 fn check_identities(history: &mut History, mut disk: CachedDisk) -> Result<()> {
