@@ -1,6 +1,7 @@
 use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use flushline_campaign::{Report, Verdict};
@@ -73,10 +74,13 @@ impl Arguments {
         }
         let options = RunOptions { driver: self.driver, seed: self.seed, mutant: self.mutant };
         let output = create_run_directory(self.output.as_deref())?;
+        // The thread of a hung case keeps its core, and may go on allocating.
+        let has_hung = AtomicBool::new(false);
         let run_and_print = |(number, case): (usize, &Case)| {
             let name = case.path.file_stem().unwrap_or_default().display();
             let directory = output.path().join(format!("{number}-{name}"));
             let report = run_case(case, options, &directory)?;
+            has_hung.fetch_or(report.has_hang(), Ordering::Relaxed);
             if report.verdict != Verdict::Pass {
                 write_reports(&report, &flushline_history::RunDirectory::new(&directory))?;
             }
@@ -85,7 +89,8 @@ impl Arguments {
         };
         let pool = rayon::ThreadPoolBuilder::new().num_threads(self.count_jobs()?).build()?;
         let results: Vec<_> = pool.install(|| {
-            (1..).zip(&cases).par_bridge().map(run_and_print).collect::<anyhow::Result<_>>()
+            let cases = (1..).zip(&cases).take_while(|_| !has_hung.load(Ordering::Relaxed));
+            cases.par_bridge().map(run_and_print).collect::<anyhow::Result<_>>()
         })?;
         let passed_count = results.iter().filter(|result| result.0 == Verdict::Pass).count();
         if passed_count == cases.len() && self.output.is_none() {

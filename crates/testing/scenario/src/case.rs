@@ -1,6 +1,7 @@
 //! Reads scenario files. Every row is parsed before any runs, so invalid input starts no process.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use flushline_campaign::{Campaign, Fault, FaultCommand, Override};
 
@@ -20,7 +21,7 @@ pub struct ScenarioError {
 }
 
 /// A scenario file with one row of its matrix.
-#[derive(derive_more::Display)]
+#[derive(Clone, derive_more::Display)]
 #[display("{}{}", path.display(), self.format_row())]
 pub struct Case {
     pub path: PathBuf,
@@ -28,7 +29,7 @@ pub struct Case {
     pub row_number: usize,
     row: Row,
     pub(crate) campaign: Campaign,
-    pub(crate) lines: Vec<Line>,
+    pub(crate) lines: Vec<Arc<Line>>,
 }
 
 pub struct Line {
@@ -146,8 +147,9 @@ impl<'a> Sections<'a> {
 
 impl Case {
     pub(crate) fn has_load(&self) -> bool {
-        let is_start =
-            |line: &Line| matches!(line.statement, Statement::Cluster(ClusterCommand::StartLoad));
+        let is_start = |line: &Arc<Line>| {
+            matches!(line.statement, Statement::Cluster(ClusterCommand::StartLoad))
+        };
         self.lines.iter().any(is_start)
     }
 
@@ -166,7 +168,7 @@ impl Case {
             {
                 self.campaign.faults.push(fault.clone().into());
             }
-            self.lines.push(Line { number, text, statement });
+            self.lines.push(Arc::new(Line { number, text, statement }));
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use anyhow::Context;
 use flushline_campaign::{Campaign, Report, RunResults, Verdict};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
-use flushline_sim::{build_failure_results, catch_panic};
+use flushline_sim::{Limits, build_failure_results, catch_panic, run_with_watchdog};
 
 use crate::Case;
 use crate::interpreter::Interpreter;
@@ -40,16 +40,18 @@ pub fn run_case(
 ) -> anyhow::Result<Report> {
     let campaign = case.campaign.resolve(options.seed.unwrap_or(case.campaign.seed))?;
     // A simulation repeats exactly, so only a failed one needs to write files.
-    if options.driver == DriverKind::Sim {
-        let report = build_report(case, &campaign, options, None);
-        if report.verdict == Verdict::Pass {
-            return Ok(report);
-        }
+    let is_simulated = options.driver == DriverKind::Sim;
+    let mut first = is_simulated.then(|| build_report(case, &campaign, options, None));
+    if let Some(report) = first.take_if(|report| report.verdict == Verdict::Pass) {
+        return Ok(report);
     }
     let format_path = || output_directory.display().to_string();
     std::fs::create_dir(output_directory).with_context(format_path)?;
     let directory = RunDirectory::new(output_directory);
-    let report = build_report(case, &campaign, options, Some(&directory));
+    // Repeating a hang would leave a second stuck thread.
+    let report = first
+        .filter(Report::has_hang)
+        .unwrap_or_else(|| build_report(case, &campaign, options, Some(&directory)));
     match report.verdict {
         Verdict::Pass => std::fs::remove_dir_all(output_directory).with_context(format_path)?,
         _ => report.write_file(&directory).with_context(format_path)?,
@@ -69,7 +71,14 @@ fn build_report(
     directory: Option<&RunDirectory>,
 ) -> Report {
     let start_time = Instant::now();
-    let results = catch_panic(|| collect_results(case, campaign, options, directory));
+    let results = if options.driver == DriverKind::Sim {
+        let (case, campaign, directory) = (case.clone(), campaign.clone(), directory.cloned());
+        run_with_watchdog(Limits::default(), move || {
+            collect_results(&case, &campaign, options, directory.as_ref())
+        })
+    } else {
+        catch_panic(|| collect_results(case, campaign, options, directory))
+    };
     let results = results.unwrap_or_else(|panic| Ok(build_failure_results(panic)));
     let results = results.unwrap_or_else(|error| RunResults {
         errors: vec![format!("{error:#}")],

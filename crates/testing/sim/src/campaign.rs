@@ -1,6 +1,6 @@
 //! Runs one seed of a campaign in the simulator, and builds its report.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use flushline_campaign::{Campaign, CampaignError, Report, RunResults, drive_campaign};
 use flushline_checker::{Rule, Violation};
@@ -14,13 +14,6 @@ use crate::{InputTrace, SimulationError, build_failure_results, run_script};
 
 /// The campaign that `flushline sim` runs without a file.
 pub const EMBEDDED_CAMPAIGN: &str = include_str!("../simulation.toml");
-
-/// The wall time also covers loading the namespace and the final check.
-const LIMITS: Limits = Limits {
-    wall_time: Duration::from_secs(300),
-    cpu_time: Duration::from_secs(20),
-    growth_mib: 2048,
-};
 
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
@@ -63,7 +56,7 @@ fn build_report(
     let start_time = Instant::now();
     let resolve = if options.is_randomized { generate_campaign } else { Campaign::resolve };
     let campaign = resolve(campaign, seed)?;
-    let outcome = run_with_watchdog(LIMITS, {
+    let outcome = run_with_watchdog(Limits::default(), {
         let (campaign, options) = (campaign.clone(), options.clone());
         move || Ok((simulate_campaign(&campaign, options, &mut inputs)?, inputs))
     });

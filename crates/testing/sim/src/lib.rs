@@ -25,6 +25,7 @@ pub use flushline_campaign::ClusterEvent;
 pub use inputs::{InputTrace, RunInput};
 pub use panics::catch_panic;
 pub use sweep::{SweepReport, run_seeds};
+pub use watchdog::{Limits, run_with_watchdog};
 
 /// A failure of the simulator or of the machine, as opposed to one of the simulated system.
 #[derive(Debug, thiserror::Error)]

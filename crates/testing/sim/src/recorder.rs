@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::{Campaign, RunResults};
-use flushline_checker::{Checker, SpillConfig};
+use flushline_checker::{Checker, SpillConfig, Violation};
 use flushline_dataset::Dataset;
 use flushline_disk::{Crash, CrashWriter};
 use flushline_history::{Event, Record, RunDirectory, Source, StreamWriter};
@@ -24,6 +24,8 @@ pub struct Recorder {
     /// Present only for [`crate::record_inputs`].
     pub inputs: Option<InputTrace>,
     pub results: RunResults,
+    /// Those that the history does not show.
+    pub violations: Vec<Violation>,
     trace_digest: u64,
     encoding_buffer: Vec<u8>,
 }
@@ -51,6 +53,7 @@ impl Recorder {
             files: directory.map(open_files),
             inputs: None,
             results: RunResults::default(),
+            violations: Vec::new(),
             trace_digest: 0,
             encoding_buffer: Vec::new(),
         }
@@ -99,7 +102,9 @@ impl Recorder {
                 .try_for_each(StreamWriter::finish)?)
         });
         let trace_digest = Some(format!("{:016x}", self.trace_digest));
-        RunResults { check: self.checker.finish(), trace_digest, ..self.results }
+        let mut check = self.checker.finish();
+        check.violations.append(&mut self.violations);
+        RunResults { check, trace_digest, ..self.results }
     }
 
     fn write_files(&mut self, write: impl FnOnce(&mut RunFiles) -> Result<(), SimulationError>) {

@@ -34,6 +34,17 @@ pub struct Limits {
     pub growth_mib: u64,
 }
 
+impl Default for Limits {
+    /// The wall time also covers loading the namespace and the final check.
+    fn default() -> Self {
+        Self {
+            wall_time: Duration::from_secs(300),
+            cpu_time: Duration::from_secs(20),
+            growth_mib: 2048,
+        }
+    }
+}
+
 #[derive(Default)]
 struct Activity {
     flags: AtomicU8,

@@ -353,6 +353,10 @@ impl Report {
         durations.collect()
     }
 
+    pub fn has_hang(&self) -> bool {
+        self.violations.iter().any(|violation| violation.rule == flushline_checker::Rule::Hang)
+    }
+
     fn decide_verdict(&self) -> Verdict {
         if !self.errors.is_empty() {
             Verdict::Error

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flushline_campaign::{IDLE_TIMEOUT, is_shard_idle};
+use flushline_checker::{Rule, Violation};
 use flushline_dataset::ScanDiff;
 use flushline_history::{Event, HarnessEvent, ScanEvent, Source};
 use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS, ReplicaId, ShardId};
@@ -16,6 +17,9 @@ const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A scan may be the first to read a corrupted block, after which the replica rebuilds itself.
 /// A leader may also evict a dead client meanwhile.
 const MAX_SCAN_ATTEMPTS: usize = 8;
+const SCAN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// With more initial files and log entries, a correct scan may exceed the timeout of a request.
+const MAX_PROMPTLY_SCANNED_ITEMS: u64 = 50_000;
 
 impl<T> Cluster<T> {
     /// Runs until every shard has a leader, equal frontiers, and no lock or waiter. Returns false
@@ -52,13 +56,38 @@ impl<T> Cluster<T> {
                 }
             }
         }
+        let mut unscanned = Vec::new();
         for (replica, events) in
             self.list_replicas().into_iter().zip(self.scan_unchanged_replicas())
         {
+            unscanned.extend(events.is_none().then_some(replica));
             for event in events.into_iter().flatten() {
                 self.recorder.record_event(self.now(), Source::Scan(replica), Event::Scan(event));
             }
         }
+        if let Some(&replica) = unscanned.iter().find(|&&it| self.is_scan_stuck(it, &unscanned)) {
+            let message = format!("{replica} is idle, but failed every scan for {IDLE_TIMEOUT:?}");
+            self.recorder.violations.push(Violation::new(Rule::NotIdle, self.now(), message));
+        }
+    }
+
+    /// Whether the scans of `replica` keep failing, although neither its size nor a range without a
+    /// good copy explains that.
+    fn is_scan_stuck(&mut self, replica: ReplicaId, unscanned: &[ReplicaId]) -> bool {
+        let has_good_peer = self.map.list_members(replica.shard).any(|it| !unscanned.contains(&it));
+        let deadline = self.now() + IDLE_TIMEOUT;
+        while self.scan_replica(replica).is_none()
+            && let Some(log) = self.get_status(replica, false).map(|status| status.log)
+            && self.is_shard_idle(replica.shard)
+            && (has_good_peer || log.integrity.damaged_count == 0)
+            && self.dataset.file_count() + log.appended.0 <= MAX_PROMPTLY_SCANNED_ITEMS
+        {
+            if self.now() >= deadline {
+                return true;
+            }
+            self.wait_until(SCAN_RETRY_INTERVAL, |_| false);
+        }
+        false
     }
 
     /// Repeats the scans until all succeed while no log grows, or the attempts are used up.
@@ -115,10 +144,16 @@ impl<T> Cluster<T> {
         let (mut events, mut after) = (vec![ScanEvent::InternalDigest { applied, digest }], None);
         events.push(ScanEvent::InternalCounts(counts));
         loop {
-            let reply =
-                self.call_admin(replica, AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS })?;
+            let reply = self.call_admin(
+                replica,
+                AdminRequest::Scan { after: after.clone(), limit: MAX_SCAN_RECORDS },
+            )?;
             let AdminReply::Records { applied, records, is_last } = reply else { return None };
-            after = records.last().map(|record| record.to_key());
+            let last_key = records.last().map(|record| record.to_key());
+            if !is_last && (last_key.is_none() || last_key == after) {
+                return None;
+            }
+            after = last_key;
             difference.compare_page(records, |event| events.push(event));
             if is_last {
                 difference.finish(applied, |event| events.push(event));
