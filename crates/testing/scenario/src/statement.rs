@@ -146,6 +146,9 @@ pub enum Request {
     Lookup {
         path: Path,
     },
+    Traverse {
+        path: Path,
+    },
     #[command(visible_alias = "stat")]
     Getattr {
         path: Path,

@@ -162,6 +162,10 @@ impl<D: Driver> Resolver<'_, '_, D> {
                 let (parent, name) = self.resolve_entry(path)?;
                 Operation::Lookup { parent, name }
             }
+            Request::Traverse { path } => {
+                let (parent, name) = self.resolve_entry(path)?;
+                Operation::Traverse { parent, name, since: Default::default() }
+            }
             Request::Getattr { path } => Operation::Getattr { inode: self.look_up_inode(path)? },
             Request::Readdir { path } => {
                 let directory = self.look_up_inode(path)?;
