@@ -92,6 +92,9 @@ struct PendingOperation<T> {
     attempt_count: u32,
     retry_time: Timestamp,
     credit: CreditState,
+    /// It needs all stripes and was pending at a failover, so it goes ahead of the backlog. The stripes
+    /// may be available together for less time than that takes to drain.
+    has_priority: bool,
     /// The time of the only attempt, until that is answered or repeated.
     send_time: Option<Timestamp>,
     provisional: Option<Box<ProvisionalReply>>,
@@ -125,11 +128,19 @@ enum Resolution {
 
 /// Whether `operation` must follow its session's provisional mutations outside its origin shard.
 fn depends_on_other_shards(operation: &Operation) -> bool {
+    operation.is_mutation() || needs_all_stripes(operation)
+}
+
+/// Whether the arguments of `operation` show that it needs all stripes of a directory at one instant.
+fn needs_all_stripes(operation: &Operation) -> bool {
     match *operation {
-        Operation::Getattr { inode } | Operation::Readdir { directory: inode, .. } => {
-            inode.is_striped()
-        }
-        _ => operation.is_mutation(),
+        Operation::Getattr { inode }
+        | Operation::Readdir { directory: inode, .. }
+        | Operation::Setattr { inode, .. }
+        | Operation::Setxattr { inode, .. }
+        | Operation::Removexattr { inode, .. }
+        | Operation::Mkdir { id: inode, .. } => inode.is_striped(),
+        _ => false,
     }
 }
 
@@ -234,6 +245,7 @@ impl<T> Session<T> {
             attempt_count: 0,
             retry_time: Timestamp(u64::MAX),
             credit: CreditState::None,
+            has_priority: false,
             send_time: None,
             provisional: None,
         };

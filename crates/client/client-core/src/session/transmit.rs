@@ -9,7 +9,7 @@ use flushline_protocol::{
     ReplicaId, ReplyMode, Request, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 
-use super::{PendingOperation, Resolution, Session, Stage};
+use super::{PendingOperation, Resolution, Session, Stage, needs_all_stripes};
 use crate::credits::{CreditState, QueueEntry};
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
@@ -48,7 +48,8 @@ impl<T> PendingOperation<T> {
 
     fn to_queue_entry(&self, id: RequestId) -> QueueEntry {
         let is_mutation = self.call.operation.is_mutation();
-        QueueEntry { scheduled_time: self.scheduled_time, id, is_mutation }
+        let scheduled_time = if self.has_priority { Timestamp(0) } else { self.scheduled_time };
+        QueueEntry { scheduled_time, id, is_mutation }
     }
 
     pub(super) fn release_credit(&mut self, shared: &mut Shared<T>, id: RequestId) {
@@ -197,6 +198,10 @@ impl<T> Session<T> {
         self.replay_mutations(shared, shard);
         for sequence in self.operations.find_sequences(|origin, _| origin == shard) {
             let operation = self.operations.get_mut(&sequence).expect("it was just found");
+            if needs_all_stripes(&operation.call.operation) {
+                operation.release_credit(shared, RequestId { client: self.client, sequence });
+                operation.has_priority = true;
+            }
             if operation.needs_credit() && operation.is_sendable() {
                 let entry = operation.to_queue_entry(RequestId { client: self.client, sequence });
                 shared.update_credits(shard, |credits| {

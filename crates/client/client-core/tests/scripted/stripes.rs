@@ -42,3 +42,15 @@ fn stripe_that_refused_a_successful_watch_is_subscribed_later_with_a_gap() {
     }
     assert_eq!(fixture.take_observed(), [Observed::Watch(Gap)]);
 }
+
+#[test]
+fn read_of_all_stripes_goes_ahead_of_older_requests_only_after_a_failover() {
+    let mut fixture = Fixture::new();
+    fixture.initial_credit_count = Some(4);
+    fixture.advance_ms(1);
+    (0..10).for_each(|_| _ = fixture.submit_sync(build_read(0)));
+    let sequence = fixture.submit_sync(Operation::Getattr { inode: build_striped_directory() });
+    assert!(fixture.take_requests::<4>().iter().all(|request| request.id.sequence < sequence));
+    fixture.fail_over(0);
+    assert_eq!(fixture.take_all_requests()[0].id.sequence, sequence);
+}
