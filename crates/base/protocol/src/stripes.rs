@@ -174,7 +174,7 @@ pub enum StripeStep {
 }
 
 /// Up to `limit` entries with names greater than `after`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PageQuery {
     pub after: Option<Name>,
     pub limit: u32,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_protocol::{
-    Decision, InodeId, LeaderHint, ReplicaId, RequestId, ShardId, Timestamp, TransactionId,
+    Decision, InodeId, LeaderHint, ReplicaId, RequestId, ShardId, Term, Timestamp, TransactionId,
     TransactionMessage,
 };
 use rustc_hash::FxHashMap;
@@ -159,6 +159,12 @@ impl Exchanges {
     /// Returns the shard whose answer `exchange` awaits.
     pub fn get_destination(&self, exchange: Exchange) -> Option<ShardId> {
         self.unanswered.get(&exchange).map(|unanswered| unanswered.shard)
+    }
+
+    /// Returns the latest term in which each of `shards` is known to have had a leader.
+    pub fn list_known_terms(&self, shards: impl IntoIterator<Item = ShardId>) -> Vec<Term> {
+        let get_term = |shard| self.hints.get(&shard).map(|hint| hint.term).unwrap_or_default();
+        shards.into_iter().map(get_term).collect()
     }
 
     pub fn get_last_message_time(&self, shard: ShardId) -> Option<Timestamp> {

@@ -223,3 +223,104 @@ fn outages_of_alternating_stripes_do_not_lengthen_the_lock_timeout() {
         assert!((40..=60).contains(&locked_ms), "stripe 0 was locked for {locked_ms} ms");
     }
 }
+
+#[test]
+fn failovers_of_one_stripe_do_not_lengthen_the_lock_timeout() {
+    let (mut cluster, directory) = start_cluster();
+    cluster.is_dropped = is_request_to_stripe::<2>;
+    assert_eq!(cluster.call(build_readdir(directory, 10)), []);
+    cluster.run_for(Duration::from_secs(1));
+    for _ in 0..3 {
+        cluster.is_dropped = is_request_to_stripe::<2>;
+        cluster.restart_shard(2);
+        cluster.is_dropped =
+            |message| matches!(get_step_of_last_stripe(message), Some(StripeStep::Lock { .. }));
+        while cluster.get_status(0).lock_count == 0 {
+            assert_eq!(cluster.run_for(Duration::from_millis(1)), []);
+        }
+        cluster.is_dropped = is_request_to_stripe::<2>;
+        cluster.run_for(Duration::from_millis(60));
+        assert_eq!(cluster.get_status(0).lock_count, 0);
+    }
+}
+
+#[test]
+fn only_a_delayed_read_returns_its_credit_at_once() {
+    let (mut cluster, directory) = start_cluster();
+    get_success(&cluster.call(build_readdir(directory, 10)));
+    let answers = cluster.call(Request { age_ms: 1000, ..build_readdir(directory, 10) });
+    assert_eq!(answers[0], Err(Refusal::Parked));
+    get_success(&answers[1..]);
+}
+
+fn build_chmod(inode: InodeId, client: u64, age_ms: u64) -> Request {
+    let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+    Request { age_ms, ..build_request(client, 1, Operation::Setattr { inode, changes }) }
+}
+
+#[test]
+fn a_change_of_all_stripes_fetches_none_and_observes_each() {
+    let (mut cluster, directory) = start_cluster();
+    for (number, name) in (10..).zip(["a", "b", "c"]) {
+        assert_succeeded(&cluster.call(build_create(directory, name, number)));
+    }
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Fetch { .. });
+    let answers = cluster.call(build_chmod(directory, 4, 0));
+    let [Ok(Outcome::Succeeded(Success::Attributes(attributes)))] = &answers[..] else {
+        panic!("expected attributes: {answers:?}")
+    };
+    assert_eq!((attributes.mode, attributes.size), (0o700, 3));
+}
+
+#[test]
+fn a_change_of_all_stripes_takes_no_lock_during_overlapping_failovers() {
+    let (mut cluster, directory) = start_cluster();
+    cluster.inject_fault(1, ServerFault::Freeze);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.call(build_chmod(directory, 4, 0)), []);
+    for (failing, recovering) in [(2, 1), (1, 2)].repeat(5) {
+        cluster.inject_fault(failing, ServerFault::Freeze);
+        cluster.run_for(Duration::from_millis(100));
+        cluster.restart_shard(recovering);
+        assert_eq!(cluster.get_status(0).in_doubt_count, 0);
+    }
+    cluster.restore_disk(1, cluster.copy_disk(1));
+    assert_succeeded(&cluster.run_for(Duration::from_secs(1)));
+}
+
+/// Returns how many of five delayed chmods end before a read that arrives during the first one.
+fn count_chmods_before_read(time_since_last_read: Duration) -> usize {
+    let (mut cluster, directory) = start_cluster();
+    get_success(&cluster.call(build_readdir(directory, 10)));
+    cluster.run_for(time_since_last_read);
+    cluster.stall_flushes(2);
+    (4..9).for_each(|client| assert_eq!(cluster.call(build_chmod(directory, client, 1000)), []));
+    assert_eq!(cluster.call(build_readdir(directory, 10)), []);
+    cluster.resume_flushes(2);
+    let answers = cluster.run_for(Duration::from_millis(100));
+    assert_eq!(answers.len(), 6);
+    answers.iter().take_while(|answer| matches!(answer, Ok(Outcome::Succeeded(_)))).count()
+}
+
+#[test]
+fn delayed_changes_of_all_stripes_go_ahead_of_a_read_only_shortly_after_another_read() {
+    assert_eq!(count_chmods_before_read(Duration::ZERO), 5);
+    assert_eq!(count_chmods_before_read(Duration::from_secs(1)), 1);
+}
+
+#[test]
+fn only_the_first_of_concurrent_mkdirs_of_one_name_visits_all_stripes() {
+    let mut cluster = Cluster::start(3);
+    cluster.stall_flushes(2);
+    for client in 1..=3 {
+        let (name, id) = (build_name("s"), InodeId(client * 4096).to_striped(3).unwrap());
+        let mkdir = Operation::Mkdir { parent: InodeId::ROOT, name, id, mode: 0o755 };
+        assert_eq!(cluster.call(build_request(client, 1, mkdir)), []);
+    }
+    cluster.resume_flushes(2);
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Vote(_));
+    let mut answers = cluster.run_for(Duration::from_millis(10));
+    assert_eq!(answers.len(), 3);
+    answers.retain(|answer| *answer != Ok(Outcome::Failed(Errno::EEXIST)));
+    assert_succeeded(&answers);
+}

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use self::locks::{LockDuration, LockSet, LockTable};
 use self::tasks::{NANOS_PER_MILLI, Stop, Task, TaskId, TaskResult, Wait};
 use super::requests::RequestTask;
+use super::stripes::DELAYED_AGE_MS;
 use super::transaction::records::{ProposalKey, get_transaction_id};
 use crate::host::Host;
 
@@ -58,6 +59,7 @@ impl Scheduler {
         let age_ms = match &task {
             Task::Request(RequestTask { request, .. })
             | Task::Participate(Proposal { request, .. }, _) => request.age_ms,
+            Task::Stripe(task) if task.is_drain() => DELAYED_AGE_MS,
             _ => return Some((self.allocate_id(), task)),
         };
         Some((self.allocate_call_id(now, age_ms), task))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flushline_protocol::{
     InodeId, RequestId, SnapshotId, StripeContents, StripeLockId, StripeRequest, StripeResponse,
-    StripeResult, StripeStep, Timestamp, TransactionMessage,
+    StripeResult, StripeStep, Term, Timestamp, TransactionMessage,
 };
 
 use super::StripeTask;
@@ -20,6 +20,10 @@ const MIN_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 /// The same for a drain, which blocks only transactions and has to outlast them.
 const MIN_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The most that a drain adds to the pause between snapshots. All transactions that it has blocked begin
+/// as soon as its fence is released.
+const MAX_DRAIN_PAUSE: Duration = Duration::from_millis(50);
 
 /// The drains before stripes are locked in shard order. A failover during the first one loses a fence.
 const MAX_DRAIN_COUNT: u8 = 2;
@@ -47,6 +51,8 @@ pub struct Coordinator {
     phase_start: Timestamp,
     lock_timeout: AdaptiveTimeout,
     drain_timeout: AdaptiveTimeout,
+    /// The term of each stripe's leader when the last attempt failed.
+    terms_at_abandonment: Vec<Term>,
     /// How long the current attempt has blocked mutations. The next one waits as long, so that they do
     /// not starve.
     blocked_duration: Duration,
@@ -107,7 +113,11 @@ impl AdaptiveTimeout {
 }
 
 fn find_unanswered<T>(responses: &[Option<T>]) -> StripeMask {
-    responses.iter().rfold(0, |mask, response| mask << 1 | StripeMask::from(response.is_none()))
+    build_mask(responses.iter().map(Option::is_none))
+}
+
+fn build_mask(members: impl DoubleEndedIterator<Item = bool>) -> StripeMask {
+    members.rfold(0, |mask, is_member| mask << 1 | StripeMask::from(is_member))
 }
 
 /// Stores the response of the stripe `index`, and returns all responses once they are complete.
@@ -127,6 +137,7 @@ impl Coordinator {
             phase_start: Timestamp::default(),
             lock_timeout: AdaptiveTimeout::new(MIN_LOCK_TIMEOUT + relay_delay),
             drain_timeout: AdaptiveTimeout::new(MIN_DRAIN_TIMEOUT + relay_delay),
+            terms_at_abandonment: Vec::new(),
             blocked_duration: Duration::ZERO,
             earliest_start: Timestamp::default(),
             drain_count: 0,
@@ -134,8 +145,10 @@ impl Coordinator {
         }
     }
 
-    pub fn add_reader(&mut self, task_id: TaskId, reader: Reader) {
+    /// Returns the number of readers that wait for the next snapshot.
+    pub fn add_reader(&mut self, task_id: TaskId, reader: Reader) -> usize {
         self.waiting.entry(task_id).or_insert(reader);
+        self.waiting.len()
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
@@ -202,7 +215,7 @@ impl Coordinator {
                 messenger.exchanges.end_exchange(exchange);
                 match (collect_response(probes, index, ()), &self.phase) {
                     (None, _) => {}
-                    (_, Phase::Probing(_)) => self.enter_phase(Phase::Idle, messenger.host.now),
+                    (_, Phase::Probing(_)) => self.finish_probing(messenger),
                     _ => self.start_locking(messenger, LockOrder::Parallel),
                 }
             }
@@ -271,9 +284,23 @@ impl Coordinator {
         self.allocate_snapshot_id(messenger);
         let now = messenger.host.now;
         self.enter_phase(phase, now);
+        self.terms_at_abandonment = self.list_terms(messenger);
         // All stripes may be available only briefly after an outage, and a long pause would miss that.
         self.earliest_start = self.earliest_start.min(now + self.lock_timeout.current);
         self.broadcast_step(messenger, |_| step.clone());
+    }
+
+    /// A stripe that has a new leader was late because of an outage, so it lengthens no timeout.
+    fn finish_probing(&mut self, messenger: &Messenger) {
+        let terms = self.list_terms(messenger).into_iter().zip(&self.terms_at_abandonment);
+        let same_leaders = build_mask(terms.map(|(term, earlier)| term == *earlier));
+        self.lock_timeout.late_stripes &= same_leaders;
+        self.drain_timeout.late_stripes &= same_leaders;
+        self.enter_phase(Phase::Idle, messenger.host.now);
+    }
+
+    fn list_terms(&self, messenger: &Messenger) -> Vec<Term> {
+        messenger.exchanges.list_known_terms(self.directory.iter_stripes().map(InodeId::shard))
     }
 
     fn start_draining(&mut self, messenger: &mut Messenger) {
@@ -304,12 +331,11 @@ impl Coordinator {
 
     fn enter_phase(&mut self, phase: Phase, now: Timestamp) {
         let duration = now - std::mem::replace(&mut self.phase_start, now);
-        let timeout = match std::mem::replace(&mut self.phase, phase) {
-            Phase::Draining(_) => &mut self.drain_timeout,
-            Phase::Locking(..) => &mut self.lock_timeout,
+        self.blocked_duration += match std::mem::replace(&mut self.phase, phase) {
+            Phase::Draining(_) => self.drain_timeout.record_duration(duration).min(MAX_DRAIN_PAUSE),
+            Phase::Locking(..) => self.lock_timeout.record_duration(duration),
             _ => return,
         };
-        self.blocked_duration += timeout.record_duration(duration);
         self.earliest_start = now + self.blocked_duration;
     }
 

@@ -1,22 +1,57 @@
 //! Fences, behind which the transactions of all stripes of a directory end at the same time.
 //!
 //! Only a transaction that has no prepare waits at a fence. It holds no lock, so it cannot deadlock.
+//!
+//! Transactions that change all stripes run one at a time. A new fence admits the delayed ones, so that
+//! their backlog drains without a snapshot or a rename between any two of them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use flushline_protocol::{InodeId, Object, Proposal, SnapshotId, Timestamp};
 
+use super::changes_all_stripes;
 use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
+use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 
-/// For each fenced directory, the latest snapshot that fences it and the deadline.
+/// Fences admit delayed transactions for this long after a read. So readers cannot starve, and after an
+/// outage they go first.
+const ADMISSION_DURATION: Duration = Duration::from_millis(400);
+
+struct Fence {
+    /// The latest one that fences the directory.
+    snapshot: SnapshotId,
+    deadline: Timestamp,
+    /// The task of the first drain. A transaction with a lower id was delayed by then.
+    first_drain: TaskId,
+    /// Fixed at its creation, because the reads of other directories must not postpone it.
+    admission_end: Timestamp,
+}
+
 #[derive(Default)]
-pub struct Fences(BTreeMap<InodeId, (SnapshotId, Timestamp)>);
+pub struct Fences {
+    by_directory: BTreeMap<InodeId, Fence>,
+    /// Set by the latest read of any stripe of this shard.
+    admission_end: Timestamp,
+}
 
 impl Fences {
-    pub fn add_fence(&mut self, directory: InodeId, snapshot: SnapshotId, deadline: Timestamp) {
-        let fence = self.0.entry(directory).or_default();
-        *fence = (snapshot, deadline).max(*fence);
+    pub fn record_read(&mut self, now: Timestamp) {
+        self.admission_end = now + ADMISSION_DURATION;
+    }
+
+    pub fn add_fence(
+        &mut self,
+        directory: InodeId,
+        snapshot: SnapshotId,
+        drain: TaskId,
+        deadline: Timestamp,
+    ) {
+        let admission_end = self.admission_end;
+        let new_fence = Fence { snapshot, deadline, first_drain: drain, admission_end };
+        let fence = self.by_directory.entry(directory).or_insert(new_fence);
+        (fence.snapshot, fence.deadline) =
+            (snapshot, deadline).max((fence.snapshot, fence.deadline));
     }
 
     /// Keeps the fence of a later snapshot.
@@ -26,29 +61,41 @@ impl Fences {
         directory: InodeId,
         snapshot: SnapshotId,
     ) {
-        if self.0.get(&directory).is_some_and(|(other, _)| *other <= snapshot) {
-            self.0.remove(&directory);
+        if self.by_directory.get(&directory).is_some_and(|fence| fence.snapshot <= snapshot) {
+            self.by_directory.remove(&directory);
             scheduler.wake_waiters(Wait::FenceRelease(directory));
         }
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.0.values().map(|(_, deadline)| *deadline).min()
+        self.by_directory.values().map(|fence| fence.deadline).min()
     }
 
     pub fn release_expired(&mut self, scheduler: &mut Scheduler, now: Timestamp) {
-        for (directory, _) in self.0.extract_if(.., |_, (_, deadline)| *deadline <= now) {
+        for (directory, _) in self.by_directory.extract_if(.., |_, fence| fence.deadline <= now) {
             scheduler.wake_waiters(Wait::FenceRelease(directory));
         }
     }
 
     /// The stripe that `proposal` changes may be on a later shard.
-    pub fn wait_until_unfenced(&self, proposal: &Proposal) -> TaskResult {
-        if self.0.is_empty() || !proposal.prepares.is_empty() {
+    pub fn wait_until_unfenced(
+        &self,
+        now: Timestamp,
+        task_id: TaskId,
+        proposal: &Proposal,
+    ) -> TaskResult {
+        if self.by_directory.is_empty() || !proposal.prepares.is_empty() {
             return Ok(());
         }
+        let is_admitted = |fence: &Fence| {
+            task_id < fence.first_drain
+                && now < fence.admission_end
+                && changes_all_stripes(&proposal.locks)
+        };
         proposal.locks.iter().try_for_each(|lock| match lock.object {
-            Object::Contents(stripe) if self.0.contains_key(&stripe.to_directory()) => {
+            Object::Contents(stripe)
+                if !self.by_directory.get(&stripe.to_directory()).is_none_or(is_admitted) =>
+            {
                 Err(Stop::Wait(Wait::FenceRelease(stripe.to_directory())))
             }
             _ => Ok(()),

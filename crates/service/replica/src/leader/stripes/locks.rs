@@ -18,7 +18,7 @@ use super::readers::MAX_STRIPE_ENTRIES;
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
 use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::locks::LockDuration::UntilResolved;
+use crate::leader::scheduler::locks::LockDuration::{Instant, UntilResolved};
 use crate::leader::scheduler::locks::LockSet;
 use crate::leader::scheduler::tasks::{TaskId, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
@@ -40,6 +40,11 @@ pub struct StripeTask {
 impl StripeTask {
     pub fn new(from: Option<ReplicaId>, request: StripeRequest, now: Timestamp) -> Self {
         Self { from, request, arrival_time: now, has_run: false, pages: Vec::new() }
+    }
+
+    /// A drain queues behind the delayed transactions that its fence admits.
+    pub fn is_drain(&self) -> bool {
+        matches!(self.request.step, StripeStep::Drain { .. })
     }
 }
 
@@ -115,14 +120,17 @@ pub fn run_stripe_step(
     let (fences, directory) = (&mut state.stripes.fences, stripe.to_directory());
     match *step {
         StripeStep::Drain { timeout_ms } if !has_run => {
-            fences.add_fence(directory, snapshot, compute_deadline(timeout_ms))
+            fences.add_fence(directory, snapshot, task_id, compute_deadline(timeout_ms))
         }
         StripeStep::Drain { .. } | StripeStep::Lock { .. } => {}
         _ => fences.release_fence(scheduler, directory, snapshot),
     }
     let result = match *step {
         StripeStep::Probe | StripeStep::Drain { .. } => {
-            scheduler.acquire_locks(host, task_id, reader, set, UntilResolved)?;
+            // Of the waiters, only those that change the stripe's inode may go first.
+            let inode_lock = LockSet::new(&locks[..1]);
+            scheduler.acquire_locks(host, task_id, reader, set, Instant)?;
+            scheduler.acquire_locks(host, task_id, reader, inode_lock, UntilResolved)?;
             StripeResult::Probed
         }
         StripeStep::Unlock => {
@@ -166,6 +174,7 @@ pub fn run_stripe_step(
                 }
                 let contents = contents?;
                 stripe_locks.release_if(scheduler, stripe, |_| true);
+                fences.record_read(host.now);
                 StripeResult::Read(contents)
             }
             _ => StripeResult::LockLost,

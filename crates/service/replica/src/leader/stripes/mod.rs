@@ -11,7 +11,9 @@ mod readers;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use flushline_protocol::{InodeId, Refusal, SnapshotId, StripeResponse, Timestamp};
+use flushline_protocol::{
+    InodeId, Lock, LockMode, Object, Refusal, SnapshotId, StripeResponse, Timestamp,
+};
 
 use self::coordinator::{Coordinator, Messenger};
 use self::fences::Fences;
@@ -21,8 +23,24 @@ use self::readers::Reader;
 use super::Leader;
 use super::requests::RequestTask;
 use super::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+use crate::MAX_WAITERS;
 use crate::gate::Dependency;
 use crate::host::Host;
+
+/// A call on all stripes counts as delayed from this age on. It is then probably part of the backlog of
+/// an outage.
+pub const DELAYED_AGE_MS: u64 = 250;
+
+/// Whether `locks` are those of a transaction that creates, changes or removes all stripes of a directory.
+pub fn changes_all_stripes(locks: &[Lock]) -> bool {
+    locks.iter().any(|lock| find_changed_stripe(lock).is_some())
+}
+
+/// Returns the hidden stripe whose inode `lock` locks exclusively.
+pub fn find_changed_stripe(lock: &Lock) -> Option<InodeId> {
+    let Lock { object: Object::Inode(id), mode: LockMode::Exclusive } = *lock else { return None };
+    (id.stripe_index() > 0).then_some(id)
+}
 
 #[derive(Default)]
 pub struct Stripes {
@@ -48,9 +66,16 @@ impl Stripes {
             return task.refuse(host, Refusal::Interrupted);
         }
         let coordinator = self.coordinators.entry(directory);
-        coordinator
+        let reader_count = coordinator
             .or_insert_with(|| Coordinator::new(directory, host.config.relay_delay))
             .add_reader(task_id, reader);
+        // The acknowledgement returns the credit. Otherwise a snapshot would answer only as many delayed
+        // readers as there are credits, and all other requests to this shard would queue behind the rest.
+        if task_id.compute_age_ms(host.now) >= DELAYED_AGE_MS
+            && reader_count < MAX_WAITERS.get() / 2
+        {
+            host.gate.send_refusal(task.requester(), Refusal::Parked);
+        }
         Err(Stop::Wait(Wait::Message))
     }
 

@@ -59,6 +59,7 @@ impl Reader {
 #[derive(Default)]
 pub struct Batch {
     pub readers: Readers,
+    /// Ascending, so that the read-ahead of one scan serves the next ones.
     pub queries: Vec<PageQuery>,
 }
 
@@ -77,10 +78,10 @@ impl Batch {
         {
             result_items += reader.listing.as_ref().map_or(1, |listing| listing.limit);
             if let Some(Listing { query, .. }) = &reader.listing
-                && !batch.queries.contains(query)
+                && let Err(index) = batch.queries.binary_search(query)
             {
                 stripe_entries += query.limit;
-                batch.queries.push(query.clone());
+                batch.queries.insert(index, query.clone());
             }
             batch.readers.insert(task_id, reader);
         }
@@ -119,8 +120,7 @@ fn compute_outcome(
     let success = match listing {
         Some(Listing { caller, limit, query }) => {
             check_listable(caller, &first)?;
-            let index = queries.iter().position(|other| other == query);
-            let index = index.expect("a batch has the query of each reader");
+            let index = queries.binary_search(query).expect("a batch has the query of each reader");
             let page = merged_pages.entry((index, *limit)).or_insert_with(|| {
                 let pages = Vec::from_iter(stripes.iter().map(|stripe| &stripe.pages[index][..]));
                 merge_pages(&pages, query.limit as usize, *limit as usize)

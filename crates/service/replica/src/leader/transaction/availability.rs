@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
-use flushline_protocol::{Proposal, Timestamp};
+use flushline_protocol::{Proposal, Term, Timestamp};
 
 use super::participant::Participant;
 use super::route::list_later_shards;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
+use crate::leader::stripes::changes_all_stripes;
 
 /// A shard that sent a message this recently counts as available.
 const MAX_SILENCE: Duration = Duration::from_millis(50);
@@ -22,6 +23,8 @@ const MAX_CHECK_COUNT: u8 = 4;
 pub struct AvailabilityChecks {
     count: u8,
     last_start: Option<Timestamp>,
+    /// Those of the later participants, if the proposal changes all stripes of a directory.
+    terms: Vec<Term>,
 }
 
 impl Participant<'_> {
@@ -33,7 +36,14 @@ impl Participant<'_> {
         checks: &mut AvailabilityChecks,
     ) -> TaskResult {
         let (now, max_silence) = (self.host.now, MAX_SILENCE + self.host.config.relay_delay);
-        if Duration::from_millis(task_id.compute_age_ms(now)) < max_silence {
+        if changes_all_stripes(&proposal.locks) {
+            // It has not fetched from its participants. Its locks block a whole directory, so a series of
+            // outages must not exhaust its checks.
+            let terms = self.exchanges.list_known_terms(list_later_shards(proposal));
+            if terms != checks.terms {
+                (checks.count, checks.terms) = (0, terms);
+            }
+        } else if Duration::from_millis(task_id.compute_age_ms(now)) < max_silence {
             return Ok(());
         }
         let list_silent_shards = |start: Timestamp| {

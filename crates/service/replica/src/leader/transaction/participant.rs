@@ -36,6 +36,7 @@ use crate::leader::scheduler::locks::LockDuration::{Instant, UntilResolved};
 use crate::leader::scheduler::locks::{is_covered, merge_lock};
 use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
+use crate::leader::stripes::changes_all_stripes;
 
 /// A shard that is low on space starts no transaction while it has this many prepares with the same
 /// deciding shard. They and their decisions take space even if the call fails.
@@ -93,9 +94,18 @@ impl Participant<'_> {
                 // saves an abort, unless the correction concerns an earlier or a new shard.
                 let later_shards = list_later_shards(proposal);
                 let (call, facts) = (&request.call, &proposal.facts);
-                for lock in
-                    self.state.evaluate_call(self.host, request.id, call, facts, true)?.locks
+                let locks =
+                    self.state.evaluate_call(self.host, request.id, call, facts, true)?.locks;
+                // Of concurrent mkdirs of one name, only the first needs to visit all stripes.
+                if id.is_none()
+                    && is_origin(self.host, proposal)
+                    && changes_all_stripes(&proposal.locks)
+                    && locks.iter().all(|lock| lock.object.shard() == shard)
                 {
+                    resume_request(self.scheduler, self.exchanges, request.id);
+                    return Ok(());
+                }
+                for lock in locks {
                     if lock.object.shard() == shard || later_shards.contains(&lock.object.shard()) {
                         merge_lock(&mut proposal.locks, lock);
                     }
@@ -139,7 +149,7 @@ impl Participant<'_> {
         is_settled: bool,
     ) -> TaskResult {
         self.wait_for_peer_checks(proposal)?;
-        self.state.stripes.fences.wait_until_unfenced(proposal)?;
+        self.state.stripes.fences.wait_until_unfenced(self.host.now, task_id, proposal)?;
         let (shard, request) = (self.host.config.shard, proposal.request.id);
         let locks = list_local_locks(self.host, &proposal.locks);
         self.acquire_or_wound(task_id, proposal, &locks, UntilResolved)?;
