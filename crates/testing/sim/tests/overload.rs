@@ -51,6 +51,26 @@ fn nothing_is_refused_below_capacity_after_an_outage() {
     ));
 }
 
+/// About 7,000 reads wait for the new leader, whose initial credits allow a backlog of 256.
+#[test]
+fn delayed_reads_of_all_stripes_do_not_wait_for_credits() {
+    assert_campaign_passes(
+        "cluster.shards = 2
+        cpu.slowdown = 2
+        disk.flush_latency_ms = { median = 1, p99 = 8 }
+        network.client_processes = 8
+        namespace.files = 1000
+        phases = [{ duration_s = 9 }]
+        faults = [{ kind = 'power-loss', target = 'shard', shards = [0], at_s = 1, duration_s = 4 }]
+        require.max_stripe_wait_ms.max = 550
+        [load]
+        clients = 200
+        ops_per_s = 4000
+        striped_directory_percent = 100
+        mix_percent = { create = 50, rename = 5, getattr = 45 }",
+    );
+}
+
 #[test]
 fn a_burst_of_cross_shard_renames_causes_no_timeout() {
     assert_campaign_passes(

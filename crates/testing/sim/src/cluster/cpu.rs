@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use flushline_campaign::CpuConfig;
 use flushline_protocol::{
-    Outcome, PeerMessage, Reply, ServerEvent, ServerMessage, Success, Timestamp,
+    Outcome, PeerMessage, Reply, ServerEvent, ServerMessage, StripeResult, Success, Timestamp,
+    TransactionMessage,
 };
 use flushline_replica::{Output, ServerInput};
 
@@ -25,6 +26,8 @@ const CONSENSUS_MESSAGE_COST: Duration = Duration::from_micros(20);
 const DISK_COMMAND_COST: Duration = Duration::from_micros(25);
 const APPLIED_ENTRY_COST: Duration = Duration::from_micros(20);
 const LISTED_ENTRY_COST: Duration = Duration::from_nanos(300);
+/// To decode an entry of a stripe and to merge it into a page.
+const MERGED_ENTRY_COST: Duration = Duration::from_nanos(200);
 
 /// The latest iteration of one process.
 #[derive(Clone, Copy, Default)]
@@ -83,7 +86,7 @@ impl Cpu {
 pub fn estimate_input_cost(input: &ServerInput) -> Duration {
     match input {
         ServerInput::Client { .. } => MESSAGE_COST,
-        ServerInput::Peer { message, .. } => estimate_peer_message_cost(message),
+        ServerInput::Peer { message, .. } => estimate_peer_message_cost(message, MERGED_ENTRY_COST),
         _ => Duration::ZERO,
     }
 }
@@ -93,13 +96,14 @@ pub fn estimate_output_cost(output: &Output) -> Duration {
     match output {
         Output::Client { message: ServerMessage::Reply(Reply { outcome, .. }), .. } => {
             let entry_count = match outcome {
-                Outcome::Succeeded(Success::Page { entries, .. }) => entries.len() as u32,
+                Outcome::Succeeded(success) => count_entries(success),
+                Outcome::StripedRead(read) => count_entries(&read.success),
                 _ => 0,
             };
             MESSAGE_COST + EXECUTION_COST + entry_count * LISTED_ENTRY_COST
         }
         Output::Client { .. } => MESSAGE_COST,
-        Output::Peer { message, .. } => estimate_peer_message_cost(message),
+        Output::Peer { message, .. } => estimate_peer_message_cost(message, LISTED_ENTRY_COST),
         Output::Disk(_) => DISK_COMMAND_COST,
         Output::Event(ServerEvent::Applied { .. }) => APPLIED_ENTRY_COST,
         Output::Event(ServerEvent::LockWaitStarted { .. }) => EXECUTION_COST,
@@ -107,7 +111,19 @@ pub fn estimate_output_cost(output: &Output) -> Duration {
     }
 }
 
-fn estimate_peer_message_cost(message: &PeerMessage) -> Duration {
+fn count_entries(success: &Success) -> u32 {
+    if let Success::Page { entries, .. } = success { entries.len() as u32 } else { 0 }
+}
+
+/// `entry_cost` applies to each directory entry in the contents of a stripe.
+fn estimate_peer_message_cost(message: &PeerMessage, entry_cost: Duration) -> Duration {
+    if let PeerMessage::Transaction(message) = message
+        && let TransactionMessage::StripeResponse(response) = &**message
+        && let StripeResult::Read(contents) = &response.result
+    {
+        let entry_count: usize = contents.pages.iter().map(Vec::len).sum();
+        return MESSAGE_COST + entry_count as u32 * entry_cost;
+    }
     match message {
         PeerMessage::Consensus(..) => CONSENSUS_MESSAGE_COST,
         _ => MESSAGE_COST,
