@@ -9,12 +9,14 @@ use flushline_backup::{Coordinator, Output, ShardSummary};
 use flushline_campaign::{
     BackupOutcome, BackupStep, Campaign, RestoreInspector, sample_coordinator_delay,
 };
+use flushline_checker::{Rule, Violation};
 use flushline_dataset::Dataset;
 use flushline_drive::Latency;
 use flushline_history::HarnessEvent;
 use flushline_protocol::{AdminReply, AdminRequest, ConnectionId, ReplicaId};
 use flushline_replica::Input;
 
+use super::backup_audit::BackupAudit;
 use super::{Cluster, Event, to_latency};
 use crate::RunInput;
 use crate::queue::Timer;
@@ -44,11 +46,14 @@ pub struct Backups {
     links: BTreeMap<ReplicaId, Link>,
     running: Option<Box<RunningBackup>>,
     pub outcome: Option<BackupOutcome>,
+    /// The first that an audit has found.
+    pub violation: Option<Violation>,
 }
 
 struct RunningBackup {
     number: u32,
     coordinator: Coordinator,
+    audit: BackupAudit,
     killed_at: Option<BackupStep>,
     /// By shard.
     files: Vec<Vec<u8>>,
@@ -64,6 +69,7 @@ impl Backups {
             links: BTreeMap::new(),
             running: None,
             outcome: None,
+            violation: None,
         }
     }
 }
@@ -79,7 +85,8 @@ impl<T> Cluster<T> {
         let page_bytes = min_page_bytes << self.random.sample_between(0, MAX_PAGE_SHIFT);
         let coordinator =
             Coordinator::new((*self.map).clone(), page_bytes, self.backups.timeout, now);
-        let backup = RunningBackup { number, coordinator, killed_at, files: Vec::new() };
+        let audit = BackupAudit::new(now, self.backups.timeout);
+        let backup = RunningBackup { number, coordinator, audit, killed_at, files: Vec::new() };
         assert!(self.backups.running.replace(backup.into()).is_none(), "a backup is running");
         self.advance_backup();
     }
@@ -108,6 +115,7 @@ impl<T> Cluster<T> {
                     if reply.is_none() {
                         links.remove(&link.replica);
                     }
+                    backup.audit.record_reply(now, link.replica, reply.as_ref());
                     backup.coordinator.handle_reply(now, link.replica, reply);
                     self.advance_backup();
                 }
@@ -130,9 +138,19 @@ impl<T> Cluster<T> {
     fn advance_backup(&mut self) {
         let (now, Some(mut backup)) = (self.now(), self.backups.running.take()) else { return };
         backup.coordinator.advance(now);
-        while self.backups.outcome.is_none()
-            && let Some(output) = backup.coordinator.poll_output()
-        {
+        while self.backups.outcome.is_none() {
+            let output = backup.coordinator.poll_output();
+            if let Err(error) = backup.audit.check_output(now, output.as_ref()) {
+                let message = format!("the coordinator of backup {} {error}", backup.number);
+                self.backups.outcome = Some(BackupOutcome::Abandoned(message.clone()));
+                self.backups.violation.get_or_insert(Violation::new(
+                    Rule::WrongControl,
+                    now,
+                    message,
+                ));
+                break;
+            }
+            let Some(output) = output else { break };
             self.backups.outcome = self.handle_backup_output(&mut backup, output);
         }
         if self.backups.outcome.is_some() {

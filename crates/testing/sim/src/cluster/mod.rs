@@ -5,6 +5,7 @@
 
 mod agents;
 mod backup;
+mod backup_audit;
 mod clients;
 mod cpu;
 mod datagrams;
@@ -178,7 +179,9 @@ impl<T> Cluster<T> {
 
     /// Returns the check, the crashes, the fired crash points, the trace digest and any errors.
     pub fn finish(self) -> RunResults {
-        self.recorder.finish()
+        let mut results = self.recorder.finish();
+        results.schedule.violations.extend(self.backups.violation);
+        results
     }
 
     /// A message to any other replica is lost, as it is in a process that lacks the address.
