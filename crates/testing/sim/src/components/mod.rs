@@ -17,7 +17,7 @@ const SEED_LABEL: u64 = u64::from_le_bytes(*b"componen");
 type Simulate = fn(Random) -> anyhow::Result<()>;
 
 /// The name of each simulation, and the rule that its failure breaks.
-const SIMULATIONS: [(&str, Rule, Simulate); 9] = [
+const SIMULATIONS: [(&str, Rule, Simulate); 10] = [
     ("agents", Rule::WrongControl, control::simulate_agents),
     ("repairs", Rule::WrongRepair, store::simulate_repairs),
     ("lost records", Rule::WrongRepair, store::simulate_lost_records),
@@ -27,6 +27,7 @@ const SIMULATIONS: [(&str, Rule, Simulate); 9] = [
     ("backup files", Rule::WrongRestore, backup_files::simulate_backup_files),
     ("store sizes", Rule::WrongStoreSize, store::simulate_sizes),
     ("a pinned disk", Rule::WrongRecovery, store::check_pinned_disk),
+    ("full disks", Rule::WrongStoreSize, store::simulate_full_disk),
 ];
 
 pub fn find_component_violation(seed: u64) -> Option<Violation> {

@@ -105,7 +105,7 @@ impl Simulation {
             record,
             domain,
             is_running: true,
-            runs_servers: is_required || random.sample_bool(0.8),
+            runs_servers: is_required || !random.sample_bool(self.broken_machine_probability),
             has_stalled_disk: random.sample_bool(0.1),
             is_unfit_to_lead: random.sample_bool(0.1),
             free_bytes: REQUIRED_BYTES - 1 + random.sample_below(5),

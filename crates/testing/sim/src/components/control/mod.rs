@@ -61,6 +61,8 @@ impl Agent {
 struct Simulation {
     random: Random,
     model: Model,
+    /// That a new machine cannot run servers.
+    broken_machine_probability: f64,
     /// By machine.
     agents: Vec<Agent>,
     /// With the time since which each has held.
@@ -86,7 +88,14 @@ impl Simulation {
         let model = Model { now, machines, shards, settings, catch_up_time };
         let agents =
             vec![Agent::new(0, ClusterState { topology, machines: Vec::new(), settings }, 0)];
-        let mut simulation = Self { random, model, agents, obligations: BTreeMap::new() };
+        let broken_machine_probability = random.sample_choice(&[0.1, 0.2, 0.9]);
+        let mut simulation = Self {
+            random,
+            model,
+            broken_machine_probability,
+            agents,
+            obligations: BTreeMap::new(),
+        };
         for _ in 0..u64::from(config.replicas) + simulation.random.sample_below(6) {
             simulation.add_machine(0)?;
         }

@@ -39,6 +39,8 @@ pub struct CachedDisk {
     written_sectors: BTreeSet<u64>,
     pub unreadable_sectors: BTreeSet<u64>,
     pub reserved_offset: u64,
+    /// No write or reservation beyond this offset succeeds.
+    pub host_bytes: u64,
     /// Later writes fail.
     pub remaining_write_count: u64,
 }
@@ -52,6 +54,7 @@ impl CachedDisk {
             written_sectors: BTreeSet::new(),
             unreadable_sectors: BTreeSet::new(),
             reserved_offset: 0,
+            host_bytes: CAPACITY_BYTES,
             remaining_write_count: u64::MAX,
         }
     }
@@ -105,6 +108,14 @@ impl BlockDevice for CachedDisk {
                     > 0 =>
             {
                 return Err(error());
+            }
+            IoCommand::Write { offset, ref data, .. }
+                if offset + data.len() as u64 > self.host_bytes =>
+            {
+                return Err(IoError::NoSpace);
+            }
+            IoCommand::Reserve { end_offset } if end_offset > self.host_bytes => {
+                return Err(IoError::NoSpace);
             }
             IoCommand::Read { .. } => return self.page_cache.execute_command(command),
             IoCommand::Write { offset, ref data, fua } => {

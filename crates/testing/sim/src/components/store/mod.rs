@@ -1,6 +1,7 @@
 //! Stores on synchronous disks, compared with a map of their records.
 
 mod disk;
+mod full_disks;
 mod history;
 mod lost_records;
 mod offline_reads;
@@ -10,6 +11,7 @@ mod sizes;
 mod starts;
 mod upgrade;
 
+pub use full_disks::simulate_full_disk;
 pub use lost_records::simulate_lost_records;
 pub use offline_reads::simulate_offline_reads;
 pub use pinned_format::check_pinned_disk;

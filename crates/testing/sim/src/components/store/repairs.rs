@@ -14,7 +14,7 @@ use super::history::{
     list_keys, run_scrub, set_record, take_checkpoint, try_read,
 };
 
-const ROUND_COUNT: usize = 6;
+const ROUND_COUNT: usize = 14;
 /// Entries and restarts end after this many steps of a round.
 const BUSY_STEP_COUNT: usize = 300;
 const MAX_STEP_COUNT: usize = 100_000;
@@ -40,11 +40,12 @@ pub fn simulate_repairs(random: Random) -> Result<()> {
     let mut simulation =
         Simulation { history, peer, replica, records, unapplied_entries, responses };
     (0..ROUND_COUNT).try_for_each(|_| {
-        match simulation.history.random.sample_below(6) {
+        match simulation.history.random.sample_below(16) {
             0 => simulation.repair_wrong_record().context("after a wrong record")?,
             1 => simulation.end_read_errors().context("after transient read errors")?,
             2 => simulation.block_read().context("after a blocked read")?,
-            _ => simulation.repair_sectors().context("after damage to sectors")?,
+            3..6 => simulation.repair_sectors().context("after damage to sectors")?,
+            _ => simulation.repair_idle_replica().context("after damage to an idle replica")?,
         }
         simulation.check_medium().context("after a scrub and its repairs")
     })
@@ -64,6 +65,14 @@ impl Simulation {
     fn repair_sectors(&mut self) -> Result<()> {
         self.damage_sectors(&Damage::ALL);
         self.run_repairs(true)
+    }
+
+    /// No checkpoint or compaction may replace damage that the scrub has missed.
+    fn repair_idle_replica(&mut self) -> Result<()> {
+        let (random, disk) = (&mut self.history.random, &mut self.replica.device);
+        disk.damage_sector(disk.sample_sector(random), random.sample_choice(&Damage::ALL), random);
+        run_scrub(&mut self.replica)?;
+        if self.is_repaired() { Ok(()) } else { self.run_repairs(true) }
     }
 
     /// Damaged blocks are read again every second, so this needs no peer.

@@ -2,6 +2,7 @@
 //! The rules are those of "Repair" in `docs/integrity.md`, and of "Identity" in `docs/store.md`.
 
 use anyhow::{Context, Result, ensure};
+use flushline_disk::{BlockDevice, IoCommand};
 use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
 use flushline_random::Random;
 use flushline_store::{DiskIdentity, Store, StoreError};
@@ -70,6 +71,9 @@ fn check_identities(history: &mut History, mut disk: CachedDisk) -> Result<()> {
     let is_written = |history: &History, disk: &CachedDisk, owner| {
         format_disk(history, disk, owner).device.remaining_write_count < disk.remaining_write_count
     };
+    let first_sector = disk.execute_command(IoCommand::Read { offset: 0, length: 512 })?;
+    let identity = DiskIdentity::from_first_sector(&first_sector);
+    ensure!(identity == Some(OWNER), "the first sector names {identity:?}");
     for sector in [SUPERBLOCK.start, IDENTITY_COPY.start] {
         for other in [
             DiskIdentity { cluster: ClusterId(0), ..OWNER },
