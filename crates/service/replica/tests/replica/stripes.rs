@@ -259,20 +259,6 @@ fn build_chmod(inode: InodeId, client: u64, age_ms: u64) -> Request {
 }
 
 #[test]
-fn a_change_of_all_stripes_fetches_none_and_observes_each() {
-    let (mut cluster, directory) = start_cluster();
-    for (number, name) in (10..).zip(["a", "b", "c"]) {
-        assert_succeeded(&cluster.call(build_create(directory, name, number)));
-    }
-    cluster.is_dropped = |message| matches!(message, TransactionMessage::Fetch { .. });
-    let answers = cluster.call(build_chmod(directory, 4, 0));
-    let [Ok(Outcome::Succeeded(Success::Attributes(attributes)))] = &answers[..] else {
-        panic!("expected attributes: {answers:?}")
-    };
-    assert_eq!((attributes.mode, attributes.size), (0o700, 3));
-}
-
-#[test]
 fn a_change_of_all_stripes_takes_no_lock_during_overlapping_failovers() {
     let (mut cluster, directory) = start_cluster();
     cluster.inject_fault(1, ServerFault::Freeze);
@@ -294,7 +280,8 @@ fn count_chmods_before_read(time_since_last_read: Duration) -> usize {
     get_success(&cluster.call(build_readdir(directory, 10)));
     cluster.run_for(time_since_last_read);
     cluster.stall_flushes(2);
-    (4..9).for_each(|client| assert_eq!(cluster.call(build_chmod(directory, client, 1000)), []));
+    (4..9).for_each(|client| cluster.send_request(build_chmod(directory, client, 1000)));
+    assert_eq!(cluster.run_for(Duration::from_millis(10)), []);
     assert_eq!(cluster.call(build_readdir(directory, 10)), []);
     cluster.resume_flushes(2);
     let answers = cluster.run_for(Duration::from_millis(100));

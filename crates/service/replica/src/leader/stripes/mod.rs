@@ -33,13 +33,10 @@ pub const DELAYED_AGE_MS: u64 = 250;
 
 /// Whether `locks` are those of a transaction that creates, changes or removes all stripes of a directory.
 pub fn changes_all_stripes(locks: &[Lock]) -> bool {
-    locks.iter().any(|lock| find_changed_stripe(lock).is_some())
-}
-
-/// Returns the hidden stripe whose inode `lock` locks exclusively.
-pub fn find_changed_stripe(lock: &Lock) -> Option<InodeId> {
-    let Lock { object: Object::Inode(id), mode: LockMode::Exclusive } = *lock else { return None };
-    (id.stripe_index() > 0).then_some(id)
+    locks.iter().any(|lock| {
+        lock.mode == LockMode::Exclusive
+            && matches!(lock.object, Object::Inode(id) if id.stripe_index() > 0)
+    })
 }
 
 #[derive(Default)]

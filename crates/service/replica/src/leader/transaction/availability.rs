@@ -36,15 +36,15 @@ impl Participant<'_> {
         checks: &mut AvailabilityChecks,
     ) -> TaskResult {
         let (now, max_silence) = (self.host.now, MAX_SILENCE + self.host.config.relay_delay);
+        if Duration::from_millis(task_id.compute_age_ms(now)) < max_silence {
+            return Ok(());
+        }
+        // Such locks block a whole directory, so a series of outages must not exhaust the checks.
         if changes_all_stripes(&proposal.locks) {
-            // It has not fetched from its participants. Its locks block a whole directory, so a series of
-            // outages must not exhaust its checks.
             let terms = self.exchanges.list_known_terms(list_later_shards(proposal));
             if terms != checks.terms {
                 (checks.count, checks.terms) = (0, terms);
             }
-        } else if Duration::from_millis(task_id.compute_age_ms(now)) < max_silence {
-            return Ok(());
         }
         let list_silent_shards = |start: Timestamp| {
             let mut shards = list_later_shards(proposal);

@@ -5,24 +5,17 @@ use std::collections::BTreeMap;
 
 use flushline_namespace::list_named_objects;
 use flushline_protocol::{
-    Fact, InodeId, Object, Proposal, Refusal, ReplyMode, RequestId, Route, ShardId,
-    TransactionMessage,
+    Fact, Object, Proposal, Refusal, RequestId, Route, ShardId, TransactionMessage,
 };
 
 use super::participant::list_local_locks;
 use super::route::{choose_route, list_participants};
 use crate::gate::Dependency;
-use crate::host::Host;
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use crate::leader::state::Evaluation;
-use crate::leader::stripes::find_changed_stripe;
-
-/// Later attempts to change all stripes of a directory fetch them, and so wait for overdue locks without
-/// holding any.
-const MAX_UNFETCHED_ATTEMPTS: u32 = 2;
 
 #[derive(Default)]
 pub struct Prediction {
@@ -53,19 +46,6 @@ impl Prediction {
     pub fn is_proposed(&self) -> bool {
         self.phase == Phase::Proposed
     }
-
-    /// Saves one fetch for each hidden stripe of `directory`. A call that changes all stripes locks
-    /// them whatever their values are, and executes on the values that their shards read under those locks.
-    fn assume_absent_stripes(&mut self, host: &Host, directory: InodeId) {
-        for object in directory.iter_stripes().skip(1).map(Object::Inode) {
-            if object.shard() != host.config.shard
-                && object.shard().0 < host.config.shard_count
-                && self.facts.iter().all(|fact| fact.object != object)
-            {
-                self.facts.push(Fact { object, value: None });
-            }
-        }
-    }
 }
 
 impl RequestExecutor<'_> {
@@ -88,16 +68,6 @@ impl RequestExecutor<'_> {
             if shard.0 >= self.host.config.shard_count {
                 self.host.gate.send_refusal(task.requester(), Refusal::UnknownShard(shard));
                 return Ok(());
-            }
-            let mut changed_stripes = locks.iter().filter_map(find_changed_stripe);
-            // A replay is lost if its predicted result differs, so it needs real values.
-            if task.prediction.attempt < MAX_UNFETCHED_ATTEMPTS
-                && !matches!(request.mode, ReplyMode::Replay { .. })
-                && let Some(stripe) = changed_stripes.find(|id| missing == Object::Inode(*id))
-            {
-                task.prediction.assume_absent_stripes(self.host, stripe.to_directory());
-                self.scheduler.wake_task(task_id);
-                return Err(Stop::Wait(Wait::Message));
             }
             let mut objects = list_named_objects(&request.call.operation);
             objects.retain(|object| object.shard() == shard);
