@@ -221,3 +221,15 @@ renames. The shipped campaign therefore has 0.3%. The last design was not run wi
 In the last run, 48 of the elections were handovers of slow leaders. In the six that we read, the median disk read took 34 to 273 ms, while
 the other latencies were normal. Our reading is that the data outgrows the cache after three minutes, that only leaders read much, and
 that each handover starts with a cold cache. That reading was wrong.
+
+## Counting the code
+
+This method was fixed before the simplification below. It covers the twelve layers of heuristics at 16b26a0 and whatever serves their purposes later.
+It counts non-blank lines without comments and tests, and `const` items. A file without a list of items counts whole. An item counts whole in
+each commit that has it. The only tunable fields are `max_pending_operations` and, at 16b26a0, `sheds_load`; they count as constants.
+
+| Part | Files and items |
+|---|---|
+| Client | `backlog`, `congestion`, `retry_budget`, `credits`, `backlog_window`, `queue_limit`, `leader`, `transmit`, `protocol/credit`; of `shared`, `can_admit_operation`, `admit_operation`, `update_credits` and `start_term`; of `client_core`, `send_waiting_requests`, `resume_sessions`, `run_shared_work` and `handle_hint` |
+| Server | `admission`, `request_tracker`, `latency`, `datagram_queue`, `datagram_reader`; of `server_core/mod`, `handle_input`, `next_deadline`, `admit_client_message`, `has_iteration_budget`, `execute_request`, `route_outputs` and `is_overdue`; of `searches`, `estimate_cost` and `execute_excess_batches`; of `announcer`, `send_hint`; the constants of these functions |
+| Other layers | `lateness`, `schedule_lag`, `driver/datagrams`, `transport_selector`, `pacer`, `coalescing`, `budget`, `io_threads/policy`, `router`, `exchanges`, `fetch_window`; the relay delay of `layout`; `read_inputs` of `io_threads/worker`; the constants for a load process's pending operations, waiters, tasks per iteration and the three age thresholds |
