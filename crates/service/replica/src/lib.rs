@@ -24,7 +24,7 @@ use std::time::Duration;
 pub use host::ReplicaConfig;
 pub use io::{Input, Output};
 pub use replica::Replica;
-pub use server_core::{Search, ServerCore, ServerInput};
+pub use server_core::{MAX_OFFLOADED_ITERATION_COST, Search, ServerCore, ServerInput};
 
 use flushline_faults::{Limit, LimitName};
 

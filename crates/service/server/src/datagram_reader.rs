@@ -58,16 +58,21 @@ impl DatagramReader {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
 
     use flushline_protocol::{
         Call, ConnectionId, InodeId, Operation, ReplyMode, Request, RequestId, Sequence,
     };
+    use flushline_replica::MAX_OFFLOADED_ITERATION_COST;
+    use flushline_transport::{
+        DatagramKind, DatagramSocket, Endpoint, Event, Identity, Payload, Secrets,
+    };
 
     use super::*;
 
-    fn encode_request() -> Vec<u8> {
+    fn build_request() -> ClientMessage {
         let operation = Operation::Getattr { inode: InodeId::ROOT };
-        codec::encode(&ClientMessage::Request(Request {
+        ClientMessage::Request(Request {
             id: RequestId { client: Default::default(), sequence: Sequence(1) },
             acknowledged_below: Sequence(1),
             after: None,
@@ -75,15 +80,51 @@ mod tests {
             mode: ReplyMode::Sync,
             age_ms: 0,
             call: Call { caller: Default::default(), time: Default::default(), operation },
-        }))
+        })
     }
 
     #[test]
     fn only_valid_requests_are_queued() {
         let (mut reader, channel) = (DatagramReader::default(), ConnectionId(1));
-        for payload in [&codec::encode(&ClientMessage::FindLeader), &encode_request()[..3]] {
+        for payload in
+            [&codec::encode(&ClientMessage::FindLeader), &codec::encode(&build_request())[..3]]
+        {
             reader.push_event(DatagramEvent::Frame { channel, payload });
         }
         assert!(!reader.has_input());
+    }
+
+    /// Only the requests that an iteration reads but cannot execute show an overload to the admission queue.
+    #[test]
+    fn an_iteration_reads_more_requests_than_it_can_execute() {
+        let secrets = Secrets::generate(None);
+        let (mut server, mut client) = (Endpoint::new().unwrap(), Endpoint::new().unwrap());
+        let acceptor = secrets.create_acceptor().unwrap();
+        let address = server.listen(([127, 0, 0, 1], 0).into(), acceptor).unwrap();
+        let mut listener = DatagramListener::open(&server, address).unwrap();
+        let connection =
+            client.connect(address, &secrets.create_connector(Identity::Client).unwrap());
+        let offer = loop {
+            client.wait(Some(Duration::from_millis(1))).unwrap();
+            assert!(client.next_event().is_none());
+            server.wait(Some(Duration::from_millis(1))).unwrap();
+            if let Some(Event::Accepted { connection, .. }) = server.next_event() {
+                break listener.open_session(&mut server, connection).unwrap();
+            }
+        };
+        let mut session = client.create_datagram_session(connection, offer.session).unwrap();
+        let socket = DatagramSocket::open(&client, session.local_ip(), 0).unwrap();
+        let mut sent_count = 0;
+        while sent_count < 2 * MAX_OFFLOADED_ITERATION_COST {
+            let mut payload = Payload::default();
+            while payload.append_message(&session, &build_request()) {
+                sent_count += 1;
+            }
+            socket.send_datagram(&mut session, offer.udp_port, DatagramKind::Frames, &mut payload);
+        }
+
+        let mut reader = DatagramReader { is_readable: true, ..DatagramReader::default() };
+        reader.read_socket(&mut listener);
+        assert_eq!(std::iter::from_fn(|| reader.poll_input()).count(), sent_count);
     }
 }

@@ -35,7 +35,7 @@ const PREFETCH_INPUT_COUNT: usize = 32;
 /// Bounds the requests of one iteration, and with them the delay of a peer's message.
 const MAX_ITERATION_COST: usize = 256;
 /// With threads for I/O and searches, a request takes this thread far less time.
-const MAX_OFFLOADED_ITERATION_COST: usize = 2048;
+pub const MAX_OFFLOADED_ITERATION_COST: usize = 2048;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ServerInput {
