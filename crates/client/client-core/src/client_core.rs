@@ -166,8 +166,9 @@ impl<T> ClientCore<T> {
         match message {
             ServerMessage::Reply(reply) => {
                 let client = reply.id.client;
+                // A leader without a quorum still sends provisional replies.
                 if !matches!(reply.outcome, Outcome::Provisional(_)) {
-                    self.shared.leader_mut(sender.shard).handle_saved_result(now);
+                    self.shared.leader_mut(sender.shard).credits.count_result(now, reply.grant);
                 }
                 if let Some(session) = self.sessions.get_mut(&client) {
                     session.handle_reply(&mut self.shared, reply);

@@ -22,11 +22,12 @@ const MAX_BURST_TIME: Duration = Duration::from_millis(400);
 const DRAIN_TIME_FACTOR: u32 = 4;
 /// A leader that grants this much has spare capacity.
 const MIN_SPARE_PERCENT: i8 = 50;
-/// A standing queue may grow by the results of this time, and by `MIN_QUEUE_GROWTH`.
-const QUEUE_GROWTH_TIME: Duration = Duration::from_secs(1);
-const MIN_QUEUE_GROWTH: usize = 64;
-/// An operation that has queued for this fraction of its timeout, or for half of that in a queue that has
-/// caused a refusal, is not sent. It might time out with an unknown outcome after the leader has paid for it.
+/// A standing queue may hold the results of this time, besides a burst.
+const STANDING_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// Adds to each burst, and covers the variance of a process with few results.
+const BURST_MARGIN: usize = 64;
+/// An operation that has queued for this fraction of its timeout is not sent. It might time out with an
+/// unknown outcome after the leader has paid for it.
 const QUEUE_TIMEOUT_DIVISOR: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,13 +64,15 @@ pub(crate) struct Credits {
     longest_silence: Duration,
     /// The sum of such times that exceeded `MAX_BURST_TIME`.
     total_outage_time: Duration,
+    /// What the leader has reported with the last result.
+    leader_queue_delay: Duration,
     /// Until this time, the backlog counts as that of a burst or of an outage.
     burst_end: Timestamp,
-    /// The pending operations at the end of that burst.
+    /// The operations that this burst explains, or 0 after a refusal.
     burst_size: usize,
     /// No burst starts before this time, which each refusal postpones.
     overload_end: Timestamp,
-    /// The results of about the `QUEUE_GROWTH_TIME` before `silence_start`.
+    /// The results of about the `STANDING_QUEUE_TIME` before `silence_start`.
     recent_result_count: f64,
     /// The time of the last saved result, or of the operation that ended an idle period.
     pub(crate) silence_start: Timestamp,
@@ -155,11 +158,7 @@ impl Credits {
     }
 
     /// Each round trip adds one credit to the grants, so that competing clients converge on equal shares.
-    pub(crate) fn apply_grant(&mut self, now: Timestamp, grant: CreditGrant) {
-        // Such credits grow until the queue is empty.
-        if grant.change_percent >= MIN_SPARE_PERCENT {
-            self.burst_end = self.burst_end.max(now + MAX_BURST_TIME);
-        }
+    pub(crate) fn apply_grant(&mut self, grant: CreditGrant) {
         let change = f64::from(grant.change_percent) / 100.0 + 1.0 / self.granted_count;
         if change < 0.0 || self.granted_count < MAX_UNUSED_FACTOR * f64::from(self.used_count) {
             self.granted_count = (self.granted_count + change).max(1.0);
@@ -167,7 +166,8 @@ impl Credits {
     }
 
     /// Returns false if a request from `scheduled_time` has queued too long, not counting outages.
-    /// Several outages together count for at most half of `timeout`.
+    /// Several outages together count for at most half of `timeout`. After a refusal, the limit is
+    /// halved and applies to the whole age.
     pub(crate) fn admit_queued_request(
         &mut self,
         now: Timestamp,
@@ -177,23 +177,28 @@ impl Credits {
         let silence = self.longest_silence.max(now - self.silence_start);
         let silence = silence.max(self.total_outage_time.min(timeout / 2));
         let wait_time = (now - scheduled_time.max(self.queue_start)).saturating_sub(silence);
-        let divisor =
-            QUEUE_TIMEOUT_DIVISOR * if self.queue_start < self.overload_end { 2 } else { 1 };
-        let is_late = wait_time > timeout / divisor;
+        let max_wait_time = timeout / QUEUE_TIMEOUT_DIVISOR;
+        let is_late = wait_time > max_wait_time
+            || now < self.overload_end && now - scheduled_time > max_wait_time / 2;
         if is_late {
-            self.overload_end = now + QUEUE_GROWTH_TIME;
+            self.overload_end = now + STANDING_QUEUE_TIME;
         }
         !is_late
     }
 
-    pub(crate) fn count_result(&mut self, now: Timestamp) {
+    pub(crate) fn count_result(&mut self, now: Timestamp, grant: CreditGrant) {
+        self.leader_queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
         self.end_silence(now);
         self.recent_result_count += 1.0;
+        // Such credits grow until the queue is empty.
+        if grant.change_percent >= MIN_SPARE_PERCENT {
+            self.burst_end = self.burst_end.max(now + MAX_BURST_TIME);
+        }
     }
 
     pub(crate) fn end_silence(&mut self, now: Timestamp) {
         let silence = now - std::mem::replace(&mut self.silence_start, now);
-        self.recent_result_count /= 1.0 + silence.div_duration_f64(QUEUE_GROWTH_TIME);
+        self.recent_result_count /= 1.0 + silence.div_duration_f64(STANDING_QUEUE_TIME);
         if self.queues.iter().all(BTreeSet::is_empty) {
             (self.queue_start, self.longest_silence) = (now, Duration::ZERO);
             self.total_outage_time = Duration::ZERO;
@@ -202,6 +207,8 @@ impl Credits {
             self.longest_silence = self.longest_silence.max(silence);
             if silence > MAX_BURST_TIME {
                 self.total_outage_time += silence;
+            }
+            if self.is_outage(silence) {
                 self.burst_end = self.burst_end.max(now + DRAIN_TIME_FACTOR * silence);
             }
         }
@@ -217,19 +224,27 @@ impl Credits {
     ) -> bool {
         let is_burst = self.queues.iter().all(BTreeSet::is_empty)
             || now < self.burst_end
-            || now - self.silence_start > MAX_BURST_TIME;
-        // Otherwise each election during an overload would raise the limit.
+            || self.is_outage(now - self.silence_start);
+        // A lasting overload must drain the burst with which it began, and no election may add another.
         let is_overloaded = now < self.overload_end;
-        if is_burst && !is_overloaded {
-            self.burst_size = pending_count;
+        if is_overloaded {
+            self.burst_size = 0;
+        } else if is_burst {
+            self.burst_size = pending_count + BURST_MARGIN;
         }
-        let limit = self.burst_size + self.recent_result_count as usize + MIN_QUEUE_GROWTH;
+        let limit = self.burst_size + self.recent_result_count as usize;
         let is_full = pending_count >= limit && !self.queues[usize::from(is_mutation)].is_empty()
             || is_overloaded && Mutant::RefusalOutlastsBacklog.is_active();
         if is_full {
-            self.overload_end = now + QUEUE_GROWTH_TIME;
+            self.overload_end = now + STANDING_QUEUE_TIME;
         }
         !is_full
+    }
+
+    /// A process with one credit gets only one result per queue delay from a healthy leader.
+    /// A delay above `STANDING_QUEUE_TIME` is that of a paused leader.
+    fn is_outage(&self, silence: Duration) -> bool {
+        silence > MAX_BURST_TIME + self.leader_queue_delay.min(STANDING_QUEUE_TIME)
     }
 
     fn has_free_credit(&self, now: Timestamp, entry: QueueEntry) -> bool {

@@ -167,11 +167,6 @@ impl LeaderTracker {
         Duration::from_millis(MAX_PROBE_BACKOFF_MS.unbounded_shr(credit_count))
     }
 
-    /// A provisional reply does not count: a leader without a quorum still sends those.
-    pub(crate) fn handle_saved_result(&mut self, now: Timestamp) {
-        self.credits.count_result(now);
-    }
-
     /// A leader announces its term only once, so a probe has to confirm it.
     pub(crate) fn suspect_leader(&mut self, leader: ReplicaIndex) {
         self.is_confirmed = false;

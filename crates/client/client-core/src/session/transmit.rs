@@ -64,8 +64,7 @@ impl<T> PendingOperation<T> {
             let queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
             let latency = self.send_time.take().map_or(queue_delay, |time| shared.now - time);
             shared.leader_mut(self.shard).record_latency(latency);
-            let now = shared.now;
-            shared.update_credits(self.shard, |credits| credits.apply_grant(now, grant));
+            shared.update_credits(self.shard, |credits| credits.apply_grant(grant));
         }
     }
 

@@ -30,6 +30,10 @@ fn serve_reads(
         requests.extend(fixture.take_all_requests());
         fixture.send_success(&requests.pop_front().unwrap());
     }
+    count_refusals(fixture)
+}
+
+fn count_refusals(fixture: &mut Fixture) -> usize {
     let observed = fixture.take_observed().into_iter();
     observed.filter(|result| matches!(result, Observed::Failed(_, Failure::QueueFull))).count()
 }
@@ -108,11 +112,36 @@ fn only_a_growing_queue_refuses_operations() {
     let (mut fixture, mut requests) = (build_fixture(1), VecDeque::new());
     submit_reads(&mut fixture, 5000);
     assert_eq!(serve_reads(&mut fixture, &mut requests, 1, 3000), 0);
-    // The queue grows by the results of about one second, and the rest of the excess is refused.
-    let refused_count = serve_reads(&mut fixture, &mut requests, 2, 3000);
-    assert!((1900..2000).contains(&refused_count), "{refused_count}");
+    // The queue grows by the results of about one second.
+    assert_eq!(serve_reads(&mut fixture, &mut requests, 2, 1000), 0);
+    // About 3,900 later arrivals are refused, and 1,550 queued ones exceed a sixth of their timeout.
+    let refused_count = serve_reads(&mut fixture, &mut requests, 2, 2000);
+    assert!((5400..5500).contains(&refused_count), "{refused_count}");
     fixture.submit_sync(build_read(1));
     assert_eq!(fixture.take_observed(), []);
+}
+
+#[test]
+fn a_lasting_overload_leaves_a_backlog_of_one_second() {
+    let mut fixture = build_fixture(1);
+    serve_reads(&mut fixture, &mut VecDeque::new(), 5, 5000);
+    let pending_count = fixture.core.pending_count();
+    assert!((950..=1000).contains(&pending_count), "{pending_count}");
+}
+
+#[test]
+fn a_silence_that_the_queue_delay_explains_is_no_outage() {
+    for (queue_delay_ms, expects_refusals) in [(0, false), (500, true)] {
+        let mut fixture = build_fixture(1);
+        fixture.grant = CreditGrant { change_percent: -100, queue_delay_ms };
+        for _ in 0..5 {
+            submit_reads(&mut fixture, 100);
+            fixture.advance_ms(500);
+            let request = fixture.take_all_requests().pop().unwrap();
+            fixture.send_success(&request);
+        }
+        assert_eq!(count_refusals(&mut fixture) > 0, expects_refusals, "{queue_delay_ms} ms");
+    }
 }
 
 #[test]
@@ -213,12 +242,12 @@ fn only_a_leader_without_spare_capacity_causes_refusals() {
     for (change_percent, expects_refusals) in [(100, false), (0, true)] {
         let mut fixture = build_fixture(1);
         fixture.grant.change_percent = change_percent;
-        let count_refusals = |_| {
+        let serve_burst = |_| {
             fixture.advance_ms(300);
             submit_reads(&mut fixture, 1000);
             serve_reads(&mut fixture, &mut VecDeque::new(), 0, 1)
         };
-        let refused_count: usize = (0..10).map(count_refusals).sum();
+        let refused_count: usize = (0..10).map(serve_burst).sum();
         assert_eq!(refused_count > 0, expects_refusals, "{change_percent}%: {refused_count}");
     }
 }
