@@ -233,3 +233,56 @@ each commit that has it. The only tunable fields are `max_pending_operations` an
 | Client | `backlog`, `congestion`, `retry_budget`, `credits`, `backlog_window`, `queue_limit`, `leader`, `transmit`, `protocol/credit`; of `shared`, `can_admit_operation`, `admit_operation`, `update_credits` and `start_term`; of `client_core`, `send_waiting_requests`, `resume_sessions`, `run_shared_work` and `handle_hint` |
 | Server | `admission`, `request_tracker`, `latency`, `datagram_queue`, `datagram_reader`; of `server_core/mod`, `handle_input`, `next_deadline`, `admit_client_message`, `has_iteration_budget`, `execute_request`, `route_outputs` and `is_overdue`; of `searches`, `estimate_cost` and `execute_excess_batches`; of `announcer`, `send_hint`; the constants of these functions |
 | Other layers | `lateness`, `schedule_lag`, `driver/datagrams`, `transport_selector`, `pacer`, `coalescing`, `budget`, `io_threads/policy`, `router`, `exchanges`, `fetch_window`; the relay delay of `layout`; `read_inputs` of `io_threads/worker`; the constants for a load process's pending operations, waiters, tasks per iteration and the three age thresholds |
+
+The cells are lines; constants. **The target of fewer than at 16b26a0 is missed by both counts.**
+
+| Commit | Client | Server | Other layers | Total | The earlier count |
+|---|---|---|---|---|---|
+| 16b26a0 | 664; 27 | 218; 9 | 667; 46 | 1,549; 82 | 1,026; 33 |
+| 30b9d8e9 | 795; 23 | 368; 12 | 855; 55 | 2,018; 90 | 1,311; 33 |
+| 62bf41ef | 803; 23 | 369; 12 | 859; 55 | 2,031; 90 | 1,320; 33 |
+
+## Simplifications that failed
+
+All figures from here on are simulated. The *small nightly* has 4 shards, 1,000 clients, 20,000 operations/s, 17 faults and `cpu.slowdown = 1`. The
+*saturated nightly* has 4 shards, 200 clients, 4,000 operations/s, 89 faults and `cpu.slowdown = 14`. The other runs use the shard of "Three designs".
+
+| Option | Result | At 30b9d8e9 |
+|---|---|---|
+| No backlog window | Small nightly, seed 1: healthy p99 of 165 ms | 93 ms |
+| A random delay for each request of a backlog, at most a quarter of its age, instead of the window and late starts | Seeds 1 to 4: 91, 127, 118 and 159 ms | 93, 34, 40 and 37 ms |
+| The same with four times the delay | Seeds 2 to 4: 68, 45 and 64 ms, but an overall p99 of 1.5 to 1.6 s | 1.2 to 1.3 s |
+| One measure for both kinds of refusal: the oldest request's wait less outages, without a drain time | 4,083 refusals after a 5 s outage at 78% of the capacity, seed 1 | None |
+| The same, with credits that grow with the client's queue | 1,351 refusals | None |
+| One definition of an outage for both kinds of refusal | 54 refusals after a 3 s outage at 70% with 1,000 processes, in one of seeds 1 to 5 | None in that seed |
+
+Seed 1 alone made the random delay look as good as the window. The rules against false refusals stay because clients get unequal shares while a backlog
+drains: one had a latency of 310 ms, and later another had 30 ms. A likely cause is that a server drains its UDP socket but reads only 128 TCP messages per
+iteration, and a client with a backlog uses TCP. That was not tested. Together these options would have saved well under 100 of the 469 lines.
+
+## Recovery
+
+A client kept the burst with which an overload began, so its backlog stood at a sixth of the timeout, which is 3.3 s. Three rules changed in 62bf41ef:
+
+1. After a refusal, the limit is one second of results, without the burst.
+2. A silence counts as an outage for the drain time only if it exceeds 0.4 s plus the leader's queue delay. With 1,000 processes, ordinary gaps between
+   results had kept the limit off. With a gradual form of rule 1 alone, 20 processes recovered in 1.5 s, and 1,000 not within 8 s.
+3. After a refusal, the limit of a sixth of the timeout includes outages. Without any such limit, 20 processes recovered in 2.0, 1.5 and 2.0 s.
+
+| Run | Seeds | 30b9d8e9 | 62bf41ef |
+|---|---|---|---|
+| Recovery at 35,000/s with 20 processes, s | 1 to 3 | 3.5, 4.0, 3.5 | 1.5, 1.5, 2.2 |
+| The same with 1,000 processes | 1 to 3 | None within 8 s | 1.5, none, 3.2; 1.5 for seeds 4 and 5 |
+| The same at 13,000/s | 1 | None | None |
+| Burst of renames: recovery; refusals | 1 | 13.0 s; 6,011 | 10.2 s; 12,167 |
+| Saturated nightly: timeouts | 1 to 4 | 488, 620, 41, 921 | 564, 616, 41, 300 |
+| Saturated nightly: refusals | 1 to 4 | 4,738, 4,791, 0, 9,130 | 9,536, 14,853, 0, 11,266 |
+
+Seed 2 with 1,000 processes has an election, whose drain time probably keeps the limit off. At 13,000/s, the margin of 64 operations in each of 1,000 processes
+is 10 s of work. A margin of 8 recovered in 2.5 s in a prototype, but the margin also keeps up to 64 callers that wait for their results from being refused.
+
+**The timeouts of the saturated nightly remain.** Of 860 in a prototype, 622 were renames, unlinks, links, `mkdir` and `rmdir`, and 149 were reads that had reached
+a leader within 4 s. The transactions that we read met several failovers after their first attempt, when a refusal is no longer possible. Seed 2 ends with a violation
+of `liveness` at both commits: the same `getattr` times out although no fault affected it for 3.6 s. That was not traced.
+
+The whole simulated nightly has the same latencies at both commits with seed 1, including a healthy p99 of 9.7 ms.
