@@ -82,6 +82,8 @@ pub enum LimitName {
     FetchWindow,
     /// The bytes in the admission queue of a leader.
     AdmissionBytes,
+    /// The new requests that one iteration executes. The others enter the admission queue.
+    IterationCost,
 }
 
 thread_local! {

@@ -13,7 +13,7 @@ mod searches;
 use std::num::NonZeroU8;
 use std::sync::Arc;
 
-use flushline_faults::Mutant;
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{
     AdminReply, AdminRequest, ClientMessage, ClusterMap, ConnectionId, InputDelay, PeerMessage,
     Received, Refusal, ReplicaId, ReplicaStatus, ServerEvent, ServerFault, Timestamp,
@@ -216,8 +216,8 @@ impl ServerCore {
 
     fn has_iteration_budget(&self) -> bool {
         let is_offloaded = self.searches.batch_size.is_some();
-        self.iteration_cost
-            < if is_offloaded { MAX_OFFLOADED_ITERATION_COST } else { MAX_ITERATION_COST }
+        let limit = if is_offloaded { MAX_OFFLOADED_ITERATION_COST } else { MAX_ITERATION_COST };
+        self.iteration_cost < Limit::new(LimitName::IterationCost, limit).get()
     }
 
     fn execute_request(&mut self, now: Timestamp, arrived: ArrivedRequest) {
