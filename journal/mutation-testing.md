@@ -15,6 +15,10 @@ needed a build of the whole executable, and each job 2.5 GB.
 minutes with 4 jobs, on a 32-core machine at a load average near 100. The CPU limit now doubles from stage to stage, so that an
 interrupted run still has a result for the whole sample. The build is a release build, so overflow checks and debug assertions detect nothing.
 
+Now one `cargo check` covers all mutated bodies of a crate, and a comment on each line names the mutation to which an error belongs. For
+140 candidates that took 86 s with 8 jobs at a load average near 70, including the dependencies. The scenarios run by directory among the
+first seeds, and stop at a violation.
+
 ## The first sample
 
 `scripts/test-mutations --seed 1` at `c1fe9f84`: 200 mutations that compile. **The run was stopped at 75 of the 600 CPU-seconds,** for lack of
@@ -38,16 +42,46 @@ prefetch, a timer or a size estimate. A first reading of about 25 diffs showed t
 | Mutated function | Hole | State |
 |---|---|---|
 | `abandon_operations`, `get_input_range` | A panic in a client core, or in a store outside a replica's iteration, gave `error`. | Closed: it is a violation. |
-| Five, such as `Member::next_deadline` | They were stopped in the scenarios, at the limit of 40 s for one check. | The scenarios now get 200 s. |
+| Five, such as `Member::next_deadline` | They were stopped in the scenarios, at the limit of 40 s for one check. | The scenarios now run by directory. |
 | `table_end_offset`, `compute_encoded_bytes` | A store that cannot load the initial namespace gives `error`. | Open |
-| `list_local_locks`, `BlockCache::handle_tick` | Timeouts that the checker attributes to contention or slow hardware give `inconclusive`. | Open |
+| `list_local_locks`, `BlockCache::handle_tick` | Timeouts that the checker attributes to contention or slow hardware give `inconclusive`. | Both now give a violation, but slow hardware is still an excuse. |
 | `Store::read_structure` | No check noticed that scrubs skip the superblock and the log. | Open |
-| `skip_abandoned_ids`, `RollbackDetector::advance_frontier` | No check noticed that ids are not skipped after a forced start, or that a rollback is not reported. | Open |
-| `fail_for_space` | No check noticed the success of a mutation that should get `ENOSPC`. | Open |
+| `skip_abandoned_ids`, `RollbackDetector::advance_frontier` | No check noticed that ids are not skipped after a forced start, or that a rollback is not reported. | Closed |
+| `fail_for_space` | No check noticed the success of a mutation that should get `ENOSPC`. | Closed |
 | `select_machine`, `check_silent_machines`, `check_room` | Campaigns rebuild only in place and on request, so placement never runs. | Open |
 | `upgrade_disk`, `check_agreement` | No campaign starts from an older format. | Open |
 
 More seeds may detect some of the open ones.
+
+## A practice sample
+
+`--seed 2 --count 100 --match '/(consensus|replica|namespace|relay|client-core)/src' --max-cpu-s 38` gave 51 violations, 5 other
+failures and 44 survivors. Its survivors and those of the first sample showed these kinds. Each mutation in the last column gave
+`violation` after the change. They were chosen, so they are no rate.
+
+| Kind | Change | Now detected |
+|---|---|---|
+| A livelock, storm, loop or allocation gave `error` or a signal | The rule `hang`. A loop inside one call has no deterministic measure, so it is judged by its thread's CPU time. A counting allocator would be deterministic, but servers share the executable and would pay for it. | `update_hint` |
+| A scan that never completed gave `inconclusive` | It is `not-idle` in a small shard. | `start_page`, `Scans::run_step` |
+| No run gave up saved operations | Scenarios restore a shard, force a start and correct records. The checker's model cannot follow, so their expected results judge. It does check the skip of ids. | `advance_frontier`, `write_peer_lsns`, `start_peer_checks`, `drain_node`, `skip_abandoned_ids` |
+| The checker permits `ENOSPC`, but never demands it | Two scenarios | Both `fail_for_space` |
+| Any end of a fault excused a missing handover | Scenarios with the documented times | `poll_action`, `is_much_slower`, `is_fit` |
+| A retry or a timeout hid a missing reaction | Scenarios for the announcement of shards and for a closed connection | `handle_shard_count`, `Message::connection` |
+| A backlog excused a timeout under any load | The campaign's rate and latencies bound it. | |
+
+What failed:
+
+- Filling a disk and then expecting `ENOSPC` failed in a few percent of the cases, because a compaction regained space. Stalling the
+  flushes of the full replica made the state last.
+- A leader whose messages were delayed by 0 to 80 ms took over 3 s to hand over in 6 of 31 seeds. A replica discounts up to half of a
+  round trip as jitter, so that is near the threshold. The scenario uses the 200 ms of `campaigns/slow-leader.toml`.
+- Shrinking the admission queue did not expose a leak of its byte count, because requests enter it only beyond 256 in an iteration.
+  That limit now shrinks too, but the leak still survived 30 such seeds. It only causes refusals, which clients retry.
+
+Line coverage of about 300 seeds and the scenarios left roughly 100 of these crates' 5,661 mutations on lines that never ran. It did not
+measure generic code, which is most of `client-core`. Still open are two processes of one member, the refusal of a removal, the handover
+during a slow repair, a verification that is polled to its end, the requests of `discard-damage`, a lost admin request in a large shard, and a
+client that lets new requests overtake those that wait for credits.
 
 ## Known bugs, restored
 

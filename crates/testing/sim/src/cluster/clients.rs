@@ -8,9 +8,10 @@ use flushline_protocol::{ConnectionId, ServerMessage, Timestamp};
 use flushline_workload::RecordedCore;
 
 use super::cpu::{Iteration, MESSAGE_COST, OPERATION_COST};
+use super::machine::MAX_OVERDUE_ITERATIONS;
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event, MIN_STEP};
-use crate::failures::OutputCounter;
+use crate::failures::{HANG_PREFIX, OutputCounter};
 use crate::queue::Timer;
 use crate::watchdog::call_state_machine;
 
@@ -20,6 +21,7 @@ pub struct ClientProcess<T> {
     iteration: Iteration,
     /// The messages that have arrived during `iteration`.
     inbox: Vec<(ConnectionId, ServerMessage)>,
+    overdue_iteration_count: u32,
 }
 
 impl<T> Cluster<T> {
@@ -32,6 +34,7 @@ impl<T> Cluster<T> {
             timer: Timer::default(),
             iteration: Iteration::default(),
             inbox: Vec::new(),
+            overdue_iteration_count: 0,
         });
         self.clients.len() - 1
     }
@@ -107,6 +110,11 @@ impl<T> Cluster<T> {
         if self.clients[core_index].timer.take_expiry(now) && !self.postpone_if_busy(core_index) {
             self.drain_client_inbox(core_index);
             self.call_client_core(core_index, |now, core| core.advance(now));
+            let ClientProcess { core, overdue_iteration_count: count, .. } =
+                &mut self.clients[core_index];
+            *count =
+                if core.next_deadline().is_some_and(|time| time <= now) { *count + 1 } else { 0 };
+            assert!(*count < MAX_OVERDUE_ITERATIONS, "{HANG_PREFIX}a client is in a busy loop");
         }
     }
 

@@ -30,7 +30,7 @@ const MAX_STARVED_MERGE_TIME: Duration = Duration::from_millis(30);
 /// After this share of its iterations, a process chooses again whether to use search threads and batches.
 const MODE_CHANGE_PROBABILITY: f64 = 0.01;
 /// More consecutive iterations whose deadline had already passed are a busy loop.
-const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
+pub const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
 /// What a real server reads in one iteration.
 const MAX_CLIENT_INPUTS: usize = 1024;
 
