@@ -152,3 +152,18 @@ Two variants then ended in a recovery timeout through a cycle of waits. A follow
 which needed the checkpoint of a repair. That needed a compaction, and the transfer to this follower pinned the tables. The leader now
 suspends an unanswered transfer until the repair is saved. Suspending it whenever checkpoints wait for space was rejected on paper: a
 leader with an exhausted reserve might never send a snapshot.
+
+## A compaction that kept its inputs
+
+The profile for the mutant of large prepares also stopped shards without that mutant. The largest free range had 12 KiB, and the next
+table needed 16. About 200 KiB of merged inputs were still allocated, because the durable manifest listed them. A compaction commits early
+only if no table of the configured size fits, and with the `tiny` store that is 4 KiB. A failed allocation now commits any changed runs.
+
+| Store and disk, with values of 16,000 bytes | Seeds that stopped a shard before | After |
+|---|---|---|
+| `tiny`, 8 MiB | 2 of 20 | 0 of 100 |
+| `tiny`, 4 MiB | 20 of 20 | 3 of 20 |
+| `production`, 128 MiB | 0 of 6 | Not run |
+
+All seeds count from 1000. The first two rows had backups only before the fix. **The failures at 4 MiB are open and not traced.** That
+reserve holds only 12 such records. To reproduce them, set `disk.capacity_bytes = 4194304` in the profile "large prepares on full disks".

@@ -251,7 +251,10 @@ impl Store {
                     committer.request_commit(crash_point);
                     committer.awaits_space = !volume.allocator.can_allocate_freely();
                 }
-                Err(StoreError::NoSpace { .. }) => self.fullness.is_exhausted = true,
+                Err(StoreError::NoSpace { .. }) => {
+                    self.fullness.is_exhausted = true;
+                    committer.release_replaced_tables(&tree.runs);
+                }
                 Err(error) => volume.io.report_error(error),
             }
         }

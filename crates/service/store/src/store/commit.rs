@@ -8,6 +8,7 @@
 //! old manifest, its tables and the log prefix released.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use flushline_device::IoId;
 use flushline_faults::{CrashPoint, Mutant};
@@ -17,6 +18,7 @@ use super::opening::Phase;
 use crate::io::Purpose;
 use crate::log_writer::LogPrefix;
 use crate::manifest::{Manifest, Superblock};
+use crate::table::Run;
 use crate::{StoreError, StoreOutput};
 
 struct Flush {
@@ -58,6 +60,13 @@ impl Committer {
 
     pub fn is_committing(&self) -> bool {
         self.commit.is_some()
+    }
+
+    /// Requests a commit unless `runs` are those of the durable manifest, which keeps its tables allocated.
+    pub fn release_replaced_tables(&mut self, runs: &[Arc<Run>]) {
+        if runs.iter().map(Arc::as_ptr).ne(self.manifest.runs.iter().map(Arc::as_ptr)) {
+            self.request_commit(None);
+        }
     }
 
     pub fn request_commit(&mut self, crash_point: Option<CrashPoint>) {

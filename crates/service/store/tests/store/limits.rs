@@ -222,3 +222,23 @@ fn missing_repeated_or_damaged_snapshot_chunk_is_rejected() {
     }
     assert_eq!(list_keys(&mut store), Ok(vec![0, 1, 2]));
 }
+
+/// Each record needs a larger free range than a table of the configured size does.
+#[test]
+fn compaction_of_large_records_on_a_full_disk_reuses_the_space_of_its_inputs() {
+    let config = StoreConfig::tiny(4 << 20, 512);
+    let mut store = BlockingStore::open(load_image(0), config).unwrap();
+    let put_large_record = |store: &mut BlockingStore<_>, key: u64| {
+        let mut batch = WriteBatchBuilder::default();
+        batch.put(&key.to_be_bytes(), &[0; 16_000]);
+        apply_batch(&mut store.store, batch);
+        store.run_until_idle().unwrap();
+        assert_eq!(store.store.compaction_backlog_bytes(), 0, "after key {key}");
+    };
+    let mut key_count = 0;
+    while !store.store.is_low_on_space() {
+        put_large_record(&mut store, key_count);
+        key_count += 1;
+    }
+    (0..key_count).step_by(7).for_each(|key| put_large_record(&mut store, key));
+}
