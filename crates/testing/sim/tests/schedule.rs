@@ -310,3 +310,15 @@ fn fault_whose_state_is_missed_is_not_injected() {
     assert!(report.faults.len() > 1 && report.faults.iter().all(|fault| fault.is_ineffective));
     assert_eq!((report.crashes, report.gaps), (vec![], vec![]));
 }
+
+#[test]
+fn last_fault_follows_every_sampled_fault() {
+    let (mut report, _) = run_campaign(
+        "schedule = { sampled_faults = 4, min_healthy_s = 0.05, power_off_s = 0.1 }
+         faults = [{ kind = 'flush-stall', shards = [1], runs_last = true }, \
+                   { kind = 'power-loss', shards = [0], count = 20 }]",
+    );
+    report.faults.sort_by_key(|fault| fault.id);
+    let shards = Vec::from_iter(report.faults.iter().flat_map(list_shards));
+    assert_eq!(shards, [0, 0, 0, 0, 1].map(ShardId));
+}

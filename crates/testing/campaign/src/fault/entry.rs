@@ -55,6 +55,8 @@ pub struct FaultConfig {
     /// When the first occurrence is due, counted from the start of the load.
     pub at_s: Option<f64>,
     pub every_s: Option<f64>,
+    /// The fault starts after all others. It is added to any sample of them that is not empty.
+    pub runs_last: Option<bool>,
     /// How long the fault lasts; by default `schedule.power_off_s`.
     pub duration_s: Option<f64>,
     /// `duration_s` and `every_s` vary uniformly by up to this much.
@@ -148,6 +150,10 @@ impl FaultConfig {
 
     pub(crate) fn is_recorded(&self) -> bool {
         self.excuses_timeouts != Some(false)
+    }
+
+    pub fn is_last(&self) -> bool {
+        self.runs_last == Some(true)
     }
 
     pub(crate) fn is_candidate(&self, shard: ShardId) -> bool {
@@ -251,6 +257,7 @@ impl FaultConfig {
             ("wait_for.parked_waiters", state.parked_waiters > 0 && !is_freeze, "a freeze"),
             ("wait_for.rebuild", state.rebuild && !keeps_disks, "a fault that damages no disk"),
             ("every_s", self.every_s.is_some() && self.at_s.is_none(), "at_s"),
+            ("runs_last", self.runs_last.is_some() && self.at_s.is_some(), "a fault without at_s"),
             ("duration_s", self.duration_s.is_some() && is_instant, other_kind),
             ("background", self.background.is_some() && !keeps_state, other_kind),
             ("killed_clients", self.killed_clients.is_some() && is_sequence, other_kind),

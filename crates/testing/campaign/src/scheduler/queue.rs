@@ -34,7 +34,7 @@ impl QueuedFault {
     }
 }
 
-/// Returns the timed faults by due time, then the others in seeded order.
+/// Returns the timed faults by due time, then the others in seeded order, then those with `runs_last`.
 pub(super) fn build_queue(
     campaign: &Campaign,
     placement: &Placement,
@@ -65,11 +65,15 @@ pub(super) fn build_queue(
                 .map(|offset| offset + apply_jitter(config.every_s.unwrap_or(0.0), random));
         }
     }
+    let mut last_faults = Vec::from_iter(queue.extract_if(.., |fault| fault.config.is_last()));
     random.shuffle(&mut queue);
     queue.truncate(campaign.schedule.sampled_faults.map_or(usize::MAX, |count| count as usize));
     queue.sort_by_key(|fault| {
         (fault.due_offset.is_none(), fault.due_offset, !fault.has_own_due_time)
     });
+    if campaign.schedule.sampled_faults != Some(0) {
+        queue.append(&mut last_faults);
+    }
     queue.into()
 }
 
@@ -81,7 +85,9 @@ impl Scheduler {
         // The shards for which a due fault waits. Later faults would otherwise keep them busy.
         let mut awaited_shards = BTreeSet::new();
         for index in 0..self.queue.len() {
-            if self.queue[index].due_offset > Some(self.get_load_time()) {
+            let awaits_others = self.queue[index].config.is_last()
+                && self.queue.iter().any(|other| !other.config.is_last());
+            if awaits_others || self.queue[index].due_offset > Some(self.get_load_time()) {
                 continue;
             }
             let targets = self.select_targets(index, &awaited_shards);
