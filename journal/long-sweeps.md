@@ -64,3 +64,16 @@ For the elections, the profile alone failed in 7 of the seeds 0..7000. The optio
 
 Five of 120 variants of seed 2142280 failed, and none does now. One showed a cycle between a snapshot transfer and a repair. In another, a learner never got its
 snapshot, while members reported up to 252% of their reserve as used. We take that for the same exhaustion, but did not trace the step that waited.
+
+## Mutants of those bugs
+
+The sweep needed over 30,000 seeds for each detection of one of the three bugs. Each now has a mutant, and a profile in 1% of the seeds. The seeds below count from 1000.
+
+| Mutant | What its profile needed | Seeds that detect it | Without the mutant |
+|---|---|---|---|
+| `stale-rejection-counts` | Partitions that excuse no timeout. With power losses, which change the nonce, 0 of 40 seeds detected it. | 19 of 20 | 100 pass |
+| `prepares-exhaust-reserve` | `load.xattr_bytes`, and lost votes. It found [another bug](full-disks.md#a-compaction-that-kept-its-inputs). | 20 of 20 | 100 pass |
+| `import-counts-inode-twice` | Random imports near the limit that link their parent, and 60,000 calls. | 18 of 20 | 50 pass |
+
+`waiter-leaks-lock` had fallen from 8% of the seeds to 1 of 120. Profiles had taken 92% of the seeds, a later failover drops a leaked lock, and its
+own profile detected it in 39 of 100. The default faults now end with deaths of clients (`runs_last`), and 30 of the seeds 1000..1200 detect it.

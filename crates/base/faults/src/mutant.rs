@@ -194,6 +194,12 @@ pub enum Mutant {
     RefusalOutlastsBacklog,
     /// A leader never sends a fetch that it has queued for a full window.
     QueuedFetchNotSent,
+    /// A candidate takes a rejection as final, although it may answer an earlier request.
+    StaleRejectionCounts,
+    /// A full shard limits the count of its prepares, but not their size.
+    PreparesExhaustReserve,
+    /// The size of an import includes a directory twice, as a parent and as a link target.
+    ImportCountsInodeTwice,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -298,6 +304,7 @@ impl Mutant {
             | Self::ChangeTimeOnlyGrows
             | Self::ImportChangesMtime
             | Self::ImportCountsOneLink
+            | Self::ImportCountsInodeTwice
             | Self::UnlockedSnapshot
             | Self::SetattrSkipsStripes
             | Self::HiddenStripeGap
@@ -313,6 +320,8 @@ impl Mutant {
             | Self::TimeoutCountsPause
             | Self::NoDetour
             | Self::NoWound
+            | Self::StaleRejectionCounts
+            | Self::PreparesExhaustReserve
             | Self::LostDatagramNeverUsesTcp
             | Self::DeadRelayKept
             | Self::ServerIgnoresAddedShards

@@ -8,6 +8,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     ConsensusMessage, Membership, ReplicaIndex, Term, Timestamp, VoteRequest, VoteResponse,
 };
@@ -256,7 +257,9 @@ impl Election {
             && role == campaign_role
             && (response.term == campaign_term || !response.is_granted)
         {
-            if !self.has_grant_from(from) {
+            let is_final =
+                Mutant::StaleRejectionCounts.is_active() && self.responses.contains_key(&from);
+            if !self.has_grant_from(from) && !is_final {
                 self.responses.insert(from, response);
             }
             context.processes.record_response(from, response.nonce);

@@ -34,7 +34,9 @@ struct Additions {
 
 impl Batch {
     fn add_variable_bytes(&mut self, inode: &Inode) -> Result<(), Errno> {
-        if self.counted_ids.insert(inode.attributes.id) {
+        if self.counted_ids.insert(inode.attributes.id)
+            || Mutant::ImportCountsInodeTwice.is_active()
+        {
             self.variable_bytes += inode.count_variable_bytes();
         }
         require(self.variable_bytes <= MAX_IMPORT_BYTES, Errno::E2BIG)

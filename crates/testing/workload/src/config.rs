@@ -73,6 +73,9 @@ pub struct LoadConfig {
     /// The wait-for edges that a `chain` pattern can form; it has one rename more.
     #[default(8)]
     pub chain_depth: u32,
+    /// The size of the value that setxattr writes.
+    #[default(16)]
+    pub xattr_bytes: u32,
     pub hot_directories: HotSets,
     pub fsync_burst: Option<FsyncBurst>,
     /// The number of workers of each job.
@@ -256,6 +259,7 @@ define_overriding_sections! {
     mix_percent: BTreeMap<MixOperation, f64>,
     rename_pattern_percent: BTreeMap<RenamePattern, f64>,
     chain_depth: u32,
+    xattr_bytes: u32,
     hot_directories: HotSets,
     fsync_burst: FsyncBurst,
     jobs: BTreeMap<Job, u32>,
@@ -335,6 +339,7 @@ impl LoadConfig {
         check_range(qualify_key("ops_per_s"), self.ops_per_s, 0.0..=MAX_OPS_PER_S)?;
         check_range(qualify_key("zipf_exponent"), self.zipf_exponent, 0.0..=10.0)?;
         check_range(qualify_key("chain_depth"), self.chain_depth, 1..=MAX_CHAIN_DEPTH)?;
+        check_range(qualify_key("xattr_bytes"), self.xattr_bytes, 16..=16_000)?;
         check_percent("sync_percent", self.sync_percent)?;
         check_percent("cross_shard_percent", self.cross_shard_percent)?;
         check_percent("directory_rename_percent", self.directory_rename_percent)?;

@@ -323,7 +323,8 @@ impl Generator {
                 (Operation::Setattr { inode, changes }, Effect::None)
             }
             MixOperation::Setxattr => {
-                let value = format!("{:016x}", random.next_u64()).into();
+                let width = self.targets.config.xattr_bytes as usize;
+                let value = format!("{:0width$x}", random.next_u64()).into();
                 let mode = XattrMode::CreateOrReplace;
                 (
                     Operation::Setxattr { inode, name: XATTR_NAME, value, mode },

@@ -11,9 +11,10 @@ use flushline_client_core::{AUTOMATIC_ID, select_shard};
 use flushline_dataset::Owner;
 use flushline_protocol::{
     AttributeChanges, Attributes, Child, Credentials, FileKind, FileTime, ImportedEntry,
-    ImportedInode, Inode, InodeId, MAX_FILE_BYTES, MAX_GRANT_IDS, MAX_GROUP_COUNT, MAX_NAME_BYTES,
-    MAX_PAGE_ENTRIES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Name, Operation,
-    OperationKind, Sequence, ShardId, Success, TimeChange, XattrMode,
+    ImportedInode, Inode, InodeId, MAX_FILE_BYTES, MAX_GRANT_IDS, MAX_GROUP_COUNT,
+    MAX_IMPORT_BYTES, MAX_NAME_BYTES, MAX_PAGE_ENTRIES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES,
+    MAX_XATTR_NAME_BYTES, Name, Operation, OperationKind, Sequence, ShardId, Success, TimeChange,
+    XattrMode,
 };
 use flushline_random::Random;
 use strum::IntoEnumIterator;
@@ -26,6 +27,7 @@ const RECENT_INODE_COUNT: usize = 6;
 const UNGRANTED_NUMBER: u64 = (1 << InodeId::NUMBER_BITS) - 1;
 /// User and group ids. With so few, a caller is often the owner, a group member or a stranger.
 const OWNER_IDS: [u32; 4] = [0, 1, 2, u32::MAX];
+const RARE_NAMES: [&[u8]; 4] = [b"\x01", b"a\x01", b"...", b"A"];
 const PERMISSIVE_MODES: [u16; 8] = [0o777, 0o777, 0o1777, 0o1777, 0o2777, 0o6777, 0o6767, 0o775];
 
 /// What one workload knows for its random calls.
@@ -178,7 +180,10 @@ impl Generator {
             Kind::Removexattr => Removexattr { inode, name: sample_xattr_name(random) },
             Kind::Open => Open { inode, access: random.next_u64() as u8 },
             Kind::Close => Close { inode, handle: Sequence(random.sample_below(100)) },
-            Kind::Import => self.sample_import(parent),
+            Kind::Import => match random.sample_bool(0.15) {
+                true => self.sample_large_import(parent),
+                false => self.sample_import(parent),
+            },
             Kind::GrantIds => {
                 GrantIds { shard, count: sample_count(random, MAX_GRANT_IDS as usize) as u32 }
             }
@@ -210,6 +215,33 @@ impl Generator {
             }
         }
         Operation::Import { shard: origin.unwrap_or_default(), entries }
+    }
+
+    /// The new files leave little of `MAX_IMPORT_BYTES`, so the result depends on how the parent and the
+    /// linked inode count.
+    fn sample_large_import(&mut self, parent: InodeId) -> Operation {
+        const XATTR_NAME: &str = "user.a";
+        let other = self.sample_any_inode();
+        let random = &mut self.targets.random;
+        let link = ImportedInode::Link(random.sample_choice(&[parent, other]));
+        let spare_bytes = random.sample_choice(&[0, 10, 300, MAX_XATTR_BYTES]);
+        let values = Bytes::from(vec![b'x'; MAX_IMPORT_BYTES - spare_bytes]);
+        let files = values.chunks(MAX_XATTR_BYTES).map(|chunk| {
+            let attributes = self.sample_imported_inode(parent.shard()).attributes;
+            let mut inode = Inode::from(Attributes {
+                id: select_shard(parent.shard()),
+                kind: FileKind::File,
+                ..attributes
+            });
+            inode.xattrs.insert(XATTR_NAME.into(), values.slice_ref(&chunk[XATTR_NAME.len()..]));
+            ImportedInode::New(inode.into())
+        });
+        let entries = files.chain([link]).zip(RARE_NAMES).map(|(inode, name)| ImportedEntry {
+            parent,
+            name: Name::new(name).expect("the name is valid"),
+            inode,
+        });
+        Operation::Import { shard: parent.shard(), entries: entries.collect() }
     }
 
     fn sample_imported_inode(&mut self, entry_shard: ShardId) -> Inode {
@@ -313,7 +345,7 @@ fn sample_caller(random: &mut Random) -> Credentials {
 fn sample_name(random: &mut Random) -> Name {
     let name: &[u8] = match random.sample_below(16) {
         0 => &[0xff; MAX_NAME_BYTES],
-        1 => random.sample_choice(&[&b"\x01"[..], b"a\x01", b"...", b"A"]),
+        1 => random.sample_choice(&RARE_NAMES),
         _ => random.sample_choice(&[&b"a"[..], b"ab", b"b"]),
     };
     Name::new(name).expect("the name is valid")

@@ -139,6 +139,7 @@ impl Participant<'_> {
         prepare_count >= MAX_PREPARES_ON_FULL_SHARD / divisor
             || prepare_count >= MIN_PREPARES_ON_FULL_SHARD / divisor
                 && prepare_bytes >= max_bytes as usize / divisor
+                && !Mutant::PreparesExhaustReserve.is_active()
     }
 
     fn prepare_transaction(
