@@ -27,25 +27,42 @@ const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(4);
 /// `K` names a link.
 pub struct Pacer<K> {
     /// Links with the time of their first unsent message: those within the shard, and the others.
-    queues: [VecDeque<(Timestamp, K)>; 2],
+    queues: [VecDeque<(Timestamp, K, u32)>; 2],
+    count_exponent: f64,
     write_interval: Duration,
     /// When the writes so far would have ended at the fixed rate.
     scheduled_time: Timestamp,
 }
 
-impl<K> Pacer<K> {
+impl<K: PartialEq> Pacer<K> {
     /// Above 128 shards the rate falls with the square root of `shard_count`, because a machine then
     /// also pays for more idle links and for more failures elsewhere.
     pub fn new(shard_count: u16, is_client: bool) -> Self {
         let scale = u32::from(shard_count.isqrt()).max(BASE_GROUP_COUNT);
         let write_interval = if is_client { CLIENT_WRITE_INTERVAL } else { WRITE_INTERVAL };
         let write_interval = write_interval * scale / BASE_GROUP_COUNT;
-        Self { queues: Default::default(), write_interval, scheduled_time: Timestamp(0) }
+        let read_variable = |name| std::env::var(name).ok().and_then(|text| text.parse().ok());
+        let count_exponent = read_variable("FLUSHLINE_PACER_EXPONENT").unwrap_or(0.0);
+        let write_interval =
+            write_interval.div_f64(read_variable("FLUSHLINE_PACER_RATE").unwrap_or(1.0));
+        Self {
+            queues: Default::default(),
+            count_exponent,
+            write_interval,
+            scheduled_time: Timestamp(0),
+        }
     }
 
     /// Call it when `link` gets its first unsent message.
     pub fn schedule_write(&mut self, now: Timestamp, link: K, is_replication: bool) {
-        self.queues[usize::from(!is_replication)].push_back((now, link));
+        self.queues[usize::from(!is_replication)].push_back((now, link, 1));
+    }
+
+    /// Call it for each further unsent message of `link`.
+    pub fn count_message(&mut self, link: K) {
+        if let Some(entry) = self.queues[1].iter_mut().find(|entry| entry.1 == link) {
+            entry.2 += 1;
+        }
     }
 
     /// Returns a link to write now.
@@ -56,7 +73,15 @@ impl<K> Pacer<K> {
         // Writes beyond the rate leave no debt, so the delays end with the load.
         let latest = now + MAX_BURST_TIME + MAX_REPLICATION_DELAY;
         self.scheduled_time = self.scheduled_time.clamp(now, latest) + self.write_interval;
-        self.queues[index].pop_front().map(|(_, link)| link)
+        let queue = &mut self.queues[index];
+        let get_priority = |&position: &usize| {
+            let (time, _, count) = queue[position];
+            let age = now - time;
+            let weight = f64::from(count).powf(self.count_exponent);
+            (age >= MAX_DELAY, (age.as_nanos() as f64 * weight) as u64)
+        };
+        let position = (0..queue.len()).rev().max_by_key(get_priority)?;
+        queue.remove(position).map(|(_, link, _)| link)
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
@@ -68,7 +93,7 @@ impl<K> Pacer<K> {
     fn iter_first_links(&self) -> impl Iterator<Item = (Timestamp, Timestamp, usize)> {
         let queues = self.queues.iter().zip([MAX_REPLICATION_DELAY, MAX_DELAY]).enumerate();
         queues.filter_map(|(index, (queue, delay))| {
-            queue.front().map(|&(time, _)| (time, time + delay, index))
+            queue.front().map(|&(time, ..)| (time, time + delay, index))
         })
     }
 }
