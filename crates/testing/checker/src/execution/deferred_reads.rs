@@ -7,22 +7,42 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 
 use flushline_history::Completion;
-use flushline_protocol::{Credentials, Lsn, Operation, RequestId, Timestamp};
+use flushline_protocol::{Credentials, InodeId, Lsn, Name, Operation, RequestId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::page_changes::{PageChange, undo_page_changes};
+use super::page_index::PageIndex;
 use super::results::{Mismatch, compare_replies, evaluate_request};
+use super::searched_directories::{SearchedDirectories, find_searched_directory};
 use super::shard_model::{Execution, ShardModel};
 use crate::Rule;
-use crate::model::{Footprint, Object};
+use crate::model::{Effect, Footprint, Object, ShardState};
 use crate::request::Request;
 
-/// The mutation with which a version starts.
+/// A mutation that changed what a deferred call observes.
 #[derive(Clone, Copy, Default)]
-struct Writer {
+pub(super) struct Writer {
+    pub lsn: Lsn,
     id: RequestId,
     prepare: Option<Lsn>,
     provisional: Option<Timestamp>,
+}
+
+impl Writer {
+    /// Checks that `request` may return the state at `lsn`, which precedes this mutation.
+    fn check_earlier_read(&self, request: &Request, lsn: Lsn) -> Result<(), Mismatch> {
+        let Self { id, prepare, provisional, .. } = *self;
+        if prepare.is_some_and(|prepare| prepare <= lsn) {
+            let predicate = format!("conflicts with the transaction of {id}, which was in doubt");
+            return Err(Mismatch::new(Rule::InDoubtConflict, request, predicate));
+        }
+        if id.client == request.id.client && provisional.is_some_and(|time| time < request.invoked)
+        {
+            let predicate = format!("does not observe its client's earlier provisional {id}");
+            return Err(Mismatch::new(Rule::ClientOrder, request, predicate));
+        }
+        Ok(())
+    }
 }
 
 enum Expected {
@@ -32,7 +52,6 @@ enum Expected {
 }
 
 struct Version {
-    lsn: Lsn,
     writer: Writer,
     expected: Expected,
     footprint: Footprint,
@@ -50,7 +69,9 @@ struct DeferredCall {
 pub(super) struct DeferredReads {
     ids: FxHashMap<Box<(Credentials, Operation)>, RequestId>,
     calls: FxHashMap<RequestId, Box<DeferredCall>>,
-    /// The calls that observe each object. `None` stands for the whole shard, which statfs observes.
+    directories: SearchedDirectories,
+    pages: PageIndex,
+    /// The calls that observe each other object. `None` stands for the whole shard, which statfs observes.
     observers: FxHashMap<Option<Object>, FxHashSet<RequestId>>,
 }
 
@@ -75,8 +96,25 @@ impl DeferredCall {
         unreachable!("the last version is whole")
     }
 
+    fn find_directory(&self) -> Option<InodeId> {
+        find_searched_directory(&self.request.call.operation, self.get_footprint())
+    }
+
+    /// Returns the key and the cursor for the [`PageIndex`].
+    fn find_page(&self) -> Option<((InodeId, u32), Option<Name>)> {
+        let Operation::Readdir { after, limit, .. } = &self.request.call.operation else {
+            return None;
+        };
+        let directory = self.find_directory().filter(|_| self.get_footprint().page.is_some())?;
+        Some(((directory, *limit), after.clone()))
+    }
+
+    /// Omits what `find_directory` and `find_page` cover.
     fn list_observed(&self) -> impl Iterator<Item = Option<Object>> {
-        let reads = &self.get_footprint().reads;
+        let Footprint { reads, page, .. } = self.get_footprint();
+        let start =
+            if page.is_some() { reads.len() } else { self.find_directory().is_some().into() };
+        let reads = &reads[start..];
         let is_statfs = matches!(self.request.call.operation, Operation::Statfs { .. });
         reads.iter().copied().map(Some).chain(is_statfs.then_some(None))
     }
@@ -95,15 +133,23 @@ impl DeferredReads {
         });
         call.readers.insert((bound, request.id));
         if id == request.id {
-            self.add_version(id, Lsn(0), Writer::default(), model);
+            self.add_version(id, Writer::default(), model);
+        }
+        if let Some(directory) = self.calls[&id].find_directory() {
+            self.directories.add_reader(directory, (bound, request.id), id);
         }
     }
 
     /// No mutation may lie between the two bounds.
     pub fn lower_bound(&mut self, request: &Request, old_bound: Lsn, new_bound: Lsn) {
-        let call = self.calls.get_mut(&self.ids[&to_key(request)]).expect("the call has a reader");
+        let id = self.ids[&to_key(request)];
+        let call = self.calls.get_mut(&id).expect("the call has a reader");
         call.readers.remove(&(old_bound, request.id));
         call.readers.insert((new_bound, request.id));
+        if let Some(directory) = call.find_directory().filter(|_| new_bound != old_bound) {
+            self.directories.add_reader(directory, (new_bound, request.id), id);
+            self.directories.remove_reader(directory, (old_bound, request.id));
+        }
     }
 
     pub fn remove_reader(&mut self, request: &Request, bound: Lsn) {
@@ -111,9 +157,12 @@ impl DeferredReads {
         let id = self.ids[&key];
         let call = self.calls.get_mut(&id).expect("the call has a reader");
         call.readers.remove(&(bound, request.id));
+        if let Some(directory) = call.find_directory() {
+            self.directories.remove_reader(directory, (bound, request.id));
+        }
         if let Some(&(lowest, _)) = call.readers.first() {
             call.versions
-                .drain(..call.versions.partition_point(|version| version.lsn <= lowest) - 1);
+                .drain(..call.versions.partition_point(|version| version.writer.lsn <= lowest) - 1);
         } else {
             self.remove_observer(id);
             self.calls.remove(&id);
@@ -121,22 +170,29 @@ impl DeferredReads {
         }
     }
 
-    /// Returns the calls whose results the mutation with `footprint` may change.
-    pub fn list_affected_calls(&self, footprint: &Footprint) -> FxHashSet<RequestId> {
+    /// Returns the calls whose results the mutation with `footprint` may change. `state` must not
+    /// include it yet.
+    pub fn list_affected_calls(
+        &self,
+        footprint: &Footprint,
+        state: &ShardState,
+    ) -> FxHashSet<RequestId> {
+        let mut ids = FxHashSet::default();
+        if self.calls.is_empty() {
+            return ids;
+        }
         let objects = footprint.list_writes().map(Some).chain([None]);
-        let observers = objects.take_while(|_| !self.calls.is_empty()).filter_map(|object| {
-            Some(self.observers.get(&object)?.iter().map(move |&id| (object, id)))
-        });
-        let is_affected = |(object, id): &(Option<Object>, RequestId)| match (
-            object,
-            &self.calls[id].get_footprint().page,
-        ) {
-            (Some(Object::Contents(_)), Some(page)) => {
-                footprint.effects.iter().any(|effect| page.is_changed_by(effect))
+        ids.extend(objects.filter_map(|object| self.observers.get(&object)).flatten());
+        for effect in &footprint.effects {
+            ids.extend(self.directories.list_affected_calls(effect, state));
+            if let Effect::SetEntry { parent, name, .. } = effect {
+                ids.extend(self.pages.list_calls(*parent, name, |id| {
+                    let page = &self.calls[id].get_footprint().page;
+                    page.as_ref().is_some_and(|page| page.is_changed_by(effect))
+                }));
             }
-            _ => true,
-        };
-        observers.flatten().filter(is_affected).map(|(_, id)| id).collect()
+        }
+        ids
     }
 
     /// `model` includes `execution`, which its client's reads after `provisional` must observe.
@@ -147,14 +203,16 @@ impl DeferredReads {
         provisional: Option<Timestamp>,
         model: &ShardModel,
     ) {
-        let Execution { entry, prepare, request, .. } = execution;
+        let Execution { entry, prepare, request, writes } = execution;
+        let writer =
+            Writer { lsn: entry.position.lsn, id: request.id, prepare: *prepare, provisional };
+        self.directories.add_writer(writes, writer);
         for id in ids {
-            let writer = Writer { id: request.id, prepare: *prepare, provisional };
-            self.add_version(id, entry.position.lsn, writer, model);
+            self.add_version(id, writer, model);
         }
     }
 
-    fn add_version(&mut self, id: RequestId, lsn: Lsn, writer: Writer, model: &ShardModel) {
+    fn add_version(&mut self, id: RequestId, writer: Writer, model: &ShardModel) {
         let call = self.calls.get_mut(&id).expect("the call is deferred");
         let mut footprint = Footprint::default();
         // No reply is right for a read that needs another shard.
@@ -169,7 +227,7 @@ impl DeferredReads {
         let expected = Expected::Whole(expected.into());
         let previous = call.versions.back().map(|version| &version.footprint.reads);
         let (is_first, has_same_objects) = (previous.is_none(), previous == Some(&footprint.reads));
-        let version = Version { lsn, writer, expected, footprint };
+        let version = Version { writer, expected, footprint };
         if has_same_objects {
             return call.versions.push_back(version);
         }
@@ -178,12 +236,18 @@ impl DeferredReads {
         }
         let call = self.calls.get_mut(&id).expect("the call is deferred");
         call.versions.push_back(version);
+        if let Some((key, after)) = call.find_page() {
+            self.pages.insert_call(key, after, id);
+        }
         for object in call.list_observed() {
             self.observers.entry(object).or_default().insert(id);
         }
     }
 
     fn remove_observer(&mut self, id: RequestId) {
+        if let Some((key, after)) = self.calls[&id].find_page() {
+            self.pages.remove_call(key, after, id);
+        }
         for object in self.calls[&id].list_observed() {
             if self.observers.get_mut(&object).is_some_and(|ids| ids.remove(&id) && ids.is_empty())
             {
@@ -200,29 +264,26 @@ impl DeferredReads {
     ) -> Result<(Cow<'_, Completion>, &Footprint), Mismatch> {
         let call = &self.calls[&self.ids[&to_key(request)]];
         let versions = &call.versions;
-        let next_index = versions.partition_point(|version| version.lsn <= lsn);
+        let next_index = versions.partition_point(|version| version.writer.lsn <= lsn);
         let (expected, footprint) =
             (call.build_expected(next_index - 1), &versions[next_index - 1].footprint);
         compare_replies(request, &expected)?;
+        let mut end = Lsn(u64::MAX);
         // A statfs waits for no mutation.
         for later in versions.range(next_index..).take_while(|_| !footprint.reads.is_empty()) {
-            let Writer { id, prepare, provisional } = later.writer;
-            if prepare.is_some_and(|prepare| prepare <= lsn) {
-                let predicate =
-                    format!("conflicts with the transaction of {id}, which was in doubt");
-                return Err(Mismatch::new(Rule::InDoubtConflict, request, predicate));
-            }
-            if id.client == request.id.client
-                && provisional.is_some_and(|time| time < request.invoked)
-            {
-                let predicate = format!("does not observe its client's earlier provisional {id}");
-                return Err(Mismatch::new(Rule::ClientOrder, request, predicate));
-            }
+            later.writer.check_earlier_read(request, lsn)?;
             // The next writer changed what this version observes, which `request` may not have.
             if (&later.footprint.reads, &later.footprint.page)
                 != (&footprint.reads, &footprint.page)
             {
+                end = later.writer.lsn;
                 break;
+            }
+        }
+        if let Some(directory) = call.find_directory() {
+            let writers = self.directories.list_later_writers(directory, lsn);
+            for writer in writers.take_while(|writer| writer.lsn < end) {
+                writer.check_earlier_read(request, lsn)?;
             }
         }
         Ok((expected, footprint))

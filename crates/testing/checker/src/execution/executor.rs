@@ -426,7 +426,7 @@ impl Executor {
         verdicts.report_mismatch(self.own_writes.remove_provisional(request, writes));
         self.mutations.check_deferred(request.id, Some(entry), &self.log, verdicts);
         self.stripes.add_mutation(entry, request, &footprint.effects);
-        let affected_calls = self.reads.deferred.list_affected_calls(footprint);
+        let affected_calls = self.reads.deferred.list_affected_calls(footprint, &model.state);
         for effect in footprint.effects.drain(..) {
             match effect {
                 Effect::SetEntry { parent, ref name, child } => {

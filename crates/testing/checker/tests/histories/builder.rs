@@ -48,6 +48,8 @@ pub struct History {
     pub hop_time: Duration,
     pub max_backlog_time: Option<Duration>,
     pub schedule_delay: Duration,
+    /// Of the next invocations.
+    pub caller: flushline_protocol::Credentials,
     /// Without it, nothing is spilled in the first minutes.
     pub spill: Option<SpillConfig>,
     logs: [Vec<EntryLabel>; 2],
@@ -119,7 +121,7 @@ impl History {
     ) -> RequestId {
         let id = RequestId { client: ClientId(client), sequence: Sequence(self.allocate_id()) };
         self.origins.insert(id, operation.origin_shard());
-        let call = Call { caller: Default::default(), time: TIME, operation };
+        let call = Call { caller: self.caller.clone(), time: TIME, operation };
         let schedule_delay = self.schedule_delay;
         self.record_client(ClientEvent::Invoked { id, call, durability, schedule_delay });
         id

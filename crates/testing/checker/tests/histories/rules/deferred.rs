@@ -1,7 +1,9 @@
 //! Operations that complete long after the model has passed their positions.
 
 use flushline_history::{Completion, EntryLabel};
-use flushline_protocol::{DirectoryEntry, Errno, Operation, Success};
+use flushline_protocol::{
+    AttributeChanges, Attributes, DirectoryEntry, Errno, Operation, OperationResult, Success,
+};
 
 use crate::builder::{History, to_position};
 use crate::namespace::*;
@@ -9,6 +11,9 @@ use crate::namespace::*;
 super::define_scenarios! {
     WrongResult: return_other_version,
     WrongResult: list_other_version,
+    WrongResult: list_overlapping_pages,
+    WrongResult: search_after_chmod,
+    ClientOrder: miss_own_change_of_directory,
     WrongResult: count_inodes_of_other_version,
     UnsavedPosition: read_in_other_term,
     InDoubtConflict: read_before_resolution,
@@ -51,6 +56,48 @@ fn list_other_version(history: &mut History, is_faulty: bool) {
     let operation = Operation::Readdir { directory: A, after: None, limit: 1 };
     let entries = vec![DirectoryEntry { name: to_name("f"), child: FILE }];
     read_across_unlink(history, operation, Success::Page { entries, is_last: true }, is_faulty);
+}
+
+fn list_overlapping_pages(history: &mut History, is_faulty: bool) {
+    let pages = [(None, 1), (Some("a"), 1), (Some("e"), 1), (Some("f"), 1), (Some("b"), 2)];
+    let ids = pages.map(|(after, limit)| {
+        history.invoke_sync(Operation::Readdir { directory: A, after: after.map(to_name), limit })
+    });
+    let (_, removed) = history.run_mutation(build_unlink(A, "f"), REMOVED);
+    history.commit_entry(S0, EntryLabel::Internal);
+    history.drain_pipeline();
+    for id in ids {
+        let entry = DirectoryEntry { name: to_name("f"), child: FILE };
+        let entries = Vec::from_iter((is_faulty && id == ids[0]).then_some(entry));
+        history.send_reply(id, removed, Ok(Success::Page { entries, is_last: true }));
+    }
+}
+
+fn build_chmod(mode: u16) -> (Operation, OperationResult) {
+    let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
+    let attributes = Attributes { mode, ..get_initial_attributes(A) };
+    (Operation::Setattr { inode: A, changes }, Ok(Success::Attributes(attributes)))
+}
+
+fn search_after_chmod(history: &mut History, is_faulty: bool) {
+    history.caller.uid = 7;
+    let id = history.invoke_sync(build_lookup(A, "f"));
+    history.caller.uid = 0;
+    let (chmod, result) = build_chmod(0o700);
+    let (_, position) = history.run_mutation(chmod, result);
+    history.commit_entry(S0, EntryLabel::Internal);
+    history.drain_pipeline();
+    history.send_reply(id, position, if is_faulty { build_found(A) } else { Err(Errno::EACCES) });
+}
+
+fn miss_own_change_of_directory(history: &mut History, is_faulty: bool) {
+    let (id, position) =
+        history.execute_provisionally(2 - u64::from(is_faulty), build_chmod(0o755));
+    let read = history.invoke_sync(build_lookup(A, "f"));
+    history.commit_log(S0);
+    history.send_reply(id, position, build_chmod(0o755).1);
+    history.drain_pipeline();
+    history.send_reply(read, to_position(1, 1), build_found(A));
 }
 
 fn count_inodes_of_other_version(history: &mut History, is_faulty: bool) {
