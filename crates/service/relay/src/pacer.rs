@@ -2,7 +2,7 @@
 //!
 //! The links that have unsent messages take turns, at a fixed total rate. Below that rate no message
 //! waits. Above it, each waits for one turn, and batches grow with the load while the packet rate
-//! stays constant.
+//! stays constant. The next turn goes to the link whose messages have waited longest in total.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,12 +23,19 @@ const MAX_BURST_TIME: Duration = Duration::from_millis(4);
 const MAX_DELAY: Duration = Duration::from_millis(150);
 /// The same within a shard, where every operation waits for a round trip.
 const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(4);
+const MAX_DELAYS: [Duration; 2] = [MAX_REPLICATION_DELAY, MAX_DELAY];
+
+/// The unsent messages of a link.
+struct Batch<K> {
+    link: K,
+    start_time: Timestamp,
+    message_count: u32,
+}
 
 /// `K` names a link.
 pub struct Pacer<K> {
-    /// Links with the time of their first unsent message: those within the shard, and the others.
-    queues: [VecDeque<(Timestamp, K, u32)>; 2],
-    count_exponent: f64,
+    /// By start time: the batches within the shard, and the others.
+    queues: [VecDeque<Batch<K>>; 2],
     write_interval: Duration,
     /// When the writes so far would have ended at the fixed rate.
     scheduled_time: Timestamp,
@@ -41,27 +48,19 @@ impl<K: PartialEq> Pacer<K> {
         let scale = u32::from(shard_count.isqrt()).max(BASE_GROUP_COUNT);
         let write_interval = if is_client { CLIENT_WRITE_INTERVAL } else { WRITE_INTERVAL };
         let write_interval = write_interval * scale / BASE_GROUP_COUNT;
-        let read_variable = |name| std::env::var(name).ok().and_then(|text| text.parse().ok());
-        let count_exponent = read_variable("FLUSHLINE_PACER_EXPONENT").unwrap_or(0.0);
-        let write_interval =
-            write_interval.div_f64(read_variable("FLUSHLINE_PACER_RATE").unwrap_or(1.0));
-        Self {
-            queues: Default::default(),
-            count_exponent,
-            write_interval,
-            scheduled_time: Timestamp(0),
-        }
+        Self { queues: Default::default(), write_interval, scheduled_time: Timestamp(0) }
     }
 
     /// Call it when `link` gets its first unsent message.
     pub fn schedule_write(&mut self, now: Timestamp, link: K, is_replication: bool) {
-        self.queues[usize::from(!is_replication)].push_back((now, link, 1));
+        let batch = Batch { link, start_time: now, message_count: 1 };
+        self.queues[usize::from(!is_replication)].push_back(batch);
     }
 
     /// Call it for each further unsent message of `link`.
     pub fn count_message(&mut self, link: K) {
-        if let Some(entry) = self.queues[1].iter_mut().find(|entry| entry.1 == link) {
-            entry.2 += 1;
+        if let Some(batch) = self.queues[1].iter_mut().rfind(|batch| batch.link == link) {
+            batch.message_count += 1;
         }
     }
 
@@ -75,13 +74,12 @@ impl<K: PartialEq> Pacer<K> {
         self.scheduled_time = self.scheduled_time.clamp(now, latest) + self.write_interval;
         let queue = &mut self.queues[index];
         let get_priority = |&position: &usize| {
-            let (time, _, count) = queue[position];
-            let age = now - time;
-            let weight = f64::from(count).powf(self.count_exponent);
-            (age >= MAX_DELAY, (age.as_nanos() as f64 * weight) as u64)
+            let Batch { start_time, message_count, .. } = queue[position];
+            let age = now - start_time;
+            (age >= MAX_DELAYS[index], age * message_count)
         };
         let position = (0..queue.len()).rev().max_by_key(get_priority)?;
-        queue.remove(position).map(|(_, link, _)| link)
+        queue.remove(position).map(|batch| batch.link)
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
@@ -91,9 +89,9 @@ impl<K: PartialEq> Pacer<K> {
 
     /// Returns the queuing time, the deadline and the queue's index for the first link of each queue.
     fn iter_first_links(&self) -> impl Iterator<Item = (Timestamp, Timestamp, usize)> {
-        let queues = self.queues.iter().zip([MAX_REPLICATION_DELAY, MAX_DELAY]).enumerate();
+        let queues = self.queues.iter().zip(MAX_DELAYS).enumerate();
         queues.filter_map(|(index, (queue, delay))| {
-            queue.front().map(|&(time, ..)| (time, time + delay, index))
+            queue.front().map(|batch| (batch.start_time, batch.start_time + delay, index))
         })
     }
 }
@@ -113,6 +111,8 @@ mod tests {
             if first_times[link].is_none() {
                 first_times[link] = Some(now);
                 pacer.schedule_write(now, link, link == 0);
+            } else {
+                pacer.count_message(link);
             }
             while pacer.next_deadline().is_some_and(|deadline| deadline <= now) {
                 let link = pacer.pop_due(now).unwrap();
@@ -128,6 +128,17 @@ mod tests {
     #[test]
     fn light_load_is_not_delayed() {
         assert_eq!(simulate_load(1000), (1000, [Duration::ZERO; 2]));
+    }
+
+    #[test]
+    fn busy_link_precedes_older_one_until_that_is_overdue() {
+        for (delay_ms, expected_link) in [(10, 2), (150, 1)] {
+            let mut pacer = Pacer::new(64, false);
+            pacer.schedule_write(Timestamp(0), 1, false);
+            pacer.schedule_write(Timestamp(5_000_000), 2, false);
+            (0..2).for_each(|_| pacer.count_message(2));
+            assert_eq!(pacer.pop_due(Timestamp(delay_ms * 1_000_000)), Some(expected_link));
+        }
     }
 
     #[test]

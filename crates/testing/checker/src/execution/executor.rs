@@ -255,15 +255,10 @@ impl Executor {
     /// Executes until an entry has to wait for records or for another shard.
     pub(super) fn execute_entries(&mut self) {
         let mut footprint = std::mem::take(&mut self.scratch_footprint);
-        let is_early = std::env::var("FLUSHLINE_EARLY_NOTICES").is_ok();
         while !self.verdicts.is_stopped {
             let lsn = self.log.executed.lsn;
             if self.notices.has_unsettled_changes() {
                 self.notices.settle_changes(lsn, self.get_resolved_lsn());
-            }
-            if is_early && lsn.0.is_multiple_of(64) {
-                self.notices
-                    .check_observations(self.get_resolved_lsn(), &mut self.verdicts.findings);
             }
             for request in self.reads.take_completed(lsn).unwrap_or_default() {
                 self.check_read(request, &mut footprint);

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flushline_protocol::{InodeId, Name, RequestId};
 
+type Cursors = BTreeSet<(Option<Name>, RequestId)>;
+
 /// The cursor of each call, by its directory and its limit.
 #[derive(Default)]
-pub(super) struct PageIndex(BTreeMap<(InodeId, u32), BTreeSet<(Option<Name>, RequestId)>>);
+pub(super) struct PageIndex(BTreeMap<(InodeId, u32), Cursors>);
 
 impl PageIndex {
     pub fn insert_call(&mut self, key: (InodeId, u32), after: Option<Name>, id: RequestId) {

@@ -112,17 +112,14 @@ impl Testbed {
 
     /// Returns the end of the window that begins at `start`.
     fn wait_for_window(&self, start: Timestamp, has_stopped: &AtomicBool) -> Timestamp {
-        let variable = std::env::var("FLUSHLINE_MAX_WINDOW_MS").ok();
-        let max_window =
-            variable.and_then(|text| text.parse().ok()).map_or(MAX_WINDOW, Duration::from_millis);
         while !has_stopped.load(Ordering::SeqCst) {
             let end = self.clocks.lock().final_until;
             if end - start >= self.scale_poll_interval(MIN_WINDOW) {
-                return end.min(start + max_window);
+                return end.min(start + MAX_WINDOW);
             }
             std::thread::sleep(POLL_INTERVAL);
         }
-        start + max_window
+        start + MAX_WINDOW
     }
 
     /// Returns the coordinator.
