@@ -95,7 +95,8 @@ impl LiveCheck<'_> {
                 pause_end = start + PAUSE_FACTOR * start.elapsed();
             }
         }
-        checker = checker.with_threads(core_count);
+        // Each of the two pools must be able to use all cores, because their shares of the work differ.
+        checker = checker.with_threads(2 * core_count);
         checker.stop_following();
         while read_window(&mut checker)? {
             if self.is_interrupted.load(Ordering::SeqCst) {
