@@ -128,8 +128,8 @@ over 31 s, in which many intervals are shorter than one transaction. That run al
 
 ### On real processes
 
-The net latency is limited to 20 s again, which bounds the operations on single names. **The campaign does not pass on processes yet.**
-These are all its runs, with seed 1, on VMs with 8 cores each and busy hosts. No completed check found a violation or a timeout.
+The net latency is limited to 20 s again, which bounds the operations on single names.
+These were its first runs, with seed 1, on VMs with 8 cores each and busy hosts. No completed check found a violation or a timeout.
 
 | Machines | Faults | Slowest, net | Stripe wait, p50; maximum | Result |
 |---|---|---|---|---|
@@ -138,8 +138,64 @@ These are all its runs, with seed 1, on VMs with 8 cores each and busy hosts. No
 | Three for servers and two for the load, with `--inventory` | All | 9.3 s | 1.5 s; 3.9 s | `inconclusive`: only the stripe wait |
 
 In the last run, calls on all stripes waited for up to 99 s. The oldest were answered only in the 3 s after the last fault. A wait of 99 s leaves
-8,000 listings, a batch holds at most 1,500, and each batch makes 16 stripes scan and send 32,768 entries. The simulator charges no time for that.
-We infer that such batches do not fit between two outages, but did not trace them. Smaller batches for short intervals were not tried.
+8,000 listings, a batch holds at most 1,500, and each batch makes 16 stripes scan and send 32,768 entries. The simulator charged no time for that.
+We guessed that such batches do not fit between two outages.
+
+### Tracing the stripe wait
+
+That guess was wrong. A temporary log line for each phase of the coordinator and each setattr showed a snapshot that answered 4,509 reads
+with 659 different pages in 58 ms. A scan takes about 0.4 µs per entry on each stripe, and the coordinator at most 0.3 µs. The floor for 20 s of backlog is
+therefore about 0.1 s of reads, plus 16 setattrs of 14 ms, each three flushes in turn: 0.35 s. Sharing overlapping pages was not built. The time went here:
+
+| Observation on processes | Change |
+|---|---|
+| For 3 s after the last outage, reads that were 20 s old still arrived, about 300 per snapshot. They waited for credits behind the whole backlog of shard 0. | *Priority:* after a failover, calls on all stripes get credits first. |
+| A waiting read held its credit for up to 320 ms, again after each failover of shard 0. | *Acknowledgement:* a delayed read returns it at once. |
+| 11 setattrs took 986 ms, because a snapshot and a burst of renames ran between any two. | *Admission:* a fence admits delayed setattrs, and adds at most 50 ms to the pause. |
+| A setattr has four availability checks, and would then lock every stripe during an outage. This one is from the code. | *Checks:* a failover resets their count. |
+| The load's seven mkdirs of the shared directory took 1 s in turn, although six fail. | Those fail on their origin. Only a unit test measures this and the next change. |
+| Repeated failovers of one stripe raised the lock timeout to 400 ms. | A stripe with a new leader does not count as late twice. |
+
+The variants were switches in one build, in the simulator with CPU time, which now charges for the pages of stripes. *Reads* is the campaign of
+`delayed_reads_of_all_stripes_do_not_wait_for_credits`. *Setattrs* has 8 stripes, 1 ms links, 1,750 renames/s, 120 getattrs/s and 5 setattrs/s of the directory, and
+two overlapping outages of 5.5 s in all. The figures are the maximum stripe wait in ms, for seeds 1 to 3 or 1 to 5.
+
+| Variant | Reads | Setattrs |
+|---|---|---|
+| None of these | 753, 813, 751 | 2,919, 3,344, 2,804 |
+| Acknowledgement alone | 762, 775, 751 | |
+| Priority alone | 336, 318, 396 | |
+| Admission alone | | 1,279, 1,223, 1,101 |
+| Checks alone | | 2,603, 5,436, 2,485 |
+| No fetches alone | | 3,297, 3,162, 3,409 |
+| Acknowledgement, priority and admission | | 1,061, 1,430, 939, 906, 2,622 |
+| **Those and the checks** | 269, 314, 427 | 1,171, 2,210, 1,051, 1,139, 1,017 |
+| Those four, and no fetches | 325, 287, 295 | 1,305, 2,554, 1,624, 1,636, 1,845 |
+
+The acknowledgement and the checks gain nothing measurable here, where no long series of outages overlaps. They stay for that case: with priority alone,
+thousands of reads that wait for another stripe would hold all credits of shard 0. With the campaign's full load and only its power loss of the cluster, on 32
+simulated cores, the maximum fell from 1,017 and 1,080 ms to 723 and 635 ms, for seeds 1 and 2.
+
+The runs on processes shared 24 cores with builds and simulations, so they are no fair comparison. **The whole campaign has not passed yet.**
+
+| Build, seed | Starvation | Stripe wait p50, maximum | Result |
+|---|---|---|---|
+| Before, 1 | 23.6 s | 416 ms, 2,332 ms | `inconclusive` |
+| After, 1 | 1.8 s | 122 ms, 1,290 ms | `inconclusive`: only the stripe wait. Not traced, but its p99 of 1,147 ms means that reads missed too. |
+| After, 1, a quarter of the faults | 0.4 s | 160 ms, 590 ms | `pass` |
+| Before, 1; after, 1, 2 and 2 | 112 s in the one that reported it | | Their checks were stopped, for time or memory. |
+
+With a quarter of the faults and CPU time, the simulator passes before (656 and 727 ms) and after (581 and 616 ms).
+
+| What failed | Result |
+|---|---|
+| *No fetches:* a setattr predicts its locks without its 15 fetches in turn | Slower, as above. Probably a new leader then chooses routes before it has counted any reads, and the two routes deadlock. Removed in d41a0ed3. |
+| Every new fence admits setattrs | They used up an interval of 1.3 s, and 18,000 reads got no snapshot. Reads now go first. |
+
+Two limits remain. The intervals in which all stripes are available become much rarer when processes wait for cores: gaps were at most 14 s in the simulator,
+16 s with 11 s of starvation, and over 100 s with a load average of 55 on 24 cores. Such a gap leaves 80 setattrs, which need over 1 s at the floor. Only one transaction
+for several calls would remove that, and it needs a new stored format. The checker's time and memory also grow with the pending listings times the mutations: after that run it had
+reached 52 GB in 7 minutes, and was stopped.
 
 ### The checker's memory
 
