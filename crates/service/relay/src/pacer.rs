@@ -2,7 +2,7 @@
 //!
 //! The links that have unsent messages take turns, at a fixed total rate. Below that rate no message
 //! waits. Above it, each waits for one turn, and batches grow with the load while the packet rate
-//! stays constant. The next turn goes to the link whose messages have waited longest in total.
+//! stays constant.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,25 +23,17 @@ const MAX_BURST_TIME: Duration = Duration::from_millis(4);
 const MAX_DELAY: Duration = Duration::from_millis(150);
 /// The same within a shard, where every operation waits for a round trip.
 const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(4);
-const MAX_DELAYS: [Duration; 2] = [MAX_REPLICATION_DELAY, MAX_DELAY];
-
-/// The unsent messages of a link.
-struct Batch<K> {
-    link: K,
-    start_time: Timestamp,
-    message_count: u32,
-}
 
 /// `K` names a link.
 pub struct Pacer<K> {
-    /// By start time: the batches within the shard, and the others.
-    queues: [VecDeque<Batch<K>>; 2],
+    /// Links with the time of their first unsent message: those within the shard, and the others.
+    queues: [VecDeque<(Timestamp, K)>; 2],
     write_interval: Duration,
     /// When the writes so far would have ended at the fixed rate.
     scheduled_time: Timestamp,
 }
 
-impl<K: PartialEq> Pacer<K> {
+impl<K> Pacer<K> {
     /// Above 128 shards the rate falls with the square root of `shard_count`, because a machine then
     /// also pays for more idle links and for more failures elsewhere.
     pub fn new(shard_count: u16, is_client: bool) -> Self {
@@ -53,15 +45,7 @@ impl<K: PartialEq> Pacer<K> {
 
     /// Call it when `link` gets its first unsent message.
     pub fn schedule_write(&mut self, now: Timestamp, link: K, is_replication: bool) {
-        let batch = Batch { link, start_time: now, message_count: 1 };
-        self.queues[usize::from(!is_replication)].push_back(batch);
-    }
-
-    /// Call it for each further unsent message of `link`.
-    pub fn count_message(&mut self, link: K) {
-        if let Some(batch) = self.queues[1].iter_mut().rfind(|batch| batch.link == link) {
-            batch.message_count += 1;
-        }
+        self.queues[usize::from(!is_replication)].push_back((now, link));
     }
 
     /// Returns a link to write now.
@@ -72,14 +56,7 @@ impl<K: PartialEq> Pacer<K> {
         // Writes beyond the rate leave no debt, so the delays end with the load.
         let latest = now + MAX_BURST_TIME + MAX_REPLICATION_DELAY;
         self.scheduled_time = self.scheduled_time.clamp(now, latest) + self.write_interval;
-        let queue = &mut self.queues[index];
-        let get_priority = |&position: &usize| {
-            let Batch { start_time, message_count, .. } = queue[position];
-            let age = now - start_time;
-            (age >= MAX_DELAYS[index], age * message_count)
-        };
-        let position = (0..queue.len()).rev().max_by_key(get_priority)?;
-        queue.remove(position).map(|batch| batch.link)
+        self.queues[index].pop_front().map(|(_, link)| link)
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
@@ -89,9 +66,9 @@ impl<K: PartialEq> Pacer<K> {
 
     /// Returns the queuing time, the deadline and the queue's index for the first link of each queue.
     fn iter_first_links(&self) -> impl Iterator<Item = (Timestamp, Timestamp, usize)> {
-        let queues = self.queues.iter().zip(MAX_DELAYS).enumerate();
+        let queues = self.queues.iter().zip([MAX_REPLICATION_DELAY, MAX_DELAY]).enumerate();
         queues.filter_map(|(index, (queue, delay))| {
-            queue.front().map(|batch| (batch.start_time, batch.start_time + delay, index))
+            queue.front().map(|&(time, _)| (time, time + delay, index))
         })
     }
 }
@@ -111,8 +88,6 @@ mod tests {
             if first_times[link].is_none() {
                 first_times[link] = Some(now);
                 pacer.schedule_write(now, link, link == 0);
-            } else {
-                pacer.count_message(link);
             }
             while pacer.next_deadline().is_some_and(|deadline| deadline <= now) {
                 let link = pacer.pop_due(now).unwrap();
@@ -128,17 +103,6 @@ mod tests {
     #[test]
     fn light_load_is_not_delayed() {
         assert_eq!(simulate_load(1000), (1000, [Duration::ZERO; 2]));
-    }
-
-    #[test]
-    fn busy_link_precedes_older_one_until_that_is_overdue() {
-        for (delay_ms, expected_link) in [(10, 2), (150, 1)] {
-            let mut pacer = Pacer::new(64, false);
-            pacer.schedule_write(Timestamp(0), 1, false);
-            pacer.schedule_write(Timestamp(5_000_000), 2, false);
-            (0..2).for_each(|_| pacer.count_message(2));
-            assert_eq!(pacer.pop_due(Timestamp(delay_ms * 1_000_000)), Some(expected_link));
-        }
     }
 
     #[test]

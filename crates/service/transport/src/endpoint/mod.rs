@@ -253,7 +253,7 @@ impl Endpoint {
             Some(pacer) if starts_batch => {
                 pacer.schedule_write(read_clock(), id, connection.has_close_priority)
             }
-            Some(pacer) => pacer.count_message(id),
+            Some(_) => {}
         }
     }
 

@@ -239,11 +239,6 @@ impl Network {
         let batch = self.unsent_batches.entry(link).or_default();
         batch.push((packet, delivery));
         match &mut self.pacers {
-            Some(pacers) if batch.len() > 1 => {
-                if let Some((pacer, _)) = pacers.get_mut(&from) {
-                    pacer.count_message(link)
-                }
-            }
             _ if batch.len() > 1 => {}
             None => self.write_link(queue, from, link),
             Some(pacers) => {
