@@ -73,6 +73,8 @@ The check of the first run, repeated alone, used 3.2 of 6 cores, and 3.8 with th
 
 ## What failed
 
+- **The cache of freed blocks** (1044ba30) was removed again. It put 100 lines of `unsafe` code under every server, and gained nothing that the nightly could show.
+  The figures above include it.
 - **A sorted array for a session's operations** was hardly faster than the two trees: with a backlog, its binary search missed the cache as often.
 - **12 load processes** with the old code dropped 15% of the arrivals.
 - **A table of the 2,048 most popular leaves** left `get_directory` at 1.8% of the machine, against 1.9%. One cache miss costs as much as the arithmetic.

@@ -1,6 +1,5 @@
 //! The `flushline` binary: argument parsing and output only.
 
-mod allocator;
 mod commands;
 mod exit;
 
@@ -10,7 +9,7 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sharded, replicated metadata service and a crash-faithful failover harness.
 #[derive(Parser)]
@@ -21,7 +20,6 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    allocator::enable_thread_cache();
     let command = Arguments::parse().command;
     // The logs of simulated servers would drown the results.
     let default_filter = if matches!(
