@@ -118,6 +118,11 @@ impl Replica {
         leader_count + self.deferred.count_requests()
     }
 
+    /// Returns since when, on the driver's clock, the oldest woken task has been able to run.
+    pub(crate) fn update_wake_times(&mut self, now: Timestamp) -> Option<Timestamp> {
+        self.leader.as_mut()?.update_wake_times(now).filter(|_| self.is_serving())
+    }
+
     /// This replica's replies or transaction messages do not arrive.
     pub(crate) fn report_unreachable(&mut self, now: Timestamp) {
         self.advance_clock(now);

@@ -217,6 +217,10 @@ impl Leader {
         self.state.watches.send_notices(&mut host.gate);
     }
 
+    pub fn update_wake_times(&mut self, now: Timestamp) -> Option<Timestamp> {
+        self.scheduler.update_wake_times(now)
+    }
+
     pub fn next_deadline(&self, now: Timestamp) -> Timestamp {
         let deadline = if self.scheduler.has_runnable() || self.exchanges.has_sendable_fetch() {
             now

@@ -1,7 +1,7 @@
 //! The queue in which client requests wait for their execution, and the credits that keep it short.
 //!
-//! Only new requests wait here. Messages of peers and resumed tasks run first in each iteration, so
-//! whatever holds a lock never waits for a credit or behind new work.
+//! Only new requests wait here. Messages of peers and woken tasks run in each iteration, so whatever
+//! holds a lock never waits for a credit, and only briefly behind new work.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -53,11 +53,19 @@ pub struct AdmissionQueue {
     standing_since: Option<Timestamp>,
     /// Of the request that was admitted last.
     queue_delay: Duration,
+    /// Of the tasks that are woken and have not yet run.
+    pub oldest_wake_time: Option<Timestamp>,
 }
 
 impl AdmissionQueue {
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    /// Whether a request that counts as waiting since `time` may run before the woken tasks. Those have
+    /// returned their credits, so without this limit new requests would take most of each iteration.
+    pub fn is_due(&self, time: Timestamp) -> bool {
+        self.oldest_wake_time.is_none_or(|wake_time| time <= wake_time + TARGET_DELAY)
     }
 
     pub fn is_congested(&self) -> bool {
@@ -100,7 +108,7 @@ impl AdmissionQueue {
         true
     }
 
-    /// Returns the oldest request for which a client still waits.
+    /// Returns the oldest request for which a client still waits, if it is due.
     pub fn pop_request(&mut self, now: Timestamp) -> Option<ArrivedRequest> {
         if !self.closed_connections.is_empty() {
             let closed_connections = std::mem::take(&mut self.closed_connections);
@@ -110,6 +118,7 @@ impl AdmissionQueue {
                 .for_each(|entry| entry.expiry = now);
         }
         loop {
+            self.entries.keys().next().filter(|rank| self.is_due(rank.0))?;
             let (rank, entry) = self.entries.pop_first()?;
             let id = entry.arrived.request.id;
             self.queued_bytes -= entry.size_bytes;

@@ -158,6 +158,7 @@ impl ServerCore {
                 }
                 self.iteration_cost = 0;
                 self.submit_batch(now);
+                self.admission.oldest_wake_time = self.replica.update_wake_times(now);
                 self.requests.scan_requests(now, |to| {
                     self.replica.host.gate.send_refusal(to, Refusal::Parked)
                 });
@@ -207,7 +208,7 @@ impl ServerCore {
         let requester = Requester { connection, id: request.id };
         let arrival_time = Timestamp(now.0.saturating_sub(delay.duration.as_nanos() as u64));
         let arrived = ArrivedRequest { connection, request, arrival_time };
-        if self.admission.is_empty() && self.has_iteration_budget() {
+        if self.admission.is_empty() && self.has_iteration_budget() && self.admission.is_due(now) {
             self.execute_request(now, arrived);
         } else if !self.admission.push_request(now, arrived) {
             self.replica.refuse_request(requester, Refusal::Overloaded);

@@ -1,5 +1,6 @@
 //! Message orders that a random simulation reaches rarely, and the limits on waiters.
 
+mod admission;
 mod announcements;
 mod fixture;
 mod full_disk;

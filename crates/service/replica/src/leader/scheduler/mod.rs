@@ -42,6 +42,8 @@ pub struct Scheduler {
     waiting: FxHashMap<Wait, Vec<TaskId>>,
     /// May name tasks that have since finished.
     woken: VecDeque<TaskId>,
+    /// For a prefix of `woken`, the driver's time at the end of the iteration that woke each task.
+    wake_times: VecDeque<Timestamp>,
 }
 
 impl Scheduler {
@@ -107,7 +109,17 @@ impl Scheduler {
     }
 
     pub fn take_woken(&mut self) -> Option<(TaskId, Task)> {
-        std::iter::from_fn(|| self.woken.pop_front()).find_map(|id| self.parked.remove_entry(&id))
+        let pop_id = || {
+            self.wake_times.pop_front();
+            self.woken.pop_front()
+        };
+        std::iter::from_fn(pop_id).find_map(|id| self.parked.remove_entry(&id))
+    }
+
+    /// Records `now` for the tasks that were woken since the last call, and returns the oldest time.
+    pub fn update_wake_times(&mut self, now: Timestamp) -> Option<Timestamp> {
+        self.wake_times.resize(self.woken.len(), now);
+        self.wake_times.front().copied()
     }
 
     pub fn into_parked(self) -> impl Iterator<Item = Task> {
