@@ -68,7 +68,7 @@ pub(crate) struct Credits {
     leader_queue_delay: Duration,
     /// Until this time, the backlog counts as that of a burst or of an outage.
     burst_end: Timestamp,
-    /// The operations that this burst explains, or 0 after a refusal.
+    /// The operations that this burst explains, less one for each refusal.
     burst_size: usize,
     /// No burst starts before this time, which each refusal postpones.
     overload_end: Timestamp,
@@ -181,6 +181,7 @@ impl Credits {
         let is_late = wait_time > max_wait_time
             || now < self.overload_end && now - scheduled_time > max_wait_time / 2;
         if is_late {
+            self.burst_size = self.burst_size.saturating_sub(1);
             self.overload_end = now + STANDING_QUEUE_TIME;
         }
         !is_late
@@ -225,17 +226,17 @@ impl Credits {
         let is_burst = self.queues.iter().all(BTreeSet::is_empty)
             || now < self.burst_end
             || self.is_outage(now - self.silence_start);
-        // A lasting overload must drain the burst with which it began, and no election may add another.
+        // Otherwise each election during an overload would raise the limit.
         let is_overloaded = now < self.overload_end;
-        if is_overloaded {
-            self.burst_size = 0;
-        } else if is_burst {
+        if is_burst && !is_overloaded {
             self.burst_size = pending_count + BURST_MARGIN;
         }
         let limit = self.burst_size + self.recent_result_count as usize;
         let is_full = pending_count >= limit && !self.queues[usize::from(is_mutation)].is_empty()
             || is_overloaded && Mutant::RefusalOutlastsBacklog.is_active();
         if is_full {
+            // The burst drains for as long as arrivals outnumber results, and no longer.
+            self.burst_size = self.burst_size.saturating_sub(1);
             self.overload_end = now + STANDING_QUEUE_TIME;
         }
         !is_full

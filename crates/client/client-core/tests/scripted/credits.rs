@@ -122,6 +122,17 @@ fn only_a_growing_queue_refuses_operations() {
 }
 
 #[test]
+fn refusals_end_when_arrivals_fall_below_results() {
+    let (mut fixture, mut requests) = (build_fixture(1), VecDeque::new());
+    submit_reads(&mut fixture, 1500);
+    while serve_reads(&mut fixture, &mut requests, 2, 1) == 0 {}
+    // The backlog is over two seconds of results, and the load falls to half of the capacity.
+    let refused_count: usize =
+        (0..1000).map(|index| serve_reads(&mut fixture, &mut requests, index % 2, 1)).sum();
+    assert_eq!(refused_count, 0);
+}
+
+#[test]
 fn a_lasting_overload_leaves_a_backlog_of_one_second() {
     let mut fixture = build_fixture(1);
     serve_reads(&mut fixture, &mut VecDeque::new(), 5, 5000);
