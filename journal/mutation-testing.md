@@ -43,15 +43,13 @@ prefetch, a timer or a size estimate. A first reading of about 25 diffs showed t
 |---|---|---|
 | `abandon_operations`, `get_input_range` | A panic in a client core, or in a store outside a replica's iteration, gave `error`. | Closed: it is a violation. |
 | Five, such as `Member::next_deadline` | They were stopped in the scenarios, at the limit of 40 s for one check. | The scenarios now run by directory. |
-| `table_end_offset`, `compute_encoded_bytes` | A store that cannot load the initial namespace gives `error`. | Open |
+| `table_end_offset`, `compute_encoded_bytes` | A store that cannot load the initial namespace gives `error`. | [Closed](store-and-control-checks.md) |
 | `list_local_locks`, `BlockCache::handle_tick` | Timeouts that the checker attributes to contention or slow hardware give `inconclusive`. | Both now give a violation, but slow hardware is still an excuse. |
-| `Store::read_structure` | No check noticed that scrubs skip the superblock and the log. | Open |
+| `Store::read_structure` | No check noticed that scrubs skip the superblock and the log. | [Closed](store-and-control-checks.md) |
 | `skip_abandoned_ids`, `RollbackDetector::advance_frontier` | No check noticed that ids are not skipped after a forced start, or that a rollback is not reported. | Closed |
 | `fail_for_space` | No check noticed the success of a mutation that should get `ENOSPC`. | Closed |
-| `select_machine`, `check_silent_machines`, `check_room` | Campaigns rebuild only in place and on request, so placement never runs. | Open |
-| `upgrade_disk`, `check_agreement` | No campaign starts from an older format. | Open |
-
-More seeds may detect some of the open ones.
+| `select_machine`, `check_silent_machines`, `check_room` | Campaigns rebuild only in place and on request, so placement never runs. | [Closed](store-and-control-checks.md) |
+| `upgrade_disk`, `check_agreement` | No campaign starts from an older format. | [Closed](store-and-control-checks.md) |
 
 ## A practice sample
 
@@ -82,6 +80,26 @@ Line coverage of about 300 seeds and the scenarios left roughly 100 of these cra
 measure generic code, which is most of `client-core`. Still open are two processes of one member, the refusal of a removal, the handover
 during a slow repair, a verification that is polled to its end, the requests of `discard-damage`, a lost admin request in a large shard, and a
 client that lets new requests overtake those that wait for credits.
+
+## The second sample
+
+`scripts/test-mutations --seed 4` at `78e10b19` drew 200 of 8,681 mutations. A model that had not changed the harness classified the survivors by reading, and counted
+the breach of any documented limit as a broken promise. **128 of the 168 that can break one gave `violation`, which is 76%.** The run was stopped at 150 of
+the 600 CPU-seconds, because the last doubling had added only four.
+
+| CPU-seconds for each | 5 | 19 | 38 | 75 | 150 |
+|---|---|---|---|---|---|
+| `violation` | 98 | 105 | 112 | 124 | 128 |
+
+| Crate | `store` | `namespace` | `client-core` | `backup` | `relay` | `replica` | `consensus` | `control` |
+|---|---|---|---|---|---|---|---|---|
+| Detected | 40 | 13 | 13 | 7 | 7 | 31 | 14 | 3 |
+| Missed | 6 | 2 | 3 | 2 | 3 | 15 | 7 | 2 |
+| Harmless, model-labelled | 5 | 1 | 1 | 2 | 1 | 13 | 8 | 1 |
+
+One more that was labelled harmless later gave a violation, so those labels are not certain. Most misses breach a documented time, rate or size without changing a result:
+a needless handover, an extra round trip, a queue limit. The others concern the votes of members that lost data, the comparison of replicas, and restores.
+[step-rules.md](step-rules.md), [shrunk-limits.md](shrunk-limits.md) and [store-and-control-checks.md](store-and-control-checks.md) have the rules that followed. No sample was drawn after them.
 
 ## Known bugs, restored
 
