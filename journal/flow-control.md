@@ -283,6 +283,23 @@ is 10 s of work. A margin of 8 recovered in 2.5 s in a prototype, but the margin
 
 **The timeouts of the saturated nightly remain.** Of 860 in a prototype, 622 were renames, unlinks, links, `mkdir` and `rmdir`, and 149 were reads that had reached
 a leader within 4 s. The transactions that we read met several failovers after their first attempt, when a refusal is no longer possible. Seed 2 ends with a violation
-of `liveness` at both commits: the same `getattr` times out although no fault affected it for 3.6 s. That was not traced.
+of `liveness` at both commits: the same `getattr` times out although no fault affected it for 3.6 s. [woken-tasks.md](woken-tasks.md) has the cause.
 
 The whole simulated nightly has the same latencies at both commits with seed 1, including a healthy p99 of 9.7 ms.
+
+### A limit that falls by one per refusal
+
+Rule 1 made one refusal cause many: a client with a backlog of over 2 s refused every operation until 1 s was left, even at half of the capacity. Each refusal now lowers the
+limit by one, so the burst drains only while arrivals outnumber results. All rows include the fix of [woken tasks](woken-tasks.md).
+
+| Variant | Saturated nightly, seeds 1, 2 and 4: refusals | Its timeouts | Recovery with 1,000 processes at 35,000/s; 13,000/s, seed 1 |
+|---|---|---|---|
+| Rules 1 to 3 | 8,508, 5,930, 22,005 | 285, 406, 418 | Not run; 8.7 s |
+| One less per refused arrival | 6,947, 8,458, 19,429 | 301, 438, 426 | 1.9 s; not run |
+| The same without rule 3 | 2,092, 9,328, 5,588 | 313, 2,724, 809 | 4.7 s; 10.7 s |
+| The same with one limit of a sixth, less outages | Not run | Not run | 2.5 s; 7.7 s |
+| **One less per refusal of either kind** | 8,510, 5,347, 19,568 | 312, 306, 426 | 1.4 s; 8.7 s |
+
+So rule 3, not rule 1, doubled the refusals of the saturated nightly. It stays, because it prevents timeouts, whose outcome is unknown. At 35,000/s and seeds 1 to 3, 20 processes
+now recover in 1.7, 1.4 and 1.7 s (before: 1.4, 1.4 and 2.2 s), and 1,000 in 1.4 s, not within 8 s, and 1.9 s (1.4 s, not within 8 s, 3.2 s). The margin of 64 stays too: a process
+cannot tell 64 operations of an open loop from 64 callers that wait for their results.

@@ -95,6 +95,8 @@ pub enum ClientEvent {
         shard: crate::ShardId,
         schedule_delay_ms: u32,
     },
+    /// The first attempt of an operation without a result that is sent at an age of one second or more.
+    SentLate(RequestId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,10 +12,12 @@ use flushline_client_core::{
 };
 use flushline_protocol::{
     Call, ClientEvent, ClientId, ClientMessage, Completion, Durability, LogPosition, Operation,
-    OperationKind, OutputQueue, RequestId, Success, Timestamp,
+    OperationKind, OutputQueue, ReplyMode, RequestId, Success, Timestamp,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
+
+const MIN_LATE_AGE_MS: u64 = 1000;
 
 /// A [`ClientCore`] that emits [`Output::Record`] for every call and result.
 #[derive(derive_more::Deref, derive_more::DerefMut)]
@@ -30,6 +32,8 @@ pub struct RecordedCore<T> {
     unassigned_calls: FxHashMap<RequestId, SmallVec<[usize; 2]>>,
     /// What the application was told of each unsettled mutation.
     provisional_results: FxHashMap<RequestId, Success>,
+    /// The operations with a [`ClientEvent::SentLate`] and without a result.
+    late_requests: FxHashSet<RequestId>,
     error_position: LogPosition,
     /// Enables [`Self::refuse_if_full`], which makes a refusal several times cheaper
     /// (`journal/load-cost.md`). Leave it off if the calls will be replayed from their records.
@@ -44,6 +48,7 @@ impl<T> RecordedCore<T> {
             schedule_delay: Duration::ZERO,
             unassigned_calls: FxHashMap::default(),
             provisional_results: FxHashMap::default(),
+            late_requests: FxHashSet::default(),
             error_position: LogPosition::default(),
             has_compact_refusals: false,
         }
@@ -59,6 +64,7 @@ impl<T> RecordedCore<T> {
         self.drain_core();
         self.unassigned_calls.retain(|id, _| id.client != client);
         self.provisional_results.retain(|id, _| id.client != client);
+        self.late_requests.retain(|id| id.client != client);
         self.record_event(ClientEvent::Died(client));
     }
 
@@ -142,7 +148,24 @@ impl<T> RecordedCore<T> {
             if let Some(event) = self.derive_event(&mut output) {
                 self.record_event(event);
             }
+            self.record_late_attempt(&output);
             self.outputs.push_back(output);
+        }
+    }
+
+    fn record_late_attempt(&mut self, output: &Output<T>) {
+        match output {
+            Output::Send { message: ClientMessage::Request(request), .. }
+                if request.age_ms >= MIN_LATE_AGE_MS
+                    && matches!(request.mode, ReplyMode::Sync | ReplyMode::Provisional { .. })
+                    && self.late_requests.insert(request.id) =>
+            {
+                self.record_event(ClientEvent::SentLate(request.id))
+            }
+            Output::Returned { id, .. } | Output::Record(ClientEvent::Completed { id, .. }) => {
+                self.late_requests.remove(id);
+            }
+            _ => {}
         }
     }
 

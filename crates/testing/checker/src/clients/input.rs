@@ -136,6 +136,7 @@ pub(crate) enum ClientInput {
     StripesRead(RequestId, Vec<LogPosition>),
     PathInvoked(ResolutionId, Box<PathCall>),
     PathCompleted(ResolutionId, Option<Box<PathCompletion>>),
+    SentLate(RequestId),
 }
 
 impl ClientInput {
@@ -180,6 +181,7 @@ impl ClientInput {
             ClientEvent::WatchEnded { client, directory } => {
                 Self::Watch(client, directory, WatchTransition::End)
             }
+            ClientEvent::SentLate(id) => Self::SentLate(id),
             ClientEvent::Stalled(duration) => Self::Stalled(duration),
             ClientEvent::PathInvoked { id, call } => Self::PathInvoked(id, call),
             ClientEvent::PathCompleted { id, completion } => Self::PathCompleted(id, completion),

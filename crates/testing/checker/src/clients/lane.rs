@@ -229,6 +229,15 @@ impl Lane {
                     None => self.report_unmatched(id),
                 }
             }
+            // Up to this attempt, a backlog excuses the operation as it does one that is never sent.
+            ClientInput::SentLate(id) => {
+                if let Some(operation) = self.pending.get_mut(&id)
+                    && let Some(outbox) =
+                        self.outboxes.get(usize::from(operation.invocation.shard.0))
+                {
+                    operation.ready = operation.ready.max(outbox.last_delayed_result);
+                }
+            }
             ClientInput::Stalled(duration) => {
                 self.events
                     .extend((duration > MAX_SCHEDULE_DELAY).then_some((time, LaneEvent::Starved)));

@@ -23,7 +23,7 @@ pub(crate) struct Moment {
 pub(crate) struct PendingOperation {
     pub invocation: Invocation,
     pub invoked: Moment,
-    /// Since when it has not waited for an inode id or for earlier mutations of its client.
+    /// Since when it has not waited for an inode id, a credit or earlier mutations of its client.
     pub ready: Timestamp,
     pub provisional: Option<Moment>,
     /// Where the order audit keeps the invocation and the provisional reply, if it does.

@@ -187,6 +187,30 @@ fn backlog_excuses_no_more_time_than_the_load_can_need() {
 }
 
 #[test]
+fn backlog_of_a_client_excuses_a_read_only_until_it_is_sent() {
+    // A queue for credits, starvation in the leader, and a client that waits without a backlog.
+    let violation = &[Rule::UnexplainedTimeout][..];
+    for (result_time_s, send_time_s, expected) in
+        [(18, 18, &[][..]), (18, 10, violation), (10, 18, violation)]
+    {
+        let mut history = History::new();
+        let [older, id] = ["missing", "f"].map(|name| history.invoke_sync(build_lookup(A, name)));
+        for time_s in 0..20 {
+            if time_s == result_time_s {
+                let position = history.get_last_position(LEADER.shard);
+                history.send_reply(older, position, Err(Errno::ENOENT));
+            }
+            if time_s == send_time_s {
+                history.record_client(flushline_history::ClientEvent::SentLate(id));
+            }
+            history.advance_time(Duration::from_secs(1));
+        }
+        history.complete_operation(id, Completion::TimedOut);
+        assert_eq!(history.list_broken_rules(), expected, "{result_time_s} s, {send_time_s} s");
+    }
+}
+
+#[test]
 fn slow_hardware_excuses_only_30_hops() {
     for (hop_time_ms, has_waited, is_violation) in
         [(700, true, false), (700, false, false), (600, true, true)]
