@@ -97,6 +97,7 @@ pub enum Rule {
     WrongRepair,
     WrongControl,
     WrongStoreSize,
+    BrokenLimit,
 }
 
 impl Rule {
@@ -138,7 +139,7 @@ impl Rule {
             EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
             TreeShape | LinkCount => Promise::Namespace,
             ScenarioResult => Promise::Linearizability,
-            ScenarioTimeout | Hang => Promise::Liveness,
+            ScenarioTimeout | Hang | BrokenLimit => Promise::Liveness,
             UnexplainedTimeout | NoResult | NotIdle | UnjustifiedLoss | UnjustifiedEviction
             | UnjustifiedRefusal | WrongStoreSize | LeakedRecord | RecoveryTimeout | ServerExit => {
                 Promise::Liveness

@@ -89,6 +89,9 @@ fn simulate_campaign(
     if let Some(violation) = crate::find_component_violation(campaign.seed) {
         return report_violation(violation);
     }
+    if let Some(violation) = crate::components::limits::find_violation(campaign.seed) {
+        return report_violation(violation);
+    }
     let simulate = || {
         let results = run_script(campaign, options.output_directory, |simulation| {
             simulation.cluster.recorder.inputs = inputs.take();

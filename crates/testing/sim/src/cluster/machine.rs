@@ -57,7 +57,7 @@ pub struct Process {
     pub busy_until: Timestamp,
     /// When the merge step in flight completes.
     merge_deadline: Option<Timestamp>,
-    overdue_iteration_count: u32,
+    pub overdue_iteration_count: u32,
 }
 
 impl Process {
@@ -190,6 +190,7 @@ impl<T> Cluster<T> {
                     return Ok(());
                 }
                 Some(Output::Client { connection, message }) => {
+                    self.server_messages.iter_mut().for_each(|sent| sent.push(message.clone()));
                     self.send_packet(Packet::ToClient { connection, message });
                 }
                 Some(Output::Peer { to, .. }) if !self.has_machine(to) => {}

@@ -16,6 +16,7 @@ mod growth;
 mod machine;
 mod members;
 mod network;
+mod probe;
 mod stale_copies;
 
 use std::collections::VecDeque;
@@ -32,8 +33,8 @@ use flushline_disk::{AtomicUnit, Image};
 use flushline_drive::{DriveConfig, Latency};
 use flushline_history::{Event as HistoryEvent, HarnessEvent, RunDirectory, Source};
 use flushline_protocol::{
-    AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, ReplicaStatus, ShardId,
-    Timestamp,
+    AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, ReplicaStatus, ServerMessage,
+    ShardId, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use flushline_replica::{Input, ReplicaConfig};
@@ -93,6 +94,8 @@ pub struct Cluster<T> {
     pub(crate) backups: backup::Backups,
     pub(crate) recorder: Recorder,
     events: VecDeque<ClusterEvent<T>>,
+    /// If present, it collects what servers send to clients.
+    pub(crate) server_messages: Option<Vec<ServerMessage>>,
 }
 
 impl<T> Cluster<T> {
@@ -126,6 +129,7 @@ impl<T> Cluster<T> {
             recorder: Recorder::new(campaign, dataset.clone(), output_directory),
             dataset,
             events: VecDeque::new(),
+            server_messages: None,
         };
         for shard in campaign.cluster.list_shards() {
             cluster.add_shard_machines(

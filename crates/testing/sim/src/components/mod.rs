@@ -5,6 +5,7 @@
 
 mod backup_files;
 mod control;
+pub mod limits;
 mod store;
 
 use flushline_checker::{Rule, Violation};

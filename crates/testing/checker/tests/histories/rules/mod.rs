@@ -65,7 +65,7 @@ fn every_rule_has_a_scenario() {
         &[Rule::ServerExit, Rule::RecoveryTimeout, Rule::ScenarioResult, Rule::ScenarioTimeout];
     let covered = [
         // The simulations of components report these.
-        &[Rule::WrongRepair, Rule::WrongControl, Rule::WrongStoreSize][..],
+        &[Rule::WrongRepair, Rule::WrongControl, Rule::WrongStoreSize, Rule::BrokenLimit][..],
         backups::RULES,
         client_order::RULES,
         consensus::RULES,
