@@ -60,3 +60,62 @@ multiplied by 0.8.
 Three causes kept `minimize` from reproducing a leaked lock. A scenario with pending operations recorded no final state. In a
 campaign, a client's death closes the connections of the other clients, which the transcription omitted. And a failing candidate
 waited for two timeouts of 60 s, so the search now uses 4 s and confirms its result with the real ones.
+
+## Rules for costs and limits
+
+### Problem
+
+In the [second mutation sample](mutation-testing.md), 13 survivors broke a documented cost or limit without a wrong answer. A
+retransmission repaired a lost answer, a retry repaired a wrong refusal, and no result showed a leak. Seeds with shrunk limits
+reached these states, but no rule judged them.
+
+### Options
+
+- **Rules in the checker, for every campaign.** Not built. Each needs an excuse for every fault, latency profile and shrunk limit,
+  and the history lacks queue sizes and credits. A bound that is never false there is too loose to see one extra round trip.
+- **Scenarios with `within`.** Not built. They also run on real processes, where a bound of 30 ms is not reliable, and their
+  clients always obey credits and windows.
+- **Small simulations with fixed latencies and a known load.** Chosen. Nothing needs an excuse, so a rule can be exact and
+  two-sided. The price is that these promises are not checked under combined faults.
+
+The rules for credits and `QueueFull` use a model of a leader, because a real one needs a CPU model and many client processes to be
+overloaded. So they do not check the grants that a real leader computes.
+
+### Results
+
+Each mutation was applied alone, and the first seed of its simulation gave `broken-limit`. 55 and 205 were applied by substituting
+the operator, because the lines around them had changed.
+
+| Index | Seed | Finding |
+|---|---|---|
+| 103 | 0 | A relayed create takes 5 round trips instead of 3. |
+| 140 | 0 | A seen path needs a second round. |
+| 223 | 0 | A combined lookup takes 805 ms. |
+| 11 | 1 | A create on a healthy stripe takes 101 ms. |
+| 235 | 1 | A create is blocked again, 105 ms after the first readdir. |
+| 55 | 2 | An idle leader refuses a burst that fits. |
+| 2 | 2 | A leader admits a burst that cannot fit. |
+| 128 | 3 | A client gets 9 reply records with a limit of 6. |
+| 192 | 4 | A server leaves a deadline in the past 2,000 times in a row. |
+| 39 | 5 | A client stays at one credit of an idle leader. |
+| 205 | 6 | A client's backlog exceeds its limit. |
+| 85 | 7 | One create takes two grants. |
+| 147 | 8 | Reply records remain after 150 s. |
+
+Without a mutation, the simulations of the seeds `0..20000` pass. They take 16 ms per seed on average on a busy 32-core AMD EPYC
+machine. In alternating runs, `sim --seeds 0..36` took 21.7, 22.9 and 21.9 s of user time before, and 22.9, 21.8 and 22.2 s after.
+
+### Wrong guesses
+
+The documents gave round trips only for paths. The other counts were derived from the protocol, and two were too low:
+
+- A read that overlaps another can wait for the round in progress, and then needs its own.
+- A read of a striped directory takes two round trips to a quorum, not one. Whether the second is needed was not examined.
+
+With these counts, the largest excess was 7 ms besides the combining interval, and the rule allows less than 30 ms.
+
+### Not checked
+
+- The delay of mutations at 45% of the reserve (83), and the mutations per batch (164).
+- The round trips of transactions other than a rename between two shards.
+- Refusals for the limits on waiters and subscriptions.
