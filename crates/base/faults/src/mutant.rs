@@ -134,6 +134,8 @@ pub enum Mutant {
     EarlyStripeRead,
     /// A change of a striped directory's attributes reaches only stripe 0.
     SetattrSkipsStripes,
+    /// A setattr of a striped directory's times does not cancel the change counts of the hidden stripes.
+    SetattrKeepsChangeCounts,
     /// A striped directory counts as empty if stripe 0 is.
     RmdirIgnoresStripes,
     /// The client reports no gap in the notices of a hidden stripe.
@@ -307,6 +309,7 @@ impl Mutant {
             | Self::ImportCountsInodeTwice
             | Self::UnlockedSnapshot
             | Self::SetattrSkipsStripes
+            | Self::SetattrKeepsChangeCounts
             | Self::HiddenStripeGap
             | Self::HiddenWatchGap => Promise::Linearizability,
             Self::SuccessWhileFrozen | Self::FrozenRelayForwards | Self::IgnoredFreeze => {

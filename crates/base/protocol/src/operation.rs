@@ -282,6 +282,13 @@ pub struct AttributeChanges {
     pub mtime: Option<TimeChange>,
 }
 
+impl AttributeChanges {
+    /// Whether the mode, the owner and the size stay as they are.
+    pub fn sets_only_times(&self) -> bool {
+        Self { atime: None, mtime: None, ..*self } == Self::default()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TimeChange {
     /// [`Call::time`]. Needs only write permission.

@@ -2,7 +2,7 @@
 
 use flushline_protocol::{
     AttributeChanges, Attributes, Errno, FileKind, FileTime, InodeId, LockMode, MAX_FILE_BYTES,
-    Success, TimeChange,
+    Object, Success, TimeChange,
 };
 
 use crate::context::{Context, StepResult, View};
@@ -14,10 +14,18 @@ impl<V: View> Context<'_, V> {
         id: InodeId,
         changes: &AttributeChanges,
     ) -> StepResult<Success, V> {
-        let mut whole = self.read_whole_inode(id, LockMode::Exclusive)?;
+        let is_time_change = id.is_striped() && changes.sets_only_times();
+        let mut whole = if is_time_change {
+            self.view.lock_object(Object::Inode(id), LockMode::Exclusive);
+            self.read_whole_inode(id, LockMode::Shared)?
+        } else {
+            self.read_whole_inode(id, LockMode::Exclusive)?
+        };
         check_changes(self.caller, &whole.inode.attributes, changes)?;
         apply_changes(self.caller, &mut whole.inode.attributes, changes, self.time);
-        Ok(Success::Attributes(self.touch_inode(whole)))
+        let attributes =
+            if is_time_change { self.touch_first_stripe(whole) } else { self.touch_inode(whole) };
+        Ok(Success::Attributes(attributes))
     }
 }
 

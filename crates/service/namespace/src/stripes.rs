@@ -8,7 +8,7 @@ use flushline_protocol::{
     Object, Success,
 };
 
-use crate::context::{Context, StepResult, View, check_directory};
+use crate::context::{Context, StepResult, View, check_directory, compute_change_time};
 use crate::permissions::{Caller, READ};
 
 /// An inode with all its attributes.
@@ -65,6 +65,31 @@ impl<V: View> Context<'_, V> {
         directory
     }
 
+    /// Like [`Self::touch_inode`] after a change of the times alone. It only reads the hidden stripes, so
+    /// any number of such calls can be prepared on them at once.
+    pub fn touch_first_stripe(&mut self, mut whole: WholeInode) -> Attributes {
+        let Some((first, hidden)) = whole.stripes.split_first() else {
+            return self.touch_inode(whole);
+        };
+        let ctime = compute_change_time(whole.inode.attributes.ctime, self.time);
+        // Only a write removes the ctime of a clock that was far ahead.
+        if hidden.iter().any(|stripe| stripe.ctime > ctime) {
+            for stripe in first.id.iter_stripes() {
+                self.view.lock_object(Object::Inode(stripe), LockMode::Exclusive);
+            }
+            return self.touch_inode(whole);
+        }
+        let device = match Mutant::SetattrKeepsChangeCounts.is_active() {
+            true => 0,
+            false => sum_change_counts(hidden).wrapping_neg(),
+        };
+        let directory = Attributes { ctime, ..whole.inode.attributes };
+        whole.inode.attributes =
+            Attributes { size: first.size, link_count: first.link_count, device, ..directory };
+        self.write_inode(whole.inode);
+        directory
+    }
+
     /// Creates the hidden stripes, if any, of a new `directory`.
     pub fn create_stripes(&mut self, directory: Attributes) {
         let create_stripe = |id| Effect::CreateInode(Attributes { id, ..directory }.into());
@@ -79,16 +104,19 @@ pub(crate) fn count_change(stripe: &mut Attributes) {
     }
 }
 
+fn sum_change_counts(stripes: &[Attributes]) -> u32 {
+    stripes.iter().map(|stripe| stripe.device).fold(0, u32::wrapping_add)
+}
+
 /// Returns the attributes of the live directory that consists of `stripes`, with stripe 0 first.
 pub fn merge_attributes(stripes: &[Attributes]) -> Attributes {
     let mut directory = Attributes { size: 0, link_count: 2, device: 0, ..stripes[0] };
-    let mut change_count = 0;
+    let change_count = i64::from(sum_change_counts(stripes));
     for stripe in stripes {
         directory.size = directory.size.saturating_add(stripe.size);
         let subdirectory_count = stripe.link_count.saturating_sub(2);
         directory.link_count = directory.link_count.saturating_add(subdirectory_count);
         directory.ctime = directory.ctime.max(stripe.ctime);
-        change_count += i64::from(stripe.device);
     }
     // The latest ctime alone would hide a change whose time is behind that of another stripe.
     if change_count > 0 {

@@ -67,6 +67,7 @@ fn scenario_fails_with_the_mutant_of_its_bug() {
         ("stripes/operations", SetattrSkipsStripes),
         ("stripes/operations", RmdirIgnoresStripes),
         ("stripes/snapshot-of-unsaved-entry", EarlyStripeRead),
+        ("stripes/times", SetattrKeepsChangeCounts),
     ] {
         let options = RunOptions { mutant: Some(mutant), ..RunOptions::default() };
         let failures = list_failures(&format!("{name}.scenario"), options);

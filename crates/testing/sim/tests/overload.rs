@@ -71,6 +71,25 @@ fn delayed_reads_of_all_stripes_do_not_wait_for_credits() {
     );
 }
 
+/// About 200 setattrs of the directory's times wait for one stripe. In turn they would take seconds.
+#[test]
+fn delayed_time_changes_of_a_striped_directory_run_concurrently() {
+    assert_campaign_passes(
+        "cluster.shards = 6
+        disk.flush_latency_ms = { median = 1, p99 = 8 }
+        namespace.files = 1000
+        phases = [{ duration_s = 8 }]
+        faults = [{ kind = 'power-loss', target = 'shard', shards = [3], at_s = 1, duration_s = 4 }]
+        require.max_stripe_wait_ms.max = 500
+        [load]
+        clients = 200
+        ops_per_s = 1000
+        striped_directory_percent = 100
+        striped_change_percent = 25
+        mix_percent = { create = 50, rename = 10, getattr = 20, setattr = 20 }",
+    );
+}
+
 #[test]
 fn a_burst_of_cross_shard_renames_causes_no_timeout() {
     assert_campaign_passes(

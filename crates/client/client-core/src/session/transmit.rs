@@ -79,10 +79,11 @@ impl<T> PendingOperation<T> {
     }
 
     /// A request for a provisional reply is valid in one term, so each failover of its origin aborts
-    /// its transaction. The move of a directory visits so many shards that this can recur.
+    /// its transaction. The move of a directory, or a change of a striped one, visits so many shards that
+    /// this can recur.
     fn is_long_transaction_likely(&self, term: Term) -> bool {
         let Operation::Rename { new_parent, new_name, .. } = &self.call.operation else {
-            return false;
+            return self.call.operation.is_mutation() && needs_all_stripes(&self.call.operation);
         };
         new_parent.find_stripe(new_name).shard() != self.shard
             || self.is_sent() && self.stage != Stage::Sent(term)

@@ -62,7 +62,8 @@ impl StripeOutbox {
             if let Effect::UpdateContents { directory: stripe, .. }
             | Effect::SetInode { id: stripe, .. } = *effect
                 && is_stripe(stripe)
-                && let Some(weight) = compute_weight(&request.call.operation, stripe, effect)
+                && let Some(weight) =
+                    compute_weight(&request.call.operation, stripe, effect, effects.len())
             {
                 let RequestId { client, sequence } = request.id;
                 let hash = xxh3_64_with_seed(&sequence.0.to_le_bytes(), client.0);
@@ -83,9 +84,15 @@ impl StripeOutbox {
 
 /// The weights of one operation on the stripes of a directory sum to zero. Returns `None` if no
 /// snapshot can observe `effect`.
-fn compute_weight(operation: &Operation, stripe: InodeId, effect: &Effect) -> Option<i64> {
+fn compute_weight(
+    operation: &Operation,
+    stripe: InodeId,
+    effect: &Effect,
+    effect_count: usize,
+) -> Option<i64> {
     Some(match (operation, effect) {
         (Operation::Open { .. } | Operation::Close { .. }, _) => return None,
+        (Operation::Setattr { .. }, _) if effect_count == 1 => 0,
         (_, Effect::SetInode { .. }) if stripe.is_striped() => 1 - i64::from(stripe.stripe_count()),
         (_, Effect::SetInode { .. }) => 1,
         (Operation::Rename { parent, name, new_parent, new_name, .. }, _)

@@ -58,7 +58,7 @@ impl Evaluation<'_> {
         };
         attributes.atime = changes.atime.map_or(attributes.atime, resolve_time);
         attributes.mtime = changes.mtime.map_or(attributes.mtime, resolve_time);
-        self.touch_inode(inode)
+        if changes.sets_only_times() { self.touch_times(inode) } else { self.touch_inode(inode) }
     }
 
     fn check_changes(&self, attributes: &Attributes, changes: &AttributeChanges) -> Checked<()> {

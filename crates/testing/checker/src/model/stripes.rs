@@ -3,6 +3,7 @@
 use flushline_history::Completion;
 use flushline_protocol::{Attributes, FileTime, Inode, InodeId, Operation, Success};
 
+use super::CallTime;
 use super::evaluation::{Checked, Evaluation};
 
 pub(crate) fn is_stripe(id: InodeId) -> bool {
@@ -15,7 +16,8 @@ fn has_hidden_stripes(attributes: &Attributes) -> bool {
 }
 
 fn merge_attributes(stripes: &[Attributes]) -> Attributes {
-    let change_count: i64 = stripes.iter().map(|stripe| i64::from(stripe.device)).sum();
+    let change_count =
+        stripes.iter().map(|stripe| i64::from(stripe.device)).sum::<i64>() % (1 << 32);
     let latest = stripes.iter().map(|stripe| stripe.ctime).fold(stripes[0].ctime, Ord::max);
     let ctime = FileTime(latest.0.saturating_add(change_count));
     let subdirectory_counts = stripes.iter().map(|stripe| stripe.link_count.saturating_sub(2));
@@ -86,6 +88,29 @@ impl Evaluation<'_> {
         let attributes = self.read_stripe(stripe)?.attributes;
         self.read_contents(&attributes);
         Ok(true)
+    }
+
+    /// Like [`Self::touch_inode`], for a setattr of the times alone.
+    pub fn touch_times(&mut self, inode: Inode) -> Checked {
+        let mut merged = inode.attributes;
+        if !has_hidden_stripes(&merged) {
+            return self.touch_inode(inode);
+        }
+        let ctime = CallTime(self.time, self.version).compute_next_ctime(merged.ctime);
+        merged.ctime = ctime.unwrap_or(merged.ctime);
+        let Attributes { size, link_count, .. } = self.read_stripe(merged.id)?.attributes;
+        let mut attributes = Attributes { size, link_count, ..merged };
+        for id in merged.id.iter_stripes().skip(1) {
+            let hidden = self.read_stripe(id)?.attributes;
+            if hidden.ctime > merged.ctime {
+                return self.touch_inode(inode);
+            }
+            self.read_contents(&hidden);
+            attributes.device = attributes.device.wrapping_sub(hidden.device);
+        }
+        self.read_contents(&attributes);
+        self.write_inode(Inode { attributes, ..inode });
+        Ok(Success::Attributes(merged))
     }
 
     /// Writes a new, touched or removed striped `directory` to each of its stripes.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use flushline_protocol::{InodeId, Object, Proposal, SnapshotId, Timestamp};
 
-use super::changes_all_stripes;
+use super::{changes_all_stripes, find_time_change};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 
@@ -84,7 +84,11 @@ impl Fences {
         task_id: TaskId,
         proposal: &Proposal,
     ) -> TaskResult {
-        if self.by_directory.is_empty() || !proposal.prepares.is_empty() {
+        // The shared locks of a time change block no snapshot.
+        if self.by_directory.is_empty()
+            || !proposal.prepares.is_empty()
+            || find_time_change(&proposal.request).is_some()
+        {
             return Ok(());
         }
         let is_admitted = |fence: &Fence| {

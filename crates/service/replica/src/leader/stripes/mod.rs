@@ -12,7 +12,8 @@ mod readers;
 use std::collections::{BTreeMap, VecDeque};
 
 use flushline_protocol::{
-    InodeId, Lock, LockMode, Object, Refusal, SnapshotId, StripeResponse, Timestamp,
+    InodeId, Lock, LockMode, Object, Operation, Refusal, Request, SnapshotId, StripeResponse,
+    Timestamp,
 };
 
 use self::coordinator::{Coordinator, Messenger};
@@ -31,12 +32,22 @@ use crate::host::Host;
 /// an outage.
 pub const DELAYED_AGE_MS: u64 = 250;
 
-/// Whether `locks` are those of a transaction that creates, changes or removes all stripes of a directory.
+/// Whether `locks` are those of a transaction that creates, changes or removes a striped directory.
 pub fn changes_all_stripes(locks: &[Lock]) -> bool {
     locks.iter().any(|lock| {
-        lock.mode == LockMode::Exclusive
-            && matches!(lock.object, Object::Inode(id) if id.stripe_index() > 0)
+        matches!(
+            (&lock.object, lock.mode),
+            (Object::Inode(id), LockMode::Exclusive) | (Object::Contents(id), LockMode::Shared)
+                if id.stripe_index() > 0
+        )
     })
+}
+
+/// Returns the striped directory of which `request` sets only the times. Such calls share their locks on
+/// the hidden stripes, so they run concurrently if stripe 0 decides them.
+pub fn find_time_change(request: &Request) -> Option<InodeId> {
+    let Operation::Setattr { inode, ref changes } = request.call.operation else { return None };
+    (inode.is_striped() && changes.sets_only_times()).then_some(inode)
 }
 
 #[derive(Default)]

@@ -11,7 +11,7 @@ use flushline_protocol::{Proposal, Term, Timestamp};
 use super::participant::Participant;
 use super::route::list_later_shards;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
-use crate::leader::stripes::changes_all_stripes;
+use crate::leader::stripes::{changes_all_stripes, find_time_change};
 
 /// A shard that sent a message this recently counts as available.
 const MAX_SILENCE: Duration = Duration::from_millis(50);
@@ -36,7 +36,8 @@ impl Participant<'_> {
         checks: &mut AvailabilityChecks,
     ) -> TaskResult {
         let (now, max_silence) = (self.host.now, MAX_SILENCE + self.host.config.relay_delay);
-        if Duration::from_millis(task_id.compute_age_ms(now)) < max_silence {
+        let has_fetched = find_time_change(&proposal.request).is_none();
+        if has_fetched && Duration::from_millis(task_id.compute_age_ms(now)) < max_silence {
             return Ok(());
         }
         // Such locks block a whole directory, so a series of outages must not exhaust the checks.

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use flushline_namespace::list_named_objects;
 use flushline_protocol::{
-    Fact, Object, Proposal, Refusal, RequestId, Route, ShardId, TransactionMessage,
+    Fact, InodeId, Object, Proposal, Refusal, ReplyMode, RequestId, Route, ShardId,
+    TransactionMessage,
 };
 
 use super::participant::list_local_locks;
@@ -16,6 +17,11 @@ use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use crate::leader::state::Evaluation;
+use crate::leader::stripes::find_time_change;
+
+/// Of this many attempts at a time change, the last one fetches the stripes. It thus waits for overdue
+/// locks without holding any, and predicts exclusive locks if a ctime is far ahead.
+const FETCHING_ATTEMPT_INTERVAL: u32 = 3;
 
 #[derive(Default)]
 pub struct Prediction {
@@ -46,6 +52,13 @@ impl Prediction {
     pub fn is_proposed(&self) -> bool {
         self.phase == Phase::Proposed
     }
+
+    /// Saves one round trip for each hidden stripe of `directory`. A time change locks all of them, and
+    /// executes on the values that their shards read under those locks.
+    fn assume_absent_stripes(&mut self, directory: InodeId) {
+        let stripes = directory.iter_stripes().skip(1);
+        self.facts.extend(stripes.map(|id| Fact { object: Object::Inode(id), value: None }));
+    }
 }
 
 impl RequestExecutor<'_> {
@@ -68,6 +81,17 @@ impl RequestExecutor<'_> {
             if shard.0 >= self.host.config.shard_count {
                 self.host.gate.send_refusal(task.requester(), Refusal::UnknownShard(shard));
                 return Ok(());
+            }
+            // A replay is lost if its predicted result differs, so it needs real values.
+            if let Some(directory) = find_time_change(request)
+                && directory.last_stripe().shard().0 < self.host.config.shard_count
+                && task.prediction.facts.is_empty()
+                && !(task.prediction.attempt + 1).is_multiple_of(FETCHING_ATTEMPT_INTERVAL)
+                && !matches!(request.mode, ReplyMode::Replay { .. })
+            {
+                task.prediction.assume_absent_stripes(directory);
+                self.scheduler.wake_task(task_id);
+                return Err(Stop::Wait(Wait::Message));
             }
             let mut objects = list_named_objects(&request.call.operation);
             objects.retain(|object| object.shard() == shard);

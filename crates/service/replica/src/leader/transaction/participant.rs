@@ -27,6 +27,7 @@ use super::availability::AvailabilityChecks;
 use super::origin::resume_request;
 use super::records::{ProposalKey, Transactions, get_transaction_id};
 use super::route::{find_deciding_shard, list_later_shards, list_next_shards, list_participants};
+use super::wounds::prioritize_time_change;
 use crate::gate::Dependency;
 use crate::host::Host;
 use crate::leader::exchanges::{Exchange, Exchanges};
@@ -160,6 +161,7 @@ impl Participant<'_> {
 
         let mut vote = proposal.clone();
         vote.request.age_ms = task_id.compute_age_ms(self.host.now);
+        prioritize_time_change(&mut vote);
         vote.facts.retain(|fact| fact.object.shard() != shard);
         vote.facts.extend(facts);
         if is_settled {

@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 use flushline_protocol::{Lock, Object, Proposal, Route, ShardId};
 
+use crate::leader::stripes::find_time_change;
+
 /// Objects with fewer recent accesses rarely meet a lock.
 const MIN_CONTENDED_COUNT: u32 = 4;
 
@@ -25,12 +27,19 @@ pub fn choose_route(proposal: &Proposal, access_counts: &BTreeMap<ShardId, u32>)
         access_counts.get(shard).copied().unwrap_or(0).max(min_count)
     };
     let participants = list_participants(proposal);
+    let is_parallel = participants.len() >= MIN_PARALLEL_PARTICIPANTS;
+    // Only older calls wound a parallel route at once, so deadlocks cannot starve it.
+    if let Some(directory) = find_time_change(&proposal.request)
+        && (is_parallel || proposal.attempt < MAX_REORDERED_ATTEMPTS)
+    {
+        return Route { deciding_shard: Some(directory.shard()), is_parallel };
+    }
     let deciding_shard = participants.iter().copied().max_by_key(get_count).filter(|shard| {
         get_count(shard) >= MIN_CONTENDED_COUNT
             && get_count(shard) / 2 > get_count(&find_highest_shard(proposal))
             && proposal.attempt < MAX_REORDERED_ATTEMPTS
     });
-    Route { deciding_shard, is_parallel: participants.len() >= MIN_PARALLEL_PARTICIPANTS }
+    Route { deciding_shard, is_parallel }
 }
 
 /// Returns the shards of `proposal` in ascending order, except that the deciding one is last.

@@ -16,10 +16,32 @@ use crate::gate::Dependency;
 use crate::leader::exchanges::Exchange;
 use crate::leader::scheduler::locks::{LockDuration, LockSet, have_conflict};
 use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+use crate::leader::stripes::{DELAYED_AGE_MS, find_time_change};
 
 /// How long a prepare may block others for each remaining stage. Each further attempt gets that much
 /// more, so that a transaction on slow disks or links finishes.
 const STAGE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Added to the age of a delayed time change at its first prepare.
+const PRIORITY_AGE_MS: u64 = 3_600_000;
+
+/// Lets a delayed time change go ahead of other calls on its later participants. A whole backlog is
+/// prepared at once, and one older rename would otherwise wound each of its transactions in turn.
+pub fn prioritize_time_change(vote: &mut Proposal) {
+    let request = &mut vote.request;
+    if vote.prepares.is_empty()
+        && request.age_ms >= DELAYED_AGE_MS
+        && find_time_change(request).is_some()
+    {
+        request.age_ms = request.age_ms.saturating_add(PRIORITY_AGE_MS);
+    }
+}
+
+fn is_younger(prepared: &PreparedTransaction, task_id: TaskId) -> bool {
+    let request = &prepared.proposal.request;
+    prepared.task > task_id
+        && (request.age_ms < PRIORITY_AGE_MS || find_time_change(request).is_none())
+}
 
 impl Participant<'_> {
     /// Queues the task if `locks` are taken. If that wait may complete a deadlock, it wounds at once.
@@ -37,12 +59,12 @@ impl Participant<'_> {
             _ if proposal.prepares.is_empty() => {}
             // A parallel route locks busy shards in no order, and would lose to new calls at every attempt.
             Err(_) if proposal.route.is_parallel => self.wound_prepares_if(|_, other| {
-                other.task > task_id && have_conflict(locks, &other.proposal.locks)
+                is_younger(other, task_id) && have_conflict(locks, &other.proposal.locks)
             }),
             Err(Stop::Wait(Wait::LockRelease(blocker))) => {
                 if let Some((id, other)) = self.transactions.find_prepare_by_task(blocker)
                     && match other.proposal.route.is_parallel {
-                        true => task_id < other.task,
+                        true => is_younger(other, task_id),
                         false => find_deciding_shard(&other.proposal) < self.host.config.shard,
                     }
                 {
@@ -60,7 +82,8 @@ impl Participant<'_> {
 
     fn needs_wound(&self, prepared: &PreparedTransaction) -> bool {
         let mut waiters = self.scheduler.iter_waiters(Wait::LockRelease(prepared.task)).peekable();
-        if waiters.peek().is_none() {
+        // Time changes share their locks. A task waits for one holder, so their wounds would follow in turn.
+        if waiters.peek().is_none() && find_time_change(&prepared.proposal.request).is_none() {
             return false;
         }
         let proposal = &prepared.proposal;
