@@ -7,16 +7,19 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 
 use flushline_history::Completion;
-use flushline_protocol::{Credentials, InodeId, Lsn, Name, Operation, RequestId, Timestamp};
+use flushline_protocol::{
+    Call, Credentials, InodeId, Lsn, MAX_GROUP_COUNT, Name, Operation, RequestId, Success,
+    Timestamp,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::page_changes::{PageChange, undo_page_changes};
+use super::page_changes::list_earlier_entries;
 use super::page_index::PageIndex;
 use super::results::{Mismatch, compare_replies, evaluate_request};
 use super::searched_directories::{SearchedDirectories, find_searched_directory};
 use super::shard_model::{Execution, ShardModel};
 use crate::Rule;
-use crate::model::{Effect, Footprint, Object, ShardState};
+use crate::model::{Effect, Footprint, Object, ShardState, is_stripe};
 use crate::request::Request;
 
 /// A mutation that changed what a deferred call observes.
@@ -45,15 +48,9 @@ impl Writer {
     }
 }
 
-enum Expected {
-    Whole(Box<Completion>),
-    /// The page of a stripe, which differs from that of the next version by this change.
-    Preceding(PageChange),
-}
-
 struct Version {
     writer: Writer,
-    expected: Expected,
+    expected: Completion,
     footprint: Footprint,
 }
 
@@ -76,7 +73,11 @@ pub(super) struct DeferredReads {
 }
 
 fn to_key(request: &Request) -> (Credentials, Operation) {
-    (request.call.caller.clone(), request.call.operation.clone())
+    let Call { caller, operation, .. } = &request.call;
+    // A getattr of a directory has a version for each of its mutations, and all valid callers share them.
+    let is_shared =
+        matches!(operation, Operation::Getattr { .. }) && caller.groups.len() <= MAX_GROUP_COUNT;
+    (if is_shared { Credentials::default() } else { caller.clone() }, operation.clone())
 }
 
 impl DeferredCall {
@@ -84,29 +85,17 @@ impl DeferredCall {
         &self.versions.back().expect("a call is evaluated when it is deferred").footprint
     }
 
-    fn build_expected(&self, index: usize) -> Cow<'_, Completion> {
-        let mut changes = Vec::new();
-        for version in self.versions.range(index..) {
-            match &version.expected {
-                Expected::Preceding(change) => changes.push(change),
-                Expected::Whole(whole) if changes.is_empty() => return Cow::Borrowed(whole),
-                Expected::Whole(whole) => return Cow::Owned(undo_page_changes(whole, &changes)),
-            }
-        }
-        unreachable!("the last version is whole")
-    }
-
     fn find_directory(&self) -> Option<InodeId> {
         find_searched_directory(&self.request.call.operation, self.get_footprint())
     }
 
-    /// Returns the key and the cursor for the [`PageIndex`].
+    /// Returns the key and the cursor for the [`PageIndex`], which has no page of a stripe.
     fn find_page(&self) -> Option<((InodeId, u32), Option<Name>)> {
         let Operation::Readdir { after, limit, .. } = &self.request.call.operation else {
             return None;
         };
         let directory = self.find_directory().filter(|_| self.get_footprint().page.is_some())?;
-        Some(((directory, *limit), after.clone()))
+        (!is_stripe(directory)).then(|| ((directory, *limit), after.clone()))
     }
 
     /// Omits what `find_directory` and `find_page` cover.
@@ -195,6 +184,11 @@ impl DeferredReads {
         ids
     }
 
+    /// Call it before `state` includes the mutation with `footprint`, and then [`Self::update_calls`].
+    pub fn record_old_entries(&mut self, footprint: &Footprint, state: &ShardState) {
+        self.directories.record_old_entries(footprint, state);
+    }
+
     /// `model` includes `execution`, which its client's reads after `provisional` must observe.
     pub fn update_calls(
         &mut self,
@@ -218,13 +212,6 @@ impl DeferredReads {
         // No reply is right for a read that needs another shard.
         let expected = evaluate_request(model, &[], &call.request, false, &mut footprint)
             .unwrap_or(Completion::Lost);
-        if let Some(previous) = call.versions.back_mut()
-            && let Expected::Whole(whole) = &previous.expected
-            && let Some(change) = PageChange::compare_pages(whole, &expected)
-        {
-            previous.expected = Expected::Preceding(change);
-        }
-        let expected = Expected::Whole(expected.into());
         let previous = call.versions.back().map(|version| &version.footprint.reads);
         let (is_first, has_same_objects) = (previous.is_none(), previous == Some(&footprint.reads));
         let version = Version { writer, expected, footprint };
@@ -256,17 +243,53 @@ impl DeferredReads {
         }
     }
 
+    /// Returns the page of `stripe` at `lsn`, if the listing `request` may precede its later changes.
+    fn check_stripe_page(
+        &self,
+        request: &Request,
+        stripe: InodeId,
+        lsn: Lsn,
+        state: &ShardState,
+    ) -> Result<Completion, Mismatch> {
+        let Operation::Readdir { ref after, limit, .. } = request.call.operation else {
+            unreachable!("only a readdir has a page")
+        };
+        let (after, limit) = (after.as_ref(), limit as usize);
+        let later = self.directories.list_later_changes(stripe, lsn);
+        let (writers, changes): (Vec<_>, Vec<_>) =
+            later.filter(|(_, (name, _))| Some(name) > after).unzip();
+        let mut entries = list_earlier_entries(
+            |count| state.list_entries(stripe, after, count),
+            &changes,
+            limit + 1,
+        );
+        for (writer, (name, _)) in writers.into_iter().zip(changes) {
+            if entries.get(limit).is_none_or(|next| *name <= next.name) {
+                Writer::check_earlier_read(writer, request, lsn)?;
+            }
+        }
+        let is_last = entries.len() <= limit;
+        entries.truncate(limit);
+        let result = Ok(Success::Page { entries, is_last });
+        Ok(Completion::Finished { position: Default::default(), result })
+    }
+
     /// Checks a reader that returned the state at `lsn`, and returns its outcome and what it observed.
     pub fn check_reader(
         &self,
         request: &Request,
         lsn: Lsn,
+        state: &ShardState,
     ) -> Result<(Cow<'_, Completion>, &Footprint), Mismatch> {
         let call = &self.calls[&self.ids[&to_key(request)]];
         let versions = &call.versions;
         let next_index = versions.partition_point(|version| version.writer.lsn <= lsn);
-        let (expected, footprint) =
-            (call.build_expected(next_index - 1), &versions[next_index - 1].footprint);
+        let Version { expected, footprint, .. } = &versions[next_index - 1];
+        let stripe = call.find_directory().filter(|id| is_stripe(*id) && footprint.page.is_some());
+        let expected = match stripe {
+            Some(stripe) => Cow::Owned(self.check_stripe_page(request, stripe, lsn, state)?),
+            None => Cow::Borrowed(expected),
+        };
         compare_replies(request, &expected)?;
         let mut end = Lsn(u64::MAX);
         // A statfs waits for no mutation.

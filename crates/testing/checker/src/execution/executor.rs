@@ -194,7 +194,7 @@ impl Executor {
             return self.verdicts.report_unsaved_read(request);
         }
         self.verdicts.count_operation(request);
-        match self.reads.deferred.check_reader(request, lsn) {
+        match self.reads.deferred.check_reader(request, lsn, &self.model.state) {
             Ok((expected, footprint)) => {
                 self.model
                     .accesses
@@ -422,6 +422,7 @@ impl Executor {
         self.mutations.check_deferred(request.id, Some(entry), &self.log, verdicts);
         self.stripes.add_mutation(entry, request, &footprint.effects);
         let affected_calls = self.reads.deferred.list_affected_calls(footprint, &model.state);
+        self.reads.deferred.record_old_entries(footprint, &model.state);
         for effect in footprint.effects.drain(..) {
             match effect {
                 Effect::SetEntry { parent, ref name, child } => {

@@ -1,65 +1,32 @@
-//! Stores the versions of a stripe's page as differences.
+//! Reconstructs an earlier page of a stripe from its current entries.
 //!
-//! Such a page has no digest until it is merged. A listing can wait through thousands of changes on
-//! each stripe, so whole pages would take tens of GB.
+//! Thousands of listings can each wait through thousands of changes, so versions of each page would take
+//! tens of GB. They share one list of the stripe's changes instead.
 
 use std::collections::BTreeMap;
 
-use flushline_history::Completion;
-use flushline_protocol::{Child, DirectoryEntry, Name, Success};
+use flushline_protocol::{Child, DirectoryEntry, Name};
 
-/// What a page had before a mutation.
-pub(super) struct PageChange {
-    /// `None` for a name that the mutation brought into the page.
-    children: Vec<(Name, Option<Child>)>,
-    was_last: bool,
-}
+/// A name, and its child before a mutation.
+pub(super) type EntryChange = (Name, Option<Child>);
 
-fn get_page(completion: &Completion) -> Option<(&[DirectoryEntry], bool)> {
-    match completion {
-        Completion::Finished { result: Ok(Success::Page { entries, is_last }), .. } => {
-            Some((entries, *is_last))
-        }
-        _ => None,
-    }
-}
-
-fn build_completion(children: BTreeMap<Name, Child>, is_last: bool) -> Completion {
-    let entries = children.into_iter().map(|(name, child)| DirectoryEntry { name, child });
-    let result = Ok(Success::Page { entries: entries.collect(), is_last });
-    Completion::Finished { position: Default::default(), result }
-}
-
-impl PageChange {
-    /// Returns `None` unless both `before` and `after` hold a page.
-    pub fn compare_pages(before: &Completion, after: &Completion) -> Option<Self> {
-        let ((old_entries, was_last), (new_entries, _)) = (get_page(before)?, get_page(after)?);
-        let (mut new_entries, mut children) = (new_entries.iter().peekable(), Vec::new());
-        for old in old_entries {
-            while let Some(new) = new_entries.next_if(|new| *new != old && new.name <= old.name) {
-                children.push((new.name.clone(), None));
-            }
-            if new_entries.next_if_eq(&old).is_none() {
-                children.push((old.name.clone(), Some(old.child)));
-            }
-        }
-        children.extend(new_entries.map(|new| (new.name.clone(), None)));
-        Some(Self { children, was_last })
-    }
-}
-
-/// Returns the page before `changes`, which are in order and end with the page in `latest`.
-pub(super) fn undo_page_changes(latest: &Completion, changes: &[&PageChange]) -> Completion {
-    let (entries, is_last) = get_page(latest).expect("a change leads to a page");
-    let mut children =
-        BTreeMap::from_iter(entries.iter().map(|entry| (entry.name.clone(), entry.child)));
-    for (name, child) in changes.iter().rev().flat_map(|change| &change.children) {
+/// Returns the first `count` entries before `changes`, which are in order. `list_entries` returns the
+/// given number of current entries. Both have only the names after the cursor.
+pub(super) fn list_earlier_entries(
+    list_entries: impl FnOnce(usize) -> Vec<DirectoryEntry>,
+    changes: &[&EntryChange],
+    count: usize,
+) -> Vec<DirectoryEntry> {
+    // Undoing a change removes at most one entry.
+    let entries = list_entries(count + changes.len()).into_iter();
+    let mut children = BTreeMap::from_iter(entries.map(|entry| (entry.name, entry.child)));
+    for (name, child) in changes.iter().rev() {
         match child {
             Some(child) => children.insert(name.clone(), *child),
             None => children.remove(name),
         };
     }
-    build_completion(children, changes.first().map_or(is_last, |change| change.was_last))
+    children.into_iter().take(count).map(|(name, child)| DirectoryEntry { name, child }).collect()
 }
 
 #[cfg(test)]
@@ -68,23 +35,32 @@ mod tests {
 
     use super::*;
 
-    /// Each base-3 digit of `number` selects no child or one of two for a name.
-    fn build_page(number: u64) -> Completion {
-        let children = ["a", "b", "c"].into_iter().zip([1, 3, 9]).filter_map(|(name, weight)| {
-            let child = Child { id: InodeId(number / weight % 3), kind: FileKind::File };
-            (child.id.0 > 0).then(|| (Name::new(name).unwrap(), child))
-        });
-        build_completion(children.collect(), number.is_multiple_of(2))
-    }
-
     #[test]
-    fn every_sequence_of_two_changes_is_undone() {
-        for number in 0..27 * 27 * 27 {
-            let pages = [1, 27, 27 * 27].map(|weight| build_page(number / weight % 27));
-            let [first, second] = [0, 1]
-                .map(|index| PageChange::compare_pages(&pages[index], &pages[index + 1]).unwrap());
-            assert_eq!(undo_page_changes(&pages[2], &[&first, &second]), pages[0]);
+    fn every_sequence_of_three_changes_is_undone() {
+        let names = ["a", "b", "c"].map(|name| Name::new(name).unwrap());
+        let build_child = |id| (id > 0).then_some(Child { id: InodeId(id), kind: FileKind::File });
+        let list_entries = |children: [Option<Child>; 3], count| {
+            let entries = names.iter().cloned().zip(children);
+            let entries =
+                entries.filter_map(|(name, child)| Some(DirectoryEntry { name, child: child? }));
+            Vec::from_iter(entries.take(count))
+        };
+        for number in 0..3u64.pow(10) {
+            let get_digit = |index| number / 3u64.pow(index) % 3;
+            let before = [0, 1, 2].map(|index| build_child(get_digit(index)));
+            let mut after = before;
+            let changes = [3, 5, 7].map(|digit_index| {
+                let index = get_digit(digit_index) as usize;
+                let child = build_child(get_digit(digit_index + 1));
+                (names[index].clone(), std::mem::replace(&mut after[index], child))
+            });
+            let count = get_digit(9) as usize + 1;
+            let actual = list_earlier_entries(
+                |count| list_entries(after, count),
+                &changes.each_ref(),
+                count,
+            );
+            assert_eq!(actual, list_entries(before, count));
         }
-        assert!(PageChange::compare_pages(&build_page(1), &Completion::Lost).is_none());
     }
 }

@@ -9,7 +9,8 @@ use flushline_protocol::{Attributes, Inode, InodeId, Lsn, Operation, RequestId};
 use rustc_hash::FxHashMap;
 
 use super::deferred_reads::Writer;
-use crate::model::{Effect, Footprint, Object, ShardState};
+use super::page_changes::EntryChange;
+use crate::model::{Effect, Footprint, Object, ShardState, StateView, is_stripe};
 
 /// Returns the directory whose inode `operation` reads only for its permissions.
 pub(super) fn find_searched_directory(
@@ -35,24 +36,32 @@ struct Directory {
     calls: BTreeMap<(Lsn, RequestId), RequestId>,
     /// Those of its inode, from the lowest of these LSNs on.
     writers: VecDeque<Writer>,
+    /// Likewise those of its entries, if it is a stripe.
+    changes: VecDeque<(Writer, EntryChange)>,
 }
 
 #[derive(Default)]
-pub(super) struct SearchedDirectories(FxHashMap<InodeId, Directory>);
+pub(super) struct SearchedDirectories {
+    by_id: FxHashMap<InodeId, Directory>,
+    /// Those of the mutation that is being applied.
+    pending_changes: Vec<(InodeId, EntryChange)>,
+}
 
 impl SearchedDirectories {
     pub fn add_reader(&mut self, id: InodeId, reader: (Lsn, RequestId), call: RequestId) {
-        self.0.entry(id).or_default().calls.insert(reader, call);
+        self.by_id.entry(id).or_default().calls.insert(reader, call);
     }
 
     pub fn remove_reader(&mut self, id: InodeId, reader: (Lsn, RequestId)) {
-        let Directory { calls, writers } = self.0.get_mut(&id).expect("`reader` was added");
+        let Directory { calls, writers, changes } =
+            self.by_id.get_mut(&id).expect("`reader` was added");
         calls.remove(&reader);
         match calls.keys().next() {
             Some(&(lowest, _)) => {
                 writers.drain(..writers.partition_point(|writer| writer.lsn <= lowest));
+                changes.drain(..changes.partition_point(|(writer, _)| writer.lsn <= lowest));
             }
-            None => _ = self.0.remove(&id),
+            None => _ = self.by_id.remove(&id),
         }
     }
 
@@ -63,7 +72,7 @@ impl SearchedDirectories {
         state: &ShardState,
     ) -> impl Iterator<Item = RequestId> {
         let directory = match effect {
-            Effect::SetInode { id, inode } => self.0.get(id).filter(|_| {
+            Effect::SetInode { id, inode } => self.by_id.get(id).filter(|_| {
                 get_permissions(inode.as_ref()) != get_permissions(state.get_inode(*id).as_ref())
             }),
             _ => None,
@@ -71,10 +80,38 @@ impl SearchedDirectories {
         directory.into_iter().flat_map(|directory| directory.calls.values().copied())
     }
 
+    /// The next [`Self::add_writer`] names the mutation with `footprint`, which `state` must not include yet.
+    pub fn record_old_entries(&mut self, footprint: &Footprint, state: &ShardState) {
+        for effect in &footprint.effects {
+            if let Effect::SetEntry { parent, ref name, .. } = *effect
+                && is_stripe(parent)
+                && self.by_id.contains_key(&parent)
+            {
+                let child = StateView::get_entry(state, parent, name);
+                self.pending_changes.push((parent, (name.clone(), child)));
+            }
+        }
+    }
+
+    /// Yields the changes of the entries of `stripe` after `lsn`, in order.
+    pub fn list_later_changes(
+        &self,
+        stripe: InodeId,
+        lsn: Lsn,
+    ) -> impl Iterator<Item = (&Writer, &EntryChange)> {
+        let changes = &self.by_id[&stripe].changes;
+        let start = changes.partition_point(|(writer, _)| writer.lsn <= lsn);
+        changes.range(start..).map(|(writer, change)| (writer, change))
+    }
+
     pub fn add_writer(&mut self, writes: &[Object], writer: Writer) {
+        for (stripe, change) in self.pending_changes.drain(..) {
+            let directory = self.by_id.get_mut(&stripe).expect("`stripe` still has a reader");
+            directory.changes.push_back((writer, change));
+        }
         for object in writes {
             if let Object::Inode(id) = object
-                && let Some(directory) = self.0.get_mut(id)
+                && let Some(directory) = self.by_id.get_mut(id)
             {
                 directory.writers.push_back(writer);
             }
@@ -83,7 +120,7 @@ impl SearchedDirectories {
 
     /// Yields the writers of the inode `id` after `lsn`, in order.
     pub fn list_later_writers(&self, id: InodeId, lsn: Lsn) -> impl Iterator<Item = &Writer> {
-        let writers = &self.0[&id].writers;
+        let writers = &self.by_id[&id].writers;
         writers.range(writers.partition_point(|writer| writer.lsn <= lsn)..)
     }
 }
