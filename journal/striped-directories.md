@@ -197,11 +197,56 @@ Two limits remain. The intervals in which all stripes are available become much 
 for several calls would remove that, and it needs a new stored format. The checker's time and memory also grow with the pending listings times the mutations: after that run it had
 reached 52 GB in 7 minutes, and was stopped.
 
+### Concurrent time changes
+
+A trace of seed 1 on a busy machine showed that setattrs starved for the whole run, although reads did not. About 55 were left for the interval after the
+cluster's power loss. Their 15 fetches in turn ended after 0.55 s. Each then took up to 200 ms while the servers had a backlog, and 11 ms afterwards: 2.2 s in all.
+Several first attempts aborted, probably because they asked for a provisional reply of an earlier term. Clients now send these calls as sync.
+
+| Option | Result |
+|---|---|
+| One transaction for several calls | Not built: it needs new stored records and entry labels. Only this would help a backlog of chmods. |
+| Pipelined prepares with exclusive locks | Not built: a vote would depend on an undecided transaction. |
+| Shared locks on the hidden stripes, if only times change | Chosen: ordinary two-phase locking, and no new message. The change count of stripe 0 cancels the others modulo 2^32. |
+
+These are the maximum stripe waits in ms for the campaign of `delayed_time_changes_of_a_striped_directory_run_concurrently`, where about 200 setattrs wait.
+Each row adds to the one above. The parts of the second row were measured only together.
+
+| Variant | Seeds 1, 2, 3 |
+|---|---|
+| Before | 2,169, 2,224, 2,108 |
+| Shared locks, stripe 0 decides, no fetches, no fence, sync calls | 830, 830, 346 |
+| All overdue holders are wounded, not only the one that a call waits for | 629, 436, 261 |
+| No rename wounds a delayed time change. One older rename had aborted about 200 in turn. | 225, 336, 261 |
+
+**The campaign still has not passed on processes.** Every run shared the machine with builds and tests, at load averages of 45 to 135, so these are no comparison.
+
+| Build, seed | Cores | Starvation | Stripe wait p50, p99, maximum in ms |
+|---|---|---|---|
+| Before, 1 | 24 | 58.9 s | 832, 1,344, 2,221 |
+| Before, 1 | 24 | 34.0 s | 502, 889, 2,169 |
+| After, 1 | 32 | 105.6 s | 2,869 for all three, with 89% of the load offered |
+| After, 1 | 32 | 60.4 s | 1,753, 1,786, 1,806 |
+| After, 2 | 32 | 31.2 s | 520, 967, 1,379 |
+| Intermediate, 1 and 1; after, 2 | 32 | | Stopped, because the load fell behind |
+
+The completed runs after the change were not traced, but in seed 1 the median shows that reads miss. In the earlier trace, the first snapshot after the cluster's
+power loss ended after 0.84 s: 0.32 s for a probe, 0.16 s for an expired lock timeout and a second probe, 0.13 s for locking and a drain, and 0.22 s for reading.
+Fencing at the probe, and a longer first lock timeout, are untried.
+
 ### The checker's memory
 
 On real processes, the checker exceeded 28 GB and was killed. It kept each version of each pending page of a stripe as a whole. It now
 keeps the differences. With the settings above and a fifth of the faults, the simulator's peak memory fell from 1,423 MiB to 496, in one
 run each. In the run with an inventory, neither checking machine used more than 4.3 GB.
+
+A history in which reads waited for 125 s still took 50 GiB and 234 s. We blamed the pages again, and that guess was wrong. A profile of the page faults
+showed growing lists of versions: each caller's pending getattr had one for every mutation. These are single runs on that history, on a busy machine.
+
+| Variant | Peak memory | Time |
+|---|---|---|
+| Listings share one list of the stripe's changes, and a version holds its result inline | 68 GiB | Stopped after 150 s |
+| Also, getattrs of all callers share their versions | 5.7 GiB | 150 s, including a pause of about 20 s |
 
 ## Contended names
 
