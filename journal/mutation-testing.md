@@ -84,7 +84,7 @@ client that lets new requests overtake those that wait for credits.
 ## The second sample
 
 `scripts/test-mutations --seed 4` at `78e10b19` drew 200 of 8,681 mutations. A model that had not changed the harness classified the survivors by reading, and counted
-the breach of any documented limit as a broken promise. **128 of the 168 that can break one gave `violation`, which is 76%.** The run was stopped at 150 of
+the breach of any documented limit as a broken promise. **127 of the 167 that can break one gave `violation`, which is 76%.** The run was stopped at 150 of
 the 600 CPU-seconds, because the last doubling had added only four.
 
 | CPU-seconds for each | 5 | 19 | 38 | 75 | 150 |
@@ -97,7 +97,7 @@ the 600 CPU-seconds, because the last doubling had added only four.
 | Missed | 6 | 2 | 3 | 2 | 3 | 15 | 7 | 2 |
 | Harmless, model-labelled | 5 | 1 | 1 | 2 | 1 | 13 | 8 | 1 |
 
-One more that was labelled harmless later gave a violation, so those labels are not certain. Most misses breach a documented time, rate or size without changing a result:
+The tables also count one that was labelled harmless and later gave a violation, so those labels are not certain. Most misses breach a documented time, rate or size without changing a result:
 a needless handover, an extra round trip, a queue limit. The others concern the votes of members that lost data, the comparison of replicas, and restores.
 [step-rules.md](step-rules.md), [shrunk-limits.md](shrunk-limits.md) and [store-and-control-checks.md](store-and-control-checks.md) have the rules that followed. No sample was drawn after them.
 
