@@ -97,6 +97,8 @@ pub enum ClientEvent {
     },
     /// The first attempt of an operation without a result that is sent at an age of one second or more.
     SentLate(RequestId),
+    /// Replaces `SessionOpened` if a setattr of a striped directory's times writes only stripe 0.
+    SessionStarted(ClientId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,9 +10,12 @@ use crate::{Actor, Step};
 /// Selects the semantics that a history's service promised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum HistoryVersion {
-    /// Its client streams have no `SessionOpened`.
+    /// Its client streams have no event for the start of a session.
     #[default]
     First,
+    /// They have `SessionOpened`. Every setattr of a striped directory writes all stripes.
+    Second,
+    /// They have `SessionStarted`.
     Current,
 }
 

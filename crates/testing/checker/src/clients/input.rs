@@ -187,6 +187,10 @@ impl ClientInput {
             ClientEvent::PathCompleted { id, completion } => Self::PathCompleted(id, completion),
             ClientEvent::StripesRead { id, positions } => Self::StripesRead(id, positions),
             ClientEvent::SessionOpened(_) => {
+                *version = HistoryVersion::Second;
+                return None;
+            }
+            ClientEvent::SessionStarted(_) => {
                 *version = HistoryVersion::Current;
                 return None;
             }

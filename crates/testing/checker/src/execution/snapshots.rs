@@ -17,7 +17,7 @@ use super::verdicts::{LatestInvocation, Verdicts};
 use crate::Rule;
 use crate::audit::Entry;
 use crate::model::{Effect, is_stripe, merge_stripe_results};
-use crate::request::Request;
+use crate::request::{HistoryVersion, Request};
 
 /// The cut of a snapshot whose reply takes longer than this to arrive is not verified.
 const CHANGE_RETENTION: Duration = Duration::from_secs(5);
@@ -62,8 +62,7 @@ impl StripeOutbox {
             if let Effect::UpdateContents { directory: stripe, .. }
             | Effect::SetInode { id: stripe, .. } = *effect
                 && is_stripe(stripe)
-                && let Some(weight) =
-                    compute_weight(&request.call.operation, stripe, effect, effects.len())
+                && let Some(weight) = compute_weight(request, stripe, effect)
             {
                 let RequestId { client, sequence } = request.id;
                 let hash = xxh3_64_with_seed(&sequence.0.to_le_bytes(), client.0);
@@ -84,15 +83,14 @@ impl StripeOutbox {
 
 /// The weights of one operation on the stripes of a directory sum to zero. Returns `None` if no
 /// snapshot can observe `effect`.
-fn compute_weight(
-    operation: &Operation,
-    stripe: InodeId,
-    effect: &Effect,
-    effect_count: usize,
-) -> Option<i64> {
-    Some(match (operation, effect) {
+fn compute_weight(request: &Request, stripe: InodeId, effect: &Effect) -> Option<i64> {
+    Some(match (&request.call.operation, effect) {
         (Operation::Open { .. } | Operation::Close { .. }, _) => return None,
-        (Operation::Setattr { .. }, _) if effect_count == 1 => 0,
+        (Operation::Setattr { changes, .. }, _)
+            if changes.sets_only_times() && request.version == HistoryVersion::Current =>
+        {
+            0
+        }
         (_, Effect::SetInode { .. }) if stripe.is_striped() => 1 - i64::from(stripe.stripe_count()),
         (_, Effect::SetInode { .. }) => 1,
         (Operation::Rename { parent, name, new_parent, new_name, .. }, _)

@@ -5,6 +5,7 @@ use flushline_protocol::{Attributes, FileTime, Inode, InodeId, Operation, Succes
 
 use super::CallTime;
 use super::evaluation::{Checked, Evaluation};
+use crate::request::HistoryVersion;
 
 pub(crate) fn is_stripe(id: InodeId) -> bool {
     id.to_directory().is_striped()
@@ -93,7 +94,7 @@ impl Evaluation<'_> {
     /// Like [`Self::touch_inode`], for a setattr of the times alone.
     pub fn touch_times(&mut self, inode: Inode) -> Checked {
         let mut merged = inode.attributes;
-        if !has_hidden_stripes(&merged) {
+        if !has_hidden_stripes(&merged) || self.version < HistoryVersion::Current {
             return self.touch_inode(inode);
         }
         let ctime = CallTime(self.time, self.version).compute_next_ctime(merged.ctime);

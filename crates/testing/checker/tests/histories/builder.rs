@@ -61,7 +61,7 @@ pub struct History {
 impl History {
     pub fn new() -> Self {
         let mut history = Self::default();
-        history.record_client(ClientEvent::SessionOpened(ClientId(1)));
+        history.record_client(ClientEvent::SessionStarted(ClientId(1)));
         for shard in [S0, S1] {
             history.append_entry(shard, EntryLabel::Internal);
             history.commit_log(shard);

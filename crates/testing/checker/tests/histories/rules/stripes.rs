@@ -1,9 +1,10 @@
 //! Snapshots and transactions over the two stripes of `/s`.
 
+use flushline_checker::Rule;
 use flushline_history::{ClientEvent, Completion};
 use flushline_protocol::{
-    Attributes, Errno, FileKind, InodeId, LogPosition, Name, Operation, RequestId,
-    STRIPED_ID_ALIGNMENT, ShardId, Success,
+    AttributeChanges, Attributes, ClientId, Errno, FileKind, InodeId, LogPosition, Name, Operation,
+    RequestId, STRIPED_ID_ALIGNMENT, ShardId, Success,
 };
 
 use crate::builder::History;
@@ -135,4 +136,24 @@ fn observe_creates_in_opposite_orders(history: &mut History, is_faulty: bool) {
     complete_getattr(history, first, [before[0], after[1]], 1);
     let positions = if is_faulty { [after[0], before[1]] } else { after };
     complete_getattr(history, second, positions, 2 - u64::from(is_faulty));
+}
+
+#[test]
+fn snapshot_may_omit_a_hidden_stripes_setattr_only_if_that_wrote_nothing() {
+    let inconsistent = &[Rule::InconsistentSnapshot][..];
+    for (event, mode, expected) in [
+        (ClientEvent::SessionOpened(ClientId(1)), None, inconsistent),
+        (ClientEvent::SessionStarted(ClientId(1)), Some(0o755), inconsistent),
+        (ClientEvent::SessionStarted(ClientId(1)), None, &[]),
+    ] {
+        let history = &mut History::new();
+        history.record_client(event);
+        let before = create_directory(history);
+        let id = invoke_getattr(history);
+        let changes = AttributeChanges { mode, ..Default::default() };
+        let setattr = Operation::Setattr { inode: get_directory(), changes };
+        history.run_transaction(setattr, Ok(build_attributes(0)));
+        complete_getattr(history, id, [get_positions(history)[0], before[1]], 0);
+        assert_eq!(history.list_broken_rules(), expected);
+    }
 }
