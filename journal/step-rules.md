@@ -43,3 +43,39 @@ therefore keeps those effects with the earlier values of their records, and appl
 
 Leaked disk extents have no rule, because tombstones and pending compactions leave no tight bound that a history shows. Erasing
 a disk that does not open is not audited, only erasing one for space.
+
+## Rules for restarts, handovers and stalls
+
+A random [sample of mutations](mutation-testing.md) showed that `sim` and the scenarios passed although a replica without data
+voted, a membership change was confirmed early, ids were skipped without a reason, or a healthy leader handed over. Some total
+stalls used up a check's CPU limit before any timeout. The numbers below are indexes in that sample.
+
+| Addition | Gives `violation` for |
+|---|---|
+| Audit of processes without data, and three scenarios in `membership/` | 65 and 120; also in 2 and 3 of the default seeds 0 to 15 |
+| Audit of the reply to a membership change | 98, in both of the seeds 0 and 1 of `simulation-membership.toml` |
+| Audit of the time of each pre-vote | 194 |
+| `recovery/grant-without-skip` | 19 |
+| `membership/restart-after-change` | 218 |
+| `replay/unsent-mutations`, `orphans/removed-directory` | 86, 96 |
+| `leadership/one-unreachable-client`, `isolated-losses`, `unavailable-participant` | 28, 171, and 180 with 185 |
+| A limit of 10,000 consecutive aborts | 231, in 6 CPU-seconds of seed 12, which had not ended after 25 s. No unmutated run of about 2,300 reached 64 aborts. |
+
+### Decisions
+
+- **The audits are in the simulator.** The history records neither `has_lost_data`, pre-votes nor admin replies. Adding them would
+  change a stored format. The cost is that `flushline run` lacks these rules.
+- **Handovers have scenarios and no audit.** No message names the reason of a handover, and an audit would have to repeat the latency
+  estimates to excuse a slow leader. So generated runs still accept an unjustified handover.
+- **The checker bounds skips of ids by size and per term only.** It cannot see whether all peer checks have ended. That rule did not detect 19 in the default
+  seeds 0 to 7; the scenario does.
+
+### What failed
+
+- The first pre-vote audit measured the age of a term at the last *answered* append. A later heartbeat needs no answer and can be past
+  0.7 s, which gave one false violation in 60 membership seeds. It now uses the last message.
+- Mutation 52 looked like a busy loop in many processes, but a limit on the sum of their overdue iterations did not fire in 43 CPU-seconds.
+  The time goes to a storm of pings.
+- A limit of 10,000 pings per second from one server to another detected 52 in 0.3 CPU-seconds, and one of 100,000 in 15. Neither was kept,
+  because the unmutated service reached 2,048 in the default seeds 1000 to 1899, and 8,192 in `sim --randomize --seed 1020`. The cause of
+  those bursts is not known. `scenarios/links` detects 52.

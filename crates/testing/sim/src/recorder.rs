@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::{Campaign, RunResults};
-use flushline_checker::{Checker, SpillConfig, Violation};
+use flushline_checker::{Checker, Rule, SpillConfig, Violation};
 use flushline_dataset::Dataset;
 use flushline_disk::{Crash, CrashWriter};
 use flushline_history::{Event, Record, RunDirectory, Source, StreamWriter};
@@ -80,6 +80,14 @@ impl Recorder {
         self.encoding_buffer.clear();
         codec::encode_into(value, &mut self.encoding_buffer);
         self.trace_digest = xxh3_64_with_seed(&self.encoding_buffer, self.trace_digest ^ time.0);
+    }
+
+    /// Keeps the first violation of `rule`, and counts the others.
+    pub fn report_violation(&mut self, rule: Rule, time: Timestamp, message: String) {
+        match self.violations.iter_mut().find(|violation| violation.rule == rule) {
+            Some(first) => first.occurrence_count += 1,
+            None => self.violations.push(Violation::new(rule, time, message)),
+        }
     }
 
     pub fn next_crash_id(&self) -> u64 {

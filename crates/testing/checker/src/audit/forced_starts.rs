@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use flushline_protocol::{EntryLabel, ReplicaId, Term, Timestamp};
+use flushline_protocol::{EntryLabel, LogPosition, ReplicaId, Term, Timestamp};
 
 use super::Entry;
 use crate::rule::Findings;
@@ -29,6 +29,8 @@ pub(crate) struct ForcedStartAudit {
     /// The era of the last committed skip of inode ids.
     skip_era: u64,
     skipped_id_count: u64,
+    /// The last committed skip that was not the first of its era.
+    grant_skip: Option<LogPosition>,
 }
 
 impl ForcedStartAudit {
@@ -45,12 +47,20 @@ impl ForcedStartAudit {
         let era = get_era(entry.position.term);
         let reason = match entry.label {
             EntryLabel::IdsSkipped(count) => {
-                self.skip_era = era;
+                let is_repeated = std::mem::replace(&mut self.skip_era, era) == era
+                    && self.grant_skip.replace(entry.position).is_some_and(|previous| {
+                        previous.term == entry.position.term && previous < entry.position
+                    });
                 self.skipped_id_count = self.skipped_id_count.saturating_add(count);
-                if count >= MIN_SKIPPED_IDS || self.skipped_id_count >= SCARCE_ID_COUNT {
+                if is_repeated {
+                    "although its leader has already skipped the ids of a lost history"
+                } else if count > 2 * MIN_SKIPPED_IDS {
+                    "which is more than 2^39"
+                } else if count < MIN_SKIPPED_IDS && self.skipped_id_count < SCARCE_ID_COUNT {
+                    "which is fewer than the 2^38 that a lost history may have granted"
+                } else {
                     return;
                 }
-                "which is fewer than the 2^38 that a lost history may have granted"
             }
             EntryLabel::Executed(_) if era > self.skip_era => {
                 "before its era has skipped the inode ids that an abandoned history may have granted"

@@ -53,6 +53,7 @@ impl Clients {
                 if let Ok(Success::Granted { first, count }) = result.map(|it| it.success) {
                     let end = self.grant_ends.entry(first.shard()).or_default();
                     outcome.0.extend((first.0 >= *end).then(|| "ascending".to_owned()));
+                    outcome.0.extend((first.0 == *end).then(|| "consecutive".to_owned()));
                     *end = (first.0 + u64::from(count)).max(*end);
                 }
                 self.outcomes.insert(id, outcome);

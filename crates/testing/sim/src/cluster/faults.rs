@@ -133,6 +133,9 @@ impl<T> Cluster<T> {
             Action::PowerOn { replica, disk, crash_points } => {
                 self.power_on(replica, disk);
                 self.start_process(replica, crash_points);
+                if let (DiskContent::Empty, Some(process)) = (disk, self.get_process_mut(replica)) {
+                    process.consensus_audit.record_empty_disk();
+                }
             }
             Action::ForceStart(replica) => {
                 self.power_on(replica, DiskContent::Same);

@@ -12,6 +12,7 @@ use flushline_protocol::{ClusterMap, ReplicaId, Timestamp};
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 
+use super::consensus_audit::ConsensusAudit;
 use super::cpu::{Iteration, estimate_input_cost, estimate_output_cost};
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event, MIN_STEP};
@@ -51,6 +52,7 @@ impl Machine {
 
 pub struct Process {
     pub core: ServerCore,
+    pub consensus_audit: ConsensusAudit,
     /// Inputs that wait for the next iteration, with their arrival times.
     pub inbox: Vec<(Timestamp, ServerInput)>,
     pub is_paused: bool,
@@ -71,6 +73,7 @@ impl Process {
             ReplicaConfig { relay_delay: relay.get_relay_delay(config.shard_count), ..config };
         Self {
             core: ServerCore::new(config, map, relay, now),
+            consensus_audit: ConsensusAudit::default(),
             inbox: Vec::new(),
             is_paused: false,
             busy_until: now,
@@ -100,6 +103,7 @@ impl Process {
         };
         for (arrival, mut input) in self.inbox.extract_if(.., is_within_budget) {
             cost += estimate_input_cost(&input);
+            self.consensus_audit.record_input(now, &input, &self.core);
             if let ServerInput::Client { delay, .. } = &mut input {
                 *delay = (now - arrival).into();
             }
@@ -181,6 +185,12 @@ impl<T> Cluster<T> {
             let process = self.get_process_mut(replica).expect("the process runs");
             let output = counter.poll_output(|| process.core.poll_output());
             cost += output.as_ref().map_or(Duration::ZERO, estimate_output_cost);
+            if let Some(output) = &output
+                && let Some((rule, error)) =
+                    process.consensus_audit.find_error(now, output, &process.core)
+            {
+                self.recorder.report_violation(rule, now, format!("{replica} {error}"));
+            }
             match output {
                 None => {
                     let mut iteration = Iteration::default();
@@ -211,6 +221,7 @@ impl<T> Cluster<T> {
                 Some(Output::Search(_)) => {}
                 Some(Output::Merge(_)) => self.schedule_merge_completion(replica),
                 Some(Output::Event(event)) => {
+                    self.abort_counter.check_event(replica.shard, &event);
                     self.recorder.record_event(
                         now,
                         Source::Server(replica),

@@ -3,10 +3,12 @@
 //! Everything that happens is a function of the campaign, its seed and the calls made. The cluster
 //! knows nothing of workloads or fault schedules.
 
+mod aborts;
 mod agents;
 mod backup;
 mod backup_audit;
 mod clients;
+mod consensus_audit;
 mod cpu;
 mod datagrams;
 mod fabric;
@@ -85,6 +87,7 @@ pub struct Cluster<T> {
     agents: agents::Agents,
     drive_config: DriveConfig,
     cpu: Cpu,
+    abort_counter: aborts::AbortCounter,
     clients: Vec<ClientProcess<T>>,
     are_clients_stopped: bool,
     pending_power_losses: Vec<PendingPowerLoss>,
@@ -120,6 +123,7 @@ impl<T> Cluster<T> {
             drive_config: build_drive_config(campaign),
             random,
             cpu: Cpu::new(campaign.cpu),
+            abort_counter: Default::default(),
             clients: Vec::new(),
             are_clients_stopped: false,
             pending_power_losses: Vec::new(),

@@ -12,6 +12,18 @@ super::define_scenarios! {
     UnfencedHistory: vote_in_abandoned_era,
     UnfencedHistory: claim_forced_start_without_operator,
     WrongGrant: skip_too_few_ids,
+    WrongGrant: skip_too_many_ids,
+    WrongGrant: skip_ids_twice_in_one_term,
+}
+
+fn skip_too_many_ids(history: &mut History, is_faulty: bool) {
+    history.commit_entry(S0, EntryLabel::IdsSkipped((1 << 39) + u64::from(is_faulty)));
+}
+
+fn skip_ids_twice_in_one_term(history: &mut History, is_faulty: bool) {
+    for _ in 0..=u8::from(is_faulty) {
+        history.commit_entry(S0, EntryLabel::IdsSkipped(1 << 38));
+    }
 }
 
 fn skip_too_few_ids(history: &mut History, is_faulty: bool) {
