@@ -40,8 +40,31 @@ damage, and 10,000 simulations passed.
 
 The survivors are not classified. Most of `control`'s change a retry delay, or code for the rebuilds in place that campaigns run. These can break a
 promise: the limit on shards, exactly a quarter of silent machines, and the two attempts per machine. Most of `store`'s concern the choice of
-compactions, the cache, the size of a table, or a disk that is filled beyond its reserve. `compute_restore_capacity` needs larger backups than
-any simulation takes.
+compactions, the cache, the size of a table, or a disk that is filled beyond its reserve.
+
+## Work that never completes
+
+A later sample showed that no rule required a backup, a comparison or a verification to succeed. Five mutations prevented every backup, and
+none gave a violation, because in a campaign some fault nearly always excuses a failure.
+
+| Option | Assessment |
+|---|---|
+| A violation for a campaign's backup that fails without a fault | Not built. A random configuration may be too slow for its timeout, so that stays `inconclusive`. |
+| A cause for each repeated cut (chosen) | The audit accepts a failed request, an expired pause or an added shard. It cannot judge a replica that refuses a cut or loses a snapshot. |
+| A cluster without faults, as a component (chosen) | About 0.2 s. It also takes the wrong record, which the checker's model would report in a campaign. |
+
+Replicas confirmed 6 to 8 ranges in 2 s (9,250 measurements), and the rule requires 4. Random restarts and random sectors reached the windows of a
+repair and the live frames of the log too rarely. One simulation now restarts a copy after every step that writes, and another flips a bit in each
+of the log's last sectors. Each of the four new or changed simulations passed 1,500 seeds without a mutation.
+
+| Simulation | Mutation | Violations |
+|---|---|---|
+| Maintenance | No cut succeeds, or no snapshot is kept (4 mutations) | 2 of 2 each |
+| Maintenance | A cut fails before its deadline | 1 of 2, before the audit of causes |
+| Maintenance | Followers drop or ignore digests (3); each poll restarts a verification | All of 2 to 4 each |
+| Interrupted repairs | No mark in the manifest; parts are skipped; durable pages stay distrusted | 10 of 10 each |
+| Damaged starts | No bit is corrected | 10 of 10 |
+| Restores | The counter moves back; the capacity omits the data; it omits the log | 8, 7 and 3 of 10 |
 
 ## Wrong rules
 

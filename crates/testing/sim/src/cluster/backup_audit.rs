@@ -38,6 +38,9 @@ struct Attempt {
     /// After the cut, only those of which a follower has answered.
     leaders: BTreeSet<ReplicaId>,
     is_cut: bool,
+    pause_deadline: Timestamp,
+    /// Since the pause began, a request has failed or a leader has named a shard that the cut lacks.
+    may_fail: bool,
     /// The shard, the next key and the digest of each page that has arrived.
     pages: BTreeSet<(ShardId, Option<Vec<u8>>, u64)>,
     has_lost_snapshot: bool,
@@ -50,6 +53,13 @@ impl BackupAudit {
     }
 
     pub fn record_reply(&mut self, now: Timestamp, from: ReplicaId, reply: Option<&AdminReply>) {
+        self.attempt.may_fail |= match reply {
+            Some(AdminReply::Backup(BackupReply::Paused { last_peer, .. })) => {
+                usize::from(last_peer.0) >= self.attempt.leaders.len()
+            }
+            Some(AdminReply::Backup(_) | AdminReply::Status(_)) => false,
+            _ => true,
+        };
         match reply {
             Some(AdminReply::Backup(BackupReply::Page { records, next_key, .. })) => {
                 if self.attempt.pages.insert((from.shard, next_key.clone(), xxh3_64(&records.0))) {
@@ -72,11 +82,14 @@ impl BackupAudit {
         let Some(output) = output else { return Ok(()) };
         match output {
             Output::Request { to, request: AdminRequest::Backup(request) } => {
-                self.check_request(*to, request)?
+                self.check_request(now, *to, request)?
             }
             Output::Request { .. } => {}
             Output::Append { .. } => self.append_time = now,
-            Output::Disconnect(replica) => _ = self.failed_shards.insert(replica.shard),
+            Output::Disconnect(replica) => {
+                self.attempt.may_fail = true;
+                self.failed_shards.insert(replica.shard);
+            }
             Output::RefreshMap => self.has_refreshed_map = true,
             Output::Cut { .. } => {
                 (self.attempt.is_cut, self.saved_cut_count) = (true, self.saved_cut_count + 1);
@@ -87,7 +100,12 @@ impl BackupAudit {
                 });
             }
             Output::Retry(error) => {
-                let Attempt { is_cut, has_lost_snapshot, .. } = std::mem::take(&mut self.attempt);
+                let Attempt { is_cut, has_lost_snapshot, may_fail, pause_deadline, .. } =
+                    std::mem::take(&mut self.attempt);
+                ensure!(
+                    is_cut || may_fail || now >= pause_deadline,
+                    "repeats a cut without a cause: {error}"
+                );
                 ensure!(!is_cut || has_lost_snapshot, "gives up a cut that is not lost: {error}");
                 ensure!(self.saved_cut_count < MAX_LOST_CUTS, "has lost too many cuts to continue");
                 self.failed_cut_count += u32::from(!is_cut);
@@ -104,13 +122,19 @@ impl BackupAudit {
         Ok(())
     }
 
-    fn check_request(&mut self, to: ReplicaId, request: &BackupRequest) -> Result<()> {
+    fn check_request(
+        &mut self,
+        now: Timestamp,
+        to: ReplicaId,
+        request: &BackupRequest,
+    ) -> Result<()> {
         match *request {
             BackupRequest::Pause { timeout } => {
                 let expected =
                     MAX_PAUSE.min(INITIAL_PAUSE * 2u32.saturating_pow(self.failed_cut_count));
                 ensure!(timeout == expected, "pauses {to} for {timeout:?} instead of {expected:?}");
                 self.attempt.leaders.insert(to);
+                (self.attempt.pause_deadline, self.attempt.may_fail) = (now + timeout, false);
             }
             BackupRequest::Read { .. } => ensure!(
                 !self.attempt.leaders.contains(&to)

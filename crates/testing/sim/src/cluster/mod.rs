@@ -15,6 +15,7 @@ mod fabric;
 mod faults;
 mod final_state;
 mod growth;
+mod integrity;
 mod machine;
 mod members;
 mod network;

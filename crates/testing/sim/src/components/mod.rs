@@ -6,6 +6,8 @@
 mod backup_files;
 mod control;
 pub mod limits;
+mod maintenance;
+mod restores;
 mod store;
 
 use flushline_checker::{Rule, Violation};
@@ -18,9 +20,12 @@ const SEED_LABEL: u64 = u64::from_le_bytes(*b"componen");
 type Simulate = fn(Random) -> anyhow::Result<()>;
 
 /// The name of each simulation, and the rule that its failure breaks.
-const SIMULATIONS: [(&str, Rule, Simulate); 10] = [
+const SIMULATIONS: [(&str, Rule, Simulate); 13] = [
     ("agents", Rule::WrongControl, control::simulate_agents),
     ("repairs", Rule::WrongRepair, store::simulate_repairs),
+    ("interrupted repairs", Rule::WrongRepair, store::simulate_interrupted_repairs),
+    ("maintenance", Rule::WrongControl, maintenance::simulate_maintenance),
+    ("restores", Rule::WrongRestore, restores::simulate_restore),
     ("lost records", Rule::WrongRepair, store::simulate_lost_records),
     ("damaged starts", Rule::WrongRecovery, store::simulate_starts),
     ("format upgrades", Rule::WrongRecovery, store::simulate_upgrade),

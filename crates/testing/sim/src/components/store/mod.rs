@@ -3,6 +3,7 @@
 mod disk;
 mod full_disks;
 mod history;
+mod interrupted_repairs;
 mod lost_records;
 mod offline_reads;
 mod pinned_format;
@@ -12,6 +13,7 @@ mod starts;
 mod upgrade;
 
 pub use full_disks::simulate_full_disk;
+pub use interrupted_repairs::simulate_interrupted_repairs;
 pub use lost_records::simulate_lost_records;
 pub use offline_reads::simulate_offline_reads;
 pub use pinned_format::check_pinned_disk;

@@ -33,6 +33,7 @@ pub fn simulate_starts(random: Random) -> Result<()> {
         check_start(&history, &disk, must_open)
             .with_context(|| format!("with the damage {damage:?} at offset {sector}"))?;
     }
+    check_flipped_bits(&mut history, &mut replica).context("with a flipped bit in the log")?;
     check_watermark(&mut history, &mut replica).context("without the end of the log")?;
     check_identities(&mut history, replica.device)
 }
@@ -50,6 +51,19 @@ fn check_start(history: &History, disk: &CachedDisk, must_open: bool) -> Result<
     let last = replica.store.log().last_position();
     ensure!(last == history.last, "the log ends at {last}, but {} was flushed", history.last);
     list_keys().try_for_each(|key| check_lookup(&mut replica, &history.records, &key).map(drop))
+}
+
+/// Only the last sectors of the log hold frames that no checkpoint covers.
+fn check_flipped_bits(history: &mut History, replica: &mut Replica) -> Result<()> {
+    for _ in 0..3 {
+        history.commit_entries(4, &mut [replica])?;
+        for sector in replica.device.list_written_sectors(LOG).into_iter().rev().take(8) {
+            let mut disk = replica.device.clone();
+            disk.damage_sector(sector, Damage::FlippedBit, &mut history.random);
+            check_start(history, &disk, true)?;
+        }
+    }
+    Ok(())
 }
 
 /// After a second, not even a power loss and the loss of all recent frames may shorten the log.
