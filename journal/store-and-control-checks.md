@@ -66,8 +66,13 @@ of the log's last sectors. Each of the four new or changed simulations passed 1,
 | Damaged starts | No bit is corrected | 10 of 10 |
 | Restores | The counter moves back; the capacity omits the data; it omits the log | 8, 7 and 3 of 10 |
 
+A table that exceeds its predicted size matters only on a fragmented full disk. An assertion in the builder would stop a server for that, and
+missed a prediction that omits one key of the filter. So the store exports `measure_table`, and the simulation of sizes compares both numbers.
+Two mutations of the prediction each failed 20 of 20 simulations, and 1,500 passed without them.
+
 ## Wrong rules
 
+- The prediction for a tombstone is no bound in the oldest run, which omits that record. Comparing it failed 278 of 1,000 simulations.
 - "A table has at most twice `table_bytes`" failed in 251 of 500 simulations, because a table grows until its padding is small. It was dropped.
 - The first rules for agents failed in about 2% of the simulations. An agent may act on an outdated state, and its timers start again when
   the preferred leader or the reason for a rebuild changes. A decision is now judged only if the agent had the true state.

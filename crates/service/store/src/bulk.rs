@@ -58,6 +58,25 @@ impl TableBatch {
     }
 }
 
+/// Builds one table of the sorted `records`, so that a test can compare its size with the bound by
+/// which a compaction fits it into a free range. Returns the size and the bound, in bytes.
+pub fn measure_table<'a>(
+    config: StoreConfig,
+    is_oldest_run: bool,
+    records: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+) -> Result<(u64, u64), StoreError> {
+    let mut batch = TableBatch::new(config, ClusterId(0), 0);
+    batch.builder = TableBuilder::new(config, &mut batch.allocator, is_oldest_run);
+    let mut max_bytes = 0;
+    // The oldest run omits a tombstone, so the previous bound still applies.
+    for (key, value) in records.filter(|(_, value)| !is_oldest_run || value.is_some()) {
+        max_bytes = batch.builder.compute_bytes_with(key, value);
+        batch.builder.add_record(key, value);
+    }
+    batch.finish_table()?;
+    Ok((batch.tables.first().map_or(0, |built| built.data.len() as u64), max_bytes))
+}
+
 /// Formats a device with sorted records, an empty log and applied position 0:0.
 pub struct BulkLoader<'a> {
     device: &'a mut dyn BlockDevice,

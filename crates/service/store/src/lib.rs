@@ -46,7 +46,7 @@ mod volume;
 pub use batch::{WriteBatch, WriteBatchBuilder};
 pub use batch_digest::BatchDigest;
 pub use blocking::BlockingStore;
-pub use bulk::{BulkLoader, TableBatch};
+pub use bulk::{BulkLoader, TableBatch, measure_table};
 pub use checkpoint_reader::CheckpointReader;
 pub use config::{MAX_ENTRY_BYTES, StoreConfig};
 pub use identity::{DiskIdentity, ForeignContent};

@@ -136,7 +136,7 @@ impl TableBuilder {
     }
 
     /// Returns an upper bound of the table's size if this record were its last.
-    fn compute_bytes_with(&self, key: &[u8], value: Option<&[u8]>) -> u64 {
+    pub fn compute_bytes_with(&self, key: &[u8], value: Option<&[u8]>) -> u64 {
         let filter_bytes =
             if self.is_oldest_run { 0 } else { compute_filter_bytes(self.hashes.len() + 1) };
         let block_bytes = self.data.len()

@@ -10,6 +10,7 @@ mod pinned_format;
 mod repairs;
 mod sizes;
 mod starts;
+mod table_bounds;
 mod upgrade;
 
 pub use full_disks::simulate_full_disk;

@@ -7,6 +7,7 @@ use flushline_store::{StoreConfig, WriteBatchBuilder};
 
 use super::disk::{CachedDisk, EXTENTS, LOG, LOG_BYTES};
 use super::history::{History, Replica, check_lookup, check_scan, commit_entry, list_keys};
+use super::table_bounds::check_table_bounds;
 
 /// The most that a frame and a change add to the payload of an entry.
 const ENTRY_OVERHEAD_BYTES: u64 = 136;
@@ -26,6 +27,7 @@ pub fn simulate_sizes(random: Random) -> Result<()> {
         cache_bytes: history.random.sample_choice(&[4 << 10, 1 << 20]) * scale,
         ..history.config
     };
+    check_table_bounds(history.config, history.random.clone())?;
     let (disk, _) = history.load_disk()?;
     let mut replica = history.open_copy(&disk)?;
     for _ in 0..8 {
