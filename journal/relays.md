@@ -66,3 +66,12 @@ and the next one under 0.1 s (one run). The scenario with the same link dead on 
 Constant pings from every leader to its relays would find a failure sooner. They were rejected on paper: at 256 shards the
 answers would take about a tenth of a relay's writes. Search timeouts now follow the longest recent round trip; the gain of
 that change alone was not measured.
+
+## Searches that restarted each other
+
+In `flushline sim --randomize --seed 1020` at `762fff78`, two servers pinged each other on every candidate path once per round trip.
+A search on the destination's behalf must start no other search. But its pings had `is_search` set if the server had sent a query in the
+last 500 ms, even if an answer had arrived since. When both servers had such a query, each pong ended a search and the next ping started one.
+
+Such a search now forgets the earlier query. Counting each hop in the whole cluster, the trace of that seed has 968 pings instead of
+61,968, and 624 instead of 36,631 in its busiest second.

@@ -77,5 +77,5 @@ stalls used up a check's CPU limit before any timeout. The numbers below are ind
 - Mutation 52 looked like a busy loop in many processes, but a limit on the sum of their overdue iterations did not fire in 43 CPU-seconds.
   The time goes to a storm of pings.
 - A limit of 10,000 pings per second from one server to another detected 52 in 0.3 CPU-seconds, and one of 100,000 in 15. Neither was kept,
-  because the unmutated service reached 2,048 in the default seeds 1000 to 1899, and 8,192 in `sim --randomize --seed 1020`. The cause of
-  those bursts is not known. `scenarios/links` detects 52.
+  because the unmutated service reached 2,048 in the default seeds 1000 to 1899, and 8,192 in `sim --randomize --seed 1020`. The latter
+  was [a bug](relays.md#searches-that-restarted-each-other). `scenarios/links` detects 52.

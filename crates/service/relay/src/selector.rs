@@ -164,7 +164,18 @@ impl PathSelector {
         self.schedule_search(now, destination, deadline);
     }
 
-    pub fn schedule_search(&mut self, now: Timestamp, destination: ReplicaId, deadline: Timestamp) {
+    /// `source` is missing an answer, which may have been lost on the path to it.
+    pub fn handle_search_ping(&mut self, now: Timestamp, source: ReplicaId) {
+        let entry = self.get_entry(now, source);
+        if matches!(entry.state, State::Idle) {
+            // No query is pending. If an answered one set `is_search`, two servers would start each
+            // other's searches once per round trip.
+            entry.last_query = None;
+        }
+        self.schedule_search(now, source, now);
+    }
+
+    fn schedule_search(&mut self, now: Timestamp, destination: ReplicaId, deadline: Timestamp) {
         self.monitor_relay(now, destination);
         let entry = self.get_entry(now, destination);
         if matches!(entry.state, State::Idle) && !Mutant::NoDetour.is_active() {

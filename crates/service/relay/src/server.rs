@@ -183,7 +183,7 @@ impl ServerRelay {
             (EnvelopeKind::ToClient(token), _) => self.forward_to_client(token, *envelope),
             (kind, &RelayPayload::Ping { is_search, time }) => {
                 if is_search && kind == EnvelopeKind::Peer {
-                    self.selector.schedule_search(now, envelope.source, now);
+                    self.selector.handle_search_ping(now, envelope.source);
                 }
                 self.send_envelope(envelope.build_answer(RelayPayload::Pong(time)).into());
             }
@@ -330,5 +330,41 @@ impl ServerRelay {
     ) -> (ReplicaId, PeerMessage) {
         let envelope = Envelope { source: self.own_id, path, destination, kind, payload };
         (path.iter_relays().next().unwrap_or(destination), PeerMessage::Relay(Box::new(envelope)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::{ClusterConfig, ShardId};
+
+    use super::*;
+    use crate::answer_timeout::MIN_ANSWER_TIMEOUT;
+
+    #[test]
+    fn mutual_searches_end_once_both_servers_answer() {
+        let map = Arc::new(ClusterMap::without_addresses(ClusterConfig { shards: 2, replicas: 1 }));
+        let ids = [0, 1].map(|shard| map.list_members(ShardId(shard)).next().unwrap());
+        let mut now = Timestamp(0);
+        let mut servers =
+            ids.map(|id| ServerRelay::new(id, map.clone(), RelayConfig::default(), 0, now));
+        // Both queries are lost.
+        servers[0].route_peer_message(now, ids[1], PeerMessage::FindLeader);
+        servers[1].route_peer_message(now, ids[0], PeerMessage::FindLeader);
+        now = now + MIN_ANSWER_TIMEOUT;
+
+        let mut ping_count = 0;
+        for sender in [0, 1].repeat(100) {
+            now = now + Duration::from_micros(100);
+            servers[sender].advance(now);
+            while let Some(action) = servers[sender].poll_action() {
+                let RelayAction::SendToPeer(_, PeerMessage::Relay(envelope)) = action else {
+                    panic!("expected an envelope, got {action:?}");
+                };
+                ping_count += usize::from(matches!(envelope.payload, RelayPayload::Ping { .. }));
+                servers[1 - sender].handle_envelope(now, ids[sender], envelope);
+            }
+        }
+        // Each server searches once for its own query, and at most once on the other's behalf.
+        assert!((2..=4).contains(&ping_count), "ping_count is {ping_count}");
     }
 }
