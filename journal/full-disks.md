@@ -165,5 +165,27 @@ only if no table of the configured size fits, and with the `tiny` store that is 
 | `tiny`, 4 MiB | 20 of 20 | 3 of 20 |
 | `production`, 128 MiB | 0 of 6 | Not run |
 
-All seeds count from 1000. The first two rows had backups only before the fix. **The failures at 4 MiB are open and not traced.** That
-reserve holds only 12 such records. To reproduce them, set `disk.capacity_bytes = 4194304` in the profile "large prepares on full disks".
+All seeds count from 1000. The first two rows had backups only before the fix. To reproduce the failures at 4 MiB, set
+`disk.capacity_bytes = 4194304` in the profile "large prepares on full disks".
+
+## A reserve of 12 records
+
+A trace of the allocator shows the same end in all three seeds at 4 MiB. A compaction needs 16 KiB for a table with one record, and the
+largest free range has 12 KiB. Nothing is pinned, and no input is freed before that table is written.
+
+| Seed | Free space | Free ranges | Input runs of unfinished compactions |
+|---|---|---|---|
+| 1012 | 52 KiB | 5 | 7 |
+| 1013 | 52 KiB | 5 | 5 |
+| 1015 | 76 KiB | 11 | 14 |
+
+Checkpoints leave half of the reserve to compaction, here 128 KiB. That assumes tables of at most 1/1024 of the region, but one record
+takes 16 to 20 KiB of 2 MiB. Each input run can keep one partly merged table of that size, and the ranges below 16 KiB count as free
+although they cannot hold one. Seed 1015 was not even low on space at its last checkpoint, so a stricter limit on the prepares of a
+full shard would not have applied.
+
+**This is not fixed; `docs/limits.md` states it as a limit.** A reserve for 32 runs with such tables would take 2.5 MiB, which exceeds the
+region. Counting only large free ranges was not tried again, because it had made `ENOSPC` come and go, and it does not bound the inputs.
+
+The smallest disk of the `production` store, 128 MiB, passed seeds 1000 to 1011 with no failed table allocation. To reach `ENOSPC`, the
+profile needed 20,000 files and 48 s of `setxattr`; 24 s did not fill the disks.
