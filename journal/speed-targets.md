@@ -6,7 +6,7 @@ Each section has one target, with its profile, its roofline, the designs that we
 |---|---|---|
 | [The nightly on 6 cores in 100 s](#six-cores) | 112 to 113 s | 575 CPU seconds, which fill 96 s |
 | [Half the CPU time of `16b26a0`](#cpu-time-per-operation) | 60% | The rounds that a median of 8 ms needs |
-| [3 billion files in 130 s](#3-billion-files-time-to-the-verdict) | 145 s; an estimated 130 s now | The faults' own 89 s |
+| [3 billion files in 130 s](#3-billion-files-time-to-the-verdict) | 145 s; 173 s on busier hosts | The faults' own 89 s |
 | [Their healthy p99 of 50 ms](#3-billion-files-healthy-latency) | 92 ms | Single stalls, also with a warm page cache |
 | [A net latency of 1 s](#the-slowest-operation) | 1.4 to 2.3 s | The outage of a deciding shard, which lasts over 1 s |
 | [500,000 creates/s on one shard](#creates-on-one-shard) | 204,000 to 223,000 | Serial execution on one thread |
@@ -83,7 +83,8 @@ Together they could save 4 of the missing 20 µs, so none was kept.
 | Replay of the crashes | The same | Grows the page cache: 17.8 s | Drops what it has read: 4.6 to 5.7 s in eight runs | 13 s |
 
 Each former design ran once. The scan and the replay are now at the speed of the disk. The full run of 145 s had a replay of 21 s, and
-its scan took 9 s on the slowest of 48 machines. With a replay of 6 to 9 s it would take 130 to 133 s. **That run was not repeated.**
+its scan took 9 s on the slowest of 48 machines. With a replay of 6 to 9 s it would take 130 to 133 s. A repetition at `f2d80454` with seed 3
+**took 173 s,** on machines with busier hosts: 56 s for the bulk load, 93 s for the faults, 14 s for the scan and 10 s for the replay. Each step waits for the slowest machine.
 
 ## 3 billion files: healthy latency
 
@@ -103,6 +104,20 @@ the disk 2 to 3.5%, and the network tunnel 3%.
 The wrong guess was that a cold leader sets this p99. The 281 ms come from a stall of 0.4 s before the first fault, and the bound is no
 better than the cold runs. We did not find out whether such stalls are the host's. Warm followers cost 30 to 40% more CPU time in
 servers, and their ranges overlap with the cold ones, so they were not kept.
+
+**A profile of the stalls.** That repetition had a healthy p99 of 301 ms. Its machines then ran 25 s of the load without any fault, which gave 332 ms, so failovers and
+cold leaders are not the cause there. Meanwhile a probe at niceness -15 slept for 5 ms at a time on every core, and the kernel's counters were sampled.
+
+| Measure | Median machine | The worst machines |
+|---|---|---|
+| Time taken by the host, on servers | 5% | 31, 33, 41 and 54% |
+| The same on one-core load machines | 3% | 19, 35, 54 and 61% |
+| Time in which a task waited for the disk, on servers | 0.1% | 10, 10, 14 and 14% |
+| Time in which a task waited for memory | None | None |
+
+The probe woke 30 to 104 ms late 241 times, on 19 of the 72 machines. Three of those with the most stolen time had 173 of these. A machine that pauses for 100 ms
+cannot give a p99 of 50 ms, and one load machine has 4% of the operations. Single pauses do not predict the p99 of an interval of 250 ms, however (correlation -0.03), and
+we did not attribute the slow operations to machines.
 
 ## The slowest operation
 
@@ -180,3 +195,19 @@ The busiest leader gets 12% of the load, and may take 8 µs for each operation.
 
 No design gains more than the host's drift. The present one passed all three runs, the first with a backlog of seconds. With 16 shards
 the busiest leader is likely to be the limit before the cores are.
+
+## Throughput against earlier commits
+
+These ran alternately on an idle VM with 32 cores, and are all the runs. `baseline` has no `cluster up`, and gave no verdict for `saturation.toml` within 70 s.
+[half-the-cores.md](half-the-cores.md#result) compares the nightly with both commits.
+
+| Measure | `16b26a0` | `f2d80454` |
+|---|---|---|
+| `bench create --count 1500000 --outstanding 8000 --threads 4 --interface driver`, thousands per second | 265, 241, 204 | 276, 217, 189 |
+| `saturation.toml`, seeds 931 to 933, thousands per second; all `inconclusive` | 760, 774, 786 | 781, 776, 767 |
+| Its time to the verdict, s | 50, 53, 50 | 33, 37, 33 |
+| Its CPU time, s | 733, 750, 722 | 643, 676, 649 |
+| Its p99, ms | 528, 326, 184 | 926, 1,081, 1,114 |
+| Its slowest operation, s | 13.2, 10.6, 11.8 | 3.7, 2.5, 1.7 |
+
+Neither throughput has changed by more than the host's drift.

@@ -219,7 +219,7 @@ Each row adds to the one above. The parts of the second row were measured only t
 | All overdue holders are wounded, not only the one that a call waits for | 629, 436, 261 |
 | No rename wounds a delayed time change. One older rename had aborted about 200 in turn. | 225, 336, 261 |
 
-**The campaign still has not passed on processes.** Every run shared the machine with builds and tests, at load averages of 45 to 135, so these are no comparison.
+**On 32 idle cores, `198a4dcd` passed with seeds 1, 2 and 3,** with a stripe wait of at most 621 ms. The earlier runs below all missed. Each shared the machine with builds and tests, at load averages of 45 to 135, so these are no comparison.
 
 | Build, seed | Cores | Starvation | Stripe wait p50, p99, maximum in ms |
 |---|---|---|---|
