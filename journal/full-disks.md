@@ -189,3 +189,6 @@ region. Counting only large free ranges was not tried again, because it had made
 
 The smallest disk of the `production` store, 128 MiB, passed seeds 1000 to 1011 with no failed table allocation. To reach `ENOSPC`, the
 profile needed 20,000 files and 48 s of `setxattr`; 24 s did not fill the disks.
+
+Of the default seeds 4000000..4003000 at `f2d80454`, only 4001485 failed. It has this profile with its 8 MiB and one replica, and a shard stops deciding transactions.
+That disk is below the stated limit too, so the cause is probably the same, but it was not traced. The profile is unchanged, so long sweeps will meet this failure.
