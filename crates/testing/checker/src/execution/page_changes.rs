@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use flushline_protocol::{Child, DirectoryEntry, Name};
 
+use crate::model::build_page;
+
 /// A name, and its child before a mutation.
 pub(super) type EntryChange = (Name, Option<Child>);
 
@@ -19,14 +21,11 @@ pub(super) fn list_earlier_entries(
 ) -> Vec<DirectoryEntry> {
     // Undoing a change removes at most one entry.
     let entries = list_entries(count + changes.len()).into_iter();
-    let mut children = BTreeMap::from_iter(entries.map(|entry| (entry.name, entry.child)));
-    for (name, child) in changes.iter().rev() {
-        match child {
-            Some(child) => children.insert(name.clone(), *child),
-            None => children.remove(name),
-        };
+    let mut earliest_children = BTreeMap::new();
+    for (name, child) in changes {
+        earliest_children.entry(name).or_insert(*child);
     }
-    children.into_iter().take(count).map(|(name, child)| DirectoryEntry { name, child }).collect()
+    build_page(entries, earliest_children.into_iter(), count)
 }
 
 #[cfg(test)]

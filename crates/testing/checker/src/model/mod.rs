@@ -25,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::digest::{StateDigest, count_contents, count_names};
 pub(crate) use self::evaluation::{ForeignShard, SETGID, evaluate_call};
+pub(crate) use self::pages::build_page;
 pub(crate) use self::restored::RestoredChange;
 pub(crate) use self::state::ShardState;
 pub(crate) use self::stripes::{is_stripe, merge_stripe_results};

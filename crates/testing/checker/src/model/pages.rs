@@ -5,7 +5,7 @@ use std::borrow::Borrow;
 use flushline_protocol::{Child, DirectoryEntry, Name};
 
 /// Returns the first `limit` of `entries` after `changes`. Both are in the order of their names.
-pub(super) fn build_page(
+pub(crate) fn build_page(
     entries: impl Iterator<Item = DirectoryEntry>,
     changes: impl Iterator<Item = (impl Borrow<Name>, Option<Child>)>,
     limit: usize,
