@@ -214,3 +214,37 @@ fn torn_write_is_reported_with_its_kept_length() {
     let expected = format!("{} bytes are missing from the 16384 bytes", 16384 - write.kept_length);
     assert!(write.to_string().starts_with(&expected), "{write}");
 }
+
+/// VERDICT-1: adjacent writes inside one sector were taken for one call unless the writer was in a
+/// synchronous system call. Needs Python, XFS and Linux 6.15.
+#[test]
+fn adjacent_writes_in_one_sector_keep_their_order_with_the_flushes_of_another_disk() {
+    let cases = [
+        ("ext4", "pwrite"),
+        ("xfs", "aio"),
+        ("raw", "pwrite"),
+        ("raw", "aio"),
+        ("raw", "io_uring"),
+    ];
+    for (filesystem, interface) in cases.into_iter().filter(|_| has_prerequisites()) {
+        let paths = if filesystem == "raw" { "disk0 disk1" } else { "disk0/table disk1/log" };
+        let size_mib = if filesystem == "xfs" { 320 } else { 32 };
+        let text = format!(
+            r#"
+            filesystem = "{filesystem}"
+            disks = 2
+            size_mib = {size_mib}
+            setup = "head -c 4096 /dev/zero | tee {paths}"
+            workload = "python3 -IS {script} write {paths}"
+            check = "python3 -IS {script} check {paths}"
+        "#,
+            script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/adjacent_writes.py")
+        );
+        run_test(&text, &[("INTERFACE", interface), ("ORDER", "log-first")], 0);
+        let report = run_test(&text, &[("INTERFACE", interface), ("ORDER", "table-first")], 1);
+        assert_eq!(
+            report["failure"]["output"], "slots without a record: [1]\n",
+            "{filesystem}, {interface}"
+        );
+    }
+}

@@ -77,23 +77,23 @@ impl<'a> Replayer<'a> {
     }
 
     pub fn count_points(recording: &Recording) -> usize {
-        recording.events.iter().filter(|event| event.makes_writes_durable()).count() + 1
+        recording.events.iter().filter(|event| event.is_crash_point).count() + 1
     }
 
     /// Returns the index of the first point that has every acknowledgement.
     pub fn find_fully_acknowledged_point(recording: &Recording) -> usize {
         let length = recording.get_acknowledgements(recording.output.len()).len();
         let events = recording.events.iter().take_while(|event| event.output_length < length);
-        events.filter(|event| event.makes_writes_durable()).count()
+        events.filter(|event| event.is_crash_point).count()
     }
 
     /// `index` must exceed that of the previous call.
     pub fn advance_to_point(&mut self, index: usize) -> anyhow::Result<CrashPoint<'a>> {
         while let Some(event) = self.events.next() {
             let id = self.submit_command(event)?;
-            let is_selected = event.makes_writes_durable() && self.next_index == index;
+            let is_selected = event.is_crash_point && self.next_index == index;
             let point = is_selected.then(|| self.build_point(event.output_length));
-            self.next_index += usize::from(event.makes_writes_durable());
+            self.next_index += usize::from(event.is_crash_point);
             let (model, trace) = &mut self.disks[event.disk];
             model.complete(id)?;
             trace.complete_command(id.0, true)?;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use flushline_disk::{BlockDevice, DiskModel, Image, IoCommand};
-use flushline_disk_fuse::{ServedDisk, mount_disk};
+use flushline_disk_fuse::{Continuation, ServedDisk, mount_disk};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
@@ -32,14 +32,9 @@ pub struct Event {
     pub command: IoCommand,
     /// The length of the output before the completion.
     pub output_length: usize,
-    /// Whether the write continues the previous one's system call, inside its last sector.
-    is_continuation: bool,
-}
-
-impl Event {
-    pub fn makes_writes_durable(&self) -> bool {
-        !matches!(self.command, IoCommand::Write { fua: false, .. })
-    }
+    /// Whether the power may fail just before the completion. That suffices for a command that makes
+    /// writes durable, and is left out where the durable content of a disk is unknown.
+    pub is_crash_point: bool,
 }
 
 pub struct Recording {
@@ -49,6 +44,8 @@ pub struct Recording {
     pub output: Vec<u8>,
     /// Whether `events` has a write besides those of the mounts.
     pub has_workload_writes: bool,
+    /// The writes that were joined with the next one, but may have been calls of their own.
+    pub ambiguous_write_count: usize,
     /// The disks after the unmount.
     pub final_images: Vec<Image>,
 }
@@ -66,6 +63,7 @@ struct Recorder {
     events: Vec<Event>,
     output: Vec<u8>,
     recorded_bytes: usize,
+    ambiguous_write_count: usize,
     is_finished: bool,
 }
 
@@ -76,6 +74,7 @@ impl Recorder {
             events: Vec::new(),
             output: Vec::new(),
             recorded_bytes: 0,
+            ambiguous_write_count: 0,
             is_finished: false,
         }
     }
@@ -88,12 +87,14 @@ impl Recorder {
         self.recorded_bytes += self.output.len() - length;
     }
 
-    fn record_command(&mut self, disk: usize, command: &IoCommand, joined_sector: Option<&[u8]>) {
+    fn record_command(
+        &mut self,
+        disk: usize,
+        command: &IoCommand,
+        continuation: Option<Continuation>,
+    ) {
         if self.recorded_bytes >= MAX_RECORDED_BYTES {
             return;
-        }
-        if let Some(sector) = joined_sector {
-            self.join_sector(disk, sector);
         }
         if let IoCommand::Write { data, .. } = command {
             self.recorded_bytes += data.len();
@@ -103,18 +104,37 @@ impl Recorder {
             disk,
             command: command.clone(),
             output_length: self.output.len(),
-            is_continuation: joined_sector.is_some(),
+            is_crash_point: !matches!(command, IoCommand::Write { fua: false, .. }),
         });
+        if let Some(continuation) = continuation {
+            self.remove_partial_sector(continuation);
+        }
     }
 
-    /// Puts `sector` into each earlier request of the current system call that ended inside it.
-    fn join_sector(&mut self, disk: usize, sector: &[u8]) {
-        for event in self.events.iter_mut().rev().filter(|event| event.disk == disk) {
-            let IoCommand::Write { data, .. } = &mut event.command else { break };
-            *data = [&data[..data.len() - sector.len()], sector].concat().into();
-            if !event.is_continuation || data.len() > sector.len() {
-                break;
+    /// Removes the sector in which the last event begins from the previous write of its disk. So
+    /// the sector is written whole, and none of its bytes earlier than the program wrote it.
+    fn remove_partial_sector(&mut self, continuation: Continuation) {
+        let (last, earlier) = self.events.split_last_mut().expect("the event has been recorded");
+        let Some(index) = earlier.iter().rposition(|event| event.disk == last.disk) else { return };
+        let (
+            IoCommand::Write { offset, data, fua },
+            IoCommand::Write { offset: sector_offset, .. },
+        ) = (&mut earlier[index].command, &last.command)
+        else {
+            return;
+        };
+        data.truncate((sector_offset - *offset) as usize);
+        let (is_empty, fua) = (data.is_empty(), *fua);
+        if continuation == Continuation::UnknownCall {
+            self.ambiguous_write_count += 1;
+            // After a whole FUA call its part of the sector is durable, and during a split one that
+            // part never is. No state is certain to be reachable until the sector is complete.
+            if fua {
+                self.events[index + 1..].iter_mut().for_each(|event| event.is_crash_point = false);
             }
+        }
+        if is_empty {
+            self.events.remove(index);
         }
     }
 }
@@ -134,8 +154,11 @@ pub fn record_workload(sandbox: &Sandbox) -> anyhow::Result<Recording> {
             0,
             directory.path(),
         )?;
-        disk.set_observer(move |command, joined_sector| {
-            recorder.lock().record_command(index, command, joined_sector)
+        if config.filesystem != Filesystem::Raw {
+            disk.assume_loop_device();
+        }
+        disk.set_observer(move |command, continuation| {
+            recorder.lock().record_command(index, command, continuation)
         });
         sessions.push(
             mount_disk(disk, &mountpoint)
@@ -179,8 +202,16 @@ pub fn record_workload(sandbox: &Sandbox) -> anyhow::Result<Recording> {
     }
     events.truncate(event_count);
     let has_workload_writes =
-        events[mount_event_count..].iter().any(|event| event.command != IoCommand::Flush);
-    Ok(Recording { initial_images, events, output, has_workload_writes, final_images })
+        events.iter().skip(mount_event_count).any(|event| event.command != IoCommand::Flush);
+    let ambiguous_write_count = recorder.ambiguous_write_count;
+    Ok(Recording {
+        initial_images,
+        events,
+        output,
+        has_workload_writes,
+        ambiguous_write_count,
+        final_images,
+    })
 }
 
 /// Follows the workload with the writeback that the kernel would do within the next minute, because
@@ -269,10 +300,15 @@ fn open_terminal() -> io::Result<(File, File)> {
 mod tests {
     use super::*;
 
+    /// Sectors have 4 bytes.
+    fn build_write(offset: u64, data: &'static str, fua: bool) -> IoCommand {
+        IoCommand::Write { offset, data: data.into(), fua }
+    }
+
     #[test]
     fn a_call_split_several_times_inside_a_sector_records_only_whole_sectors() {
         let mut recorder = Recorder::new(tempfile::tempfile().unwrap());
-        // Sectors have 4 bytes. The second call, which writes "abcdef", arrives as 4 requests.
+        // The second call, which writes "abcdef", arrives as 4 requests.
         let requests = [
             (0, "x...", false),
             (0, "a...", false),
@@ -280,16 +316,46 @@ mod tests {
             (0, "abcde...", true),
             (4, "ef..", true),
         ];
-        let build_write =
-            |offset, data: &'static str| IoCommand::Write { offset, data: data.into(), fua: false };
         for (offset, data, is_continuation) in requests {
-            let joined_sector = is_continuation.then(|| &data.as_bytes()[..4]);
-            recorder.record_command(0, &build_write(offset, data), joined_sector);
+            let continuation = is_continuation.then_some(Continuation::SameCall);
+            recorder.record_command(0, &build_write(offset, data, false), continuation);
         }
-        let expected = [(0, "x..."), (0, "abcd"), (0, "abcd"), (0, "abcdef.."), (4, "ef..")];
+        let expected = [(0, "x..."), (0, "abcd"), (4, "ef..")];
         assert_eq!(
             Vec::from_iter(recorder.events.into_iter().map(|event| event.command)),
-            expected.map(|(offset, data)| build_write(offset, data))
+            expected.map(|(offset, data)| build_write(offset, data, false))
         );
+        assert_eq!(recorder.ambiguous_write_count, 0);
+    }
+
+    /// VERDICT-1.
+    #[test]
+    fn a_continuation_moves_no_data_before_the_flush_of_another_disk() {
+        let cases = [
+            (Continuation::SameCall, false, [false, true, false]),
+            (Continuation::SameCall, true, [true, true, true]),
+            (Continuation::UnknownCall, false, [false, true, false]),
+            (Continuation::UnknownCall, true, [true, false, false]),
+        ];
+        for (continuation, fua, expected_points) in cases {
+            let mut recorder = Recorder::new(tempfile::tempfile().unwrap());
+            recorder.record_command(0, &build_write(0, "abcde...", fua), None);
+            recorder.record_command(1, &IoCommand::Flush, None);
+            recorder.record_command(0, &build_write(4, "ef..", fua), Some(continuation));
+            let (commands, points): (Vec<_>, Vec<_>) = recorder
+                .events
+                .into_iter()
+                .map(|event| (event.command, event.is_crash_point))
+                .unzip();
+            assert_eq!(
+                commands,
+                [build_write(0, "abcd", fua), IoCommand::Flush, build_write(4, "ef..", fua)]
+            );
+            assert_eq!(points, expected_points);
+            assert_eq!(
+                recorder.ambiguous_write_count,
+                usize::from(continuation == Continuation::UnknownCall)
+            );
+        }
     }
 }

@@ -175,7 +175,9 @@ impl<'a> Sandbox<'a> {
                 continue;
             }
             fs::create_dir(root.join(&name))?;
-            let options = [&["loop".into()], &self.config.mount_options[..]].concat().join(",");
+            // All states of a disk have one UUID, which XFS would otherwise mount only once.
+            let options = if filesystem == Filesystem::Xfs { "loop,nouuid" } else { "loop" };
+            let options = [&[options.into()], &self.config.mount_options[..]].concat().join(",");
             let words = [
                 "mount",
                 "-n",

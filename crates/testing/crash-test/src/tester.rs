@@ -74,6 +74,12 @@ pub fn run_test(
     if !recording.has_workload_writes {
         tester.report.gaps.push("the workload sent no write to a disk".into());
     }
+    if recording.ambiguous_write_count > 0 {
+        tester.report.gaps.push(format!(
+            "the states after {} writes that ended inside a sector were left out, because the kernel did not tell whether the next write belonged to the same call; use Linux 6.15 or later, or write whole sectors of atomic_write_bytes",
+            recording.ambiguous_write_count
+        ));
+    }
     if let Some((state, outcome)) = tester.failure.take() {
         // A check that leaves files outside its disks, or a failing machine, fails on any state.
         sandbox
@@ -186,6 +192,20 @@ impl<'a> Tester<'a> {
         Ok(failures.into_inner().into_iter().min_by_key(|(index, _)| *index))
     }
 
+    /// Returns the first of `states` on which the check fails again when it runs alone.
+    fn find_confirmed_failure<'b>(
+        &self,
+        mut states: &'b [CrashState<'a>],
+    ) -> anyhow::Result<Option<(&'b CrashState<'a>, Outcome)>> {
+        while let Some((index, _)) = self.find_failure(states)? {
+            if let Some((_, outcome)) = self.find_failure(&states[index..=index])? {
+                return Ok(Some((&states[index], outcome)));
+            }
+            states = &states[index + 1..];
+        }
+        Ok(None)
+    }
+
     /// Keeps ever smaller groups of the lost writes, for as long as the check still fails.
     fn reduce_failure(
         &self,
@@ -207,11 +227,10 @@ impl<'a> Tester<'a> {
                 })
             });
             let candidates = candidates.collect::<anyhow::Result<Vec<_>>>()?;
-            if let Some((index, _)) = self.find_failure(&candidates)?
-                && let Some((_, confirmed_outcome)) =
-                    self.find_failure(&candidates[index..=index])?
+            if let Some((candidate, confirmed_outcome)) =
+                self.find_confirmed_failure(&candidates)?
             {
-                (state, outcome) = (candidates[index].clone(), confirmed_outcome);
+                (state, outcome) = (candidate.clone(), confirmed_outcome);
             } else {
                 group_size = group_size.min(lost_writes.len()) / 2;
             }

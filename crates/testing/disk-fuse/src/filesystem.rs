@@ -4,11 +4,12 @@
 //! `fdatasync` are a flush, a write under `O_SYNC` or `O_DSYNC` has FUA, and `close` flushes nothing.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use flushline_disk::IoError;
 use fuser::{
@@ -17,7 +18,8 @@ use fuser::{
     ReplyOpen, ReplyWrite, ReplyXattr, Request, Session, SetAttr, WriteFlags,
 };
 
-use crate::served_disk::{CallId, POWER_LOST, PowerCycle, ServedDisk};
+use crate::call_id::identify_call;
+use crate::served_disk::{POWER_LOST, PowerCycle, ServedDisk};
 
 const DISK_INODE: INodeNo = INodeNo(2);
 const CONTROL_INODE: INodeNo = INodeNo(3);
@@ -27,8 +29,9 @@ const ENTRIES: [(&str, INodeNo); 4] =
 const ATTRIBUTE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 pub struct DiskFilesystem {
-    disk: Mutex<ServedDisk>,
+    disk: Arc<Mutex<ServedDisk>>,
     disk_path: PathBuf,
+    mount_time: SystemTime,
 }
 
 /// Mounts `disk` on the directory `mountpoint`. [`Session::run`] serves it until it is unmounted.
@@ -36,12 +39,17 @@ pub fn mount_disk(disk: ServedDisk, mountpoint: &Path) -> io::Result<Session<Dis
     let mut config = fuser::Config::default();
     config.mount_options.push(MountOption::FSName("flushline-disk".into()));
     let disk_path = mountpoint.canonicalize()?.join("disk");
-    Session::new(DiskFilesystem { disk: Mutex::new(disk), disk_path }, mountpoint, &config)
+    let (disk, mount_time) = (Arc::new(Mutex::new(disk)), SystemTime::now());
+    Session::new(DiskFilesystem { disk, disk_path, mount_time }, mountpoint, &config)
+}
+
+fn lock_disk(disk: &Mutex<ServedDisk>) -> MutexGuard<'_, ServedDisk> {
+    disk.lock().expect("an earlier request panicked")
 }
 
 impl DiskFilesystem {
     fn lock_disk(&self) -> MutexGuard<'_, ServedDisk> {
-        self.disk.lock().expect("an earlier request panicked")
+        lock_disk(&self.disk)
     }
 
     fn get_attributes(&self, ino: INodeNo) -> FileAttr {
@@ -51,7 +59,7 @@ impl DiskFilesystem {
             _ => (FileType::Directory, 0o500, 0),
         };
         let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
-        let [atime, mtime, ctime, crtime] = [UNIX_EPOCH; 4];
+        let [atime, mtime, ctime, crtime] = [self.mount_time; 4];
         FileAttr {
             ino,
             size,
@@ -77,13 +85,19 @@ impl DiskFilesystem {
     }
 }
 
-/// Linux counts a thread's write calls as they return. The count is 0 if it is unreadable, and does
-/// not advance for asynchronous I/O.
-fn identify_call(thread_id: u32) -> CallId {
-    let counters =
-        fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/io")).unwrap_or_default();
-    let count = counters.lines().find_map(|line| line.strip_prefix("syscw: ")?.parse().ok());
-    CallId { thread_id, finished_write_count: count.unwrap_or(0) }
+/// Returns once the current write call has ended: truncating the disk takes the inode lock that the
+/// call holds, and then reaches `setattr`. The mount may have left `disk_path`, so the file there is
+/// truncated only if it has `mount_time` as its ctime, which no other file can be given.
+fn wait_for_call_end(disk_path: &Path, mount_time: SystemTime) -> io::Result<()> {
+    let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+    let file = File::options().write(true).custom_flags(flags).open(disk_path)?;
+    let metadata = file.metadata()?;
+    let ctime = UNIX_EPOCH
+        .checked_add(Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32));
+    if (metadata.ino(), ctime) != (DISK_INODE.0, Some(mount_time)) {
+        return Err(io::Error::other("it is another file"));
+    }
+    file.set_len(0)
 }
 
 /// Logs `error`, because an errno cannot carry its message.
@@ -195,17 +209,19 @@ impl Filesystem for DiskFilesystem {
         };
         match result {
             Ok(length) if ino == CONTROL_INODE && self.lock_disk().has_deferred_power_off() => {
-                // Truncating the disk reaches `setattr` once the current write call has ended.
-                let disk_path = self.disk_path.clone();
+                let (disk, disk_path, mount_time) =
+                    (self.disk.clone(), self.disk_path.clone(), self.mount_time);
                 std::thread::spawn(move || {
-                    match File::options()
-                        .write(true)
-                        .open(disk_path)
-                        .and_then(|disk| disk.set_len(0))
-                    {
-                        Ok(()) => reply.written(length as u32),
-                        Err(error) => reply.error(report_error(error.into())),
+                    match wait_for_call_end(&disk_path, mount_time) {
+                    Err(error) if lock_disk(&disk).cancel_deferred_power_off() => {
+                        reply.error(report_error(IoError::Failed(format!(
+                            "power-off refused: the last write ended inside a sector, and {} does not lead to the disk: {error}",
+                            disk_path.display()
+                        ))))
                     }
+                    Err(error) if lock_disk(&disk).is_powered() => reply.error(report_error(error.into())),
+                    _ => reply.written(length as u32),
+                }
                 });
             }
             Ok(length) => reply.written(length as u32),

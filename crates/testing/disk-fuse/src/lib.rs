@@ -1,10 +1,11 @@
 //! Exposes a simulated disk as a file over FUSE, so that any program or file system can be tested
 //! against exact power-loss states.
 
+mod call_id;
 mod control;
 mod filesystem;
 mod served_disk;
 
 pub use control::ControlRequest;
 pub use filesystem::{DiskFilesystem, mount_disk};
-pub use served_disk::{PowerCycle, ServedDisk};
+pub use served_disk::{Continuation, PowerCycle, ServedDisk};

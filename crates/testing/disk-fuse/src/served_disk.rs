@@ -18,6 +18,7 @@ use flushline_disk::{
 };
 use flushline_random::derive_seed;
 
+use crate::call_id::{CallId, HAS_CALL_ACCOUNTING, MIN_SPLIT_LOOP_REQUEST_BYTES};
 use crate::control::{ControlRequest, PowerOff};
 
 /// Older deltas of the image move to the spill file.
@@ -28,11 +29,13 @@ const MAX_RESIDENT_BYTES: u64 = 256 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PowerCycle(pub u64);
 
-/// Requests with different ids belong to different system calls. Equal ids prove nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct CallId {
-    pub thread_id: u32,
-    pub finished_write_count: u64,
+/// A write request that begins inside the sector in which the previous one ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Continuation {
+    /// Both requests belong to one call, so the sector never existed as the previous one left it.
+    SameCall,
+    /// The previous request may have been a part of the same call, or a whole call.
+    UnknownCall,
 }
 
 /// The last sector of the latest write request, if the request ended inside it.
@@ -45,7 +48,7 @@ struct PartialSector {
     fua: bool,
 }
 
-type Observer = Box<dyn FnMut(&IoCommand, Option<&[u8]>) + Send>;
+type Observer = Box<dyn FnMut(&IoCommand, Option<Continuation>) + Send>;
 
 pub struct ServedDisk {
     observer: Observer,
@@ -58,6 +61,8 @@ pub struct ServedDisk {
     /// Takes effect when the system call that wrote `partial_sector` has ended.
     deferred_power_off: Option<PowerOff>,
     partial_sector: Option<PartialSector>,
+    /// A shorter write request is known to be the last one of its call.
+    min_split_request_bytes: usize,
     last_crash: Option<CrashSummary>,
     /// The offsets of the writes that failed for lack of power and have not been retried.
     failed_offsets: HashSet<u64>,
@@ -76,18 +81,31 @@ impl ServedDisk {
             scheduled_power_off: None,
             deferred_power_off: None,
             partial_sector: None,
+            min_split_request_bytes: 0,
             last_crash: None,
             failed_offsets: HashSet::new(),
         })
     }
 
-    /// `observer` sees each write and flush before it completes. If a write continues a call inside
-    /// a sector, the second argument is that sector, which replaces the last one of the previous write.
+    /// `observer` sees each write and flush before it completes. The first sector of a write
+    /// with a [`Continuation`] includes the bytes of the previous write.
     pub fn set_observer(
         &mut self,
-        observer: impl FnMut(&IoCommand, Option<&[u8]>) + Send + 'static,
+        observer: impl FnMut(&IoCommand, Option<Continuation>) + Send + 'static,
     ) {
         self.observer = Box::new(observer);
+    }
+
+    /// Declares that only a loop device writes. Its calls can then be told apart without procfs,
+    /// in which a container does not see the device's threads.
+    pub fn assume_loop_device(&mut self) {
+        if *HAS_CALL_ACCOUNTING {
+            self.min_split_request_bytes = MIN_SPLIT_LOOP_REQUEST_BYTES;
+        }
+    }
+
+    pub fn is_powered(&self) -> bool {
+        self.is_powered
     }
 
     pub fn capacity_bytes(&self) -> u64 {
@@ -125,6 +143,11 @@ impl ServedDisk {
     /// Returns whether a power loss is waiting for [`Self::finish_call`].
     pub fn has_deferred_power_off(&self) -> bool {
         self.deferred_power_off.is_some()
+    }
+
+    /// Returns whether a power loss was waiting.
+    pub fn cancel_deferred_power_off(&mut self) -> bool {
+        self.deferred_power_off.take().is_some()
     }
 
     /// Call when the system call of the latest write request is known to have ended.
@@ -189,8 +212,12 @@ impl ServedDisk {
         let (unit_bytes, request_end) =
             (self.model.atomic_unit().bytes(), offset + data.len() as u64);
         let write = IoCommand::Write { offset: aligned.start, data: payload.clone(), fua };
-        (self.observer)(&write, is_continuation.then(|| &payload[..unit_bytes as usize]));
-        self.partial_sector = (request_end < aligned.end).then(|| PartialSector {
+        let continuation = is_continuation.then(|| {
+            if call.is_unique { Continuation::SameCall } else { Continuation::UnknownCall }
+        });
+        (self.observer)(&write, continuation);
+        let may_continue = request_end < aligned.end && data.len() >= self.min_split_request_bytes;
+        self.partial_sector = may_continue.then(|| PartialSector {
             call: *call,
             offset: aligned.end - unit_bytes,
             data: payload.split_off(payload.len() - unit_bytes as usize),
@@ -342,7 +369,7 @@ mod tests {
         disk.handle_request(request.parse().unwrap()).unwrap();
         let result = (0..).zip([1; 8192].chunks(1500)).try_for_each(|(index, data)| {
             let finished_write_count = if has_one_call { 0 } else { index };
-            let call = CallId { thread_id: 1, finished_write_count };
+            let call = CallId { thread_id: 1, finished_write_count, ..CallId::default() };
             disk.write_bytes(cycle, index * 1500, data, fua, || call).map(drop)
         });
         if result.is_ok() {

@@ -145,9 +145,20 @@ impl Image {
         Ok(())
     }
 
-    /// Writes the image as a sparse raw file. Replaces `path` atomically.
+    /// Writes the image as a sparse raw file. Atomically replaces `path`, or the target of a link
+    /// there, which must be a regular file if it exists.
     pub fn export_raw(&self, path: &Path) -> io::Result<()> {
-        if self.base_path().is_some() && path.canonicalize().ok().as_deref() == self.base_path() {
+        let path = &match path.symlink_metadata() {
+            Ok(_) => {
+                path.canonicalize().map_err(|error| flushline_device::add_path(path, error))?
+            }
+            Err(_) => path.to_owned(),
+        };
+        if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            let message = format!("{} exists and is not a regular file", path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        if self.base_path() == Some(path) {
             let message = format!("{} is the base of this image", path.display());
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
