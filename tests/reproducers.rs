@@ -1,0 +1,114 @@
+//! Runs each script of `tests/reproducers` as a test. The README there describes them.
+
+mod common;
+#[path = "reproducers/core_sets.rs"]
+mod core_sets;
+#[path = "reproducers/library_clients.rs"]
+mod library_clients;
+#[path = "reproducers/script.rs"]
+mod script;
+#[path = "reproducers/verdict.rs"]
+mod verdict;
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Instant;
+use std::{env, fs};
+
+use libtest_mimic::{Arguments, Failed, Trial};
+use script::{DIRECTORY, Script};
+use verdict::{Verdict, judge_run};
+
+const MAX_ATTEMPT_COUNT: usize = 3;
+const MIN_TIMEOUT_S: u64 = 300;
+/// The shell is the init process of the PID namespace, and reaps the daemons that a script starts.
+const INIT_SCRIPT: &str = r#"ip link set lo up && python3 -B -u "$@"; exit $?"#;
+
+/// Returns the exit code and the output. Every process and mount of the script ends with it.
+fn run_script(script: &Script, cpu_list: &str, is_control: bool) -> (Option<i32>, String) {
+    let directory = tempfile::tempdir().unwrap();
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let timeout_s = MIN_TIMEOUT_S.max(3 * script.duration_s);
+    let binary = env::var_os("REPRODUCER_BINARY").unwrap_or(env!("CARGO_BIN_EXE_flushline").into());
+    let status = Command::new("taskset")
+        .args(["--cpu-list", cpu_list, "timeout", "--foreground", "--signal=KILL"])
+        .arg(timeout_s.to_string())
+        .args(["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"])
+        .args(["bash", "-c", INIT_SCRIPT, "bash"])
+        .arg(Path::new(DIRECTORY).join(&script.name))
+        .args(is_control.then_some("--control"))
+        .current_dir(&directory)
+        .env("REPRODUCER_BINARY", fs::canonicalize(binary).unwrap())
+        .env("REPRODUCER_RUNNER", env::current_exe().unwrap())
+        .env("PYTHONPATH", Path::new(DIRECTORY).join("support"))
+        .env("TMPDIR", directory.path())
+        .env_remove("FLUSHLINE_CLUSTER")
+        .stdin(Stdio::null())
+        .stdout(log.as_file().try_clone().unwrap())
+        .stderr(log.as_file().try_clone().unwrap())
+        .status()
+        .unwrap();
+    (status.code(), String::from_utf8_lossy(&fs::read(log).unwrap()).into_owned())
+}
+
+/// Repeats only runs that show nothing about the bug. A regression fails at once.
+fn test_script(mut script: Script, prints_output: bool) -> Result<(), Failed> {
+    if !rustix::process::geteuid().is_root() || !Path::new("/dev/fuse").exists() {
+        common::report_skipped_test("a reproducer needs root and /dev/fuse");
+        return Ok(());
+    }
+    let is_control = env::var_os("REPRODUCER_CONTROL").is_some();
+    script.expected_failure.take_if(|_| is_control);
+    let mut reports = String::new();
+    for attempt in 0..MAX_ATTEMPT_COUNT {
+        // A repetition shares its cores with no other script.
+        let core_count = if attempt == 0 { script.core_count } else { f64::INFINITY };
+        let reservation = core_sets::reserve_cores(core_count);
+        let start = Instant::now();
+        let (exit_code, output) = run_script(&script, &reservation.cpu_list, is_control);
+        let verdict = judge_run(&script, exit_code, &output);
+        let summary = format!("{}: {verdict:?} after {:.0?}", script.name, start.elapsed());
+        let report = format!("{summary}\n{output}\n");
+        if prints_output {
+            eprint!("{report}");
+        } else if verdict != Verdict::Pass {
+            eprintln!("{summary}");
+        }
+        reports += &report;
+        match verdict {
+            Verdict::MissedRace if exit_code == Some(2) && attempt + 1 < MAX_ATTEMPT_COUNT => {}
+            Verdict::Pass | Verdict::MissedRace => return Ok(()),
+            Verdict::Fail(_) => break,
+            Verdict::Inconclusive(_) => {}
+        }
+    }
+    Err(reports.into())
+}
+
+fn create_check(name: &str, check: impl FnOnce() + Send + 'static) -> Trial {
+    Trial::test(name, move || {
+        check();
+        Ok(())
+    })
+}
+
+fn main() {
+    if let [_, command, arguments @ ..] = &Vec::from_iter(env::args())[..]
+        && command == "library-client"
+    {
+        return library_clients::run_client(arguments);
+    }
+    let mut arguments = Arguments::from_args();
+    // Most scripts wait for timeouts, so the core sets limit them instead of the thread count.
+    arguments.test_threads.get_or_insert(2 * std::thread::available_parallelism().unwrap().get());
+    let prints_output = arguments.nocapture;
+    let mut trials =
+        vec![create_check("only_the_expected_symptom_counts", verdict::check_verdicts)];
+    for script in script::list_scripts() {
+        let name = format!("{}::{}", script.bug_id, script.name);
+        trials.push(Trial::test(name, move || test_script(script, prints_output)));
+    }
+    libtest_mimic::run(&arguments, trials).exit();
+}

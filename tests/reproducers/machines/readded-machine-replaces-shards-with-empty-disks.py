@@ -1,0 +1,75 @@
+# Bug: LOSS-10
+# Expected failure: ^\d{1,2} of 120 saved files are readable|^1[01]\d of 120 saved
+# Race: the kill must come before the placement reaches another machine
+# Seconds: 50
+# Cores: 1
+"""`add-machine` merges an abandoned shard placement, and all three replicas of a shard then start on empty disks.
+
+The first machine fails just after it has committed the placement of `add-shards`. As documented, the operator
+removes it and repeats the command. Clients save files. The repaired machine is then added again with its directory.
+Of two records with equal versions the greater address wins, so the inventory lists descending addresses.
+With --control the first machine fails before the first `add-shards`.
+"""
+
+import glob
+import subprocess
+import sys
+import time
+
+from machines_support import SUBNET, run_test
+from reproducer import IS_CONTROL, wait_until
+
+MACHINE_COUNT, SHARD_COUNT, FILES_PER_SHARD = 7, 6, 20
+
+
+def test_growth(testbed):
+    for machine in range(MACHINE_COUNT):
+        testbed.create_machine(machine)
+        testbed.set_ip_address(machine, f"{SUBNET}.{100 - machine}")
+    testbed.start_cluster(MACHINE_COUNT, "--shards 1")
+    topology_path = glob.glob("agent0/deployments/*/topology.toml")[0]
+    if IS_CONTROL:
+        testbed.kill_agent(0)
+    elif "--fast-disk" not in sys.argv:
+        # Each fsync of the first machine's agent takes 50 ms.
+        testbed.processes.append(
+            subprocess.Popen(
+                f"strace -f -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=50000 -p {testbed.agents[0].pid}".split()
+            )
+        )
+        time.sleep(1)
+    command = testbed.start_command(f"cluster add-shards {SHARD_COUNT - 1}")
+    if not IS_CONTROL:
+        assert wait_until(lambda: "open_shard_count" in open(topology_path).read(), 20, 0)
+        testbed.agents[0].kill()
+        testbed.kill_agent(0)
+    print(command.communicate()[0], end="")
+    assert len(testbed.get_status()["shards"]) == 1, "the placement reached another machine before the kill"
+    testbed.run_command(f"cluster remove-machine {testbed.get_address(0)}")
+    testbed.run_command(f"cluster add-shards {SHARD_COUNT - 1}")
+    paths = [f"/d{shard}/f{index}" for shard in range(SHARD_COUNT) for index in range(FILES_PER_SHARD)]
+    requests = [{"op": "mkdir", "path": f"/d{shard}", "shard": shard} for shard in range(SHARD_COUNT)]
+    requests += [{"op": "create", "path": path} for path in paths]
+    assert sum(reply["ok"] and reply["saved"] for reply in testbed.run_batch(requests)) == len(requests)
+    testbed.run_command("cluster machines")
+    testbed.start_agent(0)
+    time.sleep(5)
+    testbed.run_command(f"cluster add-machine {testbed.get_address(0)}", check=False)
+    time.sleep(15)
+    testbed.run_command("cluster machines")
+    print(*(line[:150] for line in testbed.run_command("cluster status", is_quiet=True).stdout.splitlines()), sep="\n")
+    found_count = sum(reply["ok"] for reply in testbed.run_batch([{"op": "stat", "path": path} for path in paths], 10))
+    print(f"{found_count} of {len(paths)} saved files are readable")
+    rollback_logs = [
+        path
+        for path in glob.glob("agent*/deployments/*/logs/server-*.log")
+        if "from an older copy" in open(path).read()
+    ]
+    print(
+        "leaders that report an older copy:",
+        sorted(path.rsplit("-", 1)[1].removesuffix(".log") for path in rollback_logs),
+    )
+    return int(found_count != len(paths))
+
+
+run_test(test_growth)
