@@ -1,10 +1,15 @@
 //! The `flushline` binary: argument parsing and output only.
 
+// The macros apply only to the modules that follow.
+#[macro_use]
+mod print;
+
 mod commands;
 mod exit;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
@@ -34,7 +39,11 @@ fn main() -> ExitCode {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
+        // It would report a line that cannot be written on the same stream, and panic.
+        .log_internal_errors(false)
         .with_writer(std::io::stderr)
         .init();
-    exit::report_result(command.run())
+    exit::report_result(command.run().and_then(|exit| {
+        print::check_output().context("cannot write to standard output").map(|()| exit)
+    }))
 }

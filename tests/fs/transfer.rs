@@ -211,13 +211,15 @@ fn user_imports_own_read_only_directories_but_no_foreign_files() {
     assert!(import_as(6, "/b").unwrap_err().to_string().contains("only root"));
 }
 
+/// LOSS-14.
 #[test]
-fn resumed_import_skips_exactly_the_files_below_its_checkpoint() {
+fn resumed_import_creates_the_missing_files_below_its_checkpoint() {
     let cluster = TestCluster::start("--shards 1 --replicas 1");
     let [root, directory] = [".", "d"].map(|path| format_record(path, "directory", "755", ""));
-    let [skipped, sent] = ["d/a", "d/b"].map(|path| format_record(path, "file", "644", ""));
-    let source = store_listing(&cluster, &format!("{root}{directory}{skipped}{sent}"));
-    // This attempt leaves only the marker, so an entry that the next one skips stays absent.
+    let [counted, uncounted] = ["d/a", "d/b"].map(|path| format_record(path, "file", "644", ""));
+    let listing = format!("{root}{directory}{counted}{uncounted}");
+    let source = store_listing(&cluster, &listing);
+    // This attempt leaves only the marker, as if somebody had removed its entries.
     import_as_user(&cluster, 6, &source, "/a").unwrap_err();
     let client = Client::connect(cluster.path()).unwrap().with_caller(Credentials::default());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
@@ -228,8 +230,29 @@ fn resumed_import_skips_exactly_the_files_below_its_checkpoint() {
         marker["saved_count"] = json!(3);
         client.setxattr(id, name, marker.to_string(), XattrMode::Replace).await.unwrap();
     });
-    assert_eq!(import_as_user(&cluster, 0, &source, "/a").unwrap().existing_count, 1);
-    assert_eq!(export_listing(&cluster, "/a"), format!("{root}{directory}{sent}"));
+    assert_eq!(import_as_user(&cluster, 0, &source, "/a").unwrap().existing_count, 0);
+    assert_eq!(export_listing(&cluster, "/a"), listing);
+}
+
+/// WRONG-26.
+#[test]
+fn piped_import_resumes_only_with_the_same_listing() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let build_listing = |mode| {
+        String::from_iter((0..3000).map(|index| {
+            format!("{{\"path\":\"d/f{index}\",\"kind\":\"file\",\"mode\":\"{mode}\"}}\n")
+        }))
+    };
+    let import_listing = |listing: String, expected_code| {
+        let input = File::open(store_listing(&cluster, &listing)).unwrap();
+        run_command(cluster.build_command("import - /a").stdin(input), expected_code)
+    };
+    import_listing(
+        build_listing(666) + r#"{"path":"link","kind":"hardlink","target":"missing"}"#,
+        2,
+    );
+    assert!(import_listing(build_listing(600), 1).contains("unfinished import"));
+    assert!(import_listing(build_listing(666), 0).contains("in an earlier attempt"));
 }
 
 #[test]

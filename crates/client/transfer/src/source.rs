@@ -2,10 +2,11 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use flushline_protocol::{FileTime, codec};
 use tokio::sync::mpsc;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::listing::order::{EntryOrder, MAX_SORT_MEMORY_BYTES};
 use crate::listing::{Defaults, ListingReader, PrintfFormat, describe_sort_error};
@@ -15,16 +16,15 @@ use crate::{Entry, EntryContent, TransferError};
 const MAX_CHUNK_ENTRIES: usize = 2048;
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 const MAX_QUEUED_CHUNKS: usize = 8;
+pub(crate) const STREAM_NAME: &str = "-";
 
 pub(crate) type ChunkReceiver = mpsc::Receiver<Result<Vec<Entry>, TransferError>>;
 
 /// A directory tree or a listing.
 pub struct Source {
     input: Input,
-    /// Equal for every attempt of one import.
+    /// Equal for every attempt of one import. Every pipe has [`STREAM_NAME`].
     pub(crate) name: String,
-    /// Changes with the content. Only a regular file has one.
-    version: Option<String>,
     /// Imports an entry without the extended attributes whose names the cluster does not support.
     pub skips_unsupported_xattrs: bool,
     /// The format of a listing that is not JSON.
@@ -41,8 +41,7 @@ impl Source {
     pub fn open(path: &Path) -> Result<Self, TransferError> {
         let mut source = Self {
             input: Input::Listing(Box::new(io::stdin())),
-            name: "-".to_owned(),
-            version: None,
+            name: STREAM_NAME.to_owned(),
             skips_unsupported_xattrs: false,
             format: None,
         };
@@ -55,9 +54,6 @@ impl Source {
         if metadata.is_file() || metadata.is_dir() {
             source.name = path.canonicalize().map_err(reject)?.display().to_string();
         }
-        source.version = metadata
-            .is_file()
-            .then(|| format!("{}@{}.{}", metadata.len(), metadata.ctime(), metadata.ctime_nsec()));
         source.input = if metadata.is_dir() {
             Input::Tree(path.into())
         } else {
@@ -68,12 +64,6 @@ impl Source {
 
     pub fn is_tree(&self) -> bool {
         matches!(self.input, Input::Tree(_))
-    }
-
-    /// Equal versions yield the same entries in the same order.
-    pub(crate) fn get_version(&self) -> Option<String> {
-        let format = self.format.as_ref().map_or("JSON", PrintfFormat::as_pattern);
-        Some(format!("{} {format} {}", self.version.as_ref()?, self.skips_unsupported_xattrs))
     }
 
     /// The thread ends after an error, or once the receiver is dropped. An empty chunk marks the end.
@@ -118,6 +108,24 @@ impl Source {
         });
         receiver
     }
+}
+
+/// Returns the name of a listing that has no path: a digest of its first chunk. It leaves out access
+/// times, which listing a tree changes, and `default_time`, which differs in each attempt.
+pub(crate) fn identify_stream(first_chunk: &[Entry], default_time: FileTime) -> String {
+    let mut hasher = Xxh3::new();
+    for mut entry in first_chunk.iter().cloned() {
+        if let EntryContent::Inode { inode, .. } | EntryContent::Ancestor(inode) =
+            &mut entry.content
+        {
+            inode.attributes.atime = FileTime(0);
+            if inode.attributes.mtime == default_time {
+                inode.attributes.mtime = FileTime(0);
+            }
+        }
+        hasher.update(&codec::encode(&entry));
+    }
+    format!("a pipe whose first entries have the digest {:032x}", hasher.digest128())
 }
 
 fn count_entry_bytes(entry: &Entry) -> usize {

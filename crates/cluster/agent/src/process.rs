@@ -7,7 +7,7 @@
 use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -37,9 +37,18 @@ pub fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns the log at `path` and its length.
+fn open_log(path: &Path) -> io::Result<(Stdio, usize)> {
+    fs::create_dir_all(path.parent().expect("a log path has a directory"))?;
+    let log = File::options().create(true).append(true).open(path)?;
+    let length = log.metadata()?.len() as usize;
+    Ok((log.into(), length))
+}
+
 /// Prints the one line for which the parent waits.
 pub fn announce_ready(line: impl Display) {
-    println!("{line}");
+    // Without a parent that waits, the stream may be a full log.
+    _ = writeln!(io::stdout(), "{line}");
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,9 +118,10 @@ pub(crate) struct ChildProcess {
 impl ChildProcess {
     /// Returns the process once it is ready, and the line that it announced.
     pub fn spawn(mut command: Command, log_path: &Path) -> anyhow::Result<(Self, String)> {
-        fs::create_dir_all(log_path.parent().expect("a log path has a directory"))?;
-        let log = File::options().create(true).append(true).open(log_path)?;
-        let log_offset = log.metadata()?.len() as usize;
+        let (log, log_offset) = open_log(log_path).unwrap_or_else(|error| {
+            tracing::warn!(path = %log_path.display(), %error, "a process starts without its log");
+            (Stdio::null(), 0)
+        });
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         let mut child = spawn_from_permanent_thread(command).context("cannot start a process")?;
         let output = BufReader::new(child.stdout.take().expect("stdout is piped"));

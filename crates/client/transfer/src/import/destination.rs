@@ -18,7 +18,7 @@ const OWNER_PERMISSIONS: u16 = 0o700;
 #[derive(Clone, Serialize, Deserialize)]
 struct Marker {
     source: String,
-    version: Option<String>,
+    /// Only for people who watch the import. Anybody may have removed those entries since.
     saved_count: u64,
 }
 
@@ -27,8 +27,8 @@ pub(super) struct Destination<'a> {
     path: &'a Path,
     marker: Marker,
     pub id: InodeId,
-    /// If this attempt is not the first, the number of leading entries that are known to be saved.
-    pub resumed_count: Option<u64>,
+    /// Whether the directory may hold entries of an earlier attempt.
+    pub is_resumed: bool,
 }
 
 impl<'a> Destination<'a> {
@@ -36,7 +36,6 @@ impl<'a> Destination<'a> {
         client: &'a Client,
         path: &'a Path,
         source: String,
-        version: Option<String>,
         first_entry: &Entry,
     ) -> Result<Self, TransferError> {
         let fail = |error| TransferError::from_operation(path.display(), error);
@@ -51,12 +50,9 @@ impl<'a> Destination<'a> {
                 Errno::EEXIST,
             ))
         };
-        let resumed_count = match stored {
-            Some(stored) if stored.source == source => {
-                let is_unchanged = version.is_some() && stored.version == version;
-                Some(if is_unchanged { stored.saved_count } else { 0 })
-            }
-            _ if client.readdir(id, None, 1).await.map_err(fail)?.entries.is_empty() => None,
+        let is_resumed = match stored {
+            Some(stored) if stored.source == source => true,
+            _ if client.readdir(id, None, 1).await.map_err(fail)?.entries.is_empty() => false,
             Some(stored) => {
                 return refuse(format!("holds an unfinished import of {:?}", stored.source));
             }
@@ -67,13 +63,12 @@ impl<'a> Destination<'a> {
             let changes = AttributeChanges { mode: Some(OWNER_PERMISSIONS), ..Default::default() };
             client.setattr(id, changes).await.map_err(fail)?;
         }
-        let marker = Marker { source, version, saved_count: resumed_count.unwrap_or(0) };
-        let destination = Self { client, path, marker, id, resumed_count };
+        let marker = Marker { source, saved_count: 0 };
+        let destination = Self { client, path, marker, id, is_resumed };
         destination.store_checkpoint(0).await.map(|()| destination)
     }
 
     pub async fn store_checkpoint(&self, saved_count: u64) -> Result<(), TransferError> {
-        let saved_count = saved_count.max(self.marker.saved_count);
         let value = serde_json::to_vec(&Marker { saved_count, ..self.marker.clone() });
         let value = value.expect("a marker is valid JSON");
         let result =

@@ -15,7 +15,7 @@ use self::destination::Destination;
 pub(crate) use self::destination::MARKER_XATTR;
 use self::pipeline::Pipeline;
 use crate::listing::Defaults;
-use crate::source::ChunkReceiver;
+use crate::source::{ChunkReceiver, STREAM_NAME, identify_stream};
 use crate::{Entry, Source, TransferError};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,15 +48,16 @@ pub async fn import_tree(
     path: &Path,
     mut report_event: impl FnMut(ImportEvent),
 ) -> Result<ImportProgress, TransferError> {
-    let (name, version, is_tree) = (source.name.clone(), source.get_version(), source.is_tree());
+    let (name, is_tree) = (source.name.clone(), source.is_tree());
     let (caller, time) = (client.caller(), to_file_time(SystemTime::now()));
     let mut chunks = source.spawn_reader(Defaults { uid: caller.uid, gid: caller.gid, time });
     // A source whose start is invalid changes nothing.
     let first_chunk = receive_chunk(&mut chunks).await?;
-    let destination = Destination::open(client, path, name, version, &first_chunk[0]).await?;
+    let name = if name == STREAM_NAME { identify_stream(&first_chunk, time) } else { name };
+    let destination = Destination::open(client, path, name, &first_chunk[0]).await?;
     client.prefetch_ids();
 
-    let mut pipeline = Pipeline::new(client, destination.id, destination.resumed_count, is_tree);
+    let mut pipeline = Pipeline::new(client, destination.id, destination.is_resumed, is_tree);
     pipeline.add_chunk(first_chunk)?;
     let mut timer = tokio::time::interval(CHECKPOINT_INTERVAL);
     timer.reset();
@@ -68,7 +69,7 @@ pub async fn import_tree(
             _ = timer.tick() => {
                 report_event(ImportEvent::Progress(pipeline.progress));
                 if checkpoints.is_empty() {
-                    checkpoints.push(destination.store_checkpoint(pipeline.checkpoint_count));
+                    checkpoints.push(destination.store_checkpoint(pipeline.progress.saved_count));
                 }
             }
             Some(result) = checkpoints.next() => result?,

@@ -44,7 +44,6 @@ enum Directory {
 
 #[derive(Default)]
 struct Chunk {
-    entry_count: u64,
     saved_count: u64,
     unsaved_count: usize,
     held_links: Vec<Entry>,
@@ -71,14 +70,12 @@ enum Completion {
 pub(super) struct Pipeline<'a> {
     client: &'a Client,
     root_id: InodeId,
-    resumed_count: Option<u64>,
+    /// Every entry is then sent again, and the shards report those that exist.
+    is_resumed: bool,
     /// A directory that changes can return a name twice.
     allows_duplicates: bool,
-    read_count: u64,
     /// Hard links to these are omitted too.
     omitted_paths: FxHashSet<Vec<u8>>,
-    /// Whether the destination's state caused an omission, which a repetition must find again.
-    has_conflict: bool,
     directories: FxHashMap<Vec<u8>, Directory>,
     window: VecDeque<Chunk>,
     first_chunk_number: u64,
@@ -89,8 +86,6 @@ pub(super) struct Pipeline<'a> {
     pending_lookup_count: usize,
     requests: FuturesUnordered<LocalBoxFuture<'a, Result<Completion>>>,
     pub progress: ImportProgress,
-    /// The length of the prefix of the source that a repetition need not send.
-    pub checkpoint_count: u64,
     /// Those that are not reported yet.
     pub omissions: Vec<ImportEvent>,
     /// The attributes that the source gives to the destination itself.
@@ -101,18 +96,15 @@ impl<'a> Pipeline<'a> {
     pub fn new(
         client: &'a Client,
         root_id: InodeId,
-        resumed_count: Option<u64>,
+        is_resumed: bool,
         allows_duplicates: bool,
     ) -> Self {
         Self {
             client,
             root_id,
-            resumed_count,
+            is_resumed,
             allows_duplicates,
-            read_count: 0,
             omitted_paths: FxHashSet::default(),
-            has_conflict: false,
-            checkpoint_count: 0,
             omissions: Vec::new(),
             directories: FxHashMap::default(),
             window: VecDeque::new(),
@@ -140,10 +132,9 @@ impl<'a> Pipeline<'a> {
             self.directories.retain(|_, directory| !matches!(directory, Directory::Saved(_)));
         }
         let chunk_number = self.first_chunk_number + self.window.len() as u64;
-        self.window.push_back(Chunk { entry_count: entries.len() as u64, ..Chunk::default() });
+        self.window.push_back(Chunk::default());
         for entry in entries {
             let chunk = self.window.back_mut().expect("the chunk was added");
-            self.read_count += 1;
             let is_directory = entry.is_directory();
             match entry.content {
                 EntryContent::Inode { inode, stripe_count } if entry.path.is_empty() => {
@@ -158,13 +149,6 @@ impl<'a> Pipeline<'a> {
                 }
                 EntryContent::Omission(reason) => self.report_omission(entry.path, reason),
                 EntryContent::Ancestor(_) if self.directories.contains_key(&entry.path) => {}
-                // A saved directory is sent again, because the reply has its id.
-                EntryContent::Inode { .. }
-                    if !is_directory && Some(self.read_count) <= self.resumed_count =>
-                {
-                    self.progress.existing_count += 1;
-                    chunk.saved_count += 1;
-                }
                 EntryContent::HardLink(_) => {
                     chunk.unsaved_count += 1;
                     chunk.held_links.push(entry);
@@ -205,11 +189,8 @@ impl<'a> Pipeline<'a> {
             }
             self.released_chunk_number += 1;
         }
-        while let Some(Chunk { unsaved_count: 0, entry_count, saved_count, .. }) =
-            self.window.front()
-        {
+        while let Some(Chunk { unsaved_count: 0, saved_count, .. }) = self.window.front() {
             self.progress.saved_count += saved_count;
-            self.checkpoint_count += if self.has_conflict { 0 } else { *entry_count };
             self.first_chunk_number += 1;
             self.window.pop_front();
         }
@@ -237,7 +218,6 @@ impl<'a> Pipeline<'a> {
     }
 
     fn omit_unsaved_entry(&mut self, chunk_number: u64, path: Vec<u8>, reason: &str) {
-        self.has_conflict = true;
         self.get_chunk(chunk_number).unsaved_count -= 1;
         self.report_omission(path, reason.to_owned());
     }
@@ -373,9 +353,8 @@ impl<'a> Pipeline<'a> {
             let kind = entry.inode.as_new().map(|inode| inode.attributes.kind);
             if let Some(child) = found {
                 let is_equal = kind.map_or(child.id == entry.inode.id(), |kind| child.kind == kind);
-                let may_exist = self.resumed_count.is_some()
-                    || self.allows_duplicates
-                    || (is_ancestor && is_equal);
+                let may_exist =
+                    self.is_resumed || self.allows_duplicates || (is_ancestor && is_equal);
                 if !may_exist {
                     let message = match is_ancestor {
                         true => "expected a directory, because the listing has entries below it",
@@ -390,9 +369,9 @@ impl<'a> Pipeline<'a> {
                     self.omit_unsaved_entry(chunk_number, path, reason);
                     continue;
                 }
-                self.progress.existing_count += u64::from(self.resumed_count.is_some());
+                self.progress.existing_count += u64::from(self.is_resumed);
             }
-            let is_duplicate = found.is_some() && self.resumed_count.is_none();
+            let is_duplicate = found.is_some() && !self.is_resumed;
             let chunk = self.get_chunk(chunk_number);
             chunk.unsaved_count -= 1;
             chunk.saved_count += u64::from(!is_duplicate);

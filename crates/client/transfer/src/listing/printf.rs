@@ -110,11 +110,6 @@ fn get_pattern(directive: &str) -> Result<&'static str, String> {
 }
 
 impl PrintfFormat {
-    /// Equal for formats that read a listing alike.
-    pub(crate) fn as_pattern(&self) -> &str {
-        self.with_target[0].as_str()
-    }
-
     /// `name` is for errors.
     pub(super) fn read_records(
         &self,
