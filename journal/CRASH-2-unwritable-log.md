@@ -12,4 +12,4 @@ back: a diagnostic line that cannot be written is discarded, and a line of stand
 it has finished its work. A server whose log cannot be opened starts without it.
 
 **Test.** tests/unwritable_output.rs, and in tests/reproducers: store/full-host-log-line-panics-server.py,
-mount/full-host-filesystem-stops-servers.py and mount/unwritable-log-aborts-mount.py.
+ mount/unwritable-log-aborts-mount.py.

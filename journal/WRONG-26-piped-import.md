@@ -12,4 +12,4 @@ after a change, like a file that was rewritten at its path; a corrected listing 
 **Test.** `piped_import_resumes_only_with_the_same_listing` in tests/fs/transfer.rs.
 
 **Cost.** A piped import cannot resume if its first 2,048 entries have changed, or if an earlier release began it. The destination
-must then be emptied.
+must then be removed.

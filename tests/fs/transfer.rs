@@ -234,6 +234,30 @@ fn resumed_import_creates_the_missing_files_below_its_checkpoint() {
     assert_eq!(export_listing(&cluster, "/a"), listing);
 }
 
+/// WRONG-30.
+#[test]
+fn only_one_of_two_concurrent_imports_fills_the_destination() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let sources = ["first", "second"].map(|name| {
+        let path = cluster.path().join(name);
+        fs::write(&path, format_record(name, "file", "644", "")).unwrap();
+        (name, path)
+    });
+    for index in 0..30 {
+        let imports = sources.each_ref().map(|(name, path)| {
+            let mut command = cluster.build_command(&format!("import {} /{index}", path.display()));
+            (*name, command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+        });
+        let finished_names = Vec::from_iter(
+            imports
+                .into_iter()
+                .filter_map(|(name, mut import)| import.wait().unwrap().success().then_some(name)),
+        );
+        assert_eq!(finished_names.len(), 1);
+        assert_eq!(cluster.list_names(&format!("/{index}")), json!(finished_names));
+    }
+}
+
 /// WRONG-26.
 #[test]
 fn piped_import_resumes_only_with_the_same_listing() {

@@ -1,5 +1,4 @@
 # Bug: LOSS-14
-# Expected failure: second import: exit code 0: .* in an earlier attempt
 # Race: the first import must be interrupted after it has stored its progress
 # Seconds: 20
 # Cores: 2

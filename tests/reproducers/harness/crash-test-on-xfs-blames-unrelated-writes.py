@@ -1,5 +1,4 @@
 # Bug: VERDICT-14
-# Expected failure: lost writes: \[\['f1'\], \[
 # Race: two checks must mount their images at the same time
 # Seconds: 25
 # Cores: 2

@@ -1,5 +1,4 @@
 # Bug: LOSS-20
-# Expected failure: the user's file has \d{1,6} of
 # Seconds: 5
 # Cores: 1
 """`disk serve` truncates a user's file to 0 bytes, and reports a power loss that has not happened.

@@ -1,5 +1,4 @@
 # Bug: OTHER-5
-# Expected failure: is_device False, has_image False
 # Seconds: 5
 # Cores: 1
 """`replay --image DEVICE` exits with 0, writes nothing to the block device, and replaces its node with a regular file.

@@ -1,5 +1,4 @@
 # Bug: WRONG-26
-# Expected failure: /target has \d{3,} names
 # Seconds: 5
 # Cores: 1
 """PATH is created or must be empty, and an import keeps owners, modes and sizes.

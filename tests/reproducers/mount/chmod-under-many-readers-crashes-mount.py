@@ -1,5 +1,4 @@
 # Bug: CRASH-3
-# Expected failure: has overflowed its stack
 # Race: several hundred calls must wait at the chmod
 # Seconds: 10
 # Cores: 2

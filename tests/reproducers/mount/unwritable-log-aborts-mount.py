@@ -1,5 +1,4 @@
 # Bug: CRASH-2
-# Expected failure: exit code of the mount -6
 # Seconds: 5
 # Cores: 1
 """A mount whose log cannot be written aborts at its first warning.

@@ -1,5 +1,4 @@
 # Bug: CRASH-2
-# Expected failure: leader changes: \{\d: .*101
 # Seconds: 40
 # Cores: 0.5
 """A full host filesystem stops no process, and the shard serves reads and removals.

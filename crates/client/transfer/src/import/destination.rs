@@ -22,6 +22,13 @@ struct Marker {
     saved_count: u64,
 }
 
+enum Claim {
+    Created,
+    /// By the unfinished import of this source.
+    Held(String),
+    NotEmpty,
+}
+
 pub(super) struct Destination<'a> {
     client: &'a Client,
     path: &'a Path,
@@ -40,40 +47,83 @@ impl<'a> Destination<'a> {
     ) -> Result<Self, TransferError> {
         let fail = |error| TransferError::from_operation(path.display(), error);
         let id = create_root(client, path, first_entry).await.map_err(fail)?;
-        let stored = match client.getxattr(id, MARKER_XATTR).await {
-            Err(Error::Errno(Errno::ENODATA)) => None,
-            result => serde_json::from_slice::<Marker>(&result.map_err(fail)?).ok(),
-        };
-        let refuse = |reason| {
-            Err(TransferError::from_operation(
-                format!("{} {reason}", path.display()),
-                Errno::EEXIST,
-            ))
-        };
-        let is_resumed = match stored {
-            Some(stored) if stored.source == source => true,
-            _ if client.readdir(id, None, 1).await.map_err(fail)?.entries.is_empty() => false,
-            Some(stored) => {
-                return refuse(format!("holds an unfinished import of {:?}", stored.source));
-            }
-            None => return refuse("is not empty, and holds no unfinished import".to_owned()),
-        };
-        // The final group and mode of the directory may be all that protects the entries below it.
-        if first_entry.path.is_empty() {
-            let changes = AttributeChanges { mode: Some(OWNER_PERMISSIONS), ..Default::default() };
-            client.setattr(id, changes).await.map_err(fail)?;
-        }
         let marker = Marker { source, saved_count: 0 };
-        let destination = Self { client, path, marker, id, is_resumed };
+        let mut destination = Self { client, path, marker, id, is_resumed: false };
+        let refuse = |reason: &str| {
+            TransferError::from_operation(format!("{} {reason}", path.display()), Errno::EEXIST)
+        };
+        let has_root = first_entry.path.is_empty();
+        match destination.claim_directory(has_root).await.map_err(fail)? {
+            Claim::Created => {}
+            Claim::NotEmpty => return Err(refuse("is not empty, and holds no unfinished import")),
+            Claim::Held(source) if source == destination.marker.source => {
+                destination.is_resumed = true
+            }
+            // That import may be running, also if it has created nothing yet.
+            Claim::Held(source) => {
+                return Err(refuse(&format!(
+                    "holds an unfinished import of {source:?}; finish it, or remove the directory"
+                )));
+            }
+        }
+        // The final group and mode of the directory may be all that protects the entries below it.
+        if has_root {
+            destination.restrict_mode().await.map_err(fail)?;
+        }
         destination.store_checkpoint(0).await.map(|()| destination)
     }
 
-    pub async fn store_checkpoint(&self, saved_count: u64) -> Result<(), TransferError> {
+    /// Creates the marker exclusively, so that only one source can fill the directory.
+    async fn claim_directory(&self, mut may_change_mode: bool) -> Result<Claim, Error> {
+        let Self { client, id, .. } = *self;
+        let is_empty =
+            async || Ok::<_, Error>(client.readdir(id, None, 1).await?.entries.is_empty());
+        loop {
+            // In this order, the entries of an import that has just begun come with its marker.
+            let was_empty = is_empty().await;
+            match client.getxattr(id, MARKER_XATTR).await {
+                Err(Error::Errno(Errno::ENODATA)) => {}
+                result => {
+                    let value = result?;
+                    return Ok(Claim::Held(serde_json::from_slice::<Marker>(&value).map_or_else(
+                        |_| String::from_utf8_lossy(&value).into_owned(),
+                        |marker| marker.source,
+                    )));
+                }
+            }
+            if !was_empty? {
+                return Ok(Claim::NotEmpty);
+            }
+            match self.write_marker(0, XattrMode::Create).await {
+                Ok(()) => break,
+                Err(Error::Errno(Errno::EEXIST)) => {}
+                Err(Error::Errno(Errno::EACCES)) if std::mem::take(&mut may_change_mode) => {
+                    self.restrict_mode().await?
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        // A whole import may have run since the directory was seen empty.
+        if !is_empty().await? {
+            return client.removexattr(id, MARKER_XATTR).await.map(|_| Claim::NotEmpty);
+        }
+        Ok(Claim::Created)
+    }
+
+    async fn restrict_mode(&self) -> Result<(), Error> {
+        let changes = AttributeChanges { mode: Some(OWNER_PERMISSIONS), ..Default::default() };
+        self.client.setattr(self.id, changes).await.map(drop)
+    }
+
+    async fn write_marker(&self, saved_count: u64, mode: XattrMode) -> Result<(), Error> {
         let value = serde_json::to_vec(&Marker { saved_count, ..self.marker.clone() });
         let value = value.expect("a marker is valid JSON");
-        let result =
-            self.client.setxattr(self.id, MARKER_XATTR, value, XattrMode::CreateOrReplace).await;
-        result.map(drop).map_err(|error| TransferError::from_operation(self.path.display(), error))
+        self.client.setxattr(self.id, MARKER_XATTR, value, mode).await.map(drop)
+    }
+
+    pub async fn store_checkpoint(&self, saved_count: u64) -> Result<(), TransferError> {
+        let result = self.write_marker(saved_count, XattrMode::CreateOrReplace).await;
+        result.map_err(|error| TransferError::from_operation(self.path.display(), error))
     }
 
     /// Gives the directory the attributes of `root`, if the source has one, and removes the marker.
