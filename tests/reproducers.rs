@@ -3,6 +3,8 @@
 mod common;
 #[path = "reproducers/core_sets.rs"]
 mod core_sets;
+#[path = "reproducers/known_issues.rs"]
+mod known_issues;
 #[path = "reproducers/library_clients.rs"]
 mod library_clients;
 #[path = "reproducers/script.rs"]
@@ -104,8 +106,10 @@ fn main() {
     // Most scripts wait for timeouts, so the core sets limit them instead of the thread count.
     arguments.test_threads.get_or_insert(2 * std::thread::available_parallelism().unwrap().get());
     let prints_output = arguments.nocapture;
-    let mut trials =
-        vec![create_check("only_the_expected_symptom_counts", verdict::check_verdicts)];
+    let mut trials = vec![
+        create_check("only_the_expected_symptom_counts", verdict::check_verdicts),
+        create_check("known_issues_are_the_open_bugs", known_issues::check_known_issues),
+    ];
     for script in script::list_scripts() {
         let name = format!("{}::{}", script.bug_id, script.name);
         trials.push(Trial::test(name, move || test_script(script, prints_output)));

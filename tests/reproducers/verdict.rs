@@ -33,7 +33,8 @@ pub fn judge_run(script: &Script, exit_code: Option<i32>, output: &str) -> Verdi
              and its entry in the known issues of README.md",
         ),
         (Some(2), _) => Verdict::Inconclusive("the script did not reach its trigger"),
-        _ => Verdict::Inconclusive("the script raised an exception or timed out"),
+        (_, None) => Verdict::Fail("the script raised an exception or timed out"),
+        (_, Some(_)) => Verdict::Inconclusive("the script raised an exception or timed out"),
     }
 }
 
@@ -51,7 +52,11 @@ pub fn check_verdicts() {
     assert_eq!(judge_exit(open_race, 0, ""), Verdict::MissedRace);
     assert_eq!(judge_exit(open_race, 2, ""), Verdict::MissedRace);
     for header in ["", "# Race: a"] {
-        assert!(matches!(judge_exit(header, 1, "lost"), Verdict::Fail(_)));
+        for verdict in
+            [judge_exit(header, 1, ""), judge_exit(header, 3, ""), judge(header, 137, "")]
+        {
+            assert!(matches!(verdict, Verdict::Fail(_)), "{verdict:?}");
+        }
     }
     for verdict in [
         judge(open, 1, "lost\nTraceback"),

@@ -1,0 +1,33 @@
+//! Checks that the known issues of the README are exactly the bugs with an expected failure, and
+//! those that the journal records as not reproduced.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use crate::script::list_scripts;
+
+pub fn check_known_issues() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let readme = fs::read_to_string(root.join("README.md")).unwrap();
+    let (_, section) = readme.split_once("\n## Known issues\n").expect("the section exists");
+    let lines = section.lines().take_while(|line| !line.starts_with("## "));
+    let mut listed_tests = BTreeSet::new();
+    for row in lines.filter_map(|line| line.strip_prefix("| ")?.strip_suffix(" |")).skip(1) {
+        let (id, _) = row.split_once(" | ").unwrap();
+        let (_, tests) = row.rsplit_once(" | ").unwrap();
+        if let Some(path) = tests.strip_prefix("[Not reproduced](") {
+            let path = path.trim_end_matches(')');
+            assert!(root.join(path).exists(), "the row {id} names the missing file {path}");
+        } else {
+            listed_tests.extend(tests.split(", ").map(|name| format!("{id}::{name}")));
+        }
+    }
+    let scripts = list_scripts().into_iter().filter(|script| script.expected_failure.is_some());
+    let marked_tests =
+        BTreeSet::from_iter(scripts.map(|script| format!("{}::`{}`", script.bug_id, script.name)));
+    let unlisted = Vec::from_iter(marked_tests.difference(&listed_tests));
+    assert!(unlisted.is_empty(), "the known issues of README.md lack {unlisted:?}");
+    let unmarked = Vec::from_iter(listed_tests.difference(&marked_tests));
+    assert!(unmarked.is_empty(), "README.md lists {unmarked:?}, which are no expected failures");
+}

@@ -1,0 +1,50 @@
+# Bug: LOSS-21
+# Expected failure: stat of the saved file: .*ENOENT
+# Race: the replicas must stop before they write their watermarks
+# Seconds: 10
+# Cores: 0.5
+"""Log damage above the watermark counts as a torn write, so two damaged followers of five lose a saved entry.
+
+The leader and two followers save a create and stop. The last frames of both followers' logs become zeros, and the four
+followers start before the leader, whose disk is intact.
+Expected: the shard waits for the leader, and the file exists. With --control no log is damaged.
+"""
+
+import mmap
+
+from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from store_support import LOG_OFFSET, TABLE_OFFSET, Session, print_event, start_cluster
+
+NAME = "marker-of-the-saved-file"
+
+
+def erase_log_tail(path):
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), TABLE_OFFSET) as data:
+        offset = data.find(NAME.encode(), LOG_OFFSET)
+        require(offset > 0, f"the log of {path} does not have the create")
+        data[offset : offset + 65536] = bytes(65536)
+
+
+def main():
+    with start_cluster("--shards 1 --replicas 5 --capacity-gib 1 --allow-faults") as cluster:
+        cluster.run_command("cluster transfer-leader --shard 0 --replica 0")
+        session = Session(cluster)
+        require(session.execute_request("create", path="/early")["ok"], "the first create failed")
+        for index in (3, 4):
+            cluster.inject_fault("kill", index)
+        require(session.execute_request("create", path=f"/{NAME}").get("saved"), "the second create failed")
+        cluster.inject_fault("kill", "all")
+        session.kill_process()
+        for index in [] if IS_CONTROL else (1, 2):
+            erase_log_tail(cluster.get_disk_path(index))
+        for index in range(1, 5):
+            cluster.inject_fault("power-on", index)
+        wait_until(lambda: cluster.get_status()["leader"] is not None, 10, 0.2)
+        cluster.inject_fault("power-on", 0)
+        reply = Session(cluster).execute_request("stat", path=f"/{NAME}")
+        print_event("stat of the saved file:", reply)
+        print(cluster.format_status())
+        return not reply["ok"]
+
+
+run_reproducer(main)

@@ -1,0 +1,25 @@
+"""Seeds of the simulator. A seed changes its meaning with the code, so a script that needs one is a race."""
+
+import pathlib
+
+from harness_support import print_verdict, read_report, run_flushline
+from reproducer import require
+
+
+def run_seed(seed, campaign="", *options):
+    """Returns the report of one seed of the TOML text `campaign`, or of the embedded campaign."""
+    pathlib.Path("campaign.toml").write_text(campaign)
+    campaign_paths = ["campaign.toml"] if campaign else []
+    result = run_flushline("sim", *campaign_paths, "--seed", seed, *options, "--output", f"seed{seed}")
+    require(result.returncode in (0, 1, 3), f"`sim` exited with {result.returncode}: {result.stdout}")
+    report = read_report(f"seed{seed}")
+    print(f"seed {seed}")
+    print_verdict(report)
+    for item in report["requirements"]:
+        if not item["is_met"]:
+            print(f"  missed {item['key']}: required {item['required']}, measured {item['measured']}")
+    return report
+
+
+def has_missed_requirement(report, key_prefix):
+    return any(item["key"].startswith(key_prefix) and not item["is_met"] for item in report["requirements"])
