@@ -13,9 +13,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use flushline_client::{Client, Credentials, FinalSymlink, InodeId, Name, XattrMode};
 use flushline_transfer::{ImportProgress, Source, TransferError, import_tree};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::common::{TestCluster, run_command, wait_until};
+use super::common::{TestCluster, run_command, send_signal, wait_until};
 
 const OWNER_AND_TIMES: &str = r#""uid":7,"gid":8,"atime":"1.000000002","mtime":"-3.000000004""#;
 
@@ -53,7 +54,8 @@ fn store_listing(cluster: &TestCluster, listing: &str) -> String {
 /// Returns the export without the keys that mark its ends, as release 0.2.0 printed it.
 fn export_listing(cluster: &TestCluster, path: &str) -> String {
     let export = cluster.run(&format!("export {path}")).replacen(r#","first":true"#, "", 1);
-    export.strip_suffix(",\"last\":true}\n").unwrap().to_owned() + "}\n"
+    let suffix = format!(",\"count\":{},\"last\":true}}\n", export.lines().count());
+    export.strip_suffix(&suffix).unwrap().to_owned() + "}\n"
 }
 
 fn import_as_user(
@@ -461,4 +463,33 @@ fn import_uses_a_destination_that_appears_after_its_lookup() {
                 .unwrap();
         }
     });
+}
+
+/// LOSS-24. The import's first call waits for the stopped shard, and its reader for room in the queue.
+#[test]
+fn import_reports_the_directory_that_a_renamed_entry_has_left() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let source = cluster.path().join("tree");
+    fs::create_dir_all(source.join("large/deep")).unwrap();
+    File::create(source.join("large/deep/moved")).unwrap();
+    (0..40_000)
+        .for_each(|index| drop(File::create(source.join(format!("large/{index}"))).unwrap()));
+    let pid = cluster.get_replica_status(0, 0)["pid"].as_u64().unwrap();
+    send_signal(pid, Signal::STOP);
+    let mut command = cluster.build_command(&format!("import {} /a", source.display()));
+    let import = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the root is listed", || {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", import.id())).unwrap().flatten();
+        descriptors
+            .flat_map(|entry| fs::read_link(entry.path()))
+            .any(|path| path.ends_with("tree/large"))
+    });
+    fs::rename(source.join("large/deep/moved"), source.join("moved")).unwrap();
+    send_signal(pid, Signal::CONT);
+    let output = import.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(5), "{output:?}");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains(r#""large/deep": it changed"#),
+        "{output:?}"
+    );
 }

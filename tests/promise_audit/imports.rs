@@ -101,6 +101,7 @@ pub fn run_imports(environment: &Environment, mut random: Random) -> Vec<Value> 
 
 pub fn export_destinations(cluster: &TestCluster, mut listing: Vec<Value>) -> Imports {
     listing[0]["first"] = true.into();
+    listing.last_mut().unwrap()["count"] = listing.len().into();
     listing.last_mut().unwrap()["last"] = true.into();
     let export_records = |path| {
         cluster.run(&format!("export {path}")).lines().map(|line| line.parse().unwrap()).collect()

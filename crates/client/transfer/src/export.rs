@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 
 use flushline_client::{Child, Client, Errno, Error, FileKind, FinalSymlink, InodeId, Name};
-use flushline_protocol::{Inode, MAX_PAGE_ENTRIES};
+use flushline_protocol::{DirectoryEntry, Inode, MAX_PAGE_ENTRIES};
 use futures_util::StreamExt;
 use futures_util::future::{LocalBoxFuture, try_join, try_join_all};
 use futures_util::stream::FuturesUnordered;
@@ -158,10 +158,29 @@ async fn read_page(
     let cursor = page.entries.last().filter(|_| !page.is_last).map(|entry| entry.name.clone());
     let _permits = permits.acquire_many(page.entries.len() as u32).await;
     let reads = page.entries.into_iter().map(|entry| async move {
-        let inode = ignore_removal(read_inode(client, entry.child).await)?;
+        let inode = ignore_removal(read_named_inode(client, directory, &entry).await)?;
         Ok::<_, Error>(inode.map(|inode| (entry.name, inode)))
     });
     Ok(Page { entries: try_join_all(reads).await?.into_iter().flatten().collect(), cursor })
+}
+
+/// Follows the name of `entry` if a rename has replaced its inode.
+async fn read_named_inode(
+    client: &Client,
+    directory: InodeId,
+    entry: &DirectoryEntry,
+) -> Result<Box<Inode>, Error> {
+    let mut child = entry.child;
+    loop {
+        match read_inode(client, child).await {
+            Err(Error::Errno(Errno::ENOENT)) => {}
+            result => return result,
+        }
+        let current = client.lookup(directory, entry.name.clone()).await?;
+        if std::mem::replace(&mut child, current).id == current.id {
+            return Err(Errno::ENOENT.into());
+        }
+    }
 }
 
 async fn read_inode(client: &Client, Child { id, kind }: Child) -> Result<Box<Inode>, Error> {
@@ -171,15 +190,17 @@ async fn read_inode(client: &Client, Child { id, kind }: Child) -> Result<Box<In
         inode.symlink_target = client.readlink(id).await?;
     }
     for name in names {
-        let value = ignore_removal(client.getxattr(id, name.clone()).await)?;
-        inode.xattrs.extend(value.map(|value| (name, value)));
+        match client.getxattr(id, name.clone()).await {
+            Err(Error::Errno(Errno::ENODATA)) => {}
+            result => _ = inode.xattrs.insert(name, result?),
+        }
     }
     Ok(inode)
 }
 
 fn ignore_removal<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
-        Err(Error::Errno(Errno::ENOENT | Errno::ENODATA)) => Ok(None),
+        Err(Error::Errno(Errno::ENOENT)) => Ok(None),
         result => result.map(Some),
     }
 }

@@ -1,13 +1,14 @@
 //! What an import does with an inode that the cluster cannot store as it is.
 
 use flushline_protocol::{
-    FileKind, FileTime, Inode, MAX_FILE_BYTES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES,
+    Credentials, FileKind, FileTime, Inode, MAX_FILE_BYTES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES,
     MAX_XATTR_NAME_BYTES,
 };
 
 use crate::{Entry, EntryContent};
 
-const SUPPORTED_XATTR_PREFIXES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
+const USER_PREFIX: &[u8] = b"user.";
+const SUPPORTED_XATTR_PREFIXES: [&[u8]; 3] = [USER_PREFIX, b"trusted.", b"security."];
 
 /// An inode as its source describes it.
 pub(crate) struct SourceInode {
@@ -34,7 +35,10 @@ impl SourceInode {
             });
         inode.xattrs.retain(|name, _| {
             let is_supported = name.len() <= MAX_XATTR_NAME_BYTES
-                && SUPPORTED_XATTR_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+                && !name.contains(&0)
+                && SUPPORTED_XATTR_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+                && (!name.starts_with(USER_PREFIX)
+                    || matches!(inode.attributes.kind, FileKind::File | FileKind::Directory));
             if !is_supported && !skips_unsupported_xattrs {
                 // Without its ACL, the mode may grant more than it did.
                 inode.attributes.mode &= !0o077;
@@ -55,12 +59,58 @@ impl SourceInode {
         if inode.attributes.kind == FileKind::File && inode.attributes.size > MAX_FILE_BYTES {
             reasons.push(format!("the size exceeds {MAX_FILE_BYTES} bytes"));
         }
-        if reasons.is_empty() {
-            return (Some(inode), None);
-        }
-        let is_directory = inode.attributes.kind == FileKind::Directory;
-        reasons.extend(is_directory.then(|| "the rest of the directory is imported".to_owned()));
-        let content = EntryContent::Omission(reasons.join("; "));
-        (is_directory.then_some(inode), Some(Entry { path: path.to_vec(), content }))
+        report_reasons(path, inode, reasons)
     }
+}
+
+/// Like [`SourceInode::apply_limits`], for what only root may give to an inode of `caller`. The inodes
+/// of other users are left to the shard, which refuses them.
+pub(crate) fn apply_caller_limits(
+    entry: Entry,
+    caller: &Credentials,
+    skips_unsupported_xattrs: bool,
+) -> [Option<Entry>; 2] {
+    let (path, mut inode, stripe_count) = match entry {
+        Entry { path, content: EntryContent::Inode { inode, stripe_count } }
+            if caller.uid != 0 && inode.attributes.uid == caller.uid =>
+        {
+            (path, inode, stripe_count)
+        }
+        entry => return [Some(entry), None],
+    };
+    let (gid, mut reasons) = (inode.attributes.gid, Vec::new());
+    if gid != caller.gid && !caller.groups.contains(&gid) {
+        // In another group, the mode may grant more than it did.
+        (inode.attributes.gid, inode.attributes.mode) =
+            (caller.gid, inode.attributes.mode & !0o2077);
+        reasons.push(format!("only root and members of group {gid} can import its entries"));
+    }
+    inode.xattrs.retain(|name, _| {
+        if !name.starts_with(USER_PREFIX) && !skips_unsupported_xattrs {
+            reasons.push(format!(
+                "only root can import the extended attribute {} (see --skip-unsupported-xattrs)",
+                name.escape_ascii()
+            ));
+        }
+        name.starts_with(USER_PREFIX)
+    });
+    let (inode, omission) = report_reasons(&path, inode, reasons);
+    [
+        inode.map(|inode| Entry { path, content: EntryContent::Inode { inode, stripe_count } }),
+        omission,
+    ]
+}
+
+fn report_reasons(
+    path: &[u8],
+    inode: Box<Inode>,
+    mut reasons: Vec<String>,
+) -> (Option<Box<Inode>>, Option<Entry>) {
+    if reasons.is_empty() {
+        return (Some(inode), None);
+    }
+    let is_directory = inode.attributes.kind == FileKind::Directory;
+    reasons.extend(is_directory.then(|| "the rest of the directory is imported".to_owned()));
+    let content = EntryContent::Omission(reasons.join("; "));
+    (is_directory.then_some(inode), Some(Entry { path: path.to_vec(), content }))
 }

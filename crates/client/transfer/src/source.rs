@@ -4,10 +4,11 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use flushline_protocol::{FileTime, codec};
+use flushline_protocol::{Credentials, FileTime, codec};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::limits::apply_caller_limits;
 use crate::listing::order::{EntryOrder, MAX_SORT_MEMORY_BYTES};
 use crate::listing::{Defaults, ListingReader, PrintfFormat, describe_sort_error};
 use crate::tree::TreeReader;
@@ -67,13 +68,19 @@ impl Source {
     }
 
     /// The thread ends after an error, or once the receiver is dropped. An empty chunk marks the end.
-    pub(crate) fn spawn_reader(self, defaults: Defaults) -> ChunkReceiver {
+    pub(crate) fn spawn_reader(self, caller: Credentials, time: FileTime) -> ChunkReceiver {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
         std::thread::spawn(move || {
             let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
+            let Self { input, name, skips_unsupported_xattrs, format } = self;
+            let defaults = Defaults { uid: caller.uid, gid: caller.gid, time };
             let emit = |entry: Entry| {
                 chunk_bytes += count_entry_bytes(&entry);
-                chunk.push(entry);
+                chunk.extend(
+                    apply_caller_limits(entry, &caller, skips_unsupported_xattrs)
+                        .into_iter()
+                        .flatten(),
+                );
                 if chunk.len() < MAX_CHUNK_ENTRIES && chunk_bytes < MAX_CHUNK_BYTES {
                     return Ok(());
                 }
@@ -81,7 +88,6 @@ impl Source {
                 let full = std::mem::replace(&mut chunk, Vec::with_capacity(MAX_CHUNK_ENTRIES));
                 sender.blocking_send(Ok(full)).map_err(|_| io::ErrorKind::BrokenPipe.into())
             };
-            let Self { input, name, skips_unsupported_xattrs, format, .. } = self;
             let result = match input {
                 Input::Tree(ref root) => {
                     TreeReader { root, skips_unsupported_xattrs }.read_entries(emit)

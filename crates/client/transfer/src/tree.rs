@@ -1,7 +1,6 @@
 //! Reads a local directory tree, without following symbolic links. The tree may change meanwhile.
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry as MapEntry;
 use std::ffi::OsStr;
 use std::fs::{self, Metadata};
 use std::io;
@@ -32,6 +31,7 @@ const DIRECTORIES_PER_ROUND: usize = 256;
 const MAX_LINUX_XATTR_BYTES: usize = 1 << 16;
 /// Two files that are created within this time can have the same birth time.
 const MAX_CLOCK_GRANULARITY: Duration = Duration::from_secs(2);
+const MAX_CLOCK_TICK: Duration = Duration::from_millis(10);
 /// They concern the machine or the whole source, so a repetition of the import can succeed.
 const FATAL_ERRORS: [Errno; 7] = [
     Errno::MFILE,
@@ -48,8 +48,9 @@ pub(crate) struct TreeReader<'a> {
     pub skips_unsupported_xattrs: bool,
 }
 
-/// The first path of each inode whose other names have not all been seen, and how many those are.
-pub(crate) struct LinkTracker<K>(FxHashMap<K, (Vec<u8>, u64)>);
+/// The first path of each inode that had several names. None is forgotten, because links can be added
+/// and removed meanwhile, so no link count tells whether another name will follow.
+pub(crate) struct LinkTracker<K>(FxHashMap<K, Vec<u8>>);
 
 impl<K: std::hash::Hash + Eq> LinkTracker<K> {
     pub fn new() -> Self {
@@ -59,18 +60,15 @@ impl<K: std::hash::Hash + Eq> LinkTracker<K> {
     /// Returns the entry for `path`, which is a hard link unless it is the first name of inode `key`.
     pub fn build_entry(&mut self, key: K, path: Vec<u8>, inode: Box<Inode>) -> Entry {
         let Attributes { id, kind, link_count, .. } = inode.attributes;
-        if kind != FileKind::Directory && link_count > 1 {
-            match self.0.entry(key) {
-                MapEntry::Vacant(entry) => {
-                    _ = entry.insert((path.clone(), u64::from(link_count) - 1))
-                }
-                MapEntry::Occupied(mut entry) => {
-                    entry.get_mut().1 -= 1;
-                    let target =
-                        if entry.get().1 == 0 { entry.remove().0 } else { entry.get().0.clone() };
-                    return Entry { path, content: EntryContent::HardLink(target) };
-                }
+        match self.0.get(&key) {
+            // A directory that changes can return a name twice.
+            Some(target) if *target != path => {
+                return Entry { path, content: EntryContent::HardLink(target.clone()) };
             }
+            None if kind != FileKind::Directory && link_count > 1 => {
+                _ = self.0.insert(key, path.clone())
+            }
+            _ => {}
         }
         Entry { path, content: EntryContent::Inode { inode, stripe_count: id.stripe_count() } }
     }
@@ -107,6 +105,11 @@ impl Generation {
             },
         }
     }
+}
+
+fn has_changed_since(metadata: &Metadata, time: SystemTime) -> bool {
+    to_nanoseconds(metadata.ctime(), metadata.ctime_nsec())
+        >= flushline_client::to_file_time(time).0.into()
 }
 
 /// Keeps a directory open, so that its entries are examined in it even if its path changes meanwhile.
@@ -149,6 +152,8 @@ impl TreeReader<'_> {
         )?));
         // Each path with the directory that holds it. The root holds itself, under an empty name.
         let (mut round, start_time) = (vec![(Vec::new(), Arc::clone(&root))], SystemTime::now());
+        // A change from now on must get a later ctime than `start_time`, also from the kernel's coarse clock.
+        std::thread::sleep(MAX_CLOCK_TICK);
         let (mut links, mut directories, mut listing) = (LinkTracker::new(), Vec::new(), None);
         while !round.is_empty() {
             let read_inode = |(path, directory): &(Vec<u8>, Arc<OpenDirectory>)| {
@@ -168,6 +173,18 @@ impl TreeReader<'_> {
                 directories.extend(metadata.is_dir().then(|| path.clone()));
                 let (inode, omission) = inode.apply_limits(&path, self.skips_unsupported_xattrs);
                 let key = (metadata.dev(), metadata.ino(), Generation::new(&metadata, start_time));
+                let may_split = matches!(key.2, Generation::Attributes { .. })
+                    && !metadata.is_dir()
+                    && metadata.nlink() > 1
+                    && has_changed_since(&metadata, start_time);
+                if may_split {
+                    let (parent, name) = split_path(&path);
+                    let reason = format!(
+                        "{} changed during the import, so its hard links may be separate files",
+                        quote_path(name)
+                    );
+                    emit(Entry::from_omission(parent.to_vec(), reason))?;
+                }
                 let entry = inode.map(|inode| links.build_entry(key, path, inode));
                 entry.into_iter().chain(omission).try_for_each(&mut emit)?;
             }
@@ -192,7 +209,15 @@ impl TreeReader<'_> {
                         round.push((path, Arc::clone(&directory)));
                         listing = Some((parent, (directory, names)));
                     }
-                    Ok((None, ..)) => {}
+                    // An entry that a rename hides from the walk has left a directory before its listing ended.
+                    Ok((None, directory, _)) => {
+                        if !fs::metadata(directory.get_proc_path())
+                            .is_ok_and(|metadata| !has_changed_since(&metadata, start_time))
+                        {
+                            let reason = "it changed during the import, so a renamed entry may be missing; the rest of the directory is imported";
+                            emit(Entry::from_omission(parent, reason))?;
+                        }
+                    }
                     Err(error) => emit(build_omission(parent, "cannot list its entries", error)?)?,
                 }
             }

@@ -6,7 +6,7 @@ use flushline_client::{
     AttributeChanges, Attributes, Client, Errno, Error, FinalSymlink, InodeId, Layout, TimeChange,
     XattrMode,
 };
-use flushline_protocol::Inode;
+use flushline_protocol::{Inode, MAX_XATTR_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::{Entry, EntryContent, TransferError};
@@ -134,8 +134,20 @@ impl<'a> Destination<'a> {
                 return client.removexattr(id, MARKER_XATTR).await.map(drop);
             };
             let Attributes { mode, uid, gid, atime, mtime, .. } = root.attributes;
+            let marker_bytes = MARKER_XATTR.len() + client.getxattr(id, MARKER_XATTR).await?.len();
+            let fits_beside_marker = root.count_xattr_bytes() + marker_bytes <= MAX_XATTR_BYTES;
+            let mut deferred_xattrs = Vec::new();
             for (name, value) in root.xattrs.clone() {
-                client.setxattr(id, name, value, XattrMode::CreateOrReplace).await?;
+                match client
+                    .setxattr(id, name.clone(), value.clone(), XattrMode::CreateOrReplace)
+                    .await
+                {
+                    // It may fit once the marker is gone.
+                    Err(Error::Errno(Errno::ENOSPC)) if !fits_beside_marker => {
+                        deferred_xattrs.push((name, value))
+                    }
+                    result => _ = result?,
+                }
             }
             let interim_mode =
                 if client.caller().uid == 0 { mode } else { mode | OWNER_PERMISSIONS };
@@ -149,6 +161,9 @@ impl<'a> Destination<'a> {
             };
             client.setattr(id, changes).await?;
             client.removexattr(id, MARKER_XATTR).await?;
+            for (name, value) in deferred_xattrs {
+                client.setxattr(id, name, value, XattrMode::CreateOrReplace).await?;
+            }
             if mode != interim_mode {
                 client.setattr(id, AttributeChanges { mode: Some(mode), ..changes }).await?;
             }

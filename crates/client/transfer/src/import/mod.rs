@@ -14,7 +14,6 @@ use futures_util::stream::FuturesUnordered;
 use self::destination::Destination;
 pub(crate) use self::destination::MARKER_XATTR;
 use self::pipeline::Pipeline;
-use crate::listing::Defaults;
 use crate::source::{ChunkReceiver, STREAM_NAME, identify_stream};
 use crate::{Entry, Source, TransferError};
 
@@ -49,8 +48,8 @@ pub async fn import_tree(
     mut report_event: impl FnMut(ImportEvent),
 ) -> Result<ImportProgress, TransferError> {
     let (name, is_tree) = (source.name.clone(), source.is_tree());
-    let (caller, time) = (client.caller(), to_file_time(SystemTime::now()));
-    let mut chunks = source.spawn_reader(Defaults { uid: caller.uid, gid: caller.gid, time });
+    let time = to_file_time(SystemTime::now());
+    let mut chunks = source.spawn_reader(client.caller().clone(), time);
     // A source whose start is invalid changes nothing.
     let first_chunk = receive_chunk(&mut chunks).await?;
     let name = if name == STREAM_NAME { identify_stream(&first_chunk, time) } else { name };

@@ -18,8 +18,6 @@ use crate::limits::SourceInode;
 use crate::{Entry, EntryContent, TransferError};
 
 const MAX_RECORD_BYTES: usize = 1 << 20;
-/// Each further line parses the record again.
-const MAX_RECORD_LINES: u64 = 1000;
 
 /// The values of the keys that a record omits.
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,6 +70,9 @@ struct Record {
     /// Promises that the listing has a record with `last`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first: Option<bool>,
+    /// The number of records in the export that this one ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    count: Option<Integer<u64>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last: Option<bool>,
     #[serde(skip)]
@@ -85,11 +86,12 @@ struct Record {
 pub struct ListingWriter<W> {
     output: W,
     pending_record: Option<Record>,
+    written_count: u64,
 }
 
 impl<W: Write> ListingWriter<W> {
     pub fn new(output: W) -> Self {
-        Self { output, pending_record: None }
+        Self { output, pending_record: None, written_count: 0 }
     }
 
     pub fn write_entry(&mut self, entry: Entry) -> io::Result<()> {
@@ -107,7 +109,9 @@ impl<W: Write> ListingWriter<W> {
 
     fn write_pending_record(&mut self, last: Option<bool>) -> io::Result<()> {
         let Some(record) = self.pending_record.take() else { return Ok(()) };
-        serde_json::to_writer(&mut self.output, &Record { last, ..record })?;
+        self.written_count += 1;
+        let count = last.map(|_| Integer(self.written_count));
+        serde_json::to_writer(&mut self.output, &Record { count, last, ..record })?;
         self.output.write_all(b"\n")
     }
 }
@@ -154,74 +158,114 @@ pub(crate) fn describe_sort_error(error: io::Error) -> String {
     format!("cannot sort the listing in {} (TMPDIR): {error}", std::env::temp_dir().display())
 }
 
+/// Checks the keys with which exports mark their extent.
+#[derive(Default)]
+struct ExportCounts {
+    first_count: u64,
+    last_count: u64,
+    record_count: u64,
+    expected_record_count: u64,
+}
+
+impl ExportCounts {
+    fn add_record(&mut self, record: &Record) {
+        self.first_count += u64::from(record.first == Some(true));
+        self.last_count += u64::from(record.last == Some(true));
+        self.record_count += 1;
+        let count = record.count.as_ref().map_or(0, |count| count.0);
+        self.expected_record_count = self.expected_record_count.saturating_add(count);
+    }
+
+    fn check_completeness(self) -> Result<(), String> {
+        let reason = if self.first_count > self.last_count {
+            "no record has the key `last`".to_owned()
+        } else if self.first_count > 0 && self.record_count < self.expected_record_count {
+            format!("it has {} of {} records", self.record_count, self.expected_record_count)
+        } else {
+            return Ok(());
+        };
+        Err(format!(
+            "the export is incomplete, because {reason}; repeat the command with a complete export, or remove \
+            the key `first` if you dropped records on purpose"
+        ))
+    }
+}
+
 fn read_json_records(
     name: &str,
     mut reader: impl BufRead,
     mut emit: impl FnMut(Record) -> Result<(), String>,
 ) -> Result<(), TransferError> {
-    let (mut text, mut first_line, mut unfinished_export_count) = (String::new(), 1, 0);
-    for line in 1.. {
-        let reject =
-            |message: String| TransferError::from_source(format!("{name}:{first_line}"), message);
-        let mut limited = reader.by_ref().take((MAX_RECORD_BYTES + 1 - text.len()) as u64);
-        let is_end = limited.read_line(&mut text).map_err(|error| reject(error.to_string()))? == 0;
-        if text.len() > MAX_RECORD_BYTES || line - first_line >= MAX_RECORD_LINES {
-            return Err(reject(format!(
-                "expected a record of at most {MAX_RECORD_BYTES} bytes and {MAX_RECORD_LINES} lines"
-            )));
-        }
-        let mut remainder = skip_separators(&text);
-        while !remainder.is_empty() {
-            let mut records = serde_json::Deserializer::from_str(remainder).into_iter::<Record>();
-            match records.next().expect("the text is not blank") {
-                Ok(record) => {
-                    unfinished_export_count += i64::from(record.first == Some(true))
-                        - i64::from(record.last == Some(true));
-                    emit(record).map_err(reject)?;
+    // `text` starts after the last record, or at the start of a later line, which is `line`.
+    let (mut text, mut line, mut counts) = (Vec::new(), 1, ExportCounts::default());
+    let reject =
+        |line, message: String| TransferError::from_source(format!("{name}:{line}"), message);
+    let describe_limit = || format!("expected a record of at most {MAX_RECORD_BYTES} bytes");
+    let count_lines = |text: &[u8]| text.iter().filter(|byte| **byte == b'\n').count();
+    loop {
+        let input = reader.fill_buf().map_err(|error| reject(line, error.to_string()))?;
+        let (input_length, is_end) = (input.len(), input.is_empty());
+        text.extend_from_slice(input);
+        reader.consume(input_length);
+        let mut pending = &text[..];
+        loop {
+            let remainder = skip_separators(pending);
+            let separators = &pending[..pending.len() - remainder.len()];
+            line += count_lines(separators);
+            pending = &pending
+                [separators.iter().rposition(|byte| *byte == b'\n').map_or(0, |index| index + 1)..];
+            let mut records = serde_json::Deserializer::from_slice(remainder).into_iter::<Record>();
+            let record = match records.next() {
+                None => break,
+                Some(Ok(record)) => record,
+                // The input may end in a record, or in the start of a comment.
+                Some(Err(error)) if !is_end && (error.is_eof() || remainder == b"/") => break,
+                Some(Err(_)) if !remainder.starts_with(b"{") => {
+                    let message =
+                        "expected a JSON object; for the output of `find -printf`, pass --format";
+                    return Err(reject(line, message.into()));
                 }
-                // jq spreads a record over several lines.
-                Err(error) if error.is_eof() && !is_end => break,
-                Err(_) if !remainder.starts_with('{') => {
-                    return Err(reject(
-                        "expected a JSON object; for the output of `find -printf`, pass --format"
-                            .into(),
-                    ));
-                }
-                Err(error) => return Err(reject(describe_error(&error))),
+                Some(Err(error)) => return Err(reject(line, describe_error(&error))),
+            };
+            let record_text;
+            (record_text, pending) = remainder.split_at(records.byte_offset());
+            if record_text.len() > MAX_RECORD_BYTES {
+                return Err(reject(line, describe_limit()));
             }
-            remainder = skip_separators(&remainder[records.byte_offset()..]);
+            counts.add_record(&record);
+            emit(record).map_err(|message| reject(line, message))?;
+            line += count_lines(record_text);
         }
-        if is_end && unfinished_export_count > 0 {
-            let message = "the export is incomplete, because no record has the key `last`; repeat the command with a \
-                complete export, or remove the key `first` if you dropped records on purpose";
-            return Err(reject(message.into()));
+        if pending.len() > MAX_RECORD_BYTES {
+            return Err(reject(line, describe_limit()));
         } else if is_end {
-            return Ok(());
+            return counts.check_completeness().map_err(|message| reject(line, message));
         }
-        text.drain(..text.len() - remainder.len());
-        if text.is_empty() {
-            first_line = line + 1;
-        }
+        text.drain(..text.len() - pending.len());
     }
-    unreachable!("the input ends before the line number overflows")
 }
 
 /// Skips what may stand between records: space, the punctuation of a JSON array, and a comment.
-fn skip_separators(text: &str) -> &str {
+fn skip_separators(text: &[u8]) -> &[u8] {
     let mut remainder = text;
     loop {
-        remainder = remainder.trim_start_matches([' ', '\t', '\r', '\n', '[', ',', ']']);
-        if !remainder.starts_with('#') && !remainder.starts_with("//") {
+        remainder =
+            &remainder[remainder.iter().take_while(|byte| b" \t\r\n[,]".contains(byte)).count()..];
+        if !remainder.starts_with(b"#") && !remainder.starts_with(b"//") {
             return remainder;
         }
-        remainder = remainder.trim_start_matches(|character| !matches!(character, '\r' | '\n'));
+        remainder =
+            &remainder[remainder.iter().take_while(|byte| !b"\r\n".contains(byte)).count()..];
     }
 }
 
 /// The error's own line number counts from the start of the record.
 fn describe_error(error: &serde_json::Error) -> String {
     let position = format!(" at line {} column ", error.line());
-    error.to_string().replace(&position, " at column ")
+    error
+        .to_string()
+        .replace(&position, " at column ")
+        .replace("unicode code point", "UTF-8 or code point")
 }
 
 impl Record {
@@ -337,7 +381,7 @@ mod tests {
 
     const LISTING: &str = r#"{"path":".","kind":"directory","mode":"1777","uid":1,"gid":2,"atime":"-0.000000001","mtime":"9223372036.854775807","stripes":4,"first":true}
 {"path":"é\n","kind":"file","mode":"644","uid":0,"gid":0,"size":7,"atime":"1.500000000","mtime":"0.000000000","xattrs":[["user.a",[255,0]]]}
-{"path":[255],"kind":"hardlink","target":"é\n","last":true}
+{"path":[255],"kind":"hardlink","target":"é\n","count":3,"last":true}
 "#;
 
     fn rewrite_listing(input: &[u8]) -> Result<String, String> {
@@ -373,6 +417,35 @@ mod tests {
         for length in 0..LISTING.trim_end().len() {
             assert!(rewrite_listing(&LISTING.as_bytes()[..length]).is_err(), "{length} bytes");
         }
+    }
+
+    /// LOSS-24.
+    #[test]
+    fn export_with_a_gap_is_refused_unless_it_lacks_the_key_first() {
+        let lines = Vec::from_iter(LISTING.split_inclusive('\n'));
+        let listing = [lines[0], lines[2]].concat();
+        assert!(rewrite_listing(listing.as_bytes()).unwrap_err().contains("2 of 3 records"));
+        assert!(rewrite_listing(listing.replace(r#","first":true"#, "").as_bytes()).is_ok());
+    }
+
+    /// OTHER-8.
+    #[test]
+    fn records_do_not_depend_on_lines_or_on_the_size_of_reads() {
+        let count_records = |text: &str, capacity| {
+            let (reader, mut count) = (BufReader::with_capacity(capacity, text.as_bytes()), 0);
+            read_json_records("list", reader, |_| {
+                count += 1;
+                Ok(())
+            })
+            .map(|()| count)
+            .unwrap()
+        };
+        let text = format!("// {{a\n# b\n{}", LISTING.replace("\"1.500000000\"", "-1.5e0"));
+        (1..40).for_each(|capacity| assert_eq!(count_records(&text, capacity), 3));
+        let array = format!("[{}]", r#"{"path":"a","kind":"file"},"#.repeat(50_000));
+        assert_eq!(count_records(&array, 1 << 16), 50_000);
+        let tall = format!(r#"{{"path":"a",{}"kind":"file"}}"#, "\n".repeat(5000));
+        assert_eq!(count_records(&tall, 1 << 16), 1);
     }
 
     #[test]

@@ -10,16 +10,15 @@ use super::fields::{Integer, Kind, Mode, Seconds, Text, parse_seconds};
 use super::{InodeNumber, MAX_RECORD_BYTES, Record};
 use crate::TransferError;
 
-const PATH: &str = "(?<path>.*)";
-const SHORTEST_PATH: &str = "(?<path>.*?)";
+const PATH: &str = "(?<path>.*?)";
 const TARGET: &str = "(?<target>.*)";
 
 /// The format string that produced a listing.
 #[derive(Clone, Debug)]
 pub struct PrintfFormat {
-    /// Matches a record whose `%l` is empty.
-    without_target: Regex,
-    /// They give a symlink its longest and its shortest path.
+    /// They match a record whose `%l` is empty. The first prefers a short path and long other fields,
+    /// and the second the reverse, so they agree only if a record has one reading.
+    without_target: [Regex; 2],
     with_target: [Regex; 2],
     terminator: u8,
     terminators_per_record: usize,
@@ -63,16 +62,16 @@ impl FromStr for PrintfFormat {
         {
             return Err("expected a path (%p or %P) and a kind (%y or %M)".into());
         }
-        let compile_pattern = |pattern: &str| {
-            Regex::new(&format!("(?s-u)^{pattern}$"))
-                .map_err(|_| "expected each field at most once")
+        let compile_readings = |pattern: &str| {
+            let [first, second] = ["s", "sU"].map(|flags| {
+                Regex::new(&format!("(?{flags}-u)^{pattern}$"))
+                    .map_err(|_| "expected each field at most once")
+            });
+            Ok::<_, &str>([first?, second?])
         };
         Ok(Self {
-            without_target: compile_pattern(&pattern.replace(TARGET, ""))?,
-            with_target: [
-                compile_pattern(&pattern)?,
-                compile_pattern(&pattern.replace(PATH, SHORTEST_PATH))?,
-            ],
+            without_target: compile_readings(&pattern.replace(TARGET, ""))?,
+            with_target: compile_readings(&pattern)?,
             terminator: terminator as u8,
             terminators_per_record: literals
                 .iter()
@@ -96,11 +95,15 @@ fn get_pattern(directive: &str) -> Result<&'static str, String> {
         "i" => r"(?<inode>\d+)",
         "D" => r"(?<filesystem>\d+)",
         "n" => r"(?<links>\d+)",
-        "A@" | "As" => r"(?<atime>-?\d+(?:\.\d+)?)",
-        "T@" | "Ts" => r"(?<mtime>-?\d+(?:\.\d+)?)",
-        "B@" | "Bs" | "C@" | "Cs" | "b" | "d" | "k" | "Lc" | "Li" | "LP" | "LS" => r"[-.\d]*",
+        // GNU find prints ten decimals, and both readings prefer those.
+        "A@" | "As" => r"(?<atime>-?\d+(?:\.\d{10}|(?:\.\d+)?))",
+        "T@" | "Ts" => r"(?<mtime>-?\d+(?:\.\d{10}|(?:\.\d+)?))",
+        "B@" | "Bs" | "C@" | "Cs" => r"(?:-?\d+(?:\.-?\d{10}|(?:\.\d+)?)|)",
+        "b" | "d" | "k" => r"\d+",
+        "Lc" | "Li" | "LP" | "LS" => r"(?:-?\d+|)",
         "F" | "Lh" | "Lp" => r"[-.\w]*",
-        "LF" | "Lo" => r"(?:\[[^\]]*\]|[:\w])*",
+        "LF" => r"(?:\[[^\]]*\]|\w+:\w+:\w+|)",
+        "Lo" => r"(?:\[[^\]]*\]|[:\w])*",
         _ => {
             return Err(format!(
                 "%{directive} is not supported; expected %p, %P, %y, %M, %m, %U, %G, %s, %A@, %T@, %l, %i, %n or %D"
@@ -165,18 +168,28 @@ impl PrintfFormat {
     /// Returns `None` unless `text` has this format.
     fn parse_record(&self, text: &[u8]) -> Result<Option<Record>, String> {
         let is_symlink = |fields: &Captures| parse_kind(fields) == FileKind::Symlink;
-        if let Some(fields) =
-            self.without_target.captures(text).filter(|fields| !is_symlink(fields))
-        {
-            return build_record(&fields).map(Some);
+        let match_readings = |[first, second]: &[Regex; 2], expects_symlink| {
+            let fields =
+                first.captures(text).filter(|fields| is_symlink(fields) == expects_symlink)?;
+            let other = second.captures(text)?;
+            let is_ambiguous = fields.iter().ne(other.iter());
+            Some((fields, is_ambiguous))
+        };
+        match match_readings(&self.without_target, false) {
+            Some((fields, false)) => return build_record(&fields).map(Some),
+            Some((_, true)) => {
+                return Err(format!(
+                    "\"{}\" has several readings in --format; separate the fields with a character that only the path can contain",
+                    text[..text.len().min(200)].escape_ascii()
+                ));
+            }
+            None => {}
         }
-        let [Some(longest), Some(shortest)] =
-            self.with_target.each_ref().map(|regex| regex.captures(text).filter(is_symlink))
-        else {
+        let Some((fields, is_ambiguous)) = match_readings(&self.with_target, true) else {
             return Ok(None);
         };
-        let mut record = build_record(&shortest)?;
-        if longest["path"] != shortest["path"] {
+        let mut record = build_record(&fields)?;
+        if is_ambiguous {
             record.omission =
                 Some(r"the path or the target contains their delimiter; separate them with \0");
         }
@@ -200,8 +213,8 @@ fn build_record(fields: &Captures) -> Result<Record, String> {
         uid: parse_number(fields, "uid")?.map(Integer),
         gid: parse_number(fields, "gid")?.map(Integer),
         size: parse_number(fields, "size")?.map(Integer),
-        atime: parse_field(fields, "atime", parse_seconds)?.map(Seconds),
-        mtime: parse_field(fields, "mtime", parse_seconds)?.map(Seconds),
+        atime: parse_field(fields, "atime", parse_floored_seconds)?.map(Seconds),
+        mtime: parse_field(fields, "mtime", parse_floored_seconds)?.map(Seconds),
         target: target.map(|target| Text(target.as_bytes().to_vec())),
         inode_number: inode.map(|inode| InodeNumber { filesystem, inode }),
         omission: match kind {
@@ -210,6 +223,12 @@ fn build_record(fields: &Captures) -> Result<Record, String> {
         },
         ..Record::default()
     })
+}
+
+/// `find` prints the seconds rounded down, and then a positive fraction: -1.75 is `-2.25`.
+fn parse_floored_seconds(text: &str) -> Option<i128> {
+    let (seconds, fraction) = text.split_once('.').unwrap_or((text, ""));
+    Some(parse_seconds(seconds)? + parse_seconds(&format!("0.{fraction}"))?)
 }
 
 fn parse_number<T: FromStr>(fields: &Captures, key: &str) -> Result<Option<T>, String> {
@@ -246,4 +265,46 @@ fn parse_symbolic_mode(letters: &[u8]) -> u16 {
             + u16::from(b"sStT".contains(letter)) * (0o4000 >> (index / 3))
     };
     (0u16..).zip(letters).map(get_bits).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_line(format: &str, line: &str) -> Result<Record, String> {
+        format.parse::<PrintfFormat>()?.parse_record(line.as_bytes()).map(Option::unwrap)
+    }
+
+    /// WRONG-12.
+    #[test]
+    fn no_field_takes_a_part_of_the_path() {
+        for (format, line, expected_path) in [
+            ("%y-%k-%P", "f-4-2020-01-01.nc", "2020-01-01.nc"),
+            ("%y.%C@.%P", "f.17.5000000000.2020.nc", "2020.nc"),
+            ("%y.%T@.%P", "f.17.5000000000.2020.nc", "2020.nc"),
+            ("%y:%LF:%P", "f:0x1:0x2:0x0:a:b", "a:b"),
+            ("%P %y %s", "a f 1 f 2", "a f 1"),
+        ] {
+            assert_eq!(
+                parse_line(format, line).unwrap().path.0,
+                expected_path.as_bytes(),
+                "{format}"
+            );
+        }
+        for (format, line) in
+            [("%y-%F-%P", "f-ext4-a-b"), ("%y%s%P", "f12020"), ("%y.%T@.%P", "f.17.2020.nc")]
+        {
+            assert!(
+                parse_line(format, line).is_err_and(|error| error.contains("several readings")),
+                "{format}"
+            );
+        }
+    }
+
+    /// WRONG-12.
+    #[test]
+    fn fraction_of_a_time_before_1970_is_positive() {
+        let record = parse_line("%y %T@ %P", "f -2.2500000000 a").unwrap();
+        assert_eq!(record.mtime.unwrap().0, -1_750_000_000);
+    }
 }

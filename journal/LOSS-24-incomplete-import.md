@@ -1,0 +1,16 @@
+# LOSS-24: an incomplete import exited with 0
+
+**Found.** A reader of the journal and the documents. Both cases were then reproduced: an export without a middle line imported
+with exit code 0, and so did a tree in which a file moved from a directory that was not listed yet into one that was.
+
+**Cause.** An export marked only its two ends. The walk of a tree did not notice a rename.
+
+**Fix.** The last record of an export has the number of records. A rename that hides an entry changes its old directory before
+that one's listing ends, so the import reports each directory whose ctime is after its start. It also reports a changed file with
+several names whose birth time cannot identify it. A walk cannot find the moved entry itself without a snapshot of the source.
+
+**Test.** `export_with_a_gap_is_refused_unless_it_lacks_the_key_first` in crates/client/transfer/src/listing/mod.rs, and
+`import_reports_the_directory_that_a_renamed_entry_has_left` in tests/fs/transfer.rs.
+
+**Cost.** An import of a tree in which any directory changes before it is listed exits with 5. Earlier releases refuse the key
+`count`.
