@@ -1,5 +1,4 @@
 # Bug: WRONG-31
-# Expected failure: a and z are separate files in the copy: True
 # Seconds: 5
 # Cores: 1
 """A link that is added during an export splits two old, untouched hard links into separate files.

@@ -1,5 +1,4 @@
 # Bug: LOSS-24
-# Expected failure: ^exit code 0, and 90 of 100 files
 # Seconds: 5
 # Cores: 1
 """An export that has lost records in its middle imports as a success.

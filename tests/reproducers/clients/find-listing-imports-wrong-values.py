@@ -1,5 +1,4 @@
 # Bug: WRONG-12
-# Expected failure: imported (\['01\.nc'\]|-2250000000 ns)
 # Seconds: 5
 # Cores: 1
 """`import --format` succeeds with a wrong name or a wrong time.

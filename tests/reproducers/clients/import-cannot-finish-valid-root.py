@@ -1,5 +1,4 @@
 # Bug: OTHER-8
-# Expected failure: import: exit code 1 .*ENOSPC
 # Seconds: 5
 # Cores: 1
 """An export of a valid directory cannot be imported, however often the command is repeated.

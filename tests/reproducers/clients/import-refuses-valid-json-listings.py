@@ -1,5 +1,4 @@
 # Bug: OTHER-8
-# Expected failure: exit code 2 .*expected a record of at most
 # Seconds: 5
 # Cores: 1
 """`import` refuses listings in documented forms, although every record is far below 1 MiB.

@@ -1,5 +1,4 @@
 # Bug: OTHER-8
-# Expected failure: exit code 1, .*only root can import
 # Seconds: 5
 # Cores: 1
 """An import by an ordinary user can never finish if one of the user's own files has another group or an SELinux label.
