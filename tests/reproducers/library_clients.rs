@@ -16,6 +16,7 @@ pub async fn run_client(arguments: &[String]) {
     let client = Client::connect(cluster_directory).unwrap();
     match name.as_str() {
         "drop_creates" => drop_creates(&client, arguments[0] == "id").await,
+        "drop_sessions" => drop_sessions(&client, arguments[0] == "keep").await,
         "create_on_request" => create_on_request(&client).await,
         "import_large_files" => import_large_files(&client, arguments[0].parse().unwrap()).await,
         _ => panic!("unknown function {name}"),
@@ -35,6 +36,19 @@ async fn drop_creates(client: &Client, is_by_id: bool) {
         } else {
             poll_once(client.create_file(format!("/s0/f{index}"), 0o644));
         }
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    client.fsync().await.unwrap();
+}
+
+/// Starts ten creates in `/s0`, each in a session that is dropped with its future unless it is kept.
+async fn drop_sessions(client: &Client, keeps_sessions: bool) {
+    let directory = client.resolve_path("/s0", FinalSymlink::Follow).await.unwrap().id;
+    let mut kept_sessions = Vec::new();
+    for index in 0..10 {
+        let session = client.open_session();
+        poll_once(session.create(directory, Name::new(format!("f{index}")).unwrap(), 0o644));
+        kept_sessions.extend(keeps_sessions.then_some(session));
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
     client.fsync().await.unwrap();

@@ -1,6 +1,8 @@
 """Seeds of the simulator. A seed changes its meaning with the code, so a script that needs one is a race."""
 
 import pathlib
+import shutil
+import tempfile
 
 from harness_support import print_verdict, read_report, run_flushline
 from reproducer import require
@@ -10,9 +12,11 @@ def run_seed(seed, campaign="", *options):
     """Returns the report of one seed of the TOML text `campaign`, or of the embedded campaign."""
     pathlib.Path("campaign.toml").write_text(campaign)
     campaign_paths = ["campaign.toml"] if campaign else []
-    result = run_flushline("sim", *campaign_paths, "--seed", seed, *options, "--output", f"seed{seed}")
+    output_directory = tempfile.mkdtemp()
+    result = run_flushline("sim", *campaign_paths, "--seed", seed, *options, "--output", output_directory)
     require(result.returncode in (0, 1, 3), f"`sim` exited with {result.returncode}: {result.stdout}")
-    report = read_report(f"seed{seed}")
+    report = read_report(output_directory)
+    shutil.rmtree(output_directory)
     print(f"seed {seed}")
     print_verdict(report)
     for item in report["requirements"]:
