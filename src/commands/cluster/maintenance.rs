@@ -141,16 +141,20 @@ impl Command {
 }
 
 fn resume_shards(operator: &Operator, accepts_data_loss: bool) -> anyhow::Result<String> {
+    if accepts_data_loss {
+        operator.reopen_disks_of_stopped_shards()?;
+    }
     let shards = operator.list_stopped_shards()?;
     shards.iter().for_each(|shard| println!("{shard}"));
     if !shards.is_empty() && !accepts_data_loss {
         return Err(reject_input("nothing was changed; pass --accept-data-loss to resume"));
     }
     let (resumable, blocked): (Vec<_>, _) = shards.iter().partition(|shard| shard.can_resume());
-    for shard in resumable {
-        println!("{} leads", operator.resume_shard(shard)?);
+    for leader in operator.resume_shards(&resumable)? {
+        println!("{leader} leads");
     }
     anyhow::ensure!(blocked.is_empty(), "{} shards remain stopped", blocked.len());
+    operator.wait_for_all_shards()?;
     Ok("every shard has a leader".into())
 }
 

@@ -44,6 +44,10 @@ fn describe_unavailable_shard(ShardReport { shard, replicas, .. }: &ShardReport)
     let mut text = format!("shard {shard} has no serving leader");
     if 2 * replicas.iter().filter(lacks_data).count() > replicas.len() {
         text += ", and most of its disks are blank, old, damaged or foreign (see `cluster resume`)";
+    } else if 2 * replicas.iter().filter(|replica| replica.role.is_some()).count() > replicas.len()
+        && replicas.iter().all(|replica| replica.rollback.is_none())
+    {
+        text += ", although most of its members run (if that lasts, see `cluster resume`)";
     }
     text
 }

@@ -1,5 +1,4 @@
 # Bug: HANG-6
-# Expected failure: ^error: /file: EAGAIN
 # Seconds: 40
 # Cores: 0.5
 """Replica 2 is partitioned until it is excluded. Replica 0 then fails permanently, and the partition ends. A majority

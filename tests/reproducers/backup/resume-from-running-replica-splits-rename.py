@@ -1,5 +1,4 @@
 # Bug: LOSS-7
-# Expected failure: ^new path: .*ENOENT
 # Seconds: 20
 # Cores: 1
 """Shard 1 loses two disks, and `cluster resume` continues from the third replica, which lagged but never restarted.

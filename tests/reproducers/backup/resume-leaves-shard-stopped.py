@@ -1,5 +1,4 @@
 # Bug: HANG-8
-# Expected failure: ^error: /a/file: EAGAIN
 # Seconds: 35
 # Cores: 0.5
 """Shard 1 loses two disks while the cluster is down. The third disk lacks the last operations, because its replica was

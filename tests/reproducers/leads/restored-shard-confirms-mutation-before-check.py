@@ -1,5 +1,4 @@
 # Bug: LOSS-28
-# Expected failure: \('user\.pending-\d', 'ENODATA'\)
 # Race: a request must arrive before the other shard's answer
 # Seconds: 15
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: LOSS-27
-# Expected failure: ^error: /saved: ENOENT
 # Seconds: 20
 # Cores: 0.5
 """`cluster resume` continues from the most advanced replica.

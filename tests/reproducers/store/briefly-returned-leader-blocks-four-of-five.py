@@ -1,5 +1,4 @@
 # Bug: HANG-10
-# Expected failure: timeout of 45 s: \{'ok': False
 # Race: the leader must have an unsaved entry when it stops
 # Seconds: 50
 # Cores: 0.5

@@ -1,5 +1,4 @@
 # Bug: HANG-9
-# Expected failure: stat of an intact file: \{'ok': False
 # Seconds: 75
 # Cores: 0.5
 """One block without a good copy blocks only the requests that need it, and can be given up.

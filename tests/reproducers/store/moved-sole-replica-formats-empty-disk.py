@@ -1,5 +1,4 @@
 # Bug: OTHER-6
-# Expected failure: the empty disk was formatted: True
 # Seconds: 10
 # Cores: 0.5
 """A sole replica whose disk is empty exits and leaves the disk as it is.

@@ -1,5 +1,4 @@
 # Bug: LOSS-9
-# Expected failure: /f1 and /f50: \[None, 'E
 # Seconds: 45
 # Cores: 0.5
 """A damaged block is repaired if it has one good copy within the leader's retained log, also in a new era.

@@ -1,5 +1,4 @@
 # Bug: WRONG-6
-# Expected failure: saved file: .*ENOENT
 # Race: a request must arrive before the other shard's answer
 # Seconds: 15
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: LOSS-23
-# Expected failure: the saved attribute: .*ENODATA
 # Seconds: 10
 # Cores: 0.5
 """A shard that is restored from an older copy serves, if it had no grant and no cross-shard operation after the copy.

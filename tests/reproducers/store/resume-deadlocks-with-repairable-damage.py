@@ -1,5 +1,4 @@
 # Bug: LOSS-9
-# Expected failure: on the damaged file: \['E
 # Seconds: 60
 # Cores: 0.5
 """After `cluster resume`, a damaged block is repaired from a good copy that is within the retained log.

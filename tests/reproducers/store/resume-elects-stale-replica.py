@@ -1,5 +1,4 @@
 # Bug: LOSS-8
-# Expected failure: \] 0 of 2500 saved files exist
 # Race: the pause must come before replica 0 answers
 # Seconds: 25
 # Cores: 1
@@ -7,9 +6,8 @@
 
 Replicas 3 and 4 of five are cut off and excluded, and 0, 1 and 2 save 2,500 files. Replica 1 restarts on an old
 disk. While it receives its snapshot, 0 and 2 lose power, and only 0 returns, with all data. `cluster resume`
-restarts 0 and 1 with the override. If the start of 0 takes 250 ms longer than that of 1, here because of a pause of
-1 s, 1 joins without its answer and forms a quorum with 3 and 4. The new era then erases the history of 0. With
---control replica 0 does not pause.
+forces 0 and 1, and 0 pauses for 1 s at that moment. Replica 1 joins without its answer, and must not form a quorum with
+3 and 4, whose era would erase the history of 0. With --control replica 0 does not pause.
 """
 
 import threading
@@ -21,8 +19,12 @@ from store_support import Session, create_files, print_event, start_cluster
 FILE_COUNT = 2500
 
 
+def count_starts(cluster):
+    return sum(map(cluster.read_log(0).count, ["server started", "overrides the restart rule"]))
+
+
 def delay_next_start(cluster, start_count):
-    if wait_until(lambda: cluster.read_log(0).count("server started") > start_count, 10, 0.002):
+    if wait_until(lambda: count_starts(cluster) > start_count, 10, 0.002):
         cluster.inject_fault("pause", 0)
         time.sleep(1)
         cluster.inject_fault("resume", 0)
@@ -61,9 +63,7 @@ def main():
         require(cluster.get_status()["leader"] is None, "the shard did not stop")
 
         if not IS_CONTROL:
-            threading.Thread(
-                target=delay_next_start, args=(cluster, cluster.read_log(0).count("server started"))
-            ).start()
+            threading.Thread(target=delay_next_start, args=(cluster, count_starts(cluster))).start()
         result = cluster.run_command("cluster resume --accept-data-loss --timeout 30", False)
         print_event("cluster resume exited with", result.returncode, result.stdout, result.stderr)
         time.sleep(5)

@@ -1,5 +1,4 @@
 # Bug: HANG-7
-# Expected failure: create with a timeout of 30 s: \{'ok': False
 # Race: the snapshot must not fit, which depends on the progress of compaction
 # Seconds: 100
 # Cores: 2

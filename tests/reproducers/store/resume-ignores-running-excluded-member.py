@@ -1,5 +1,4 @@
 # Bug: HANG-6
-# Expected failure: \] stat: \{'ok': False
 # Seconds: 55
 # Cores: 0.5
 """`cluster resume` and `force-start` let an excluded member count again, given a running majority.

@@ -61,6 +61,17 @@ pub enum AdminRequest {
     Salvage(crate::SalvageRequest),
     /// For the serving leader. `Done` means that all corrections are saved.
     Correct(crate::CorrectionBatch),
+    /// Exempts the running replica from the restart rule once. `Done` does not wait for a leader.
+    ForceStart(ForcedStart),
+}
+
+/// The parameters that all replicas of one resumption share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForcedStart {
+    /// Above the era of every running replica.
+    pub era: crate::Era,
+    /// The end of the most advanced running log. The replica supports no candidate behind it.
+    pub min_position: LogPosition,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,6 +191,10 @@ pub struct LogStatus {
     pub followers: Vec<FollowerStatus>,
     /// This replica is much slower than a peer, or has recently handed over for its health.
     pub is_unfit_to_lead: bool,
+    /// False while the disk is being recovered, and if it is damaged, unreadable or foreign.
+    pub is_disk_open: bool,
+    /// Whether the disk is open and has entries or bulk-loaded records.
+    pub has_data: bool,
 }
 
 /// What a leader knows about another member.

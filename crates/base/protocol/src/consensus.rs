@@ -69,9 +69,11 @@ pub enum ConsensusMessage {
         nonce: Nonce,
     },
     RestartResponse(RestartResponse),
-    /// Rejects an append: the sender has no data, so it lacks the records that precede the log.
+    /// Rejects an append: the sender has no data, or its history may not be that of the leader.
     SnapshotRequest {
         term: Term,
+        /// False if an append with `is_repairing` might still continue the sender's log.
+        is_final: bool,
     },
     SnapshotChunk(SnapshotChunk),
     /// The sender needs the chunks from `next_index`, or none. It asserts nothing about the disk.
@@ -123,6 +125,8 @@ pub struct Append {
     pub entries: Vec<ReplicatedEntry>,
     pub frontier: Lsn,
     pub read_round: ReadRound,
+    /// The leader has damage, of which the receiver may hold the last good copy.
+    pub is_repairing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -64,7 +64,8 @@ pub enum TransactionMessage {
     },
     /// From a shard that has restarted as a whole.
     QueryKnownLsn,
-    /// The sender has saved an id grant at this LSN. Answered with `KnownLsn` once that is stored.
+    /// The sender has saved an id grant, or the first mutation of its term, at this LSN. Answered with
+    /// `KnownLsn` once that is stored.
     GrantSaved(Lsn),
     /// The last saved LSN of the receiver that the sender has seen.
     KnownLsn(Lsn),

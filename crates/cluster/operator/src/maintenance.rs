@@ -80,24 +80,6 @@ impl Operator<'_> {
         self.transfer_leadership(leader)
     }
 
-    /// Makes a replica that waits for absent peers join without them. Returns the leader.
-    pub fn force_start(&self, replica: ReplicaId) -> Result<ReplicaId, AgentError> {
-        let statuses = fetch_statuses(self.deployment, [replica].into_iter())?;
-        let role = statuses.get(&replica).map(|status| status.log.role);
-        if !matches!(role, Some(Role::Restarting | Role::Learner)) {
-            return Err(AgentError::InvalidRequest(format!(
-                "{replica} is not waiting for its peers"
-            )));
-        }
-        self.deployment.restart_server(replica, RestartMode::OverrideRestartRule)?;
-        self.wait_until(replica.shard, &format!("{replica} to join a leader"), |statuses| {
-            let has_joined =
-                matches!(statuses.get(&replica)?.log.role, Role::Follower | Role::Leader);
-            find_leader(statuses, replica.shard)
-                .filter(|leader| has_joined && statuses[leader].is_serving)
-        })
-    }
-
     /// Makes `shard` serve again although it has lost saved entries.
     pub fn accept_rollback(&self, shard: ShardId) -> Result<(), AgentError> {
         self.check_shard(shard)?;

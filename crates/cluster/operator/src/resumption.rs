@@ -1,10 +1,17 @@
 //! Resumes the shards that no safe rule can restart.
+//!
+//! `cluster resume` and `cluster force-start` differ only in the members that they force. Each forced
+//! member gets the same era, and the end of the most advanced running log as a floor for its votes. The
+//! result therefore depends on neither the order nor the timing of the requests.
 
 use std::cmp::Reverse;
 use std::fmt;
+use std::time::UNIX_EPOCH;
 
 use flushline_agent::{AgentError, RestartMode};
-use flushline_protocol::{LogPosition, ReplicaId, Role, ShardId};
+use flushline_protocol::{
+    AdminRequest, Era, ForcedStart, LogPosition, LogStatus, ReplicaId, Role, ShardId,
+};
 
 use crate::Operator;
 use crate::status::{Statuses, fetch_statuses, find_latest_membership, find_leader};
@@ -13,48 +20,87 @@ use crate::status::{Statuses, fetch_statuses, find_latest_membership, find_leade
 pub struct StoppedShard {
     shard: ShardId,
     quorum_size: usize,
+    /// The latest era of any member that answers.
+    era: Era,
     /// The members that can vote once forced, the most advanced first.
-    present: Vec<PresentMember>,
+    present: Vec<(ReplicaId, DiskState)>,
     absent: Vec<ReplicaId>,
 }
 
-struct PresentMember {
-    replica: ReplicaId,
-    position: LogPosition,
-    is_waiting: bool,
+/// Ordered from the least useful disk for a resumption to the most advanced.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum DiskState {
+    /// It may hold saved entries, and a forced start erases it.
+    Unreadable,
+    Recovering,
+    Empty,
+    Flushed(LogPosition),
+}
+
+impl DiskState {
+    fn from_status(log: &LogStatus) -> Self {
+        match log.role {
+            Role::Recovering => Self::Recovering,
+            _ if !log.is_disk_open => Self::Unreadable,
+            _ if !log.has_data => Self::Empty,
+            _ => Self::Flushed(log.flushed_position),
+        }
+    }
 }
 
 impl StoppedShard {
     pub fn can_resume(&self) -> bool {
-        self.present.len() >= self.quorum_size && self.count_copies() > 0
+        self.present.len() >= self.quorum_size && self.iter_positions().next().is_some()
     }
 
-    fn count_copies(&self) -> usize {
-        self.present.iter().filter(|member| member.position != LogPosition::default()).count()
+    /// Yields the end of each log with data, the most advanced first.
+    fn iter_positions(&self) -> impl Iterator<Item = LogPosition> {
+        self.present.iter().filter_map(|(_, disk)| match disk {
+            DiskState::Flushed(position) => Some(*position),
+            _ => None,
+        })
+    }
+
+    /// Omits the unreadable disks that a quorum does not need. Those stay untouched until a quorum has
+    /// verified its copies.
+    fn list_forced_members(&self) -> impl Iterator<Item = ReplicaId> {
+        let members = self.present.iter().enumerate();
+        members
+            .filter(|(index, (_, disk))| {
+                *index < self.quorum_size || *disk != DiskState::Unreadable
+            })
+            .map(|(_, (replica, _))| *replica)
+    }
+
+    /// The clock orders two resumptions even if no running member has seen the earlier one.
+    fn build_forced_start(&self) -> ForcedStart {
+        let clock_era = Era(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+        ForcedStart {
+            era: clock_era.max(Era(self.era.0 + 1)),
+            min_position: self.iter_positions().next().unwrap_or_default(),
+        }
     }
 }
 
 impl fmt::Display for StoppedShard {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let present = self.present.iter().map(|PresentMember { replica, position, .. }| {
-            if *position == LogPosition::default() {
-                format!("{replica} has no data")
-            } else {
-                format!("{replica} has flushed {position}")
-            }
+        let present = self.present.iter().map(|(replica, disk)| match disk {
+            DiskState::Unreadable => format!("{replica} has a disk that does not open"),
+            DiskState::Recovering => format!("{replica} is still opening its disk"),
+            DiskState::Empty => format!("{replica} has no data"),
+            DiskState::Flushed(position) => format!("{replica} has flushed {position}"),
         });
         let members =
             present.chain(self.absent.iter().map(|replica| format!("{replica} is absent")));
         write!(formatter, "shard {}: {}. ", self.shard, Vec::from_iter(members).join(", "))?;
-        if !self.can_resume() {
+        let Some(position) = self.iter_positions().next().filter(|_| self.can_resume()) else {
             let quorum_size = self.quorum_size;
             return write!(
                 formatter,
                 "It cannot resume until {quorum_size} members run and one has data."
             );
-        }
-        let position = self.present[0].position;
-        if self.count_copies() >= self.quorum_size {
+        };
+        if self.iter_positions().count() >= self.quorum_size {
             write!(
                 formatter,
                 "Operations saved after {position} exist only if one of these disks is an old copy, and are then lost."
@@ -65,51 +111,145 @@ impl fmt::Display for StoppedShard {
     }
 }
 
+/// Whether `shard` has no leader, or one that has committed nothing and sends no snapshot. Damage
+/// on the leader suspends a snapshot that a member has begun to install.
+fn is_stopped(statuses: &Statuses, shard: ShardId) -> bool {
+    find_leader(statuses, shard).is_none_or(|leader| {
+        let mut members = statuses.iter().filter(|(replica, _)| replica.shard == shard);
+        let log = &statuses[&leader].log;
+        log.frontier.term < log.term
+            && (log.integrity.damaged_count > 0
+                || members.all(|(_, status)| status.log.installed_chunk_count == 0))
+    })
+}
+
 impl Operator<'_> {
     pub fn list_stopped_shards(&self) -> Result<Vec<StoppedShard>, AgentError> {
         let topology = &self.deployment.get_state().topology;
         let statuses = fetch_statuses(self.deployment, topology.list_replicas().map(|(id, _)| id))?;
-        let is_stopped = |&shard: &ShardId| find_leader(&statuses, shard).is_none();
-        let shards = topology.config().list_shards().filter(is_stopped);
+        let shards = topology.config().list_shards().filter(|&shard| is_stopped(&statuses, shard));
         Ok(shards.map(|shard| self.describe_shard(shard, &statuses)).collect())
     }
 
-    /// Forces no more than a quorum. The vote of the most advanced member is then needed, so the new
-    /// leader has everything that any present member has.
-    pub fn resume_shard(&self, stopped: &StoppedShard) -> Result<ReplicaId, AgentError> {
-        for member in
-            stopped.present[..stopped.quorum_size].iter().filter(|member| member.is_waiting)
-        {
-            self.deployment.restart_server(member.replica, RestartMode::OverrideRestartRule)?;
+    /// Must precede the [`Self::list_stopped_shards`] whose result is resumed.
+    pub fn reopen_disks_of_stopped_shards(&self) -> Result<(), AgentError> {
+        let shards = self.list_stopped_shards()?;
+        shards.iter().try_for_each(|stopped| self.reopen_disks(stopped.shard).map(drop))
+    }
+
+    /// Restarts the members whose disks did not open, because a read error may have been transient.
+    /// Returns the state of `shard` once no member is still opening its disk.
+    fn reopen_disks(&self, shard: ShardId) -> Result<StoppedShard, AgentError> {
+        let mut awaited = Vec::new();
+        for (replica, status) in fetch_statuses(self.deployment, self.list_replicas(shard))? {
+            if !status.log.is_disk_open && matches!(status.log.role, Role::Learner | Role::Foreign)
+            {
+                self.deployment.restart_server(replica, RestartMode::KeepDisk)?;
+                awaited.push(replica);
+            }
         }
-        self.wait_until(stopped.shard, "a serving leader", |statuses| {
-            find_leader(statuses, stopped.shard).filter(|leader| statuses[leader].is_serving)
+        self.wait_until(shard, "the running replicas to open their disks", |statuses| {
+            let is_finished = awaited.iter().all(|replica| statuses.contains_key(replica))
+                && statuses.values().all(|status| status.log.role != Role::Recovering);
+            is_finished.then(|| self.describe_shard(shard, statuses))
+        })
+    }
+
+    /// Returns the new leaders. It forces all `shards` before it waits for one, so that their rollback
+    /// checks reach each other.
+    pub fn resume_shards(&self, shards: &[&StoppedShard]) -> Result<Vec<ReplicaId>, AgentError> {
+        let mut eras = Vec::new();
+        for stopped in shards {
+            eras.push((stopped.shard, self.force_members(stopped, stopped.list_forced_members())?));
+        }
+        eras.into_iter()
+            .map(|(shard, era)| self.wait_for_resumption(shard, era, |_| true))
+            .collect()
+    }
+
+    /// Makes a replica that waits for absent peers join without them. Returns the leader.
+    pub fn force_start(&self, replica: ReplicaId) -> Result<ReplicaId, AgentError> {
+        self.deployment.check_replica(replica)?;
+        let statuses = fetch_statuses(self.deployment, self.list_replicas(replica.shard))?;
+        let is_waiting = statuses.get(&replica).is_some_and(|status| match status.log.role {
+            Role::Restarting | Role::Learner => true,
+            Role::Recovering | Role::Foreign | Role::Removed => false,
+            _ => is_stopped(&statuses, replica.shard),
+        });
+        if !is_waiting {
+            let message = format!("{replica} is not waiting for its peers");
+            return Err(AgentError::InvalidRequest(message));
+        }
+        let era = self.force_members(&self.reopen_disks(replica.shard)?, [replica].into_iter())?;
+        self.wait_for_resumption(replica.shard, era, |statuses| {
+            let role = statuses.get(&replica).map(|status| status.log.role);
+            matches!(role, Some(Role::Follower | Role::Leader))
+        })
+    }
+
+    /// Returns once every shard serves. Fails at once for a shard that needs `accept-rollback`.
+    pub fn wait_for_all_shards(&self) -> Result<(), AgentError> {
+        self.deployment.get_state().topology.config().list_shards().try_for_each(|shard| {
+            self.wait_until(shard, "a serving leader", |statuses| {
+                let status = &statuses[&find_leader(statuses, shard)?];
+                let to_error = |rollback| AgentError::Failed(format!("shard {shard}: {rollback}"));
+                status.rollback.map(to_error).map(Err).or(status.is_serving.then_some(Ok(())))
+            })?
+        })
+    }
+
+    /// Returns the new era.
+    fn force_members(
+        &self,
+        stopped: &StoppedShard,
+        members: impl Iterator<Item = ReplicaId>,
+    ) -> Result<Era, AgentError> {
+        let (start, mut pending) = (stopped.build_forced_start(), Vec::from_iter(members));
+        self.wait_until(stopped.shard, "the replicas to accept a forced start", |_| {
+            pending.retain(|&replica| !self.try_request(replica, &AdminRequest::ForceStart(start)));
+            pending.is_empty().then_some(start.era)
+        })
+    }
+
+    /// Returns the leader once it serves in `era` and `condition` holds. Accepts the rollback that the
+    /// other shards report, which is the loss that the operator has accepted.
+    fn wait_for_resumption(
+        &self,
+        shard: ShardId,
+        era: Era,
+        condition: impl Fn(&Statuses) -> bool,
+    ) -> Result<ReplicaId, AgentError> {
+        self.wait_until(shard, "a serving leader", |statuses| {
+            let leader =
+                find_leader(statuses, shard).filter(|it| statuses[it].log.term.era() >= era)?;
+            if statuses[&leader].rollback.is_some() {
+                self.try_request(leader, &AdminRequest::AcceptRollback);
+            }
+            (statuses[&leader].is_serving && condition(statuses)).then_some(leader)
         })
     }
 
     fn describe_shard(&self, shard: ShardId, statuses: &Statuses) -> StoppedShard {
         let membership = find_latest_membership(statuses, self.list_replicas(shard));
-        let (mut present, mut absent) = (Vec::new(), Vec::new());
+        let is_learner = |replica: ReplicaId| {
+            membership.is_some_and(|membership| membership.learners.contains_key(&replica.index))
+        };
+        let (mut present, mut absent, mut era) = (Vec::new(), Vec::new(), Era(0));
         for replica in self.list_replicas(shard) {
             match statuses.get(&replica).map(|status| &status.log) {
-                _ if membership
-                    .is_some_and(|membership| membership.learners.contains_key(&replica.index)) => {
+                Some(log) if !matches!(log.role, Role::Foreign | Role::Removed) => {
+                    era = era.max(log.term.max(log.flushed_position.term).era());
+                    present.push((replica, DiskState::from_status(log)));
                 }
-                Some(log)
-                    if !matches!(log.role, Role::Recovering | Role::Foreign | Role::Removed) =>
-                {
-                    let is_waiting = matches!(log.role, Role::Restarting | Role::Learner);
-                    present.push(PresentMember {
-                        replica,
-                        position: log.flushed_position,
-                        is_waiting,
-                    });
-                }
+                _ if is_learner(replica) => {}
                 _ => absent.push(replica),
             }
         }
-        present.sort_by_key(|member| (Reverse(member.position), member.is_waiting));
+        present.sort_by_key(|&(replica, disk)| (Reverse(disk), is_learner(replica)));
+        // A learner counts only if it is ahead of every other member, and is then promoted to lead.
+        let first = present.first().map(|(replica, _)| *replica);
+        present.retain(|&(replica, _)| !is_learner(replica) || Some(replica) == first);
         let quorum_size = usize::from(self.deployment.config().cluster.replicas) / 2 + 1;
-        StoppedShard { shard, quorum_size, present, absent }
+        StoppedShard { shard, quorum_size, era, present, absent }
     }
 }

@@ -13,6 +13,8 @@ pub struct NodeConfig {
     pub index: ReplicaIndex,
     /// The number of replicas with which the shard was created, normally 1, 3 or 5.
     pub replica_count: u8,
+    /// Set by a driver whose cluster map names no other member, so that nothing can rebuild this replica.
+    pub is_sole_member: bool,
     /// Wins an election among equal logs. Vary it by shard to spread the leaders.
     pub preferred_leader: ReplicaIndex,
     /// Nonces derive from the seed and the start time, so no two starts may share both.
@@ -37,6 +39,7 @@ impl NodeConfig {
             shard: ShardId(0),
             index,
             replica_count,
+            is_sole_member: false,
             preferred_leader: ReplicaIndex(0),
             seed,
             store,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flushline_faults::{CrashPoint, Limit, LimitName, Mutant};
 use flushline_protocol::{
-    Configuration, ConsensusMessage, Era, LogPosition, Membership, Nonce, OutputQueue,
+    Configuration, ConsensusMessage, Era, ForcedStart, LogPosition, Membership, Nonce, OutputQueue,
     ReplicaIndex, Term, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
@@ -43,6 +43,12 @@ pub struct Context {
     pub has_data: bool,
     /// What this process erased for space as a voter, until it rejoins.
     pub erased_state: Option<ErasedState>,
+    /// The last request of an operator to override the restart rule.
+    pub forced_start: Option<ForcedStart>,
+    /// The era that this process entered when it last overrode the restart rule.
+    pub forced_era: Era,
+    /// The latest era in which a peer is known to have led or to have flushed an entry.
+    pub latest_peer_era: Era,
     /// See [`crate::Node::set_batching`].
     pub is_batching: bool,
     pub health: Health,
@@ -72,6 +78,9 @@ impl Context {
             has_data: false,
             is_batching: false,
             erased_state: None,
+            forced_start: None,
+            forced_era: Era(0),
+            latest_peer_era: Era(0),
             peer_damage: PeerDamage::default(),
             held_messages: Vec::new(),
         }
@@ -118,9 +127,20 @@ impl Context {
 
     /// Enters a term above all that an absent replica can have reached by elections.
     pub fn start_era(&mut self) {
-        let era = Era(self.raft.term().era().0 + 1).max(self.config.min_new_era);
-        tracing::warn!(%era, "starting an era; entries that its leader lacks are abandoned");
-        self.raft.become_follower(era.first_term(), None);
+        self.enter_era(Era(self.raft.term().era().0 + 1).max(self.config.min_new_era));
+    }
+
+    /// Does nothing if the current term is of `era` or a later one.
+    pub fn enter_era(&mut self, era: Era) {
+        if self.raft.term().era() < era {
+            tracing::warn!(%era, "starting an era; entries that its leader lacks are abandoned");
+            self.raft.become_follower(era.first_term(), None);
+        }
+    }
+
+    /// Whether this process has overridden the restart rule, and has applied no entry of that era yet.
+    pub fn is_resuming(&self) -> bool {
+        self.applied_era() < self.forced_era
     }
 
     /// Returns every other member, whether it votes or not.

@@ -15,7 +15,7 @@ use flushline_protocol::{
 
 use crate::adapter::{ElectionPhase, StateRole};
 use crate::context::Context;
-use crate::membership::include_all;
+use crate::membership::{include_all, promote_member};
 use crate::restart::{RestartQuery, VoteRestriction};
 
 /// After this many pre-votes without a result, a replica stops refusing peers of higher rank.
@@ -69,7 +69,7 @@ impl Election {
     fn can_campaign(&self, context: &Context) -> bool {
         self.restriction.allows_campaign()
             && (context.configuration().is_voter(context.config.index)
-                || self.is_forced && context.membership().excluded.contains(&context.config.index))
+                || self.is_forced && context.membership().contains(context.config.index))
     }
 
     pub fn next_deadline(&self, context: &Context) -> Option<Timestamp> {
@@ -285,8 +285,11 @@ impl Election {
         let configuration = context.configuration();
         let mut forced_membership = None;
         if !configuration.has_quorum(has_granted) || !configuration.is_voter(context.config.index) {
-            let is_forced = self.is_forced || self.responses.values().any(|vote| vote.is_forced);
-            let membership = is_forced.then(|| include_all(context.membership()));
+            // Only a forced replica that supports this candidate has compared it with the floor.
+            let is_forced = self.is_forced
+                || self.responses.values().any(|vote| vote.is_forced && vote.is_granted);
+            let membership = is_forced
+                .then(|| include_all(&promote_member(context.membership(), context.config.index)));
             forced_membership = membership.filter(|membership| membership.has_quorum(has_granted));
             if forced_membership.is_none() {
                 return;

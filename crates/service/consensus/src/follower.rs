@@ -45,8 +45,11 @@ impl Follower {
         }
         self.nonce = nonce;
         self.read_round = self.read_round.max(read_round);
-        if !context.has_data || !self.lineage.can_match_at(context, previous, append.frontier) {
-            return context.send_message(self.leader, ConsensusMessage::SnapshotRequest { term });
+        let min_lsn = if append.is_repairing { Lsn(0) } else { append.frontier };
+        if !context.has_data || !self.lineage.can_match_at(context, previous, min_lsn) {
+            let is_final = !context.has_data || append.is_repairing;
+            let request = ConsensusMessage::SnapshotRequest { term, is_final };
+            return context.send_message(self.leader, request);
         }
         match context.raft.handle_append(self.leader, append) {
             AppendOutcome::Matched(lsn) => {

@@ -5,6 +5,9 @@
 //! operator may have abandoned its entries, and a shard that was restored from a copy has reused their
 //! terms. Its log is continued only if it matches the leader's at or beyond everything that either has
 //! committed. Otherwise a snapshot replaces it.
+//!
+//! A leader with damage has no complete snapshot, and the follower may hold the last good copy of the
+//! damaged range. A match at or beyond the follower's own committed entries then suffices.
 
 use flushline_protocol::{LogPosition, Lsn};
 

@@ -112,7 +112,7 @@ impl Member {
             }
             ConsensusMessage::RestartResponse(response) => {
                 if let Some(query) = self.election.restriction.query_mut() {
-                    query.handle_response(from, response);
+                    query.handle_response(context.now(), from, response);
                 }
             }
             ConsensusMessage::RestartQuery { .. }

@@ -13,7 +13,7 @@ use flushline_protocol::{
 };
 use flushline_store::{CacheMiss, Store, WriteBatch, WriteBatchBuilder};
 
-use crate::context::{Context, ErasedState};
+use crate::context::Context;
 use crate::health::{HandoverReason, Health};
 use crate::integrity::{Integrity, ScrubNumber, VerificationQuery};
 use crate::leader::Leader;
@@ -97,7 +97,7 @@ impl Node {
                 State::Damaged(query) | State::Restarting(query),
                 ConsensusMessage::RestartResponse(response),
             ) => {
-                query.handle_response(from, response);
+                query.handle_response(self.context.now(), from, response);
                 self.advance_restart();
             }
             (State::Joined(member), message) => {
@@ -105,22 +105,20 @@ impl Node {
                     && self.space_query.handle_response(&self.context, from, response.clone())
                     && member.leader.is_none()
                 {
-                    let is_voter = !member.has_lost_data();
-                    let (term, last) =
-                        (self.context.raft.term(), self.context.raft.last_position());
-                    self.context.erased_state = is_voter.then_some(ErasedState { term, last });
-                    self.leave_shard();
-                    self.context.outputs.push_back(NodeOutput::FormattingForSpace);
-                    return self.format_store();
+                    return self.format_for_space();
                 }
                 match member.handle_message(&mut self.context, from, message) {
                     Ok(()) => {}
                     // The snapshot may fit once the outdated tree is gone.
                     Err(_) if self.context.has_data => {
                         let context = &mut self.context;
-                        if self.verification_query.poll_verified_count(context)
-                            >= context.membership().quorum_size()
-                        {
+                        let verified_count = self.verification_query.poll_verified_count(context);
+                        let is_forced =
+                            context.is_resuming() && self.verification_query.is_verified(from);
+                        if is_forced && self.space_query.allows_forced_format(context, from) {
+                            return self.format_for_space();
+                        }
+                        if is_forced || verified_count >= context.membership().quorum_size() {
                             self.space_query.start_if_due(context)
                         }
                     }
@@ -437,6 +435,8 @@ impl Node {
             flushed_position: store.map(|store| store.flushed_state().last).unwrap_or_default(),
             membership: self.context.raft.configurations().applied().membership.clone(),
             is_unfit_to_lead: !self.context.health.is_fit(self.context.clock.driver_time()),
+            is_disk_open: self.is_store_open(),
+            has_data: self.has_data(),
             followers: self
                 .state
                 .as_leader()

@@ -35,10 +35,14 @@ pub struct RestartQuery {
     /// The era of the log that named `membership`. The epochs of different eras are not comparable.
     membership_era: Era,
     responses: BTreeMap<ReplicaIndex, RestartResponse>,
+    response_times: BTreeMap<ReplicaIndex, Timestamp>,
+    /// The floor that the operator of a forced start has set, which needs no peer's answer.
+    min_position: LogPosition,
 }
 
 impl RestartQuery {
     pub fn new(context: &mut Context) -> Self {
+        let forced_start = context.forced_start.filter(|_| context.config.override_restart_rule);
         Self {
             own_index: context.config.index,
             nonce: Nonce(context.random.next_u64()),
@@ -47,6 +51,8 @@ impl RestartQuery {
             membership: context.membership().clone(),
             membership_era: context.raft.last_position().term.era(),
             responses: BTreeMap::new(),
+            response_times: BTreeMap::new(),
+            min_position: forced_start.map(|start| start.min_position).unwrap_or_default(),
         }
     }
 
@@ -74,10 +80,16 @@ impl RestartQuery {
 
     /// Keeps each peer's lowest position. Any answer is safe, and an earlier one can name an
     /// uncommitted entry that no longer exists, which would make the floor unreachable.
-    pub fn handle_response(&mut self, from: ReplicaIndex, mut response: RestartResponse) {
+    pub fn handle_response(
+        &mut self,
+        now: Timestamp,
+        from: ReplicaIndex,
+        mut response: RestartResponse,
+    ) {
         if response.nonce != self.nonce {
             return;
         }
+        self.response_times.insert(from, now);
         let configuration = &response.configuration;
         let uncommitted = configuration.next.as_ref();
         let uncommitted = uncommitted.filter(|_| Mutant::UncommittedExclusionCounts.is_active());
@@ -149,13 +161,35 @@ impl RestartQuery {
     }
 
     pub fn is_complete(&self, context: &Context) -> bool {
-        self.iter_memberships().all(|membership| self.has_enough_answers(context, membership))
+        let has_lost_data = self.has_lost_data(context);
+        self.iter_memberships()
+            .all(|membership| self.has_enough_answers(context, membership, has_lost_data))
             || self.is_overridden(context)
     }
 
-    fn has_enough_answers(&self, context: &Context, membership: &Membership) -> bool {
+    /// Forgets the answers of peers that have fallen silent, if the rule holds without them. Such an
+    /// answer can name an unsaved entry that no running replica has, which makes the floor unreachable.
+    fn discard_expired_responses(&mut self, context: &Context, has_lost_data: bool) {
+        let timeout = context.config.timeouts.max_election;
+        let is_expired = |peer: &ReplicaIndex| context.now() - self.response_times[peer] >= timeout;
+        if !self.responses.keys().any(is_expired) {
+            return;
+        }
+        let memberships = Vec::from_iter(self.iter_memberships().cloned());
+        let mut expired = self.responses.extract_if(.., |peer, _| is_expired(peer)).collect();
+        if !memberships.iter().all(|it| self.has_enough_answers(context, it, has_lost_data)) {
+            self.responses.append(&mut expired);
+        }
+    }
+
+    fn has_enough_answers(
+        &self,
+        context: &Context,
+        membership: &Membership,
+        has_lost_data: bool,
+    ) -> bool {
         let voters = &membership.voters;
-        let is_own_intact = voters.contains(&self.own_index) && !self.has_lost_data(context);
+        let is_own_intact = voters.contains(&self.own_index) && !has_lost_data;
         let other_count =
             voters.len() - self.count_intact_peers(voters) - usize::from(is_own_intact);
         let witness_count = if Mutant::RestartWithMajority.is_active() { 1 } else { 2 };
@@ -201,7 +235,7 @@ impl RestartQuery {
     }
 
     fn is_behind_floor(&self, position: LogPosition) -> bool {
-        self.iter_peers_ahead_of(position).next().is_some()
+        position < self.min_position || self.iter_peers_ahead_of(position).next().is_some()
     }
 
     /// Whether the intact voters hold every saved entry, and yet cannot elect without this replica,
@@ -256,18 +290,30 @@ impl SpaceQuery {
         response: RestartResponse,
     ) -> bool {
         let Some(query) = &mut self.query else { return false };
-        query.handle_response(from, response);
-        // A peer reports LSN 0 until a flush covers the snapshot that it has installed.
-        let min_lsn = context.raft.last_position().lsn.0.min(1);
+        query.handle_response(context.now(), from, response);
         context.now() < self.expiry_time
             && (query.iter_memberships())
                 .flat_map(|membership| membership.voters.union(&membership.excluded))
                 .filter(|&&member| member != query.own_index)
                 .map(|member| query.responses.get(member))
-                .all(|peer| {
-                    peer.is_some_and(|peer| peer.has_data && peer.position.lsn.0 >= min_lsn)
-                })
+                .all(|peer| peer.is_some_and(|peer| has_flushed_data(context, peer)))
     }
+
+    /// Like the result of [`Self::handle_response`], without the peers that have not answered in time.
+    /// The operator of a forced start has given those up.
+    pub fn allows_forced_format(&self, context: &Context, leader: ReplicaIndex) -> bool {
+        self.query.as_ref().is_some_and(|query| {
+            context.now() < self.expiry_time
+                && query.has_timed_out(context)
+                && query.responses.contains_key(&leader)
+                && query.responses.values().all(|peer| has_flushed_data(context, peer))
+        })
+    }
+}
+
+/// A peer reports LSN 0 until a flush covers the snapshot that it has installed.
+fn has_flushed_data(context: &Context, peer: &RestartResponse) -> bool {
+    peer.has_data && peer.position.lsn.0 >= context.raft.last_position().lsn.0.min(1)
 }
 
 /// What the answers to a [`RestartQuery`] forbid.
@@ -294,8 +340,12 @@ impl VoteRestriction {
             Self::from_answers(query, own_term, context.erased_state.take(), has_lost_data);
         context.raft.become_follower(restriction.last_excluded_term, None);
         if context.config.override_restart_rule && !Mutant::ForcedStartKeepsEra.is_active() {
-            context.start_era();
+            match context.forced_start {
+                Some(start) => context.enter_era(start.era),
+                None => context.start_era(),
+            }
             restriction.last_excluded_term = context.raft.term();
+            context.forced_era = context.raft.term().era();
         }
         restriction
     }
@@ -318,6 +368,9 @@ impl VoteRestriction {
 
     pub fn advance(&mut self, context: &mut Context) {
         let last = context.raft.last_position();
+        if let Some(query) = &mut self.query {
+            query.discard_expired_responses(context, self.has_lost_data || !context.has_data);
+        }
         self.query.take_if(|query| context.has_data && !query.is_behind_floor(last));
         if let Some(query) = &mut self.query {
             query.send_due_queries(context);

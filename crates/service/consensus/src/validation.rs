@@ -1,7 +1,7 @@
 //! Stateless checks of peer messages. raft-rs panics on several kinds of inconsistent input.
 
 use flushline_protocol::{
-    Append, Configuration, ConsensusMessage, LogPosition, MAX_MEMBER_COUNT, Term,
+    Append, Configuration, ConsensusMessage, ForcedStart, LogPosition, MAX_MEMBER_COUNT, Term,
 };
 
 use crate::payload::decode_payload;
@@ -42,6 +42,10 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
                 && chunk.configuration.position.lsn <= chunk.position.lsn
         }
     }
+}
+
+pub fn is_valid_forced_start(start: ForcedStart) -> bool {
+    start.min_position.term.era() < start.era && start.era < Term(COUNTER_BOUND).era()
 }
 
 pub fn is_valid_configuration(configuration: &Configuration) -> bool {

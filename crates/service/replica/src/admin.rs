@@ -1,6 +1,8 @@
 //! Requests from an operator or the harness.
 
-use flushline_protocol::{AdminReply, AdminRequest, ConnectionId, LabelPage, ServerFault};
+use flushline_protocol::{
+    AdminReply, AdminRequest, ConnectionId, LabelPage, Received, ServerEvent, ServerFault,
+};
 
 use crate::Replica;
 
@@ -65,6 +67,15 @@ impl Replica {
                 }
                 AdminReply::Done
             }
+            AdminRequest::ForceStart(start) => {
+                if host.node.force_start(host.now, start) {
+                    host.config.node.override_restart_rule = true;
+                    host.record_event(ServerEvent::Received(Received::ForcedStart));
+                    AdminReply::Done
+                } else {
+                    refuse(&format!("{start:?} is invalid, or this replica cannot join its shard"))
+                }
+            }
             AdminRequest::Salvage(request) => {
                 return self.scans.start_salvage(host, connection, request);
             }
@@ -75,6 +86,10 @@ impl Replica {
                 _ => refuse("this replica is not the serving leader"),
             },
             AdminRequest::AcceptRollback => match &mut self.leader {
+                Some(leader) if is_serving && leader.has_unfenced_rollback(host) => {
+                    host.node.start_era(host.now);
+                    refuse("the shard first elects a leader in a new era; repeat the request")
+                }
                 Some(leader) if is_serving => {
                     return leader.accept_rollback(host, Some(connection));
                 }

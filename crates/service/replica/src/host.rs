@@ -36,9 +36,9 @@ pub struct Host {
     pub node: Node,
     pub gate: Gate,
     pub cluster_map: Arc<ClusterMap>,
-    /// Whether this process has applied an entry of a running leader. If not, all replicas may have
-    /// restarted together.
-    pub has_seen_service: bool,
+    /// When this process first applied an entry of a running leader. Until it has, all replicas may
+    /// have restarted together.
+    pub first_service_time: Option<Timestamp>,
     pub draft_buffers: DraftBuffers,
     /// Until then the leader appends nothing, so that a backup can cut all shards at one instant.
     pub pause_deadline: Option<Timestamp>,

@@ -8,7 +8,7 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_protocol::{
     AdminReply, ClientMessage, ClusterConfig, ClusterMap, ConnectionId, EntryLabel, PeerMessage,
-    Refusal, ReplicaId, ReplicaStatus, RunningClock, ServerEvent, Timestamp,
+    Refusal, ReplicaId, ReplicaStatus, RunningClock, ServerEvent, Timestamp, TransactionMessage,
 };
 use rustc_hash::FxHashSet;
 
@@ -55,7 +55,17 @@ enum ServingState {
     NotLeading,
     /// About to serve, or handing over. Refusing now would only send the sender back here.
     Elected,
+    /// Like `Elected`, while the other shards tell whether this one was restored from an older copy.
+    CheckingPeers,
     Serving,
+}
+
+/// Shards that restart together must answer each other's checks before they serve.
+fn is_peer_check(input: &Input) -> bool {
+    let Input::Peer { message: PeerMessage::Transaction(message), .. } = input else {
+        return false;
+    };
+    matches!(**message, TransactionMessage::QueryKnownLsn | TransactionMessage::KnownLsn(_))
 }
 
 impl Replica {
@@ -69,7 +79,7 @@ impl Replica {
                 node: Node::new(NodeConfig { shard: config.shard, ..config.node }, now),
                 gate: Gate::default(),
                 cluster_map: ClusterMap::without_addresses(cluster).into(),
-                has_seen_service: false,
+                first_service_time: None,
                 draft_buffers: Default::default(),
                 pause_deadline: None,
             },
@@ -202,8 +212,12 @@ impl Replica {
     fn get_serving_state(&self) -> ServingState {
         if self.host.gate.outbox.is_frozen() {
             ServingState::Frozen
-        } else if self.leader.as_ref().is_some_and(|leader| leader.is_loaded()) {
-            ServingState::Serving
+        } else if let Some(leader) = self.leader.as_ref().filter(|leader| leader.is_loaded()) {
+            if leader.is_checking_peers() {
+                ServingState::CheckingPeers
+            } else {
+                ServingState::Serving
+            }
         } else if self.host.node.leader() == Some(self.host.config.node.index) {
             ServingState::Elected
         } else {
@@ -236,7 +250,8 @@ impl Replica {
             }
             Input::Client { message: ClientMessage::Request(_), .. }
             | Input::Peer { message: PeerMessage::Transaction(_), .. }
-                if state == ServingState::Elected =>
+                if state == ServingState::Elected
+                    || state == ServingState::CheckingPeers && !is_peer_check(&input) =>
             {
                 self.deferred.push(host.now, input, &mut host.gate);
             }
@@ -322,9 +337,12 @@ impl Replica {
                         let entry = EntryLabel::from_bytes(&label);
                         host.record_event(ServerEvent::Applied { position: *position, entry });
                     }
-                    host.has_seen_service |= !label.is_empty()
+                    if !label.is_empty()
                         && position.term == host.node.term()
-                        && host.node.leader().is_some();
+                        && host.node.leader().is_some()
+                    {
+                        host.first_service_time.get_or_insert(host.now);
+                    }
                     if EntryLabel::is_backup_cut(&label) {
                         self.backup_snapshots.pin_snapshot(host, *position);
                     }

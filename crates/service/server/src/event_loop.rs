@@ -62,6 +62,8 @@ impl Server {
         let (shard_count, replica_count) = (topology.shard_count(), topology.replica_count());
         let relay_delay = RelayConfig::default().get_relay_delay(topology.open_shard_count());
         let map = topology.map.clone();
+        // The successor of a sole replica starts on a blank disk, while its predecessor is a member.
+        let is_sole_member = replica_count == 1 && map.list_members(replica.shard).eq([replica]);
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.
         let mut network = Network::open(replica, topology, &cluster, seed)?;
@@ -74,6 +76,7 @@ impl Server {
         network.allows_batching = store.batch_mutations.get() > 1;
         let node = NodeConfig {
             cluster: cluster_id,
+            is_sole_member,
             preferred_leader: replica.shard.get_preferred_leader(replica_count),
             override_restart_rule: config.override_restart_rule,
             ..NodeConfig::new(replica.index, replica_count, seed, store)

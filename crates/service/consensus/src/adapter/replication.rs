@@ -7,6 +7,7 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry, Message, MessageTyp
 use raft::{Changer, Progress, ProgressState};
 
 use super::{RaftAdapter, build_message, to_raft_id};
+use crate::payload::decode_payload;
 
 /// Consecutive entries, with the position before the first.
 pub struct LogSlice {
@@ -30,6 +31,26 @@ impl RaftAdapter {
     pub fn commit_up_to(&mut self, lsn: Lsn) {
         let term = self.raft.term;
         self.raft.raft_log.maybe_commit(lsn.0, term);
+    }
+
+    /// Commits the first entry of a term of a later era than the applied one, if the log proves that
+    /// it was committed: a leader proposes labeled entries only after it has applied its first entry.
+    /// Without this, a restarted leader would match its log with a disk that the era has fenced.
+    pub fn restore_committed_era(&mut self) {
+        let (store, applied_era) = (self.store(), self.store().applied_position().term.era());
+        if applied_era == self.term().era() {
+            return;
+        }
+        let (mut term_start, mut committed) = (LogPosition::default(), Lsn(0));
+        for entry in store.log().iter().filter(|entry| entry.position.term.era() > applied_era) {
+            if entry.position.term != term_start.term {
+                term_start = entry.position;
+            }
+            if decode_payload(entry.payload.clone()).is_some_and(|(label, _)| !label.is_empty()) {
+                committed = term_start.lsn;
+            }
+        }
+        self.raft.raft_log.commit_to(committed.0);
     }
 
     fn get_progress(&self, peer: ReplicaIndex) -> &Progress {

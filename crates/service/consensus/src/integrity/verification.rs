@@ -35,7 +35,13 @@ impl VerificationQuery {
             self.retry_deadline = now + timeouts.heartbeat;
             broadcast_message(context, &IntegrityMessage::VerificationRequest(self.nonce));
         }
-        self.response_times.values().filter(|time| now - **time < lifetime).count()
+        self.response_times.retain(|_, time| now - *time < lifetime);
+        self.response_times.len()
+    }
+
+    /// Whether the last [`Self::poll_verified_count`] counted `peer`.
+    pub fn is_verified(&self, peer: ReplicaIndex) -> bool {
+        self.response_times.contains_key(&peer)
     }
 
     pub fn handle_response(&mut self, context: &Context, from: ReplicaIndex, nonce: Nonce) {

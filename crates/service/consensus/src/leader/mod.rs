@@ -84,6 +84,7 @@ impl Leader {
             stall_detector: FlushStallDetector::default(),
             snapshot_count: 0,
         };
+        context.raft.restore_committed_era();
         leader.update_peers(context);
         leader
     }
@@ -221,7 +222,9 @@ impl Leader {
             ConsensusMessage::AppendRejection { rejected, hint, .. } => {
                 context.raft.handle_rejection(from, rejected, hint);
             }
-            ConsensusMessage::SnapshotRequest { .. } => peer.has_requested_snapshot = true,
+            ConsensusMessage::SnapshotRequest { is_final, .. } => {
+                (peer.has_requested_snapshot, peer.may_match_log) = (true, !is_final)
+            }
             ConsensusMessage::SnapshotResponse { transfer_number, next_index, .. } => {
                 let sender = peer.snapshot.as_mut();
                 match (
@@ -328,7 +331,15 @@ impl Leader {
 
     /// A learner gets no damage, because its promotion would delete the disk that it replaces.
     fn advance_snapshots(&mut self, context: &mut Context) {
+        if context.raft.store().is_repairing() {
+            // Such a peer may have a good copy, so it gets an append with `is_repairing` first.
+            let peers = self.peers.iter_mut().filter(|peer| peer.may_match_log);
+            peers.for_each(|peer| peer.end_snapshot(context));
+        }
         let is_damage_final = self.is_damage_final(context);
+        // A snapshot from before the era could match a disk that the era has fenced.
+        let is_entering_era = context.raft.applied_lsn() < context.raft.committed_lsn()
+            && context.applied_era() < self.term.era();
         let timeout = SNAPSHOT_TIMEOUT_FACTOR * context.config.timeouts.election;
         let mut is_backlog_needed = false;
         for peer in &mut self.peers {
@@ -348,6 +359,7 @@ impl Leader {
             } else if peer.needs_snapshot(context)
                 && peer.is_responsive(context)
                 && !yields_to_repair
+                && !is_entering_era
                 && (!context.raft.store().is_repairing()
                     || is_damage_final && !context.membership().learners.contains_key(&peer.index))
             {

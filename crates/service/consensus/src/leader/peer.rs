@@ -21,6 +21,8 @@ pub struct Peer {
     pub discarded: Lsn,
     sent_round: ReadRound,
     pub has_requested_snapshot: bool,
+    /// The peer has requested a snapshot, but the log might continue its state instead.
+    pub may_match_log: bool,
     pub snapshot: Option<SnapshotSender>,
 }
 
@@ -35,6 +37,7 @@ impl Peer {
             discarded: Lsn(0),
             sent_round: ReadRound(0),
             has_requested_snapshot: false,
+            may_match_log: false,
             snapshot: None,
         }
     }
@@ -63,6 +66,14 @@ impl Peer {
             || self.needs_snapshot(context)
             || self.is_responsive(context)
                 && context.peer_damage.is_shared(self.index, damaged_ranges)
+            || self.is_abandoned(context)
+    }
+
+    /// Whether the peer is absent, and either an operator has resumed the shard without it or it is
+    /// excluded. A shard commits without an excluded member whether or not its copies have damage.
+    fn is_abandoned(&self, context: &Context) -> bool {
+        (context.is_resuming() || context.membership().excluded.contains(&self.index))
+            && !self.has_responded_within(context, context.config.timeouts.exclusion)
     }
 
     /// Sends the new entries, or an empty append if only the read round is new. With `may_defer`, the
@@ -91,13 +102,14 @@ impl Peer {
                 entries: slice.entries,
                 frontier: context.raft.committed_lsn(),
                 read_round,
+                is_repairing: context.raft.store().is_repairing(),
             };
             context.send_message(self.index, ConsensusMessage::Append(append));
         }
     }
 
     pub fn end_snapshot(&mut self, context: &mut Context) {
-        self.has_requested_snapshot = false;
+        (self.has_requested_snapshot, self.may_match_log) = (false, false);
         if self.snapshot.take().is_some() && context.raft.is_awaiting_snapshot(self.index) {
             context.raft.end_snapshot(self.index);
         }

@@ -3,15 +3,52 @@
 use std::ops::ControlFlow;
 
 use flushline_faults::Mutant;
+use flushline_protocol::{ForcedStart, Timestamp};
 use flushline_store::{Store, StoreError, StoreOutput};
 
 use super::{Node, State};
+use crate::context::ErasedState;
 use crate::integrity::VerificationQuery;
 use crate::member::Member;
 use crate::restart::RestartQuery;
+use crate::validation::is_valid_forced_start;
 use crate::{NodeError, NodeOutput};
 
 impl Node {
+    /// Joins again as after a start with [`crate::NodeConfig::override_restart_rule`], but keeps the
+    /// store open, since its disk might not open again. Returns false if `start` is invalid or this
+    /// replica can never join. A repeated or outdated request has no effect.
+    pub fn force_start(&mut self, now: Timestamp, start: ForcedStart) -> bool {
+        self.context.clock.advance_to(now);
+        if !is_valid_forced_start(start)
+            || matches!(self.state, State::Foreign | State::Removed | State::Failed)
+        {
+            return false;
+        }
+        if self.context.forced_start.is_some_and(|previous| previous.era >= start.era)
+            || self.frontier().term.era() >= start.era
+        {
+            return true;
+        }
+        tracing::warn!(%start.era, %start.min_position, "an operator overrides the restart rule");
+        self.context.forced_start = Some(start);
+        self.context.config.override_restart_rule = true;
+        self.repeat_restart_rule();
+        if let State::Damaged(query) | State::Restarting(query) = &mut self.state {
+            *query = RestartQuery::new(&mut self.context);
+        }
+        true
+    }
+
+    /// Ends the roles of a replica that has joined, until it has satisfied the restart rule again.
+    pub(super) fn repeat_restart_rule(&mut self) {
+        if let State::Joined(member) = &mut self.state {
+            member.leave_roles(&mut self.context);
+            self.space_query.cancel();
+            self.state = State::Restarting(RestartQuery::new(&mut self.context));
+        }
+    }
+
     pub(super) fn advance_restart(&mut self) {
         self.renew_process_if_due();
         let context = &mut self.context;
@@ -75,7 +112,8 @@ impl Node {
 
     fn handle_store_error(&mut self, error: StoreError) {
         // The successor of a sole replica starts on a blank disk too.
-        let has_peers = self.context.config.replica_count > 1 || self.context.config.index.0 > 0;
+        let config = &self.context.config;
+        let has_peers = (config.replica_count > 1 || config.index.0 > 0) && !config.is_sole_member;
         match error {
             StoreError::Unformatted if has_peers => self.format_store(),
             StoreError::Corrupt { .. } if has_peers => self.start_rebuild(&error),
@@ -92,6 +130,18 @@ impl Node {
         self.store_mut().format(nonce);
         self.verification_query = VerificationQuery::default();
         self.state = State::Opening;
+    }
+
+    /// Erases an intact disk, because a snapshot does not fit beside its tree.
+    pub(super) fn format_for_space(&mut self) {
+        let is_voter = matches!(&self.state, State::Joined(member) if !member.has_lost_data());
+        let (term, last) = (self.context.raft.term(), self.context.raft.last_position());
+        self.context.erased_state = is_voter.then_some(ErasedState { term, last });
+        // The members that the operator has given up will not answer the next query either.
+        self.context.config.override_restart_rule = self.context.is_resuming();
+        self.leave_shard();
+        self.context.outputs.push_back(NodeOutput::FormattingForSpace);
+        self.format_store();
     }
 
     fn start_rebuild(&mut self, error: &StoreError) {

@@ -1,10 +1,22 @@
 //! Decides whose messages count, and reacts to the restarts that they reveal.
 
-use flushline_protocol::{ConsensusMessage, Nonce, ProcessList, ReplicaIndex, RestartResponse};
+use flushline_protocol::{
+    ConsensusMessage, Era, Membership, Nonce, ProcessList, ReplicaIndex, RestartResponse,
+};
 
 use super::{Node, State};
 use crate::processes::find_process;
 use crate::restart::RestartQuery;
+
+/// Returns an era that has had a leader. The term of a candidate or of a forced start proves none.
+fn get_proven_era(message: &ConsensusMessage) -> Era {
+    match message {
+        ConsensusMessage::Append(append) => append.term.era(),
+        ConsensusMessage::SnapshotChunk(chunk) => chunk.term.era(),
+        ConsensusMessage::RestartResponse(response) => response.position.term.era(),
+        _ => Era(0),
+    }
+}
 
 impl Node {
     /// Returns whether `message` is from the current process of a member, and this process is too.
@@ -20,8 +32,9 @@ impl Node {
         if !is_running || sender.is_none() || from == context.config.index {
             return false;
         }
+        context.latest_peer_era = context.latest_peer_era.max(get_proven_era(message));
         if let ConsensusMessage::Removed(era) = *message {
-            if era < context.raft.last_position().term.era() {
+            if era < context.raft.last_position().term.era().max(context.latest_peer_era) {
                 return false;
             }
             tracing::warn!("the shard has removed this replica; its disk is left as it is");
@@ -29,7 +42,12 @@ impl Node {
             self.state = State::Removed;
             return false;
         }
-        let membership = &context.raft.configurations().applied().membership;
+        // A later era may have abandoned the removals that this disk has applied.
+        let membership = if context.applied_era() < context.latest_peer_era {
+            &Membership::default()
+        } else {
+            &context.raft.configurations().applied().membership
+        };
         if membership.is_removed(from) {
             context.send_message(from, ConsensusMessage::Removed(context.applied_era()));
             return false;
@@ -67,11 +85,7 @@ impl Node {
             tracing::error!(?delay, "another process runs as this replica; stop one of the two");
         }
         self.renewal_time = Some(self.context.now() + delay);
-        if let State::Joined(member) = &mut self.state {
-            member.leave_roles(&mut self.context);
-            self.space_query.cancel();
-            self.state = State::Restarting(RestartQuery::new(&mut self.context));
-        }
+        self.repeat_restart_rule();
     }
 
     /// The answers to the earlier id are void: the other process may have acted after them.

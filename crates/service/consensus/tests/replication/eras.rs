@@ -62,6 +62,27 @@ fn second_resumption_fences_a_first_that_it_does_not_know() {
     cluster.check_convergence();
 }
 
+/// LOSS-22: the replicas restart before a checkpoint covers the first entry of the era, so that no
+/// applied position shows the era when the newer disk returns.
+#[test]
+fn new_era_fences_a_disk_that_returns_at_a_restart_of_the_whole_shard() {
+    for seed in 0..24 {
+        let mut cluster = abandon_history(seed % 6, 1);
+        let abandoned_image = cluster.replicas[2].drive.model().durable_image().clone();
+        cluster.apply_disk_fault(2, DriveFault::Erase);
+        cluster.start_all();
+        cluster.check_progress();
+        cluster.run_for(millis(30 * seed));
+        let (leader, now) = (cluster.wait_for_leader(), cluster.now);
+        cluster.get_node(leader).start_era(now);
+        cluster.check_progress();
+        (0..3).for_each(|index| cluster.power_off(index));
+        cluster.replicas[2].drive.replace_image(abandoned_image);
+        cluster.start_all();
+        cluster.check_convergence();
+    }
+}
+
 #[test]
 fn new_era_fences_a_disk_whose_terms_a_restored_shard_has_reused() {
     for seed in 0..24 {

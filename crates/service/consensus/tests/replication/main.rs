@@ -11,3 +11,4 @@ mod membership;
 mod oracle;
 mod random_faults;
 mod restart;
+mod resumption;

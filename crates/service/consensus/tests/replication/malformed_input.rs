@@ -64,7 +64,7 @@ impl MessageGenerator<'_> {
                 configuration,
                 acknowledged: Some(lsn),
             }),
-            9 => ConsensusMessage::SnapshotRequest { term },
+            9 => ConsensusMessage::SnapshotRequest { term, is_final: flag },
             10 => ConsensusMessage::SnapshotResponse {
                 term,
                 transfer_number: number,
@@ -92,6 +92,7 @@ impl MessageGenerator<'_> {
                     entries,
                     frontier: lsn,
                     read_round,
+                    is_repairing: flag,
                 })
             }
         }

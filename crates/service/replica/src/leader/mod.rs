@@ -96,6 +96,10 @@ impl Leader {
         self.is_loaded
     }
 
+    pub fn is_checking_peers(&self) -> bool {
+        self.state.rollback_detector.is_delaying_service()
+    }
+
     pub fn advance_frontier(&mut self, frontier: SavedPosition) {
         self.state.overlay.advance_frontier(frontier.lsn);
         self.state.rollback_detector.advance_frontier(frontier.lsn);
@@ -158,6 +162,10 @@ impl Leader {
         self.run_spawned_tasks(host);
     }
 
+    pub fn has_unfenced_rollback(&self, host: &Host) -> bool {
+        self.state.rollback_detector.has_unfenced_rollback(host)
+    }
+
     pub fn accept_rollback(&mut self, host: &mut Host, connection: Option<ConnectionId>) {
         self.scheduler.spawn_task(Task::AcceptRollback(connection));
         self.run_spawned_tasks(host);
@@ -171,6 +179,7 @@ impl Leader {
         if host.now >= self.tick_deadline {
             self.tick_deadline = host.now + TICK_INTERVAL;
             self.exchanges.handle_tick(host);
+            self.state.rollback_detector.handle_tick(host.now);
             self.scheduler.wake_waiters(Wait::Tick);
             for shard in self.exchanges.list_pinged_shards() {
                 self.scheduler.wake_waiters(Pong(shard));
@@ -212,6 +221,8 @@ impl Leader {
             self.run_task(host, task_id, task);
             self.run_spawned_tasks(host);
         }
+        let ExecutedState { rollback_detector, first_mutation, .. } = &mut self.state;
+        rollback_detector.report_first_mutation(host, &mut self.exchanges, *first_mutation);
         self.exchanges.send_queued_fetches(host);
         self.advance_stripes(host);
         self.state.watches.send_notices(&mut host.gate);
@@ -224,7 +235,10 @@ impl Leader {
     pub fn next_deadline(&self, now: Timestamp) -> Timestamp {
         let deadline = if self.scheduler.has_runnable() || self.exchanges.has_sendable_fetch() {
             now
-        } else if self.scheduler.parked_count() > 0 || !self.transactions.prepared.is_empty() {
+        } else if self.scheduler.parked_count() > 0
+            || !self.transactions.prepared.is_empty()
+            || self.is_checking_peers()
+        {
             self.tick_deadline.min(self.cleanup_deadline)
         } else {
             self.cleanup_deadline

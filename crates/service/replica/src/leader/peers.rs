@@ -73,9 +73,13 @@ impl Leader {
             TransactionMessage::StripeResponse(response) => {
                 self.handle_stripe_response(host, response)
             }
+            TransactionMessage::QueryKnownLsn if !host.node.is_serving() => {}
             TransactionMessage::QueryKnownLsn => {
+                // A deposed leader does not know the LSNs that its successor has seen.
                 let answer = TransactionMessage::KnownLsn(detector.get_peer_lsn(from.shard)).into();
-                host.gate.send_when_saved(Dependency::None, Message::Transaction(from, answer));
+                let (round, answer) =
+                    (host.node.request_read_round(), Message::Transaction(from, answer));
+                host.gate.send_when_confirmed_and_saved(round, Dependency::None, answer);
             }
             TransactionMessage::GrantSaved(lsn) => {
                 detector.record_peer_lsn(from.shard, lsn);

@@ -2,6 +2,7 @@
 //!
 //! Each shard stores the last saved LSN that it has seen of every other one. A restore restarts the
 //! whole shard, so the first leader after such a restart stores a check for each peer and asks it.
+//! So does the first leader of an era, whose process may have outlived the entries that were abandoned.
 //!
 //! Invariant: while a peer's check is stored, that peer learns no LSN from after the restart. So if
 //! it knows one that high, this shard has lost saved entries.
@@ -28,8 +29,8 @@ use super::transaction::participant::Participant;
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
-/// Id grants wait only this long for the checks, so that an absent peer does not stop this shard.
-const GRANT_DELAY: Duration = Duration::from_secs(1);
+/// The shard waits only this long for the checks, so that an absent peer does not stop it.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A new era, or a grant with a check pending, skips between this many ids and twice as many.
 const MIN_SKIPPED_IDS: u64 = 1 << 38;
 /// From this inode number on, grants wait for the checks instead, so skips never use up the ids.
@@ -54,9 +55,12 @@ pub struct RollbackDetector {
     /// The rollback that is known to be saved. A deposed leader may find one that is not real.
     pub saved_rollback: Option<Rollback>,
     last_check_lsn: Lsn,
+    /// The last id grant, or this leader's first mutation if that is later.
     pub last_grant: Option<Lsn>,
     /// `None` until the stored records are loaded.
     grant_time: Option<Timestamp>,
+    /// While present, the shard serves nothing unless every peer has answered.
+    check_deadline: Option<Timestamp>,
     has_skipped_ids: bool,
 }
 
@@ -83,6 +87,20 @@ impl RollbackDetector {
                 TransactionMessage::GrantSaved(lsn),
             );
             exchanges.send_until_answered(host, Exchange::GrantReport, peer, dependency, report);
+        }
+    }
+
+    /// Every mutation after a copy of the stopped shard follows the first one of some leader, so this
+    /// report reveals a restore of that copy even if the shard had no grant and no transaction since.
+    pub fn report_first_mutation(
+        &mut self,
+        host: &mut Host,
+        exchanges: &mut Exchanges,
+        lsn: Option<Lsn>,
+    ) {
+        if lsn > self.last_grant {
+            self.last_grant = lsn;
+            self.report_last_grant(host, exchanges);
         }
     }
 
@@ -118,8 +136,26 @@ impl RollbackDetector {
             self.find_rollback().inspect(|rollback| tracing::error!("{rollback}"));
     }
 
+    pub fn is_delaying_service(&self) -> bool {
+        self.check_deadline.is_some()
+            && self.checks.values().any(|check| matches!(check, PeerCheck::Pending(_)))
+    }
+
+    pub fn handle_tick(&mut self, now: Timestamp) {
+        self.check_deadline.take_if(|deadline| now >= *deadline);
+    }
+
     pub fn is_checked(&self, peer: ShardId) -> bool {
         !self.checks.contains_key(&peer)
+    }
+
+    /// Whether entries were lost in the current era, so that a disk that has them could return.
+    pub fn has_unfenced_rollback(&self, host: &Host) -> bool {
+        self.find_rollback().is_some_and(|rollback| {
+            let last_lsn = Lsn(rollback.restart_lsn.0.saturating_sub(1));
+            let last_term = host.node.store().log().get_term(last_lsn);
+            last_term.is_some_and(|term| term.era() == host.node.term().era())
+        })
     }
 
     /// Returns the rollback with the highest known LSN. While there is one, the shard serves nothing.
@@ -151,11 +187,18 @@ impl ExecutedState {
     /// Once per era, skips the ids that an abandoned history may have granted. Clients that hold those
     /// can then use them.
     pub fn skip_abandoned_ids(&mut self, host: &mut Host) -> TaskResult {
-        let (era, key) = (host.node.term().era(), Key::new(Table::GrantEra));
-        if era == Era(0) || self.overlay.read_record(host.node.store_mut(), &key)? == Some(era) {
-            return Ok(());
+        match self.find_new_era(host)? {
+            Some(era) => self.skip_random_ids(host, Some(era)),
+            None => Ok(()),
         }
-        self.skip_random_ids(host, Some(era))
+    }
+
+    /// Returns the current era, unless a leader has served in it.
+    fn find_new_era(&self, host: &mut Host) -> TaskResult<Option<Era>> {
+        let (era, key) = (host.node.term().era(), Key::new(Table::GrantEra));
+        let is_new =
+            era > Era(0) && self.overlay.read_record(host.node.store_mut(), &key)? != Some(era);
+        Ok(is_new.then_some(era))
     }
 
     /// The count varies, because the lost entries may include a skip from the same number.
@@ -179,7 +222,7 @@ impl ExecutedState {
 }
 
 impl Participant<'_> {
-    /// Loads the stored checks, adds one for each peer after a restart of the shard, and asks.
+    /// Loads the stored checks, adds one for each peer after a restart of the shard or in a new era, and asks.
     pub fn start_peer_checks(&mut self) -> TaskResult {
         if self.state.rollback_detector.grant_time.is_some() {
             return Ok(());
@@ -187,7 +230,9 @@ impl Participant<'_> {
         let peer_lsns = self.read_table(Table::PeerLsn)?;
         let mut checks = self.read_table(Table::PeerCheck)?;
         let (shard, shard_count) = (self.host.config.shard, self.host.config.shard_count);
-        if !self.host.has_seen_service && shard_count > 1 {
+        let is_new_era = self.state.find_new_era(self.host)?.is_some();
+        let service_time = self.host.first_service_time.filter(|_| !is_new_era);
+        if service_time.is_none() && shard_count > 1 {
             let mut draft = self.state.draft_entry(self.host, &[])?;
             let pending = PeerCheck::Pending(self.host.node.executed_position().lsn);
             for peer in (0..shard_count).map(ShardId).filter(|peer| *peer != shard) {
@@ -201,9 +246,17 @@ impl Participant<'_> {
             let (exchange, query) = (Exchange::PeerCheck(peer), TransactionMessage::QueryKnownLsn);
             self.exchanges.send_until_answered(self.host, exchange, peer, Dependency::None, query);
         }
-        let grant_time = Some(self.host.now + GRANT_DELAY);
-        self.state.rollback_detector =
-            RollbackDetector { peer_lsns, checks, grant_time, ..Default::default() };
+        // A later leader waits only for the remainder of the first one's timeout.
+        let check_deadline = Some(service_time.unwrap_or(self.host.now) + CHECK_TIMEOUT)
+            .filter(|deadline| self.host.now < *deadline);
+        let grant_time = Some(self.host.now + CHECK_TIMEOUT);
+        self.state.rollback_detector = RollbackDetector {
+            peer_lsns,
+            checks,
+            grant_time,
+            check_deadline,
+            ..Default::default()
+        };
         self.state.rollback_detector.report_rollback();
         Ok(())
     }

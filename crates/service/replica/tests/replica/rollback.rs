@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use flushline_protocol::*;
+use flushline_replica::Input;
 
 use crate::fixture::{Cluster, build_request};
 use crate::{assert_succeeded, build_name};
@@ -51,6 +52,10 @@ fn a_restored_shard_stops_until_the_operator_accepts_the_loss() {
             assert!(cluster.get_status(1 - shard).is_serving);
             cluster.restart_shard(shard);
         }
+        // LOSS-22: the loss is accepted only in an era that fences the newer disk.
+        let reply = cluster.call_admin(shard, AdminRequest::AcceptRollback);
+        assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");
+        assert_eq!(cluster.get_status(shard).log.frontier.term.era(), Era(1));
         assert_eq!(cluster.call_admin(shard, AdminRequest::AcceptRollback), Some(AdminReply::Done));
         assert!(create_directory(&mut cluster, 3) > lost_id);
         if shard == 1 {
@@ -74,6 +79,48 @@ fn a_peer_that_returns_late_still_reveals_the_restore() {
     assert!(cluster.get_status(1).rollback.is_some());
 }
 
+/// LOSS-28 and WRONG-6.
+#[test]
+fn a_restored_shard_answers_no_request_before_its_peer_has_answered() {
+    let (mut cluster, _) = restore_old_disk(0);
+    cluster.is_dropped = |_| true;
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(cluster.get_status(0).log.role, Role::Leader);
+    cluster.send_request(build_request(2, 1, Operation::Statfs { shard: ShardId(0) }));
+    let rmdir = Operation::Rmdir { parent: InodeId::ROOT, name: build_name("1") };
+    cluster.send_request(build_request(3, 1, rmdir));
+    assert_eq!(cluster.run_for(Duration::from_millis(500)), []);
+    cluster.is_dropped = |_| false;
+    let answers = cluster.run_for(Duration::from_secs(1));
+    assert_eq!(answers, [Err(Refusal::Interrupted), Err(Refusal::Interrupted)]);
+}
+
+#[test]
+fn a_restarted_shard_serves_after_one_second_without_its_peer() {
+    let mut cluster = Cluster::start(2);
+    cluster.is_dropped = |_| true;
+    cluster.restore_disk(0, cluster.copy_disk(0));
+    cluster.run_for(Duration::from_millis(900));
+    cluster.send_request(build_request(2, 1, Operation::Statfs { shard: ShardId(0) }));
+    assert_succeeded(&cluster.run_for(Duration::from_millis(150)));
+}
+
+/// LOSS-7: the process that leads a new era may have outlived the entries that the era abandons.
+#[test]
+fn the_first_leader_of_an_era_checks_its_peers_without_a_restart() {
+    let mut cluster = Cluster::start(2);
+    let known_lsn = Lsn(cluster.get_status(1).log.appended.0 + 100);
+    let position = LogPosition { term: Term(1), lsn: known_lsn };
+    let message = TransactionMessage::ResolvedBelow { lsn: known_lsn, position };
+    let from = ReplicaId { shard: ShardId(1), index: ReplicaIndex(0) };
+    cluster.send_input(0, Input::Peer { from, message: PeerMessage::Transaction(message.into()) });
+    let start = ForcedStart { era: Era(1), min_position: LogPosition::default() };
+    assert_eq!(cluster.call_admin(1, AdminRequest::ForceStart(start)), Some(AdminReply::Done));
+    cluster.run_for(Duration::from_secs(1));
+    let status = cluster.get_status(1);
+    assert!(status.is_serving && status.log.appended > known_lsn, "{status:?}");
+}
+
 #[test]
 fn a_restart_on_current_disks_is_no_rollback() {
     let mut cluster = Cluster::start(2);
@@ -94,6 +141,20 @@ fn a_lost_grant_is_detected_without_any_transaction() {
     cluster.restore_disk(1, backup);
     cluster.run_for(Duration::from_secs(1));
     assert_eq!(cluster.call(build_request(2, 1, GRANT)), [Err(Refusal::Interrupted)]);
+}
+
+/// LOSS-23.
+#[test]
+fn a_lost_mutation_is_detected_without_any_grant_or_transaction() {
+    let mut cluster = Cluster::start(2);
+    let backup = cluster.copy_disk(0);
+    cluster.restart_shard(0);
+    let (parent, name, id) = (InodeId::ROOT, build_name("lost"), InodeId::new(ShardId(0), 100));
+    let mkdir = Operation::Mkdir { parent, name, id, mode: 0o755 };
+    assert_succeeded(&cluster.call(build_request(1, 1, mkdir)));
+    cluster.restore_disk(0, backup);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.get_status(0).rollback.is_some());
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn get_term(message: &ConsensusMessage) -> Option<Term> {
         AppendResponse { term, .. }
         | AppendRejection { term, .. }
         | TimeoutNow { term }
-        | SnapshotRequest { term }
+        | SnapshotRequest { term, .. }
         | SnapshotResponse { term, .. } => *term,
         RestartQuery { .. } | Integrity(..) | Superseded | Removed(_) | HealthReport(_) => {
             return None;

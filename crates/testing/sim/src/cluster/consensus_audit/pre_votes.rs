@@ -62,7 +62,7 @@ impl PreVoteAudit {
             ConsensusMessage::TimeoutNow { term }
             | ConsensusMessage::AppendResponse { term, .. }
             | ConsensusMessage::AppendRejection { term, .. }
-            | ConsensusMessage::SnapshotRequest { term }
+            | ConsensusMessage::SnapshotRequest { term, .. }
             | ConsensusMessage::SnapshotResponse { term, .. } => *term,
             _ => return,
         };
