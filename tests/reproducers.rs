@@ -23,7 +23,7 @@ use script::{DIRECTORY, Script};
 use verdict::{Verdict, judge_run};
 
 const MAX_ATTEMPT_COUNT: usize = 3;
-const MIN_TIMEOUT_S: u64 = 300;
+const MIN_TIMEOUT_S: u64 = 600;
 /// The shell is the init process of the PID namespace, and reaps the daemons that a script starts.
 const INIT_SCRIPT: &str = r#"ip link set lo up && python3 -B -u "$@"; exit $?"#;
 

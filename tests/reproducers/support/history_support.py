@@ -2,9 +2,9 @@
 
 import json
 import os
-import select
 import subprocess
 
+from batch_session import BatchProcess
 from reproducer import BINARY, run_reproducer
 
 
@@ -23,29 +23,14 @@ def get_shard_status(shard):
     return json.loads(run_command("cluster status --json", check=False).stdout)["shards"][shard]
 
 
-class Batch:
-    """One `fs batch` session."""
+class Batch(BatchProcess):
+    """A session that prints its replies."""
 
     def __init__(self, options=""):
-        self.process = subprocess.Popen(
-            [BINARY, "fs", "batch", *options.split()],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            bufsize=0,
-            start_new_session=True,
-        )
-
-    def send_request(self, op, **fields):
-        self.process.stdin.write(json.dumps(dict(op=op, **fields)).encode() + b"\n")
-
-    def receive_reply(self, timeout_s=100):
-        """Returns None after timeout_s."""
-        if select.select([self.process.stdout], [], [], timeout_s)[0]:
-            return json.loads(self.process.stdout.readline())
+        super().__init__(BINARY, "cluster", options)
 
     def execute_request(self, op, **fields):
-        self.send_request(op, **fields)
-        reply = self.receive_reply()
+        reply = super().execute_request(op, **fields)
         print(f"  {op} {fields} -> {json.dumps(reply)[:300]}")
         return reply
 

@@ -7,32 +7,14 @@ import shutil
 import subprocess
 import time
 
+from batch_session import BatchProcess
 from reproducer import BINARY, require
 
 
-class Session:
-    """One `fs batch` process."""
-
+class Session(BatchProcess):
     def __init__(self, cluster, timeout_s=30):
-        self.process = subprocess.Popen(
-            [cluster.binary, "fs", "batch", "--cluster", cluster.directory, "--timeout", str(timeout_s)],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
-            text=True,
-            bufsize=1,
-        )
+        super().__init__(cluster.binary, cluster.directory, f"--timeout {timeout_s}")
         cluster.processes.append(self.process)
-
-    def send_request(self, op, **fields):
-        self.process.stdin.write(json.dumps(dict(op=op, **fields)) + "\n")
-
-    def read_reply(self):
-        return json.loads(self.process.stdout.readline() or '{"ok":false,"error":"EOF"}')
-
-    def execute_request(self, op, **fields):
-        self.send_request(op, **fields)
-        return self.read_reply()
 
 
 class Cluster:

@@ -8,9 +8,9 @@ import pathlib
 import re
 import subprocess
 import tempfile
-import threading
 import time
 
+from batch_session import BatchProcess
 from reproducer import BINARY, TriggerNotReached, require
 
 START_TIME = time.monotonic()
@@ -22,47 +22,10 @@ def print_event(*values):
     print(f"[{time.monotonic() - START_TIME:6.1f}]", *values, flush=True)
 
 
-class Session:
-    """One `fs batch` process."""
-
+class Session(BatchProcess):
     def __init__(self, cluster, timeout_s=30, concurrency=64):
-        self.process = subprocess.Popen(
-            [
-                BINARY,
-                "fs",
-                "batch",
-                "--cluster",
-                cluster.directory,
-                "--timeout",
-                str(timeout_s),
-                "--concurrency",
-                str(concurrency),
-            ],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
+        super().__init__(BINARY, cluster.directory, f"--timeout {timeout_s} --concurrency {concurrency}")
         cluster.sessions.append(self)
-
-    def execute_requests(self, requests):
-        def write_requests():
-            with contextlib.suppress(BrokenPipeError):
-                for request in requests:
-                    self.process.stdin.write(json.dumps(request) + "\n")
-                self.process.stdin.flush()
-
-        writer = threading.Thread(target=write_requests, daemon=True)
-        writer.start()
-        replies = [json.loads(self.process.stdout.readline()) for _ in requests]
-        writer.join()
-        return replies
-
-    def execute_request(self, op, **fields):
-        return self.execute_requests([dict(op=op, **fields)])[0]
-
-    def kill_process(self):
-        self.process.kill()
-        self.process.wait()
 
 
 class Cluster:

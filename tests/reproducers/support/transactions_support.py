@@ -8,37 +8,16 @@ import signal
 import subprocess
 import tempfile
 
-from reproducer import BINARY, TriggerNotReached
+from batch_session import BatchProcess
+from reproducer import BINARY
 
 
-class Session:
-    """One `fs batch` process."""
-
+class Session(BatchProcess):
     def __init__(self, cluster, timeout_s, concurrency, environment):
-        self.process = subprocess.Popen(
-            [BINARY, "fs", "batch", "--timeout", str(timeout_s), "--concurrency", str(concurrency)],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-            bufsize=1,
-            env={**cluster.environment, **(environment or {})},
-        )
+        options = f"--timeout {timeout_s} --concurrency {concurrency}"
+        super().__init__(BINARY, cluster.cluster_directory, options, environment)
 
-    def send_request(self, op, **fields):
-        self.process.stdin.write(json.dumps(dict(op=op, **fields)) + "\n")
-
-    def receive_reply(self):
-        return json.loads(self.process.stdout.readline())
-
-    def execute_request(self, op, **fields):
-        self.send_request(op, **fields)
-        return self.receive_reply()
-
-    def require_success(self, op, **fields):
-        reply = self.execute_request(op, **fields)
-        if not reply["ok"]:
-            raise TriggerNotReached(f"{op} {str(fields)[:200]} returned {reply}")
-        return reply
+    receive_reply = BatchProcess.read_reply
 
 
 class Cluster:
