@@ -42,9 +42,8 @@ def run_scenario():
     handles = [session.execute_request("open", path="/f50")["handle"] for session in readers]
 
     def close_handles():
-        return print(
-            "close:", next(session.execute_request("close", handle=handle) for session, handle in zip(readers, handles))
-        )
+        replies = [session.execute_request("close", handle=handle) for session, handle in zip(readers, handles)]
+        print("close:", replies[0])
 
     if IS_CONTROL:
         close_handles()
