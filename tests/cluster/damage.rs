@@ -216,6 +216,28 @@ fn files_whose_names_are_lost_get_new_ones() {
     assert_eq!(get_file_count(), original_count);
 }
 
+/// WRONG-5
+#[test]
+fn disk_from_before_the_damage_revives_no_discarded_record() {
+    let cluster = start_populated_cluster(3);
+    cluster.run(&format!("fs setxattr user.a {MARKER} /b/link"));
+    wait_for_checkpoints(&cluster, 3, MARKER);
+    cluster.run("cluster down");
+    // Replica 0 is the source of the discard, unless another one has more survivors.
+    let (disk_path, copy_path) = (get_disk_path(&cluster, 0), cluster.path().join("old.disk"));
+    assert!(Command::new("cp").args([&disk_path, &copy_path]).status().unwrap().success());
+    cluster.run("cluster up");
+    damage_all_copies(&cluster, 3);
+    cluster.run("cluster discard-damage --shard 0 --accept-data-loss");
+    cluster.run("cluster transfer-leader --shard 0 --replica 1");
+    let pid = cluster.get_replica_status(0, 0)["pid"].as_u64().unwrap();
+    send_signal(pid, Signal::STOP);
+    fs::rename(copy_path, disk_path).unwrap();
+    send_signal(pid, Signal::KILL);
+    cluster.run("cluster transfer-leader --shard 0 --replica 0");
+    cluster.assert_fails("fs stat /b/link", 1, "ENOENT");
+}
+
 #[test]
 fn lost_counters_are_rebuilt_above_every_id() {
     let cluster = start_populated_cluster(1);

@@ -1,5 +1,4 @@
 # Bug: LOSS-16
-# Expected failure: a record that no shard can hold
 # Seconds: 30
 # Cores: 0.5
 """A cross-shard mkdir is decided but still in doubt when the cluster stops. The inode of its parent directory is then

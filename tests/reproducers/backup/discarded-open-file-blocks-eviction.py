@@ -1,5 +1,4 @@
 # Bug: OTHER-2
-# Expected failure: unlinked files that remain: [1-9]
 # Race: the damaged handle must precede the others in the order of client ids
 # Seconds: 145
 # Cores: 0.5

@@ -1,5 +1,4 @@
 # Bug: LOSS-17
-# Expected failure: corrected: inode \d+ \(shard 1\) is an orphan
 # Race: the partition must begin between two steps of fsck
 # Seconds: 25
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: SECURITY-9
-# Expected failure: names: \['after-eviction'
 # Seconds: 145
 # Cores: 0.5
 """An operator evicts a client whose cross-shard mkdir is in doubt and has timed out. The client then idles for 140 s.

@@ -1,5 +1,4 @@
 # Bug: LOSS-29
-# Expected failure: names in /a: expected \['f0'.*, actual \[\]
 # Seconds: 25
 # Cores: 0.5
 """`fsck --repair` takes another shard's server for a lost member, and deletes saved names of an intact namespace.

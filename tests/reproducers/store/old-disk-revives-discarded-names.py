@@ -1,5 +1,4 @@
 # Bug: WRONG-5
-# Expected failure: \] [1-9]\d* removed names are listed again
 # Seconds: 15
 # Cores: 2
 """One old disk must not change any answer, also after `discard-damage`.

@@ -1,5 +1,4 @@
 # Bug: CRASH-1
-# Expected failure: ^first panic: 
 # Race: the attributes must be set between two steps of an import call
 # Seconds: 90
 # Cores: 2

@@ -1,5 +1,4 @@
 # Bug: HANG-11
-# Expected failure: rename between shards 0 and 2: \{'ok': False
 # Race: shard 1 must stop between the fetch and the prepare
 # Seconds: 40
 # Cores: 0.5

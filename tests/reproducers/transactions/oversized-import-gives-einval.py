@@ -1,5 +1,4 @@
 # Bug: WRONG-25
-# Expected failure: ^import: .*EINVAL
 # Seconds: 5
 # Cores: 1
 """An import call whose new inodes exceed 48 KiB of variable bytes fails with E2BIG.

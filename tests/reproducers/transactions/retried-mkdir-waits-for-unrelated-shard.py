@@ -1,5 +1,4 @@
 # Bug: HANG-32
-# Expected failure: ^mkdir after .*'ok': False
 # Race: the stat must wound the mkdir while its vote is lost
 # Seconds: 20
 # Cores: 0.5

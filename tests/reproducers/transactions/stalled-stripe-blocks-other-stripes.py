@@ -1,5 +1,4 @@
 # Bug: HANG-13
-# Expected failure: calls on stripe 0 in 60 s; maximum [1-9]
 # Seconds: 70
 # Cores: 1
 """An outage of another stripe blocks a create for about 50 ms.

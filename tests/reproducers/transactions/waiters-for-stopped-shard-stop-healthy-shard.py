@@ -1,5 +1,4 @@
 # Bug: HANG-14
-# Expected failure: ^new clients: .*'E[A-Z]+'
 # Race: all waiters must arrive before the first ones expire
 # Seconds: 55
 # Cores: 2

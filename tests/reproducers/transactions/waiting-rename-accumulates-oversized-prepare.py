@@ -1,5 +1,4 @@
 # Bug: CRASH-1
-# Expected failure: ^panics: \[\(
 # Race: shard 2 must stop before the lost vote is repeated
 # Seconds: 10
 # Cores: 1

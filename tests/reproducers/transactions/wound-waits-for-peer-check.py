@@ -1,5 +1,4 @@
 # Bug: HANG-12
-# Expected failure: on stripe 1: .*'E[A-Z]+'
 # Seconds: 40
 # Cores: 0.5
 """A lock that blocks other calls must outlast only an outage of the deciding shard.

@@ -21,13 +21,17 @@ pub enum SalvageRequest {
         replacements: Vec<StoredRecord>,
         watch_start: LogPosition,
     },
-    /// For the leader. The reply does not wait for the entry to be saved.
+    /// For a leader that has marked the range as lost. The reply does not wait for the entry to be saved.
     Invalidate(Invalidation),
     /// Records which keys of the ranges are written from now on. It ends an earlier watch.
     WatchWrites(Vec<KeyRange>),
+    /// Exempts the replica from an [`Invalidation`] of this damaged range. `Done` means that the mark is
+    /// durable.
+    MarkLost(KeyRange),
 }
 
-/// A log entry. Each of `members` that applies it replaces its records in `keys` by those of a peer.
+/// A log entry. Each of `members` that applies it replaces its records in `keys` by those of a peer,
+/// unless it has marked them as lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invalidation {
     pub keys: KeyRange,
@@ -47,6 +51,8 @@ pub enum SalvageReply {
     /// The replica does not know the writes since `watch_start`, or has found further damage since. It
     /// discards nothing.
     WatchEnded,
+    /// A part of the range is not damaged on this replica.
+    NotLost,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

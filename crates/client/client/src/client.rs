@@ -176,11 +176,18 @@ fn truncate_arguments(call: &mut Call) {
     call.caller.groups.truncate(MAX_GROUP_COUNT + 1);
     match &mut call.operation {
         Operation::Import { entries, .. } => {
+            entries.truncate(MAX_IMPORT_ENTRIES + 1);
             let inodes = entries.iter().filter_map(|entry| entry.inode.as_new());
-            // No shorter call has the same error, so this one gets the `EINVAL` of an empty import.
-            let is_oversized = inodes.map(|inode| inode.count_variable_bytes()).sum::<usize>()
-                > 2 * MAX_IMPORT_BYTES;
-            entries.truncate(if is_oversized { 0 } else { MAX_IMPORT_ENTRIES + 1 });
+            if inodes.map(|inode| inode.count_variable_bytes()).sum::<usize>() > MAX_IMPORT_BYTES {
+                // Only the parents, the names and this sum decide between `EINVAL` and `E2BIG`.
+                let mut padding = vec![0; MAX_IMPORT_BYTES + 1];
+                for entry in entries {
+                    if let flushline_protocol::ImportedInode::New(inode) = &mut entry.inode {
+                        inode.xattrs.clear();
+                        inode.symlink_target = std::mem::take(&mut padding).into();
+                    }
+                }
+            }
         }
         Operation::Symlink { target, .. } => target.truncate(MAX_SYMLINK_BYTES + 1),
         Operation::Getxattr { name, .. } | Operation::Removexattr { name, .. } => {

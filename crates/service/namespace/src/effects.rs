@@ -8,6 +8,9 @@ use crate::value::{MalformedRecord, decode_inode, encode_child, encode_inode};
 
 /// Appends the new value of the record that `effect` changes to `buffer`, or returns false if it
 /// deletes the record. It calls `read_value` only if it needs the old value.
+///
+/// `discard-damage` can remove a directory's inode while an update of it is in doubt. The inode then stays
+/// absent, and `fsck --repair` recreates it with the counts of its entries.
 #[inline]
 pub fn encode_effect<'a, E: From<MalformedRecord>>(
     effect: &Effect,
@@ -20,12 +23,14 @@ pub fn encode_effect<'a, E: From<MalformedRecord>>(
         }
         Effect::CreateInode(inode) | Effect::UpdateInode(inode) => encode_inode(inode, buffer),
         Effect::UpdateContents { directory, time, size_change, link_change } => {
-            let mut inode = decode_inode(*directory, read_value()?.ok_or(MalformedRecord)?)?;
+            let Some(value) = read_value()? else { return Ok(false) };
+            let mut inode = decode_inode(*directory, value)?;
             update_contents(&mut inode.attributes, *time, *size_change, *link_change);
             encode_inode(&inode, buffer);
         }
         Effect::AddEntries { directory, time, entry_count, subdirectory_count } => {
-            let mut inode = decode_inode(*directory, read_value()?.ok_or(MalformedRecord)?)?;
+            let Some(value) = read_value()? else { return Ok(false) };
+            let mut inode = decode_inode(*directory, value)?;
             add_entries(&mut inode.attributes, *time, *entry_count, *subdirectory_count);
             encode_inode(&inode, buffer);
         }

@@ -196,9 +196,11 @@ impl<V: View> Context<'_, V> {
     ) -> StepResult<Success, V> {
         self.read_object(Object::Handle { inode: id, client, handle }, Exclusive)?
             .ok_or(Errno::EBADF)?;
-        let mut inode = self.read_inode(id, Exclusive)?;
-        inode.open_count = inode.open_count.checked_sub(1).ok_or(value::MalformedRecord)?;
-        self.write_inode(inode);
+        // `discard-damage` can remove the inode, and `fsck --repair` recreates a directory as closed.
+        if let Some(mut inode) = self.read_stored_inode(id, Exclusive)? {
+            inode.open_count = inode.open_count.saturating_sub(1);
+            self.write_inode(inode);
+        }
         self.effects.push(Effect::SetHandle { inode: id, client, handle, is_open: false });
         Ok(Success::Done)
     }

@@ -157,6 +157,17 @@ fn run_salvage_step(node: &mut Node, request: &SalvageRequest) -> Result<AdminRe
     let refuse = |reason: &str| AdminReply::Refused(reason.into());
     let store = node.store_mut();
     let result = match request {
+        SalvageRequest::MarkLost(keys) => Ok(match store.mark_range_lost(keys) {
+            Some(true) => AdminReply::Done,
+            Some(false) => refuse("the mark is not durable yet"),
+            None => AdminReply::Salvage(SalvageReply::NotLost),
+        }),
+        // The range was repaired meanwhile, so the entry could invalidate every good copy.
+        SalvageRequest::Invalidate(invalidation)
+            if !store.is_range_marked_lost(&invalidation.keys) =>
+        {
+            Ok(AdminReply::Salvage(SalvageReply::NotLost))
+        }
         SalvageRequest::Invalidate(invalidation) => {
             Ok(match node.propose_invalidation(invalidation) {
                 Some(position) => AdminReply::Salvage(SalvageReply::Appended(position)),

@@ -1,14 +1,15 @@
 //! Reads the records of a running cluster from its leaders.
 //!
 //! A scan is no snapshot. Damage is reported only if every leader was idle before the first scan
-//! and has applied nothing by the end of the last, so that all shards were read in one state.
+//! and, after the last, has executed nothing and is confirmed by a quorum. All shards were then read in
+//! one state.
 
 use std::sync::Mutex;
 use std::time::Duration;
 
 use flushline_protocol::{
-    AdminReply, AdminRequest, Attributes, Correction, CorrectionBatch, FileTime, InodeId, Lsn,
-    MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaStatus, ShardId,
+    AdminReply, AdminRequest, Attributes, Correction, CorrectionBatch, FileTime, InodeId,
+    MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaId, ReplicaStatus, ShardId,
 };
 use flushline_transport::{BlockingConnection, CallError, Connector, Topology, read_running_clock};
 use rayon::prelude::*;
@@ -58,8 +59,7 @@ pub(super) fn run_on_verified_cluster(
     let members =
         (0..topology.shard_count()).flat_map(|shard| topology.list_members(ShardId(shard)));
     let connections = members.filter_map(|member| {
-        let connection = BlockingConnection::new(topology.get_address(member)?, connector);
-        Some(connection.map(|connection| (member, connection)))
+        Some(connect_member(topology, connector, member)?.map(|connection| (member, connection)))
     });
     let replicas = verify_replicas(connections.collect::<Result<_, _>>()?, timeout);
     let report = Report { replicas, ..Report::default() };
@@ -90,12 +90,21 @@ pub(super) fn run_on_leaders<T>(
     }
 }
 
+/// Returns `None` if `member` has no address. Any other server at that address rejects the connection.
+fn connect_member(
+    topology: &Topology,
+    connector: &Connector,
+    member: ReplicaId,
+) -> Option<std::io::Result<BlockingConnection>> {
+    let address = topology.get_address(member)?;
+    Some(BlockingConnection::new(address, &connector.with_destination(topology, member)))
+}
+
 /// Adds the shards that `topology` lacks, whose inodes would seem to be missing. Every server knows a
 /// shard before that holds an inode, so one answer suffices.
 fn refresh_topology(topology: &Topology, connector: &Connector) -> Topology {
     let reply = topology.list_replicas().find_map(|(member, _)| {
-        let mut connection =
-            BlockingConnection::new(topology.get_address(member)?, connector).ok()?;
+        let mut connection = connect_member(topology, connector, member)?.ok()?;
         connection.call(&AdminRequest::GetClusterMap, STATUS_TIMEOUT).ok()
     });
     let mut topology = topology.clone();
@@ -119,14 +128,18 @@ fn find_leader(
     connector: &Connector,
     shard: ShardId,
 ) -> Result<Leader, ClusterError> {
-    let mut replicas = Vec::new();
-    for address in topology.list_members(shard).filter_map(|member| topology.get_address(member)) {
-        let mut connection = BlockingConnection::new(address, connector)?;
+    let (mut replicas, mut rejection) = (Vec::new(), None);
+    let members = topology.list_members(shard);
+    for connection in members.filter_map(|member| connect_member(topology, connector, member)) {
+        let mut connection = connection?;
         match connection.call(&AdminRequest::GetStatus { with_details: false }, STATUS_TIMEOUT) {
             Ok(AdminReply::Status(status)) => replicas.push((status, connection)),
-            Err(error) if is_rejection(&error) => return Err(error.into()),
+            Err(error) if is_rejection(&error) => rejection = Some(error),
             _ => {}
         }
+    }
+    if let Some(error) = rejection.filter(|_| replicas.is_empty()) {
+        return Err(error.into());
     }
     let latest =
         replicas.into_iter().max_by_key(|(status, _)| (status.log.term, status.is_serving));
@@ -141,13 +154,28 @@ impl Leader {
         self.connection.lock().expect("no scan panicked").call(request, SCAN_TIMEOUT)
     }
 
+    /// Returns once `corrections` are saved and a quorum has confirmed the leadership. Fails if the shard
+    /// has changed since `initial_status`.
+    fn send_corrections(
+        &self,
+        corrections: Vec<Correction>,
+        time: FileTime,
+    ) -> Result<(), ClusterError> {
+        let batch =
+            CorrectionBatch { scanned: self.initial_status.log.frontier.lsn, time, corrections };
+        match self.call(&AdminRequest::Correct(batch))? {
+            AdminReply::Done => Ok(()),
+            _ => Err(ClusterError::Changing(self.shard)),
+        }
+    }
+
     fn read_page(
         &self,
         after: Option<RecordKey>,
         limit: u32,
-    ) -> Result<(Lsn, Vec<NamespaceRecord>, bool), ClusterError> {
+    ) -> Result<(Vec<NamespaceRecord>, bool), ClusterError> {
         match self.call(&AdminRequest::Scan { after, limit })? {
-            AdminReply::Records { applied, records, is_last } => Ok((applied, records, is_last)),
+            AdminReply::Records { records, is_last, .. } => Ok((records, is_last)),
             reply => Err(ClusterError::Refused { shard: self.shard, reply }),
         }
     }
@@ -157,7 +185,7 @@ impl Leaders {
     /// Requires that `id` is not 0.
     pub fn read_attributes(&self, id: InodeId) -> Result<Option<Attributes>, ClusterError> {
         let Some(leader) = self.0.get(usize::from(id.shard().0)) else { return Ok(None) };
-        let (_, records, _) = leader.read_page(Some(RecordKey::Inode(InodeId(id.0 - 1))), 1)?;
+        let (records, _) = leader.read_page(Some(RecordKey::Inode(InodeId(id.0 - 1))), 1)?;
         Ok(match &records[..] {
             [NamespaceRecord::Inode(inode)] if inode.attributes.id == id => Some(inode.attributes),
             _ => None,
@@ -165,10 +193,12 @@ impl Leaders {
     }
 
     /// Returns once the corrections are saved. A shard refuses its own if it has changed since the scans.
+    /// `report_saved` gets the index of each saved correction, also if a later shard refuses.
     pub fn apply_corrections(
         &self,
         corrections: &[Correction],
         time: FileTime,
+        mut report_saved: impl FnMut(usize),
     ) -> Result<(), ClusterError> {
         // The scans have missed the records of a shard that was added meanwhile.
         for leader in &self.0 {
@@ -177,16 +207,14 @@ impl Leaders {
                 _ => return Err(ClusterError::Changing(leader.shard)),
             }
         }
-        self.0.iter().try_for_each(|leader| {
-            let own =
-                corrections.iter().filter(|correction| correction.owner().shard() == leader.shard);
-            let scanned = leader.initial_status.log.frontier.lsn;
-            let batch = CorrectionBatch { scanned, time, corrections: own.cloned().collect() };
-            match leader.call(&AdminRequest::Correct(batch))? {
-                AdminReply::Done => Ok(()),
-                _ => Err(ClusterError::Changing(leader.shard)),
-            }
-        })
+        for leader in &self.0 {
+            let all = corrections.iter().cloned().enumerate();
+            let (indexes, own): (Vec<_>, Vec<_>) =
+                all.filter(|(_, correction)| correction.owner().shard() == leader.shard).unzip();
+            leader.send_corrections(own, time)?;
+            indexes.into_iter().for_each(&mut report_saved);
+        }
+        Ok(())
     }
 }
 
@@ -204,7 +232,7 @@ impl RecordSource for Leaders {
     ) -> Result<(), ClusterError> {
         let mut after = None;
         loop {
-            let (_, records, is_last) =
+            let (records, is_last) =
                 self.0[usize::from(shard.0)].read_page(after.clone(), MAX_SCAN_RECORDS)?;
             records.iter().for_each(&mut *visit);
             after = records.last().map(NamespaceRecord::to_key).or(after);
@@ -217,10 +245,8 @@ impl RecordSource for Leaders {
     fn check_unchanged(&self) -> Result<(), ClusterError> {
         self.0.par_iter().try_for_each(|leader| {
             let ReplicaStatus { log, in_doubt_count, .. } = &*leader.initial_status;
-            let (applied, ..) = leader.read_page(None, 1)?;
-            let was_idle = *in_doubt_count == 0 && log.appended == log.frontier.lsn;
-            if was_idle && applied == log.frontier.lsn {
-                Ok(())
+            if *in_doubt_count == 0 && log.appended == log.frontier.lsn {
+                leader.send_corrections(Vec::new(), FileTime::default())
             } else {
                 Err(ClusterError::Changing(leader.shard))
             }

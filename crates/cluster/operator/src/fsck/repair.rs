@@ -75,8 +75,9 @@ impl Repair<'_> {
         planned.sort_by_key(|(correction, _)| matches!(correction, Correction::SetEntry { .. }));
         let (corrections, problems): (Vec<_>, Vec<_>) = planned.into_iter().unzip();
         if !corrections.is_empty() && corrections != self.corrected {
-            leaders.apply_corrections(&corrections, self.environment.get_time())?;
-            problems.into_iter().for_each(|problem| self.environment.report_correction(problem));
+            leaders.apply_corrections(&corrections, self.environment.get_time(), |index| {
+                self.environment.report_correction(problems[index])
+            })?;
             self.corrected = corrections;
         } else if lacks_orphan_directory {
             self.orphan_directory = Some(self.environment.create_orphan_directory()?);

@@ -34,6 +34,8 @@ pub struct DiscardPlan {
     other_survivors: Vec<StoredRecord>,
     rebuilt_counters: Vec<StoredRecord>,
     pub losses: Vec<Loss>,
+    /// The members whose disks are considered.
+    present: Vec<ReplicaId>,
     /// The members whose disks are not considered, because they do not answer or hold no data.
     pub absent: Vec<ReplicaId>,
 }
@@ -74,7 +76,7 @@ impl Operator<'_> {
         verify_replicas(connections.collect::<Result<_, AgentError>>()?, STALL_TIMEOUT);
 
         let mut copies = ShardCopies::connect(self, shard)?;
-        let absent = self.list_replicas(shard).filter(|&id| !copies.has_member(id)).collect();
+        let (present, absent) = self.list_replicas(shard).partition(|&id| copies.has_member(id));
         let ranges = copies.list_lost_ranges();
         let mut plan = DiscardPlan {
             source: None,
@@ -83,6 +85,7 @@ impl Operator<'_> {
             other_survivors: vec![],
             rebuilt_counters: vec![],
             losses: vec![],
+            present,
             absent,
         };
         if !plan.ranges.is_empty() {
@@ -101,10 +104,11 @@ impl Operator<'_> {
     pub fn discard_damage(&self, shard: ShardId, plan: &DiscardPlan) -> Result<(), AgentError> {
         let Some(source) = plan.source else { return Ok(()) };
         for keys in &plan.ranges {
-            if !plan.absent.is_empty() {
-                let members = plan.absent.iter().map(|replica| replica.index).collect();
-                self.save_invalidation(shard, Invalidation { keys: keys.clone(), members })?;
+            for replica in plan.present.iter().copied() {
+                self.mark_range_lost(replica, keys)?;
             }
+            let members = plan.present.iter().chain(&plan.absent).map(|id| id.index).collect();
+            self.save_invalidation(source, Invalidation { keys: keys.clone(), members })?;
             for request in plan.build_discard_requests(keys).into_iter().map(AdminRequest::Salvage)
             {
                 self.wait_until(shard, &format!("{source} to discard a range"), |_| {
@@ -129,24 +133,49 @@ impl Operator<'_> {
         if plan.rebuilt_counters.is_empty() { Ok(()) } else { self.start_era(shard) }
     }
 
-    /// The copies of the absent members would contradict the survivors.
+    fn mark_range_lost(&self, replica: ReplicaId, keys: &KeyRange) -> Result<(), AgentError> {
+        let request = AdminRequest::Salvage(SalvageRequest::MarkLost(keys.clone()));
+        self.wait_until(
+            replica.shard,
+            &format!("{replica} to mark a range as lost"),
+            |_| match self.call_replica(replica, &request)? {
+                AdminReply::Done => Some(Ok(())),
+                AdminReply::Salvage(SalvageReply::NotLost) => {
+                    Some(Err(build_not_lost_error(replica)))
+                }
+                _ => None,
+            },
+        )?
+    }
+
+    /// The disks of absent members, and older copies of any disk, would contradict the survivors. Returns
+    /// once `source` has applied the entry, so that every repair from `source` follows it.
     fn save_invalidation(
         &self,
-        shard: ShardId,
+        source: ReplicaId,
         invalidation: Invalidation,
     ) -> Result<(), AgentError> {
         let request = AdminRequest::Salvage(SalvageRequest::Invalidate(invalidation));
         let mut appended = None::<LogPosition>;
-        self.wait_until(shard, "a leader to invalidate the absent copies", |statuses| {
-            let leader = find_leader(statuses, shard)?;
-            let log = &statuses[&leader].log;
-            if appended.is_none_or(|position| position.term != log.term) {
+        self.wait_until(source.shard, "a leader to invalidate the other copies", |statuses| {
+            let leader = find_leader(statuses, source.shard)?;
+            if appended.is_none_or(|position| position.term != statuses[&leader].log.term) {
                 appended = match self.deployment.call_server(leader, request.clone()) {
                     Ok(AdminReply::Salvage(SalvageReply::Appended(position))) => Some(position),
+                    Ok(AdminReply::Salvage(SalvageReply::NotLost)) => {
+                        return Some(Err(build_not_lost_error(leader)));
+                    }
                     _ => None,
                 };
             }
-            (log.frontier.term == appended?.term && log.frontier >= appended?).then_some(())
-        })
+            let applied = statuses.get(&source)?.log.frontier;
+            (applied.term == appended?.term && applied >= appended?).then_some(Ok(()))
+        })?
     }
+}
+
+fn build_not_lost_error(replica: ReplicaId) -> AgentError {
+    AgentError::Failed(format!(
+        "{replica} has restarted, returned or repaired a range since the command began; repeat it"
+    ))
 }

@@ -200,7 +200,7 @@ impl RaftAdapter {
         if let Some(Invalidation { keys, members }) = decode_invalidation(&entry.payload)
             && members.into_iter().any(|member| to_raft_id(member) == own_id)
         {
-            log.store.store.report_wrong_records(keys);
+            log.store.store.invalidate_records(keys);
         }
         let (label, batch) =
             decode_payload(entry.payload).ok_or(NodeError::MalformedEntry(entry.position))?;

@@ -16,17 +16,20 @@ use crate::gate::Message;
 use crate::host::Host;
 
 impl ExecutedState {
-    /// Appends one entry for each correction, and removes that from `batch`.
+    /// Appends one entry for each correction, and removes that from `batch`. The reply also confirms
+    /// the leadership, so an empty batch proves that the shard has not changed since the scan.
     pub fn apply_corrections(
         &mut self,
         host: &mut Host,
         connection: ConnectionId,
         batch: &mut CorrectionBatch,
     ) -> TaskResult {
+        if host.node.executed_position().lsn != batch.scanned {
+            host.gate.interrupt_admin_request(connection);
+            return Ok(());
+        }
         while let Some(correction) = batch.corrections.first() {
-            let is_current = host.node.executed_position().lsn == batch.scanned;
-            let effects = self.list_effects(host, correction, batch.time)?;
-            let Some(effects) = effects.filter(|_| is_current) else {
+            let Some(effects) = self.list_effects(host, correction, batch.time)? else {
                 host.gate.interrupt_admin_request(connection);
                 return Ok(());
             };
@@ -35,7 +38,12 @@ impl ExecutedState {
             tracing::warn!(?correction, "corrected the namespace");
             batch.corrections.remove(0);
         }
-        host.send_when_all_saved(Message::AdminDone(connection));
+        let (round, dependency) = (host.node.request_read_round(), host.node.executed_position());
+        host.gate.send_when_confirmed_and_saved(
+            round,
+            dependency.into(),
+            Message::AdminDone(connection),
+        );
         Ok(())
     }
 

@@ -250,6 +250,24 @@ impl Leader {
         self.count_waiters(host) >= MAX_WAITERS.get()
     }
 
+    /// Whether `wait` could last for another shard's outage, and too many tasks are parked for that.
+    fn must_shed_waiter(&self, task: &RequestTask, wait: Wait) -> bool {
+        self.scheduler.is_congested()
+            && match wait {
+                LockRelease(_) | Wait::Completion(_) => true,
+                // The fetch windows bound the transactions that have sent a message.
+                Wait::Message => {
+                    task.request.call.operation.is_mutation()
+                        && !task.prediction.is_proposed()
+                        && self
+                            .exchanges
+                            .get_destination(Exchange::Request(task.request.id))
+                            .is_none()
+                }
+                _ => false,
+            }
+    }
+
     pub fn count_waiters(&self, host: &Host) -> usize {
         host.gate.waiter_count() + self.scheduler.parked_count() + self.transactions.prepared.len()
     }
@@ -317,6 +335,12 @@ impl Leader {
         let result = match result {
             Err(Stop::Malformed) => {
                 host.node.report_malformed_record().map_err(Stop::from).and(result)
+            }
+            _ => result,
+        };
+        let result = match (&task, result) {
+            (Task::Request(task), Err(Stop::Wait(wait))) if self.must_shed_waiter(task, wait) => {
+                task.refuse(host, Refusal::Overloaded)
             }
             _ => result,
         };

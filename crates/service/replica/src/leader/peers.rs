@@ -63,7 +63,8 @@ impl Leader {
                 if !detector.is_checked(from.shard) => {}
             TransactionMessage::Ping => {
                 let answer = TransactionMessage::Pong.into();
-                host.gate.send_when_saved(Dependency::None, Message::Transaction(from, answer));
+                let dependency = Dependency::Entry(self.state.last_aborted_prepare);
+                host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
             }
             TransactionMessage::Pong => {}
             TransactionMessage::StripeRequest(request) => {

@@ -37,6 +37,9 @@ pub fn run_read(
     let Evaluation { locks, range, execution } =
         state.evaluate_call(host, id, call, &[], needs_locks)?;
     let Ok(execution) = execution else {
+        if scheduler.is_congested() {
+            return task.refuse(host, Refusal::Overloaded);
+        }
         return state.stripes.wait_for_snapshot(host, task_id, task);
     };
     let set = LockSet { locks: &locks, range: range.as_ref() };

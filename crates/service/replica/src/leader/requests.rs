@@ -189,7 +189,7 @@ impl RequestExecutor<'_> {
     }
 
     /// Appends a single-shard mutation with its reply record. Without `execution` it is lost.
-    fn log_mutation(
+    pub(super) fn log_mutation(
         &mut self,
         task_id: TaskId,
         task: &RequestTask,

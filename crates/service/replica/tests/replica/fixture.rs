@@ -9,7 +9,7 @@ use flushline_disk::{
 };
 use flushline_protocol::*;
 use flushline_replica::{Input, Output, Replica, ReplicaConfig};
-use flushline_store::StoreConfig;
+use flushline_store::{BlockingStore, StoreConfig};
 
 const CAPACITY_BYTES: u64 = 256 << 20;
 
@@ -163,6 +163,24 @@ impl Cluster {
     /// Replaces the process of `shard`, and waits for its election.
     pub fn restart_shard(&mut self, shard: u16) {
         self.restore_disk(shard, self.copy_disk(shard));
+        self.run_for(Duration::from_secs(1));
+    }
+
+    /// Restarts `shard` without the record of `key`, as a discard of damage leaves it.
+    pub fn remove_record(&mut self, shard: u16, key: &[u8]) {
+        self.call_admin(shard, AdminRequest::Checkpoint);
+        let config = self.shards[usize::from(shard)].config.node.store;
+        let mut disk = BlockingStore::open(self.copy_disk(shard), config).unwrap();
+        disk.store.report_wrong_records(KeyRange::for_key(key));
+        let watch_start = disk.store.watch_writes(vec![KeyRange::for_key(key)]);
+        while disk.store.is_repairing() {
+            disk.retry_read(|store| {
+                store.run_discard_step(&KeyRange::for_key(key), &[], watch_start)
+            })
+            .unwrap();
+            disk.run_until_idle().unwrap();
+        }
+        self.restore_disk(shard, disk.device);
         self.run_for(Duration::from_secs(1));
     }
 

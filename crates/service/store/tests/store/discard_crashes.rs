@@ -248,3 +248,32 @@ fn plan_ends_if_the_source_may_have_fewer_survivors() {
         assert_eq!(progress, Ok(DiscardProgress::WatchEnded));
     }
 }
+
+/// WRONG-5: every replica applies the invalidation, and may apply it again after a restart.
+#[test]
+fn invalidation_costs_no_survivor_of_a_marked_range() {
+    let mut damaged = load_store_with_damaged_run();
+    let expected_keys = list_readable_keys(&mut damaged);
+    for restarts in [false, true] {
+        let mut shard = Shard([&damaged.device; 3].map(open_replica));
+        let keys = shard.plan_discard().unwrap().keys;
+        for replica in &mut shard.0 {
+            assert_eq!(replica.store.mark_range_lost(&keys), Some(false));
+            replica.run_until_idle().unwrap();
+            assert_eq!(replica.store.mark_range_lost(&keys), Some(true));
+            if restarts {
+                // No scrub has found the damaged block again when the log is applied.
+                let image = replica.device.durable_image().clone();
+                let disk = DiskModel::new(image, AtomicUnit::Bytes512);
+                *replica = BlockingStore::open(disk, build_config()).unwrap();
+            }
+            replica.store.invalidate_records(keys.clone());
+            run_scrub(replica);
+            replica.run_until_idle().unwrap();
+        }
+        shard.finish_discard();
+        for replica in &mut shard.0 {
+            assert_eq!(list_keys(replica).unwrap(), expected_keys);
+        }
+    }
+}

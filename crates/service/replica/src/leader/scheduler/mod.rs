@@ -17,6 +17,7 @@ use self::tasks::{NANOS_PER_MILLI, Stop, Task, TaskId, TaskResult, Wait};
 use super::requests::RequestTask;
 use super::stripes::DELAYED_AGE_MS;
 use super::transaction::records::{ProposalKey, get_transaction_id};
+use crate::MAX_WAITERS;
 use crate::host::Host;
 
 /// An origin repeats its begin at least once a second, for as long as its client waits.
@@ -153,6 +154,11 @@ impl Scheduler {
 
     pub fn parked_count(&self) -> usize {
         self.parked.len()
+    }
+
+    /// Whether the remaining waiters are reserved for requests that wait for no stopped shard.
+    pub fn is_congested(&self) -> bool {
+        self.parked.len() >= MAX_WAITERS.get() - MAX_WAITERS.get() / 4
     }
 
     pub fn is_parked(&self, id: TaskId) -> bool {

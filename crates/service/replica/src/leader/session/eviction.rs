@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, decode_handle};
 use flushline_protocol::{
-    Call, ClientId, ConnectionId, Credentials, EntryLabel, FileTime, InodeId, Operation, RequestId,
-    SESSION_TIMEOUT,
+    Call, ClientId, ConnectionId, Credentials, EntryLabel, FileTime, InodeId, Lock, LockMode,
+    Object, Operation, RequestId, SESSION_TIMEOUT,
 };
 
 use super::replies::read_eviction_count;
@@ -74,8 +74,15 @@ impl Evictor<'_> {
             session.has_owned_handles = true;
             if session.is_evicted || self.host.now - session.active_at >= SESSION_TIMEOUT {
                 self.evict_client(client, Cause::Timeout)?;
+                let inode_prefix = prefix.clone().with_integer(client.0).with_integer(inode.0);
+                let lock = Lock { object: Object::Inode(inode), mode: LockMode::Exclusive };
+                // The holder may wait for an outage, so the handle is left to a later sweep.
+                if self.scheduler.locks.has_overdue_holder(&lock) {
+                    *cursor = inode_prefix.with_integer(sequence.0).into_successor();
+                    continue;
+                }
                 self.close_handle(task_id, inode, RequestId { client, sequence })?;
-                *cursor = prefix.clone().with_integer(client.0).with_integer(inode.0);
+                *cursor = inode_prefix;
             } else if let Some(next_client) = client.0.checked_add(1) {
                 *cursor = prefix.clone().with_integer(next_client);
             } else {

@@ -57,9 +57,10 @@ pub fn release_sessions(
         if !state.sessions.is_cached(client) {
             let (session, last_lsn) = Session::read(host, &mut state.overlay, client)?;
             let eviction_count = read_eviction_count(host, &state.overlay)?;
-            let is_retained = session
-                .eviction_number
-                .is_some_and(|number| number + RETAINED_EVICTIONS > eviction_count);
+            // A transaction that was in doubt can add a reply record to a permanent eviction.
+            let is_retained = session.is_evicted
+                && (session.eviction_number)
+                    .is_none_or(|number| number + RETAINED_EVICTIONS > eviction_count);
             if let Some(last_lsn) = last_lsn.filter(|lsn| *lsn <= max_lsn && !is_retained) {
                 let watermark = read_release_watermark(host, &state.overlay)?.max(last_lsn);
                 let mut draft = state.draft_entry(host, &[])?;

@@ -49,6 +49,9 @@ pub struct ExecutedState {
     pub rollback_detector: RollbackDetector,
     /// The first entry in which this leader executed a client's mutation.
     pub first_mutation: Option<Lsn>,
+    /// The latest prepare of an aborted transaction. While it is not saved, this shard's flushes are
+    /// slower than a wound, so it delays the messages with which a new attempt would start.
+    pub last_aborted_prepare: Lsn,
 }
 
 impl ExecutedState {

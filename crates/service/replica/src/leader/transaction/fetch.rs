@@ -8,7 +8,7 @@ use flushline_protocol::{
 
 use super::participant::Participant;
 use crate::gate::{Dependency, Message};
-use crate::leader::scheduler::tasks::{TaskId, TaskResult};
+use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 
 impl Participant<'_> {
     pub fn run_fetch(
@@ -19,6 +19,12 @@ impl Participant<'_> {
         objects: &[Object],
         is_retry: bool,
     ) -> TaskResult {
+        // The transaction would hold its locks on earlier shards until its wound.
+        if self.state.last_aborted_prepare > self.host.node.frontier().lsn {
+            return Err(Stop::Wait(Wait::Tick));
+        } else if is_retry && !self.host.can_append() {
+            return Err(Stop::Wait(Wait::LogSpace));
+        }
         let ancestors = match objects {
             [pointer @ Object::Parent(_)] => self.list_local_ancestors(pointer)?,
             _ => Vec::new(),
@@ -26,7 +32,10 @@ impl Participant<'_> {
         let reads = objects.iter().cloned().chain(ancestors);
         let reads = Vec::from_iter(reads.map(|object| Lock { object, mode: LockMode::Shared }));
         if is_retry {
-            self.scheduler.wait_for_overdue_holders(self.host, task_id, request, &reads)?;
+            // The call may not need `ancestors`, and no call conflicts with another on the id counter.
+            let mut needed = reads[..objects.len()].to_vec();
+            needed.retain(|lock| !matches!(lock.object, Object::NextNumber(_)));
+            self.scheduler.wait_for_overdue_holders(self.host, task_id, request, &needed)?;
         }
         let facts = self.state.read_facts(self.host, &reads)?;
         let counts = &mut self.state.access_counts;

@@ -5,6 +5,7 @@ pub mod contention;
 mod fetch;
 pub mod origin;
 pub mod participant;
+mod prepare_size;
 pub mod records;
 pub mod route;
 mod votes;

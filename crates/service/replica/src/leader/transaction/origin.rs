@@ -3,17 +3,18 @@
 
 use std::collections::BTreeMap;
 
-use flushline_namespace::list_named_objects;
+use flushline_namespace::{Execution, list_named_objects};
 use flushline_protocol::{
-    Fact, InodeId, Object, Proposal, Refusal, ReplyMode, RequestId, Route, ShardId,
+    Errno, Fact, InodeId, Object, Proposal, Refusal, ReplyMode, RequestId, Route, ShardId,
     TransactionMessage,
 };
 
 use super::participant::list_local_locks;
+use super::prepare_size::is_prediction_oversized;
 use super::route::{choose_route, list_participants};
 use crate::gate::Dependency;
 use crate::leader::exchanges::{Exchange, Exchanges};
-use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock};
+use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock, has_conflict};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use crate::leader::state::Evaluation;
@@ -73,7 +74,8 @@ impl RequestExecutor<'_> {
     ) -> TaskResult {
         let Evaluation { mut locks, execution, .. } = evaluation;
         let position = self.state.overlay.find_read_position(self.host.node.frontier(), &locks);
-        let dependency = Dependency::Entry(position.lsn).max(predecessor);
+        let dependency =
+            Dependency::Entry(position.lsn.max(self.state.last_aborted_prepare)).max(predecessor);
         let request = &task.request;
         let exchange = Exchange::Request(request.id);
         if let Err(missing) = execution {
@@ -137,10 +139,18 @@ impl RequestExecutor<'_> {
         task.prediction.access_counts.insert(self.host.config.shard, access_count);
         proposal.route = choose_route(&proposal, &task.prediction.access_counts);
         let first_shard = list_participants(&proposal)[0];
-        if first_shard == self.host.config.shard {
+        let is_first = first_shard == self.host.config.shard;
+        // The first participant reads its own values, and aborts once if they are too large.
+        if !is_first || attempt > 0 {
+            proposal.facts.extend(self.state.read_facts(self.host, &local_locks)?);
+        }
+        if is_prediction_oversized(self.host, &proposal) {
+            let failure = Execution { result: Err(Errno::E2BIG), effects: Vec::new() };
+            let execution = Some(failure).filter(|failure| !has_conflict(request, failure));
+            return self.log_mutation(task_id, task, Vec::new(), execution);
+        } else if is_first {
             self.scheduler.admit_proposal(self.host, proposal);
         } else {
-            proposal.facts.extend(self.state.read_facts(self.host, &local_locks)?);
             let begin = TransactionMessage::Begin(proposal, position);
             self.exchanges.send_until_answered(self.host, exchange, first_shard, dependency, begin);
         }

@@ -19,12 +19,13 @@ use flushline_faults::{Limit, LimitName};
 use flushline_namespace::Execution;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, ServerEvent, TransactionId,
-    TransactionMessage,
+    Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, RequestId, ServerEvent, ShardId,
+    TransactionId, TransactionMessage,
 };
 
 use super::availability::AvailabilityChecks;
 use super::origin::resume_request;
+use super::prepare_size::is_vote_oversized;
 use super::records::{ProposalKey, Transactions, get_transaction_id};
 use super::route::{find_deciding_shard, list_later_shards, list_next_shards, list_participants};
 use super::wounds::prioritize_time_change;
@@ -60,6 +61,11 @@ fn is_origin(host: &Host, proposal: &Proposal) -> bool {
     proposal.request.call.operation.origin_shard() == host.config.shard
 }
 
+/// The fact with which `shard` votes to abort the transaction of `request`.
+fn build_abort_fact(shard: ShardId, request: RequestId) -> Fact {
+    Fact { object: Object::Reply(shard, request), value: Some(Bytes::new()) }
+}
+
 /// A shard's role in the transactions that lock its objects.
 pub struct Participant<'a> {
     pub host: &'a mut Host,
@@ -73,7 +79,7 @@ impl Participant<'_> {
     pub fn run_participant(
         &mut self,
         task_id: TaskId,
-        proposal: &mut Proposal,
+        proposal: &Proposal,
         checks: &mut AvailabilityChecks,
     ) -> TaskResult {
         let shard = self.host.config.shard;
@@ -106,20 +112,29 @@ impl Participant<'_> {
                     resume_request(self.scheduler, self.exchanges, request.id);
                     return Ok(());
                 }
+                // `proposal` stays as it arrived, so a task that waits accumulates no obsolete locks.
+                let mut vote = proposal.clone();
                 for lock in locks {
                     if lock.object.shard() == shard || later_shards.contains(&lock.object.shard()) {
-                        merge_lock(&mut proposal.locks, lock);
+                        merge_lock(&mut vote.locks, lock);
                     }
                 }
-                self.prepare_transaction(task_id, proposal, checks, is_settled)
+                self.prepare_transaction(task_id, proposal, vote, checks, is_settled)
             }
         }
     }
 
-    pub(super) fn wait_for_peer_checks(&self, proposal: &Proposal) -> TaskResult {
+    fn wait_for_peer_checks(&self, proposal: &Proposal) -> TaskResult {
+        self.wait_for_checks_of(proposal.locks.iter().map(|lock| lock.object.shard()))
+    }
+
+    pub(super) fn wait_for_checks_of(
+        &self,
+        mut peers: impl Iterator<Item = ShardId>,
+    ) -> TaskResult {
         let detector = &self.state.rollback_detector;
-        let is_checked = proposal.locks.iter().all(|lock| detector.is_checked(lock.object.shard()))
-            && detector.find_rollback().is_none();
+        let is_checked =
+            peers.all(|peer| detector.is_checked(peer)) && detector.find_rollback().is_none();
         if is_checked { Ok(()) } else { Err(Stop::Wait(Wait::PeerCheck)) }
     }
 
@@ -143,33 +158,42 @@ impl Participant<'_> {
                 && !Mutant::PreparesExhaustReserve.is_active()
     }
 
+    /// `vote` is `proposal` with the corrected lock set.
     fn prepare_transaction(
         &mut self,
         task_id: TaskId,
         proposal: &Proposal,
+        mut vote: Proposal,
         checks: &mut AvailabilityChecks,
         is_settled: bool,
     ) -> TaskResult {
         self.wait_for_peer_checks(proposal)?;
-        self.state.stripes.fences.wait_until_unfenced(self.host.now, task_id, proposal)?;
+        self.state.stripes.fences.wait_until_unfenced(self.host.now, task_id, &vote)?;
         let (shard, request) = (self.host.config.shard, proposal.request.id);
-        let locks = list_local_locks(self.host, &proposal.locks);
-        self.acquire_or_wound(task_id, proposal, &locks, UntilResolved)?;
-        self.wait_for_later_participants(task_id, proposal, checks)?;
+        let locks = list_local_locks(self.host, &vote.locks);
+        self.acquire_or_wound(task_id, &vote, &locks, UntilResolved)?;
+        self.wait_for_later_participants(task_id, &vote, checks)?;
         let facts = self.state.read_facts(self.host, &locks)?;
         let mut draft = self.state.draft_entry(self.host, &[])?;
 
-        let mut vote = proposal.clone();
         vote.request.age_ms = task_id.compute_age_ms(self.host.now);
         prioritize_time_change(&mut vote);
         vote.facts.retain(|fact| fact.object.shard() != shard);
         vote.facts.extend(facts);
         if is_settled {
-            vote.facts
-                .push(Fact { object: Object::Reply(shard, request), value: Some(Bytes::new()) });
+            vote.facts.push(build_abort_fact(shard, request));
         }
         vote.lacks_space |= self.host.lacks_space(&proposal.request.call.operation);
         vote.prepares.push(Prepare { shard, position: draft.position });
+        if is_vote_oversized(self.host, &vote) {
+            // An abort needs no values. The origin then predicts from the current ones.
+            vote.locks.clone_from(&proposal.locks);
+            vote.facts = vec![build_abort_fact(shard, request)];
+            if is_vote_oversized(self.host, &vote) {
+                tracing::error!(%request, "dropped a proposal that exceeds the size of a log entry");
+                return Ok(());
+            }
+        }
         let transaction = get_transaction_id(&vote).expect("the vote has a prepare");
         self.transactions.record_prepare(&mut draft, transaction, vote, task_id, self.host.now);
         self.state.append_entry(self.host, &EntryLabel::Prepared { transaction, request }, draft);
@@ -278,6 +302,9 @@ impl Participant<'_> {
         self.host.reach_crash_point(entry, TransactionDecisionSaved, scope);
         let dependency = entry.drop_if_active(Mutant::EarlyDecision);
         for other in list_participants(proposal).into_iter().filter(|&other| other != shard) {
+            if !self.may_send_decision(&decision, other) {
+                continue;
+            }
             let message = TransactionMessage::Decision(decision.clone());
             self.exchanges.send_once(self.host, other, dependency, message);
             self.host.reach_crash_point(dependency, TransactionDecisionSent, scope);
@@ -285,6 +312,13 @@ impl Participant<'_> {
         self.host.reach_crash_point(Dependency::None, TransactionDecisionExecuted, scope);
         resume_request(self.scheduler, self.exchanges, request);
         Ok(())
+    }
+
+    /// A decision reveals its LSN, which would fail the pending check of `peer`. A wound waits only for
+    /// the checks of the shards in its prepares, so any other one learns the abort after its check.
+    fn may_send_decision(&self, decision: &Decision, peer: ShardId) -> bool {
+        self.state.rollback_detector.is_checked(peer)
+            || decision.prepares.iter().any(|prepare| prepare.shard == peer)
     }
 
     /// Returns false if the transaction `id` has never been decided.
@@ -307,6 +341,11 @@ impl Participant<'_> {
             None => return false,
         };
         for prepare in prepares {
+            if let TransactionMessage::Decision(decision) = &answer
+                && !self.may_send_decision(decision, prepare.shard)
+            {
+                continue;
+            }
             self.exchanges.send_once(self.host, prepare.shard, dependency, answer.clone());
             // The last answer may have gone to a dead replica. An early participant never writes
             // to this shard, so nothing else would reveal its leader.
@@ -344,6 +383,9 @@ impl Participant<'_> {
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
         let prepare = prepared.own_prepare().position.lsn;
         draft.first_lsn = prepare;
+        if outcome.is_none() {
+            self.state.last_aborted_prepare = self.state.last_aborted_prepare.max(prepare);
+        }
         let label = EntryLabel::Resolved { transaction, is_executed: outcome.is_some() };
         let entry = Dependency::from(self.state.append_entry(self.host, &label, draft));
         self.host.reach_crash_point(Dependency::None, TransactionApplyExecuted, scope);

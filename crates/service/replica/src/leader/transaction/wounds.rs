@@ -22,6 +22,9 @@ use crate::leader::stripes::{DELAYED_AGE_MS, find_time_change};
 /// more, so that a transaction on slow disks or links finishes.
 const STAGE_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// On the default route, a prepare that blocks only other transactions gets this many timeouts.
+const QUEUE_TIMEOUT_FACTOR: u32 = 10;
+
 /// Added to the age of a delayed time change at its first prepare.
 const PRIORITY_AGE_MS: u64 = 3_600_000;
 
@@ -89,11 +92,14 @@ impl Participant<'_> {
         let proposal = &prepared.proposal;
         let factor = (count_remaining_stages(proposal) as u32).saturating_add(proposal.attempt);
         let timeout = (STAGE_TIMEOUT + self.host.config.relay_delay).saturating_mul(factor);
-        if self.host.now - prepared.prepared_at < timeout {
+        let age = self.host.now - prepared.prepared_at;
+        if age < timeout {
             return false;
         }
-        // Transactions in ascending order cannot deadlock, and aborts would only shuffle their queue.
+        // Transactions in ascending order cannot deadlock, and early aborts would only shuffle their
+        // queue. But the head of that queue may wait for a shard that the others do not need.
         proposal.route != Route::default()
+            || age >= timeout.saturating_mul(QUEUE_TIMEOUT_FACTOR)
             || waiters.any(|task| matches!(task, Task::Request(_) | Task::Stripe(_)))
     }
 
@@ -120,7 +126,7 @@ impl Participant<'_> {
         if self.answer_repeated_vote(id, &proposal.prepares) {
             return Ok(());
         }
-        self.wait_for_peer_checks(proposal)?;
+        self.wait_for_checks_of(proposal.prepares.iter().map(|prepare| prepare.shard))?;
         self.append_decision(id, proposal, None, false)?;
         self.scheduler.cancel_vote(self.host, id);
         Ok(())

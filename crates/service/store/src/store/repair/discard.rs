@@ -11,7 +11,7 @@ use flushline_protocol::{
     KeyBound, KeyRange, LogPosition, RangeRequest, StoredRecord, SurvivorPage,
 };
 
-use super::{Fetch, Page};
+use super::{Fetch, Page, decode_suspect_ranges};
 use crate::merge::Merge;
 use crate::{CacheMiss, ReadToken, Store, WriteBatch, WriteBatchBuilder};
 
@@ -37,9 +37,12 @@ impl WriteWatch {
     }
 
     fn is_covering(&self, start: LogPosition, keys: &KeyRange) -> bool {
-        let includes_keys = |range: &KeyRange| range.start <= keys.start && keys.end <= range.end;
-        self.start == start && self.ranges.iter().any(includes_keys)
+        self.start == start && self.ranges.iter().any(|range| covers_keys(range, keys))
     }
+}
+
+fn covers_keys(range: &KeyRange, keys: &KeyRange) -> bool {
+    range.start <= keys.start && keys.end <= range.end
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +56,35 @@ pub enum DiscardProgress {
 }
 
 impl Store {
+    /// Marks the damaged range that covers `keys` as lacking records, so that the store keeps its
+    /// survivors at an [invalidation](Self::invalidate_records), also after a restart. Returns whether
+    /// the durable manifest has the mark, or `None` if no damaged range covers `keys`.
+    pub fn mark_range_lost(&mut self, keys: &KeyRange) -> Option<bool> {
+        let range = self.repairs.ranges.iter_mut().find(|range| covers_keys(&range.keys, keys))?;
+        range.lacks_records = true;
+        let is_saved = decode_suspect_ranges(&self.committer.manifest.suspect_ranges)
+            .any(|range| range.lacks_records && covers_keys(&range.keys, keys));
+        if !is_saved {
+            self.committer.request_commit(None);
+        }
+        Some(is_saved)
+    }
+
+    pub fn is_range_marked_lost(&self, keys: &KeyRange) -> bool {
+        self.repairs
+            .ranges
+            .iter()
+            .any(|range| range.lacks_records && covers_keys(&range.keys, keys))
+    }
+
+    /// Applies the log entry that precedes a discard of `keys`. A store without the mark was absent, or
+    /// is an older copy, so its records would contradict the survivors.
+    pub fn invalidate_records(&mut self, keys: KeyRange) {
+        if !self.is_range_marked_lost(&keys) {
+            self.report_wrong_records(keys);
+        }
+    }
+
     /// Starts to record which keys of `ranges` are written, and returns the applied position. The
     /// watch ends with the next one, a restart, an install, an era, further damage, or too many keys.
     pub fn watch_writes(&mut self, ranges: Vec<KeyRange>) -> LogPosition {
