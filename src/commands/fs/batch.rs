@@ -71,7 +71,7 @@ pub async fn run_batch(client: &Client, concurrency: usize) -> anyhow::Result<Ex
             None => break,
         };
         let caller = caller.unwrap_or_else(|| client.caller().clone());
-        let client = client.with_caller(caller).with_durability(durability);
+        let client = client.with_caller(caller).with_durability(durability).with_call_scope();
         match footprint {
             Some(footprint) => window.push_request(footprint, async move {
                 execute_path_request(&client, request).await.into()

@@ -271,6 +271,8 @@ impl Query {
 
     async fn print_result(&self, client: &Client, path: &Path) -> anyhow::Result<()> {
         let mut output = BufWriter::new(stdout());
+        let is_listing = matches!(self, Self::Ls { .. });
+        let client = &if is_listing { client.clone() } else { client.with_call_scope() };
         match self {
             &Self::Stat { follow, .. } => {
                 let attributes = client.stat_path(path, FinalSymlink::follow_if(follow)).await?;
@@ -373,6 +375,8 @@ impl Mutation {
     }
 
     async fn apply_to_path(&self, client: &Client, path: &Path) -> anyhow::Result<()> {
+        let is_tree_removal = matches!(self, Self::Rm { recursive: true, .. });
+        let client = &if is_tree_removal { client.clone() } else { client.with_call_scope() };
         let unchanged = AttributeChanges::default();
         let set_attributes =
             async |changes| client.setattr(resolve_inode(client, path).await?, changes).await;

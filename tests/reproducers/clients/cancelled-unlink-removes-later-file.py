@@ -1,5 +1,4 @@
 # Bug: LOSS-4
-# Expected failure: /s0 has \['first', 'output\.old'\]
 # Seconds: 15
 # Cores: 0.5
 """A healthy leader ignores the cancellation of a timed-out call that waits for another shard, and executes it later.

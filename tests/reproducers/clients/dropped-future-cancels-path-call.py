@@ -1,5 +1,4 @@
 # Bug: OTHER-4
-# Expected failure: ^\d of 10 files exist
 # Seconds: 5
 # Cores: 1
 """Dropping the future of a started call by path cancels the call.

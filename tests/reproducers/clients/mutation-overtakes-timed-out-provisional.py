@@ -1,5 +1,4 @@
 # Bug: LOSS-3
-# Expected failure: /s2/data exists: False; /s1/done exists: True
 # Seconds: 10
 # Cores: 1
 """A mutation on shard 1 is saved while the session's earlier provisional mutation on shard 2 is not.

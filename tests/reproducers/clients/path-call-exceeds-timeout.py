@@ -1,5 +1,4 @@
 # Bug: OTHER-4
-# Expected failure: --timeout 4: exit code 0 after
 # Seconds: 15
 # Cores: 0.5
 """A call by path gets a new timeout for each step, so it can execute long after its own timeout has passed.

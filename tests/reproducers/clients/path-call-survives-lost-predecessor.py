@@ -1,5 +1,4 @@
 # Bug: LOSS-5
-# Expected failure: second rename: \{'ok': True
 # Seconds: 5
 # Cores: 1
 """A mutation by path executes although a provisional mutation that returned before its submission is lost.

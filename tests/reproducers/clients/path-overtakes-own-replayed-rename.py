@@ -1,5 +1,4 @@
 # Bug: LOSS-2
-# Expected failure: '/s0/archive': \[\]
 # Race: the path must be resolved before the replay of the rename
 # Seconds: 25
 # Cores: 2

@@ -1,5 +1,4 @@
 # Bug: OTHER-3
-# Expected failure: ^batch \d+: .*ESHUTDOWN
 # Race: a process must be stopped while its I/O thread is busy
 # Seconds: 165
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: LOSS-12
-# Expected failure: fstat after 75 s: .*evicted
 # Seconds: 85
 # Cores: 0.5
 """A running client loses its open, unlinked file, because it sends no keepalives for a handle that was saved late.

@@ -1,5 +1,4 @@
 # Bug: WRONG-2
-# Expected failure: [1-9]\d* of them executed despite a definite error
 # Race: a create must be in flight when its token is revoked
 # Seconds: 5
 # Cores: 1

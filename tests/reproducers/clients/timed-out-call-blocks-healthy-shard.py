@@ -1,5 +1,4 @@
 # Bug: LOSS-4
-# Expected failure: ^create \d+: .*EAGAIN.*another client's create: 0
 # Seconds: 45
 # Cores: 1
 """One timed-out cross-shard call stops all mutations of its session on a healthy shard, for the whole outage of the

@@ -1,5 +1,4 @@
 # Bug: LOSS-12
-# Expected failure: idleness: .*the session was evicted
 # Seconds: 80
 # Cores: 0.5
 """A running session without handles is evicted, because an `open` that timed out has left a handle on the server.

@@ -1,5 +1,4 @@
 # Bug: OTHER-1
-# Expected failure: the file is reclaimed: False
 # Seconds: 80
 # Cores: 0.5
 """A `close` that fails with EAGAIN ("not executed") cannot be repeated, and the unlinked file is never reclaimed.

@@ -1,5 +1,4 @@
 # Bug: WRONG-1
-# Expected failure: fsync \{\} -> \{"ok": true
 # Seconds: 65
 # Cores: 0.5
 """fsync succeeds although a mutation returned with an unknown outcome and is not saved.

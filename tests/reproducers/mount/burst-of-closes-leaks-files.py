@@ -1,5 +1,4 @@
 # Bug: OTHER-1
-# Expected failure: after the removal: \d{3} inodes
 # Race: the closes must arrive faster than the shard saves them
 # Seconds: 105
 # Cores: 2

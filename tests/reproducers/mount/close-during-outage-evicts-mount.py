@@ -1,5 +1,4 @@
 # Bug: LOSS-11
-# Expected failure: fgetxattr of the open file on shard 0: E|stat on the healthy shard 1: E
 # Seconds: 135
 # Cores: 0.5
 """A close during one shard's outage later evicts the running mount, which loses its unlinked open files on other

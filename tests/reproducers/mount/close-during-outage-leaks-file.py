@@ -1,5 +1,4 @@
 # Bug: OTHER-1
-# Expected failure: after the removal: \d{2} inodes
 # Seconds: 150
 # Cores: 0.5
 """A file that is closed during an outage longer than the mount's timeout is never reclaimed while the mount is in use.

@@ -1,5 +1,4 @@
 # Bug: LOSS-13
-# Expected failure: fgetxattr gives E[A-Z]+
 # Seconds: 150
 # Cores: 0.5
 """A file that is opened and unlinked after a pause of the mount is reclaimed while open, although the mount is never

@@ -1,5 +1,4 @@
 # Bug: LOSS-12
-# Expected failure: fgetxattr of the open file on shard 0: E|stat on the healthy shard 1: E
 # Seconds: 135
 # Cores: 0.5
 """An open that times out during a flush stall later evicts the running mount, which loses its unlinked open files on

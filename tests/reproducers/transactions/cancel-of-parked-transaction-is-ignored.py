@@ -1,5 +1,4 @@
 # Bug: LOSS-4
-# Expected failure: ^create \d+ on shard 0 returned|after shard 1 returned: \[None
 # Seconds: 70
 # Cores: 1
 """A timed-out mutation that its shard has not executed is cancelled and has no effect.

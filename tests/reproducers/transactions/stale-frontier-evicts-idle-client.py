@@ -1,5 +1,4 @@
 # Bug: OTHER-3
-# Expected failure: old leader resumed: .*ESHUTDOWN
 # Race: the old leader must answer before it steps down
 # Seconds: 155
 # Cores: 0.5

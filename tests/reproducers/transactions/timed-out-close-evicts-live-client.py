@@ -1,5 +1,4 @@
 # Bug: LOSS-11
-# Expected failure: calls on shard 0: .*evicted
 # Seconds: 140
 # Cores: 0.5
 """A live client keeps its session and its open files, and a file is reclaimed at its last close.

@@ -165,8 +165,7 @@ pub enum Refusal {
     PredecessorMissing,
     /// Not executed: the client has already acknowledged this sequence number.
     Acknowledged,
-    /// Not executed: the client id is rejected permanently, or the request is so old that the shard may
-    /// have released its reply record.
+    /// Not executed: the shard has evicted the client.
     Evicted,
     /// Not executed: the request belongs to another shard.
     WrongShard,
@@ -178,6 +177,9 @@ pub enum Refusal {
     UnknownShard(ShardId),
     /// No result yet: the replica holds the request, and will answer it.
     Parked,
+    /// Not executed: the mutation is so old that the shard may have released its reply record. The
+    /// position is the shard's durable frontier.
+    Expired(LogPosition),
 }
 
 /// What a replica knows of its shard's leader.

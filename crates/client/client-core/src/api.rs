@@ -155,7 +155,9 @@ pub enum Failure {
     NoSuchShard,
     #[error("the outcome is unknown: no result arrived before the timeout")]
     TimedOut,
-    /// Every later operation of the session fails in the same way, without being sent.
+    /// Every later operation of the session fails in the same way without being sent, except for closes.
+    /// A mutation that is so old that its reply record may be released fails in this way too, but
+    /// leaves the session usable unless it had returned provisionally.
     #[error("the outcome is unknown: the session was evicted")]
     Evicted,
 }

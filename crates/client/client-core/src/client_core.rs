@@ -20,9 +20,12 @@ pub(crate) use self::growth::MapQueries;
 use crate::leader::Confirmation;
 use crate::session::Session;
 use crate::shared::{GrantEvent, Shared, Timer};
-use crate::{Config, ConnectionGroup, Output, Route};
+use crate::{CallScope, Config, ConnectionGroup, Output, Route};
 
 const ALL_GROUPS: RangeInclusive<ConnectionGroup> = ConnectionGroup(0)..=ConnectionGroup(u32::MAX);
+
+/// Pauses of this total length make the keepalives due.
+const MIN_KEEPALIVE_PAUSE: Duration = Duration::from_secs(5);
 
 /// Hosts any number of sessions, which share leader discovery and granted inode ids.
 ///
@@ -37,6 +40,8 @@ pub struct ClientCore<T> {
     relay: ClientRelay,
     sessions: FxHashMap<ClientId, Session<T>>,
     group_members: BTreeSet<(ConnectionGroup, ClientId)>,
+    /// The sum of the pauses of this process when the sessions were last told of one.
+    handled_pause_duration: Duration,
 }
 
 /// What a driver runs: a [`ClientCore`], or a wrapper that observes its outputs.
@@ -71,6 +76,7 @@ impl<T> ClientCore<T> {
             shared: Shared::new(config, map),
             sessions: FxHashMap::default(),
             group_members: BTreeSet::new(),
+            handled_pause_duration: Duration::ZERO,
         };
         core.open_session(grant_client, ConnectionGroup::default());
         core
@@ -124,11 +130,38 @@ impl<T> ClientCore<T> {
         durability: Durability,
         context: T,
     ) -> RequestId {
+        self.submit_in_scope(now, client, call, durability, None, context)
+    }
+
+    /// Starts a call of `client` that takes several operations.
+    ///
+    /// # Panics
+    /// If the session `client` is not open.
+    pub fn start_scope(&mut self, now: Timestamp, client: ClientId) -> CallScope {
+        self.shared.advance_clock(now);
+        self.sessions.get_mut(&client).expect("the session must be open").start_scope(&self.shared)
+    }
+
+    /// Like [`Self::submit`], with the deadline and the dependencies of a `scope` of the same `client`.
+    pub fn submit_in_scope(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        call: Call,
+        durability: Durability,
+        scope: Option<&CallScope>,
+        context: T,
+    ) -> RequestId {
         self.shared.advance_clock(now);
         let session = self.sessions.get_mut(&client).expect("the session must be open");
-        let id = session.submit_call(&mut self.shared, call, durability, Some(context));
+        let id = session.submit_call(&mut self.shared, call, durability, scope, Some(context));
         self.run_shared_work();
         id
+    }
+
+    /// Whether the session `client` is open and has ended with [`Evicted`](crate::Failure::Evicted).
+    pub fn is_evicted(&self, client: ClientId) -> bool {
+        self.sessions.get(&client).is_some_and(Session::is_evicted)
     }
 
     /// If [`Self::submit`] would fail at once with [`QueueFull`](crate::Failure::QueueFull), this returns
@@ -217,7 +250,7 @@ impl<T> ClientCore<T> {
         now: Timestamp,
         records: impl IntoIterator<Item = (ReplicaId, MemberRecord)>,
     ) {
-        self.shared.now = now;
+        self.shared.advance_clock(now);
         let mut records = Vec::from_iter(records);
         records
             .retain(|&(replica, record)| self.shared.cluster_map.is_outdated_by(replica, record));
@@ -276,6 +309,11 @@ impl<T> ClientCore<T> {
     pub fn advance(&mut self, now: Timestamp) {
         self.shared.advance_clock(now);
         let now = self.shared.now;
+        let pause_duration = self.shared.clock.driver_time() - now;
+        if pause_duration >= self.handled_pause_duration + MIN_KEEPALIVE_PAUSE {
+            self.handled_pause_duration = pause_duration;
+            self.sessions.values_mut().for_each(|session| session.handle_pause(&mut self.shared));
+        }
         self.relay.advance(now);
         self.run_relay_actions();
         while self.shared.timers.first().is_some_and(|&(deadline, _)| deadline <= now) {

@@ -22,4 +22,5 @@ pub use client_core::{ClientCore, CoreHost};
 pub use id_pool::place_directory;
 pub use path::{MissingComponent, PathCache, PathResolver, Progress, Resolution, StepId};
 pub use recent_map::RecentMap;
+pub use session::CallScope;
 pub use transport_selector::{Transport, TransportSelector};

@@ -12,8 +12,6 @@ pub(crate) struct MutationWindow {
     entries: VecDeque<Entry>,
     /// The unresolved provisional mutations, in the order of their first execution.
     pub(crate) replay_order: BTreeSet<(LogPosition, Sequence)>,
-    /// Those of `replay_order` whose timeout has not been reported.
-    pub(crate) unsettled_count: usize,
     /// The mutations that are being cancelled. Nothing else is sent meanwhile: a replay that skipped
     /// a lost mutation would let a delayed attempt of a cancelled one execute after it.
     pub(crate) cancelled_count: usize,

@@ -2,18 +2,20 @@
 //!
 //! Invariants:
 //! - A mutation is not sent while a provisional mutation that returned before its invocation is
-//!   unsettled on another shard. On the same shard, `after` makes the server keep that order.
-//!   The same holds for a read of all stripes of a directory.
+//!   unsaved on another shard, even after that one's timeout. On the same shard, `after` makes the
+//!   server keep that order. The same holds for a read of all stripes of a directory.
 //! - A mutation is lost with the provisional ones that returned before its invocation, and no others.
 //! - Only a server can declare a sent mutation lost; one that was never sent fails locally.
-//! - All operations have the same timeout, so the oldest expires first, and an fsync or a waiting
-//!   mutation never outlasts its own deadline while it waits for earlier operations.
-//! - A mutation that is provisional or follows a provisional one is still sent after its timeout
-//!   was reported. Its successors can get a definite result, in order, only through its own.
-//! - A change of the namespace whose call returned a timeout is sent as a cancellation until the
-//!   shard answers, so that an fsync learns whether it is saved.
+//! - All operations have the same timeout, which a [`CallScope`] can only shorten. So an fsync never
+//!   outlasts its own deadline while it waits for earlier operations.
+//! - A provisional mutation is still replayed after its timeout was reported. Its successors can get
+//!   a definite result, in order, only through its own.
+//! - A change of the namespace or an open whose call returned a timeout is sent as a cancellation
+//!   until the shard answers, so that an fsync learns whether it is saved, and no handle is unknown.
 
+mod call_scope;
 mod fsync;
+mod handles;
 mod leases;
 mod operation_table;
 mod resolve;
@@ -30,7 +32,10 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+pub use self::call_scope::CallScope;
+use self::call_scope::DependentScopes;
 use self::fsync::Fsyncs;
+use self::handles::Handles;
 use self::leases::Leases;
 use self::operation_table::OperationTable;
 use self::transmit::RETRANSMIT_CHECK_INTERVAL;
@@ -50,17 +55,24 @@ pub(crate) struct Session<T> {
     windows: FxHashMap<ShardId, MutationWindow>,
     /// Numbers the mutations that have returned provisionally or with an unknown outcome.
     next_ordinal: u64,
+    /// The provisional mutations without a final result.
+    unsaved_ordinals: BTreeSet<u64>,
+    /// Those of `unsaved_ordinals` whose timeout has not been reported.
     unsettled_ordinals: BTreeSet<u64>,
-    /// Each waits until the provisional mutations with an ordinal below the number are settled.
+    dependent_scopes: DependentScopes,
+    /// Each waits until the provisional mutations with an ordinal below the number are saved.
     order_waiters: VecDeque<(u64, Sequence)>,
     fsyncs: Fsyncs<T>,
     /// No unsent mutation has a higher `dependency_limit`. It saves a scan for each lost mutation.
     max_unsent_limit: u64,
     is_evicted: bool,
     leases: Leases,
+    handles: Handles,
     timer: Option<Timestamp>,
-    /// Exactly the operations from this sequence on have a `deadline`.
+    /// No operation before this sequence has a `deadline`.
     first_unexpired: Sequence,
+    /// The operations whose deadline comes from a scope, and so may precede that of an older one.
+    early_deadlines: BTreeSet<(Timestamp, Sequence)>,
     /// The latest time for the next scan for due retries.
     next_retry_scan: Timestamp,
 }
@@ -153,9 +165,9 @@ impl<T> PendingOperation<T> {
         matches!(self.stage, Stage::Sent(_))
     }
 
-    /// Whether its call has not returned, and may have changed the namespace.
-    fn is_change_in_flight(&self) -> bool {
-        self.context.is_some() && self.is_sent() && self.call.operation.kind().changes_namespace()
+    /// Whether its call has not returned, and would change the namespace.
+    fn is_pending_change(&self) -> bool {
+        self.context.is_some() && self.call.operation.kind().changes_namespace()
     }
 
     /// Whether the core issued it by itself.
@@ -188,14 +200,18 @@ impl<T> Session<T> {
             retransmissions: Vec::new(),
             windows: FxHashMap::default(),
             next_ordinal: 0,
+            unsaved_ordinals: BTreeSet::new(),
             unsettled_ordinals: BTreeSet::new(),
+            dependent_scopes: DependentScopes::default(),
             order_waiters: VecDeque::new(),
             fsyncs: Fsyncs::new(),
             max_unsent_limit: 0,
             is_evicted: false,
             leases: Leases::default(),
+            handles: Handles::default(),
             timer: None,
             first_unexpired: Sequence(1),
+            early_deadlines: BTreeSet::new(),
             next_retry_scan: Timestamp::default(),
         }
     }
@@ -213,12 +229,20 @@ impl<T> Session<T> {
         shared: &mut Shared<T>,
         mut call: Call,
         durability: Durability,
+        scope: Option<&CallScope>,
         context: Option<T>,
     ) -> RequestId {
         let id = self.allocate_id();
         choose_shard(&mut call.operation, shared.config.shard_count);
-        let rejection = self.find_rejection(shared, &call.operation, context.is_some());
         let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
+        let own_deadline = shared.now + shared.config.operation_timeout;
+        let deadline = scope.map_or(own_deadline, |scope| scope.deadline.min(own_deadline));
+        let dependency_limit = scope.map_or(self.next_ordinal, |scope| scope.dependency_limit);
+        let rejection =
+            self.find_rejection(shared, &call.operation, context.is_some())
+                .or_else(|| scope.filter(|_| is_mutation)?.get_dependency_failure())
+                .or((deadline < own_deadline && deadline <= shared.now)
+                    .then_some(Failure::Unavailable));
         let delay = if context.is_some() { shared.schedule_delay } else { Duration::ZERO };
         let durability = match call.operation {
             Operation::Traverse { .. } => durability,
@@ -226,7 +250,6 @@ impl<T> Session<T> {
             _ if Mutant::SyncDowngraded.is_active() => Durability::Async,
             _ => durability,
         };
-        let deadline = shared.now + shared.config.operation_timeout;
         let operation = PendingOperation {
             call,
             shard,
@@ -237,7 +260,7 @@ impl<T> Session<T> {
             stage: Stage::Incomplete,
             submission_time: shared.clock.driver_time(),
             sent_after: None,
-            dependency_limit: if is_mutation { self.next_ordinal } else { 0 },
+            dependency_limit: if is_mutation { dependency_limit } else { 0 },
             is_cancelled: false,
             timeout_ordinal: None,
             after: None,
@@ -256,6 +279,9 @@ impl<T> Session<T> {
         if is_mutation {
             self.windows.entry(shard).or_default().push_mutation(id.sequence);
             self.max_unsent_limit = self.next_ordinal;
+        }
+        if deadline < own_deadline {
+            self.early_deadlines.insert((deadline, id.sequence));
         }
         self.schedule_timer(shared, deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
         self.leases.handle_submission(&operation.call);
@@ -284,7 +310,7 @@ impl<T> Session<T> {
         operation: Operation,
     ) {
         let call = Call { caller, time: FileTime::default(), operation };
-        self.submit_call(shared, call, Durability::Sync, None);
+        self.submit_call(shared, call, Durability::Sync, None, None);
     }
 
     /// Continues the operation `sequence`, which waited for an inode id.
@@ -359,11 +385,11 @@ impl<T> Session<T> {
     pub(crate) fn handle_timer(&mut self, shared: &mut Shared<T>) {
         self.timer = None;
         let (now, end) = (shared.now, self.next_sequence);
-        while self.find_first_deadline().is_some_and(|deadline| deadline <= now)
-            && self.first_unexpired < end
+        while let Some((deadline, sequence)) = self.find_first_deadline()
+            && deadline <= now
+            && sequence < end
         {
-            let sequence = self.first_unexpired;
-            self.first_unexpired = Sequence(sequence.0 + 1);
+            self.early_deadlines.remove(&(deadline, sequence));
             self.expire_operation(shared, sequence);
         }
         let windows = self.windows.iter_mut();
@@ -376,11 +402,12 @@ impl<T> Session<T> {
         self.retry_due_operations(shared);
         self.complete_fsyncs(shared);
         self.renew_leases(shared);
+        self.renew_handles(shared);
         if self.operations.is_empty() {
             self.retransmissions = Vec::new();
             self.operations.release_memory();
         } else {
-            let deadline = self.find_first_deadline();
+            let deadline = self.find_first_deadline().map(|(deadline, _)| deadline);
             self.schedule_timer(shared, deadline.into_iter().fold(self.next_retry_scan, Ord::min));
         }
     }
@@ -400,6 +427,9 @@ impl<T> Session<T> {
         let mut operation = self.operations.remove(&sequence)?;
         operation.release_credit(shared, RequestId { client: self.client, sequence });
         shared.remove_operation(operation.shard);
+        if let Some(deadline) = operation.deadline {
+            self.early_deadlines.remove(&(deadline, sequence));
+        }
         Some(operation)
     }
 
@@ -417,13 +447,18 @@ impl<T> Session<T> {
         self.timer = Some(shared.schedule_timer(Timer::Session(self.client), self.timer, time));
     }
 
-    /// Advances `first_unexpired` to a pending operation. Its deadline is the earliest, because all
-    /// operations have the same timeout.
-    fn find_first_deadline(&mut self) -> Option<Timestamp> {
+    /// Returns the operation that expires next. That is the oldest one, to which it advances
+    /// `first_unexpired`, or the first of `early_deadlines`.
+    fn find_first_deadline(&mut self) -> Option<(Timestamp, Sequence)> {
         while self.first_unexpired < self.next_sequence {
             match self.operations.get(&self.first_unexpired).and_then(|pending| pending.deadline) {
                 None => self.first_unexpired.0 += 1,
-                deadline => return deadline,
+                Some(deadline) => {
+                    let oldest = (deadline, self.first_unexpired);
+                    return Some(
+                        self.early_deadlines.first().map_or(oldest, |&early| early.min(oldest)),
+                    );
+                }
             }
         }
         None
@@ -439,7 +474,13 @@ impl<T> Session<T> {
         operation: &Operation,
         is_from_application: bool,
     ) -> Option<Failure> {
-        if self.is_evicted {
+        // One shard's eviction must not release the handles on the others.
+        let maintains_handle = || {
+            (!is_from_application || matches!(operation, Operation::Close { .. }))
+                && matches!(operation, Operation::Close { .. } | Operation::Statfs { .. })
+                && self.handles.has_shard(operation.origin_shard())
+        };
+        if self.is_evicted && !maintains_handle() {
             Some(Failure::Evicted)
         } else if operation.origin_shard().0 >= MAX_SHARD_COUNT {
             Some(Failure::NoSuchShard)
@@ -478,10 +519,10 @@ impl<T> Session<T> {
             return self.extend_to_stripes(shared, sequence, directory);
         }
         let count_own_shard =
-            || self.windows.get(&operation.shard).map_or(0, |window| window.unsettled_count);
-        if !self.unsettled_ordinals.is_empty()
+            || self.windows.get(&operation.shard).map_or(0, |window| window.replay_order.len());
+        if !self.unsaved_ordinals.is_empty()
             && depends_on_other_shards(&operation.call.operation)
-            && self.unsettled_ordinals.len() > count_own_shard()
+            && self.unsaved_ordinals.len() > count_own_shard()
         {
             operation.stage = Stage::AwaitingOtherShards;
             self.order_waiters.push_back((self.next_ordinal, sequence));
@@ -540,12 +581,17 @@ impl<T> Session<T> {
         let Some(context) = operation.context.take() else { return };
         operation.release_credit(shared, id);
         let ordinal = allocate_ordinal(&mut self.next_ordinal);
+        self.unsaved_ordinals.insert(ordinal);
         self.unsettled_ordinals.insert(ordinal);
         let window = self.windows.get_mut(&operation.shard).expect("a mutation pins its window");
         window.replay_order.insert((position, id.sequence));
-        window.unsettled_count += 1;
         let reply = ProvisionalReply { ordinal, position, success: success.clone() };
         operation.provisional = Some(Box::new(reply));
+        if let (&Operation::Open { inode, .. }, &Success::Opened { handle }) =
+            (&operation.call.operation, &success)
+        {
+            self.add_handle(shared, (inode, handle));
+        }
         let result = Ok(Response { success, position, is_saved: false });
         shared.outputs.push_back(Output::Returned { id, context, result });
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use flushline_client_core::{Config, PathCache, Response, WatchEvent};
@@ -13,7 +13,8 @@ use flushline_protocol::{
 use rustix::process::{getegid, geteuid, getgroups};
 use tokio::sync::{broadcast, oneshot};
 
-use crate::io_thread::{Command, IoThread};
+use crate::executor::spawn_inline;
+use crate::io_thread::{Command, IoThread, LazyScope};
 use crate::resolution::PathState;
 use crate::{Cluster, ConnectError, Driver, Error, Result, generate_client_id};
 
@@ -27,6 +28,7 @@ pub struct Client {
     session: Arc<Session>,
     caller: Credentials,
     durability: Durability,
+    scope: Option<Arc<LazyScope>>,
 }
 
 struct Session {
@@ -68,17 +70,27 @@ impl Client {
         let path_state = Arc::new(PathState::new(&config));
         let driver = Driver::new(Config { is_recording: false, ..config }, cluster)?;
         let session = Session::open(IoThread::spawn(driver)?, path_state, None);
-        Ok(Self { session, caller, durability: Durability::Sync })
+        Ok(Self { session, caller, durability: Durability::Sync, scope: None })
     }
 
     /// Returns a handle of the same session that acts as `caller`.
     pub fn with_caller(&self, caller: Credentials) -> Self {
-        Self { session: Arc::clone(&self.session), caller, durability: self.durability }
+        let (session, scope) = (Arc::clone(&self.session), self.scope.clone());
+        Self { session, caller, durability: self.durability, scope }
     }
 
     /// Returns a handle of the same session whose mutations have `durability`.
     pub fn with_durability(&self, durability: Durability) -> Self {
         Self { durability, ..self.clone() }
+    }
+
+    /// Returns a handle of the same session whose operations form one call, as those of a method that
+    /// takes a path do. All count as submitted with the first: they end within its timeout, and each
+    /// mutation is lost with the provisional ones that had returned before it.
+    ///
+    /// Use it to resolve a path and then act on the result.
+    pub fn with_call_scope(&self) -> Self {
+        self.enter_scope(true)
     }
 
     /// Returns a handle of a new session on the same connections, for example after an eviction.
@@ -117,8 +129,9 @@ impl Client {
         truncate_arguments(&mut call);
         let path_mutation =
             PathCache::is_affected_by(&call.operation).then(|| Box::new(call.operation.clone()));
-        let response =
-            self.call_io_thread(|sender| Command::Submit(call, self.durability, sender)).await??;
+        let build_command =
+            |sender| Command::Submit(call, self.durability, self.scope.clone(), sender);
+        let response = self.call_io_thread(build_command).await??;
         if let Some(operation) = path_mutation {
             self.path_state().lock_cache().apply_mutation(*operation, &response);
         }
@@ -130,9 +143,31 @@ impl Client {
     /// # Errors
     /// [`Error::Unsaved`] names those that are not. Every fsync names a mutation whose outcome is
     /// unknown. A loss is named by the next fsync and those that overlap it, and by no later one.
+    /// In an evicted session every fsync fails.
     pub async fn fsync(&self) -> Result<()> {
-        let unsaved = self.call_io_thread(Command::Fsync).await?;
-        if unsaved.is_empty() { Ok(()) } else { Err(Error::Unsaved(unsaved)) }
+        self.call_io_thread(Command::Fsync).await?
+    }
+
+    /// Returns a handle in the scope of `self`, or else in a new one.
+    pub(crate) fn enter_scope(&self, has_deadline: bool) -> Self {
+        let mut client = self.clone();
+        let create_scope = || Arc::new(LazyScope { has_deadline, scope: OnceLock::new() });
+        client.scope.get_or_insert_with(create_scope);
+        client
+    }
+
+    /// Returns a handle that may outlive the call of `self`.
+    pub(crate) fn leave_scope(&self) -> Self {
+        Self { scope: None, ..self.clone() }
+    }
+
+    /// Runs the operations of `call` in one scope, and to their end even if the returned future is dropped.
+    pub(crate) fn run_call<F, C>(&self, call: C) -> impl Future<Output = F::Output> + use<F, C>
+    where
+        C: FnOnce(Self) -> F,
+        F: Future<Output: Send> + Send + 'static,
+    {
+        spawn_inline(call(self.with_call_scope()))
     }
 
     pub(crate) fn open_session_with_events(
@@ -141,7 +176,7 @@ impl Client {
     ) -> Self {
         let io_thread = Arc::clone(&self.session.io_thread);
         let path_state = Arc::clone(&self.session.path_state);
-        Self { session: Session::open(io_thread, path_state, watch_events), ..self.clone() }
+        Self { session: Session::open(io_thread, path_state, watch_events), ..self.leave_scope() }
     }
 
     pub(crate) fn path_state(&self) -> &PathState {

@@ -20,7 +20,8 @@ pub enum Error {
     /// From fsync: these mutations were lost, or their outcome is unknown.
     #[error("{} mutations are not known to be saved", .0.len())]
     Unsaved(Vec<UnsavedOperation>),
-    /// The client stopped, for example because the cluster rejected its token.
+    /// The client stopped, for example because the cluster rejected its token. The outcome of a
+    /// mutation is unknown.
     #[error(transparent)]
     Stopped(Arc<DriverError>),
     #[error("the server answered {0} with the result of another kind of operation")]
@@ -36,7 +37,8 @@ impl Error {
             Self::Failed(Failure::QueueFull | Failure::Unavailable) => ("EAGAIN", System::AGAIN),
             Self::Failed(Failure::NoSuchShard) => ("EINVAL", System::INVAL),
             Self::Failed(Failure::TimedOut) => ("ETIMEDOUT", System::TIMEDOUT),
-            Self::Failed(Failure::Evicted) => ("ESHUTDOWN", System::SHUTDOWN),
+            Self::Failed(Failure::Evicted) | Self::Stopped(_) => ("ESHUTDOWN", System::SHUTDOWN),
+            Self::UnexpectedReply(_) => ("EPROTO", System::PROTO),
             _ => ("EIO", System::IO),
         };
         (name.to_owned(), errno.raw_os_error())
@@ -59,4 +61,12 @@ pub enum ConnectError {
     ClusterFile(#[from] FileError),
     #[error("cannot start the client: {0}")]
     Io(#[from] std::io::Error),
+}
+
+/// WRONG-2.
+#[test]
+fn errno_of_an_unknown_outcome_is_not_that_of_a_loss() {
+    let stopped = Error::Stopped(Arc::new(std::io::Error::other("test").into()));
+    let errors = [Failure::Lost.into(), stopped, Error::UnexpectedReply(OperationKind::Create)];
+    assert_eq!(errors.map(|error| error.to_posix().0), ["EIO", "ESHUTDOWN", "EPROTO"]);
 }

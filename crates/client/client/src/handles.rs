@@ -1,13 +1,13 @@
 //! Server state that is released on drop: open files and subscriptions.
 
 use flushline_client_core::WatchEvent;
-use flushline_protocol::{InodeId, Operation, Sequence, Success};
+use flushline_protocol::{Errno, InodeId, Operation, Sequence, Success};
 use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::executor::spawn_inline;
 use crate::operations::execute_typed;
-use crate::{Client, Mutation, Result, spawn_detached};
+use crate::{Client, Error, Mutation, Result, spawn_detached};
 
 /// A watcher that falls further behind gets [`WatchEvent::Gap`] instead of the oldest events.
 pub const MAX_QUEUED_WATCH_EVENTS: usize = 16_384;
@@ -37,7 +37,7 @@ impl Client {
         spawn_inline(async move {
             let operation = Operation::Open { inode, access };
             Ok(execute_typed!(client, operation, Success::Opened { handle } => {
-                OpenFile { client: Some(client), inode, handle }
+                OpenFile { client: Some(client.leave_scope()), inode, handle }
             }))
         })
         .await
@@ -49,7 +49,14 @@ impl Client {
         // A session has one subscription per directory, so each watcher gets its own.
         let client = self.open_session_with_events(Some(sender));
         let watcher = Watcher { client, directory, events };
-        watcher.client.execute(Operation::Watch { directory }).await?;
+        match watcher.client.execute(Operation::Watch { directory }).await {
+            // Only a request of this session waits for the replay of its provisional mkdir.
+            Err(Error::Errno(Errno::ENOENT)) => {
+                self.get_permissions(directory).await?;
+                watcher.client.execute(Operation::Watch { directory }).await?
+            }
+            result => result?,
+        };
         Ok(watcher)
     }
 }
@@ -59,6 +66,7 @@ impl OpenFile {
         self.inode
     }
 
+    /// After an error the client closes the file in the background, as soon as its shard is available.
     pub async fn close(mut self) -> Result<Mutation<()>> {
         let client = self.client.take().expect("only close and drop take the client");
         Ok(execute_typed!(client, self.build_close(), Success::Done => ()))

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use flushline_client_core::{
-    ClientCore, ConnectionGroup, Failure, Output, Response, UnsavedOperation, WatchEvent,
+    CallScope, ClientCore, ConnectionGroup, Failure, Output, Response, UnsavedOperation, WatchEvent,
 };
 use flushline_protocol::{Call, ClientId, Durability};
 use flushline_transport::{Waker, read_clock};
@@ -18,6 +18,13 @@ use tokio::sync::{broadcast, oneshot};
 use crate::{Driver, DriverError, Error, Result};
 
 type ResultSender = oneshot::Sender<Result<Response, Failure>>;
+type FsyncSender = oneshot::Sender<Result<()>>;
+
+/// The scope of a compound call, which the I/O thread starts with the call's first operation.
+pub(crate) struct LazyScope {
+    pub(crate) has_deadline: bool,
+    pub(crate) scope: OnceLock<CallScope>,
+}
 
 pub(crate) enum Command {
     OpenSession {
@@ -26,13 +33,13 @@ pub(crate) enum Command {
     /// Takes effect once the session's provisional mutations are settled.
     CloseSession,
     PrefetchIds,
-    Submit(Call, Durability, ResultSender),
-    Fsync(oneshot::Sender<Vec<UnsavedOperation>>),
+    Submit(Call, Durability, Option<Arc<LazyScope>>, ResultSender),
+    Fsync(FsyncSender),
 }
 
 pub(crate) enum Context {
     Operation(ResultSender),
-    Fsync(oneshot::Sender<Vec<UnsavedOperation>>),
+    Fsync(FsyncSender),
     CloseSession,
 }
 
@@ -141,8 +148,15 @@ impl Sessions {
             }
             Command::CloseSession => _ = core.submit_fsync(now, client, Context::CloseSession),
             Command::PrefetchIds => core.prefetch_ids(now),
-            Command::Submit(call, durability, sender) => {
-                core.submit(now, client, call, durability, Context::Operation(sender));
+            Command::Submit(call, durability, lazy_scope, sender) => {
+                let scope = lazy_scope.as_deref().map(|LazyScope { has_deadline, scope }| {
+                    scope.get_or_init(|| {
+                        let scope = core.start_scope(now, client);
+                        if *has_deadline { scope } else { scope.without_deadline() }
+                    })
+                });
+                let context = Context::Operation(sender);
+                core.submit_in_scope(now, client, call, durability, scope, context);
             }
             Command::Fsync(sender) => _ = core.submit_fsync(now, client, Context::Fsync(sender)),
         }
@@ -155,8 +169,15 @@ impl Sessions {
                 _ = sender.send(result);
             }
             Output::Settled { .. } | Output::Resolved { .. } => {}
-            Output::FsyncReturned { context: Context::Fsync(sender), unsaved, .. } => {
-                _ = sender.send(unsaved);
+            Output::FsyncReturned { id, context: Context::Fsync(sender), unsaved } => {
+                _ = sender.send(if !unsaved.is_empty() {
+                    Err(Error::Unsaved(unsaved))
+                } else if core.is_evicted(id.client) {
+                    // A mutation whose path was not resolved has no operation that could be named.
+                    Err(Failure::Evicted.into())
+                } else {
+                    Ok(())
+                });
             }
             Output::FsyncReturned { id, context: Context::CloseSession, unsaved } => {
                 for UnsavedOperation { operation, failure, .. } in unsaved {

@@ -64,13 +64,13 @@ impl Client {
 
     /// Returns the attributes of what `name` refers to, in one request if the reply has them.
     pub async fn lookup_attributes(&self, parent: InodeId, name: Name) -> Result<Attributes> {
-        let mut missing_inode = None;
+        let (client, mut missing_inode) = (self.with_call_scope(), None);
         loop {
-            let child = match self.lookup_entry(parent, name.clone()).await? {
+            let child = match client.lookup_entry(parent, name.clone()).await? {
                 (_, Some(attributes)) => return Ok(attributes),
                 (child, None) => child,
             };
-            match self.getattr(child.id).await {
+            match client.getattr(child.id).await {
                 // A rename may have replaced the inode, so that the name never stopped existing.
                 Err(Error::Errno(Errno::ENOENT)) if missing_inode != Some(child.id) => {
                     missing_inode = Some(child.id);
@@ -110,9 +110,10 @@ impl Client {
         Ok(page.value)
     }
 
-    /// Lists a whole directory page by page. A name that exists throughout appears exactly once.
+    /// Lists a whole directory page by page. A name that exists throughout appears exactly once. Each
+    /// page has its own timeout.
     pub fn list_directory(&self, directory: InodeId) -> Listing {
-        Listing { client: self.clone(), directory, after: None, is_finished: false }
+        Listing { client: self.leave_scope(), directory, after: None, is_finished: false }
     }
 
     pub async fn readlink(&self, inode: InodeId) -> Result<Bytes> {

@@ -41,9 +41,10 @@ impl Client {
     pub async fn resolve_parent(&self, path: impl AsRef<Path>) -> Result<(InodeId, Name)> {
         let path = to_bytes(path.as_ref());
         let (directory, name) = split_last_component(path)?;
-        let entry = OptionFuture::from(path.ends_with(b"/").then(|| self.resolve_entry(path)));
+        let client = self.with_call_scope();
+        let entry = OptionFuture::from(path.ends_with(b"/").then(|| client.resolve_entry(path)));
         let (parent, entry) =
-            join(self.resolve_bytes(directory, FinalSymlink::Follow), entry).await;
+            join(client.resolve_bytes(directory, FinalSymlink::Follow), entry).await;
         let parent = parent?.id;
         match entry.transpose() {
             Ok(Some(child)) if child.kind != FileKind::Directory => Err(Errno::ENOTDIR.into()),
@@ -67,11 +68,15 @@ impl Client {
         path: impl AsRef<Path>,
         mode: u16,
     ) -> Result<Mutation<Attributes>> {
-        let (parent, name) = self.resolve_parent(path.as_ref()).await?;
-        if to_bytes(path.as_ref()).ends_with(b"/") {
-            return Err(Errno::EISDIR.into());
-        }
-        self.create(parent, name, mode).await
+        let path = path.as_ref().to_owned();
+        self.run_call(|client| async move {
+            let (parent, name) = client.resolve_parent(&path).await?;
+            if to_bytes(&path).ends_with(b"/") {
+                return Err(Errno::EISDIR.into());
+            }
+            client.create(parent, name, mode).await
+        })
+        .await
     }
 
     /// See [`mkdir`](Self::mkdir) for `shard`.
@@ -91,14 +96,18 @@ impl Client {
         mode: u16,
         layout: Layout,
     ) -> Result<Mutation<Attributes>> {
-        match self.resolve_parent(path.as_ref()).await {
-            Ok((parent, name)) => self.mkdir_with_layout(parent, name, mode, layout).await,
-            Err(Error::Errno(Errno::EINVAL)) => {
-                self.resolve_path(path.as_ref(), FinalSymlink::Follow).await?;
-                Err(Errno::EEXIST.into())
+        let path = path.as_ref().to_owned();
+        self.run_call(|client| async move {
+            match client.resolve_parent(&path).await {
+                Ok((parent, name)) => client.mkdir_with_layout(parent, name, mode, layout).await,
+                Err(Error::Errno(Errno::EINVAL)) => {
+                    client.resolve_path(&path, FinalSymlink::Follow).await?;
+                    Err(Errno::EEXIST.into())
+                }
+                Err(error) => Err(error),
             }
-            Err(error) => Err(error),
-        }
+        })
+        .await
     }
 
     /// Creates each missing directory of `path`, like `mkdir -p`, and returns the last one.
@@ -108,17 +117,21 @@ impl Client {
         mode: u16,
         shard: Option<ShardId>,
     ) -> Result<InodeId> {
-        let mut call = self.build_path_call(to_bytes(path.as_ref()), FinalSymlink::Follow);
-        loop {
-            let resolution = self.resolve_call(call.clone()).await?;
-            let Some(missing) = resolution.missing_component else {
-                return match resolution.result.map_err(to_preparation_error)?.child {
-                    Child { id, kind: FileKind::Directory } => Ok(id),
-                    _ => Err(Errno::EEXIST.into()),
+        let path = path.as_ref().to_owned();
+        self.run_call(|client| async move {
+            let mut call = client.build_path_call(to_bytes(&path), FinalSymlink::Follow);
+            loop {
+                let resolution = client.resolve_call(call.clone()).await?;
+                let Some(missing) = resolution.missing_component else {
+                    return match resolution.result.map_err(to_preparation_error)?.child {
+                        Child { id, kind: FileKind::Directory } => Ok(id),
+                        _ => Err(Errno::EEXIST.into()),
+                    };
                 };
-            };
-            (call.start, call.path) = self.create_components(missing, mode, shard).await?;
-        }
+                (call.start, call.path) = client.create_components(missing, mode, shard).await?;
+            }
+        })
+        .await
     }
 
     pub async fn create_symlink(
@@ -126,12 +139,17 @@ impl Client {
         target: impl Into<Bytes>,
         path: impl AsRef<Path>,
     ) -> Result<Mutation<Attributes>> {
-        let (parent, name) = self.resolve_parent(path).await?;
-        self.symlink(parent, name, target).await
+        let (target, path) = (target.into(), path.as_ref().to_owned());
+        self.run_call(|client| async move {
+            let (parent, name) = client.resolve_parent(&path).await?;
+            client.symlink(parent, name, target).await
+        })
+        .await
     }
 
     pub async fn read_symlink(&self, path: impl AsRef<Path>) -> Result<Bytes> {
-        self.readlink(self.resolve_path(path, FinalSymlink::NoFollow).await?.id).await
+        let client = self.with_call_scope();
+        client.readlink(client.resolve_path(path, FinalSymlink::NoFollow).await?.id).await
     }
 
     pub async fn create_hard_link(
@@ -139,25 +157,46 @@ impl Client {
         path: impl AsRef<Path>,
         new_path: impl AsRef<Path>,
     ) -> Result<Mutation<ChangedInode>> {
-        let (source, destination) =
-            join(self.resolve_path(path, FinalSymlink::NoFollow), self.resolve_parent(new_path))
-                .await;
-        let (inode, (parent, name)) = (source?.id, destination?);
-        self.link(parent, name, inode).await
+        let (path, new_path) = (path.as_ref().to_owned(), new_path.as_ref().to_owned());
+        self.run_call(|client| async move {
+            let (source, destination) = join(
+                client.resolve_path(&path, FinalSymlink::NoFollow),
+                client.resolve_parent(&new_path),
+            )
+            .await;
+            let (inode, (parent, name)) = (source?.id, destination?);
+            client.link(parent, name, inode).await
+        })
+        .await
     }
 
     pub async fn remove_file(&self, path: impl AsRef<Path>) -> Result<Mutation<InodeId>> {
-        let (parent, name) = self.resolve_parent(path).await?;
-        self.unlink(parent, name).await
+        let path = path.as_ref().to_owned();
+        self.run_call(|client| async move {
+            let (parent, name) = client.resolve_parent(&path).await?;
+            client.unlink(parent, name).await
+        })
+        .await
     }
 
     pub async fn remove_directory(&self, path: impl AsRef<Path>) -> Result<Mutation<InodeId>> {
-        let (parent, name) = self.resolve_parent(path).await?;
-        self.rmdir(parent, name).await
+        let path = path.as_ref().to_owned();
+        self.run_call(|client| async move {
+            let (parent, name) = client.resolve_parent(&path).await?;
+            client.rmdir(parent, name).await
+        })
+        .await
     }
 
     /// Removes `path` and everything below it, like `rm -r`. It follows no symlink below `path`.
+    ///
+    /// The timeout applies to each of its operations, because their number has no limit.
     pub async fn remove_tree(&self, path: impl AsRef<Path>) -> Result<()> {
+        let (client, path) = (self.enter_scope(false), path.as_ref().to_owned());
+        client.run_call(|client| async move { client.remove_tree_in_scope(&path).await }).await
+    }
+
+    async fn remove_tree_in_scope(&self, path: &Path) -> Result<()> {
         let (parent, name) = self.resolve_parent(path).await?;
         let child = self.lookup(parent, name.clone()).await.map_err(to_preparation_error)?;
         if child.kind != FileKind::Directory {
@@ -189,16 +228,20 @@ impl Client {
         new_path: impl AsRef<Path>,
         no_replace: bool,
     ) -> Result<Mutation<InodeId>> {
-        let (path, new_path) = (path.as_ref(), new_path.as_ref());
-        let needs_directory = to_bytes(new_path).ends_with(b"/");
-        let moved = OptionFuture::from(needs_directory.then(|| self.resolve_entry(to_bytes(path))));
-        let (source, destination, moved) =
-            join3(self.resolve_parent(path), self.resolve_parent(new_path), moved).await;
-        let ((parent, name), (new_parent, new_name)) = (source?, destination?);
-        if moved.transpose()?.is_some_and(|child| child.kind != FileKind::Directory) {
-            return Err(Errno::ENOTDIR.into());
-        }
-        self.rename(parent, name, new_parent, new_name, no_replace).await
+        let (path, new_path) = (path.as_ref().to_owned(), new_path.as_ref().to_owned());
+        self.run_call(|client| async move {
+            let needs_directory = to_bytes(&new_path).ends_with(b"/");
+            let moved =
+                OptionFuture::from(needs_directory.then(|| client.resolve_entry(to_bytes(&path))));
+            let (source, destination, moved) =
+                join3(client.resolve_parent(&path), client.resolve_parent(&new_path), moved).await;
+            let ((parent, name), (new_parent, new_name)) = (source?, destination?);
+            if moved.transpose()?.is_some_and(|child| child.kind != FileKind::Directory) {
+                return Err(Errno::ENOTDIR.into());
+            }
+            client.rename(parent, name, new_parent, new_name, no_replace).await
+        })
+        .await
     }
 
     /// Returns `entry` if it is a directory that is not empty.

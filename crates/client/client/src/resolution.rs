@@ -50,9 +50,8 @@ type StepResult = Result<Result<Response, Failure>>;
 impl Client {
     /// Continues on the I/O thread, which saves two wakeups for each step.
     pub(crate) async fn resolve_call(&self, call: PathCall) -> Result<Resolution> {
-        let client = self.clone();
         let mut resolver = PathResolver::new(call);
-        spawn_inline(async move {
+        self.run_call(|client| async move {
             let mut round = VecDeque::new();
             loop {
                 match client.path_state().poll_resolver(&mut resolver) {

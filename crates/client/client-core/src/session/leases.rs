@@ -1,12 +1,11 @@
-//! Server state that a session must renew: subscriptions and open handles.
+//! Subscriptions, which a session must renew.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, Credentials, Errno, InodeId, Notice, Operation, SESSION_TIMEOUT, Sequence, ShardId,
-    Success, Timestamp,
+    Call, Credentials, InodeId, Notice, Operation, Sequence, ShardId, Success, Timestamp,
 };
 
 use super::{Session, Stage};
@@ -16,15 +15,12 @@ use crate::{Failure, Output, Response, WatchEvent};
 
 /// Renewal is how an idle subscriber detects a silent failover or the loss of the last notices.
 const WATCH_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(SESSION_TIMEOUT.as_secs() / 6);
 
 #[derive(Default)]
 pub(super) struct Leases {
     /// One for each stripe of a watched directory.
     subscriptions: BTreeMap<InodeId, Subscription>,
     next_renewal: Timestamp,
-    handles: BTreeSet<(InodeId, Sequence)>,
-    next_keepalive: Timestamp,
 }
 
 impl Leases {
@@ -128,61 +124,26 @@ impl<T> Session<T> {
         operation: &Operation,
         result: &Result<Response, Failure>,
     ) {
-        let success = result.as_ref().map(|response| &response.success);
-        match (operation, success) {
-            (&Operation::Watch { directory }, _) => {
-                self.handle_watch_result(shared, directory, success);
-                if directory.stripe_index() > 0 {
-                    self.release_striped_watches(shared, directory.to_directory());
-                }
+        if let Operation::Watch { directory } = *operation {
+            let success = result.as_ref().map(|response| &response.success);
+            self.handle_watch_result(shared, directory, success);
+            if directory.stripe_index() > 0 {
+                self.release_striped_watches(shared, directory.to_directory());
             }
-            (&Operation::Open { inode, .. }, Ok(&Success::Opened { handle })) => {
-                if self.leases.handles.is_empty() {
-                    self.leases.next_keepalive = shared.now + KEEPALIVE_INTERVAL;
-                    self.schedule_timer(shared, self.leases.next_keepalive);
-                }
-                self.leases.handles.insert((inode, handle));
-            }
-            // The caller knows that the handle is still open, and reclaiming it would evict the session.
-            (
-                Operation::Close { .. },
-                Err(Failure::Errno(Errno::EINVAL) | Failure::QueueFull | Failure::Unavailable),
-            ) => {}
-            // If the close did not execute, the lack of keepalives lets the shard reclaim the handle.
-            (&Operation::Close { inode, handle }, _) => {
-                self.leases.handles.remove(&(inode, handle));
-            }
-            _ => {}
         }
     }
 
     pub(super) fn renew_leases(&mut self, shared: &mut Shared<T>) {
-        if !shared.renews_leases {
+        if !shared.renews_leases || self.leases.subscriptions.is_empty() {
             return;
         }
-        if !self.leases.subscriptions.is_empty() {
-            if self.leases.next_renewal <= shared.now {
-                self.leases.next_renewal = shared.now + WATCH_RENEWAL_INTERVAL;
-                for directory in Vec::from_iter(self.leases.subscriptions.keys().copied()) {
-                    self.renew_subscription(shared, directory);
-                }
+        if self.leases.next_renewal <= shared.now {
+            self.leases.next_renewal = shared.now + WATCH_RENEWAL_INTERVAL;
+            for directory in Vec::from_iter(self.leases.subscriptions.keys().copied()) {
+                self.renew_subscription(shared, directory);
             }
-            self.schedule_timer(shared, self.leases.next_renewal);
         }
-        if !self.leases.handles.is_empty() {
-            if self.leases.next_keepalive <= shared.now {
-                self.leases.next_keepalive = shared.now + KEEPALIVE_INTERVAL;
-                let shards = self.leases.handles.iter().map(|(inode, _)| inode.shard());
-                for shard in BTreeSet::from_iter(shards) {
-                    self.submit_internal(
-                        shared,
-                        Credentials::default(),
-                        Operation::Statfs { shard },
-                    );
-                }
-            }
-            self.schedule_timer(shared, self.leases.next_keepalive);
-        }
+        self.schedule_timer(shared, self.leases.next_renewal);
     }
 
     pub(super) fn restart_subscriptions(&mut self, shared: &mut Shared<T>, shard: ShardId) {

@@ -72,6 +72,10 @@ impl<T> Session<T> {
         if let Some(provisional) = &operation.provisional {
             let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
             window.replay_order.remove(&(provisional.position, sequence));
+            self.unsaved_ordinals.remove(&provisional.ordinal);
+            if let Some(failure) = dependent_failure {
+                self.dependent_scopes.fail_dependents(provisional.ordinal, failure);
+            }
             // Whatever was sent and depends on a cancelled mutation was cancelled with it.
             if dependent_failure.is_some() && !operation.is_cancelled {
                 self.cancel_dependents(shard, provisional.ordinal);
@@ -84,23 +88,40 @@ impl<T> Session<T> {
         }
         if operation.deadline.is_some() {
             self.settle_operation(shared, sequence, *operation, resolution);
-        } else if let Some(ordinal) =
-            operation.provisional.as_ref().map(|reply| reply.ordinal).or(operation.timeout_ordinal)
-        {
-            resolution.report_error_position(shared);
-            let result = resolution.into_result();
-            let failure = result.as_ref().err().copied();
-            self.record_outcome(ordinal, sequence, &operation.call.operation, failure);
-            let id = RequestId { client: self.client, sequence };
-            shared.outputs.push_back(Output::Resolved { id, result });
-            if let Some(failure) = dependent_failure.filter(|_| operation.provisional.is_some()) {
-                self.fail_unsent_dependents(shared, ordinal, failure);
-            }
-            self.complete_fsyncs(shared);
+        } else {
+            self.report_late_result(shared, sequence, &operation, resolution);
         }
         if let Some(pinned) = pinned {
             self.remove_pin(shared, shard, pinned);
         }
+    }
+
+    /// Handles the `resolution` of an `operation` whose timeout was reported.
+    fn report_late_result(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        operation: &PendingOperation<T>,
+        resolution: Resolution,
+    ) {
+        let dependent_failure = resolution.to_dependent_failure();
+        let provisional_ordinal = operation.provisional.as_ref().map(|reply| reply.ordinal);
+        let ordinal = provisional_ordinal.or(operation.timeout_ordinal);
+        if ordinal.is_some() {
+            resolution.report_error_position(shared);
+        }
+        let result = resolution.into_result();
+        self.update_handles(shared, sequence, operation, &result);
+        let Some(ordinal) = ordinal else { return };
+        let failure = result.as_ref().err().copied();
+        self.record_outcome(ordinal, sequence, &operation.call.operation, failure);
+        let id = RequestId { client: self.client, sequence };
+        shared.outputs.push_back(Output::Resolved { id, result });
+        if let Some((failure, ordinal)) = dependent_failure.zip(provisional_ordinal) {
+            self.fail_unsent_dependents(shared, ordinal, failure);
+        }
+        self.release_order_waiters(shared);
+        self.complete_fsyncs(shared);
     }
 
     pub(super) fn expire_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
@@ -108,9 +129,11 @@ impl<T> Session<T> {
         let failure = if operation.is_sent() { Failure::TimedOut } else { Failure::Unavailable };
         let is_ordered =
             operation.provisional.is_some() || operation.after.is_some() || operation.is_cancelled;
-        if operation.is_change_in_flight() {
+        let may_open_handle =
+            operation.is_sent() && matches!(operation.call.operation, Operation::Open { .. });
+        if operation.is_sent() && operation.is_pending_change() {
             operation.timeout_ordinal = Some(allocate_ordinal(&mut self.next_ordinal));
-        } else if !is_ordered || !operation.call.operation.is_mutation() {
+        } else if !(is_ordered || may_open_handle) || !operation.call.operation.is_mutation() {
             return self.resolve_operation(shared, sequence, Resolution::Failed(failure));
         }
         let expired = PendingOperation {
@@ -120,7 +143,12 @@ impl<T> Session<T> {
             provisional: operation.provisional.clone(),
             ..*operation
         };
+        let needs_cancellation = expired.provisional.is_none();
         self.settle_operation(shared, sequence, expired, Resolution::Failed(failure));
+        // The cancellation precedes whatever the caller submits after the timeout.
+        if needs_cancellation {
+            self.send_request(shared, sequence);
+        }
     }
 
     /// Reports `resolution`, and fails or releases what waited for `operation`.
@@ -135,8 +163,6 @@ impl<T> Session<T> {
         if let Some(provisional) = &operation.provisional {
             successor_failure = resolution.to_dependent_failure().zip(Some(provisional.ordinal));
             self.unsettled_ordinals.remove(&provisional.ordinal);
-            let window = self.windows.get_mut(&operation.shard);
-            window.expect("a mutation pins its window").unsettled_count -= 1;
         }
         let id = RequestId { client: self.client, sequence };
         self.report_result(shared, id, operation, resolution);
@@ -178,11 +204,14 @@ impl<T> Session<T> {
         }
         let result = resolution.into_result();
         if let Err(failure @ (Failure::TimedOut | Failure::Evicted)) = result
-            && pending.is_change_in_flight()
+            && pending.is_pending_change()
         {
             let ordinal =
                 pending.timeout_ordinal.unwrap_or_else(|| allocate_ordinal(&mut self.next_ordinal));
             self.record_outcome(ordinal, id.sequence, &pending.call.operation, Some(failure));
+        }
+        if !self.is_pending(id.sequence) {
+            self.update_handles(shared, id.sequence, &pending, &result);
         }
         let operation = pending.call.operation;
         self.update_leases(shared, &operation, &result);
@@ -265,7 +294,8 @@ impl<T> Session<T> {
 
     fn release_order_waiters(&mut self, shared: &mut Shared<T>) {
         while let Some(&(ordinal_limit, sequence)) = self.order_waiters.front()
-            && self.is_settled_below(ordinal_limit)
+            && (self.unsaved_ordinals.first().is_none_or(|ordinal| *ordinal >= ordinal_limit)
+                || !self.is_pending(sequence))
         {
             self.order_waiters.pop_front();
             self.release_operation(shared, sequence);

@@ -9,7 +9,7 @@ use flushline_protocol::{
     ReplicaId, ReplyMode, Request, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 
-use super::{PendingOperation, Resolution, Session, Stage, needs_all_stripes};
+use super::{PendingOperation, ProvisionalReply, Resolution, Session, Stage, needs_all_stripes};
 use crate::credits::{CreditState, QueueEntry};
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
@@ -75,7 +75,7 @@ impl<T> PendingOperation<T> {
     }
 
     fn is_sent_as_cancellation(&self) -> bool {
-        self.is_cancelled || self.timeout_ordinal.is_some()
+        self.is_cancelled || self.deadline.is_none() && self.provisional.is_none()
     }
 
     /// A request for a provisional reply is valid in one term, so each failover of its origin aborts
@@ -94,8 +94,6 @@ impl<T> PendingOperation<T> {
         let predecessor = match &self.provisional {
             _ if self.is_sent_as_cancellation() => None,
             Some(reply) => window.replay_order.range(..(reply.position, sequence)).next_back(),
-            // A read need not wait for mutations whose outcome was reported as unknown.
-            None if window.unsettled_count == 0 && !self.call.operation.is_mutation() => None,
             None => window.replay_order.last(),
         };
         self.after = predecessor.map(|(_, sequence)| *sequence);
@@ -301,16 +299,25 @@ impl<T> Session<T> {
                     self.send_request(shared, sequence);
                 }
             }
-            // The shard may only have released the reply record, which leaves the session usable.
-            Refusal::Evicted if operation.timeout_ordinal.is_some() => {
-                self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
+            Refusal::Expired(frontier) => {
+                shared.leader_mut(operation.shard).discard_saved_lsn();
+                let resolution = match operation.provisional.as_deref() {
+                    None => Resolution::Failed(Failure::Evicted),
+                    // A leader never replaces its own entries.
+                    Some(ProvisionalReply { position, success, .. })
+                        if position.term == frontier.term && position.lsn <= frontier.lsn =>
+                    {
+                        Resolution::Finished(*position, Ok(success.clone()))
+                    }
+                    // No later mutation could be ordered after this one.
+                    Some(_) => return self.evict_session(shared, sequence),
+                };
+                self.resolve_operation(shared, sequence, resolution);
             }
             Refusal::Evicted => {
-                self.is_evicted = true;
                 shared.leader_mut(operation.shard).discard_saved_lsn();
-                self.fail_unsent_mutations(shared, 0, Failure::Evicted);
-                self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
-                self.end_leases(shared);
+                self.handles.remove_shard(operation.shard);
+                self.evict_session(shared, sequence);
             }
             // The replica's map is stale, and an earlier attempt may have begun elsewhere.
             Refusal::UnknownShard(shard) if shared.has_shard(shard) => {
@@ -333,6 +340,15 @@ impl<T> Session<T> {
             // It refers to a delayed copy, because this request pins all that it names.
             Refusal::Acknowledged => {}
         }
+    }
+
+    /// Ends the session, because a shard has refused the operation `sequence`.
+    fn evict_session(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        if !std::mem::replace(&mut self.is_evicted, true) {
+            self.fail_unsent_mutations(shared, 0, Failure::Evicted);
+        }
+        self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
+        self.end_leases(shared);
     }
 
     /// Schedules an attempt at a jittered backoff after `start`, and returns its time.

@@ -8,3 +8,4 @@ mod paths;
 mod provisional;
 mod retries;
 mod stripes;
+mod timeouts;

@@ -145,7 +145,7 @@ fn unconfirmed_mutation_times_out_as_unknown_and_not_as_lost() {
 }
 
 #[test]
-fn timed_out_mutation_is_still_replayed_in_order_but_delays_no_other_shard() {
+fn timed_out_mutation_is_still_replayed_in_order() {
     let mut fixture = Fixture::new();
     let expired = fixture.execute_provisional(0);
     fixture.advance_ms(TIMEOUT_MS / 2);
@@ -167,10 +167,11 @@ fn timed_out_mutation_is_still_replayed_in_order_but_delays_no_other_shard() {
         ]
     );
     fixture.send_success(&tail);
-    fixture.submit_sync(build_mutation(1));
+    let waiting = fixture.submit_sync(build_mutation(1));
     fixture.submit_sync(build_read(0));
-    assert_eq!(fixture.take_requests().map(|request| request.after), [None, None]);
+    assert_eq!(fixture.take_requests().map(|request| request.after), [Some(expired.id.sequence)]);
     fixture.send_success(&expired);
+    assert_eq!(fixture.take_requests().map(|request| request.id.sequence), [waiting]);
     assert_eq!(fixture.take_observed(), [Settled(tail.id.sequence, Ok(()))]);
 }
 
@@ -188,6 +189,7 @@ fn missing_predecessor_causes_one_replay_before_the_retries() {
     assert_eq!(replay.id, provisional.id);
 }
 
+/// WRONG-1: fsync names each mutation whose call returned an unknown outcome, sent or not.
 #[test]
 fn eviction_fails_the_session_permanently() {
     let mut fixture = Fixture::new();
@@ -195,6 +197,7 @@ fn eviction_fails_the_session_permanently() {
     let waiting = fixture.submit_sync(build_mutation(1));
     fixture.send_refusal(&provisional, Refusal::Evicted);
     let later = fixture.submit_sync(build_read(1));
+    let unsent = fixture.submit_sync(build_mutation(1));
     fixture.submit_fsync();
     let [] = fixture.take_requests();
     assert_eq!(
@@ -203,7 +206,10 @@ fn eviction_fails_the_session_permanently() {
             Failed(waiting, Failure::Evicted),
             Settled(provisional.id.sequence, Err(Failure::Evicted)),
             Failed(later, Failure::Evicted),
-            Fsync(vec![(provisional.id.sequence, Failure::Evicted)]),
+            Failed(unsent, Failure::Evicted),
+            Fsync(
+                [provisional.id.sequence, waiting, unsent].map(|id| (id, Failure::Evicted)).into()
+            ),
         ]
     );
 }

@@ -188,7 +188,7 @@ fn late_cancellation_leaves_the_outcome_unknown_and_the_session_usable() {
     let sequence = fixture.submit_sync(build_mutation(0));
     fixture.advance_ms(TIMEOUT_MS + 3000);
     let request = fixture.take_all_requests().pop().unwrap();
-    fixture.send_refusal(&request, Refusal::Evicted);
+    fixture.send_refusal(&request, Refusal::Expired(Default::default()));
     fixture.take_observed();
     for _ in 0..2 {
         fixture.submit_fsync();

@@ -41,7 +41,7 @@ pub struct Requester {
 #[derive(Debug)]
 pub enum Message {
     Reply { to: Requester, position: LogPosition, outcome: Outcome, is_fsync: bool },
-    EvictionRefusal(Requester),
+    Refusal(Requester, Refusal),
     Notices(ConnectionId, NoticeBatch),
     Transaction(ReplicaId, Box<TransactionMessage>),
     AdminDone(ConnectionId),
@@ -52,7 +52,7 @@ pub enum Message {
 impl Message {
     fn connection(&self) -> Option<ConnectionId> {
         match self {
-            Self::Reply { to, .. } | Self::EvictionRefusal(to) => Some(to.connection),
+            Self::Reply { to, .. } | Self::Refusal(to, _) => Some(to.connection),
             Self::Notices(connection, _)
             | Self::AdminDone(connection)
             | Self::BackupCut(connection, _) => Some(*connection),
@@ -144,7 +144,7 @@ impl Gate {
         assert!(waiter.dependency <= Dependency::Entry(self.frontier), "released while unsaved");
         let output = match waiter.message {
             Message::Reply { to, position, outcome, .. } => build_reply(to, position, outcome),
-            Message::EvictionRefusal(to) => build_refusal(to, Refusal::Evicted),
+            Message::Refusal(to, reason) => build_refusal(to, reason),
             Message::Notices(connection, batch) => {
                 Output::Client { connection, message: ServerMessage::Notices(batch) }
             }
@@ -205,7 +205,7 @@ impl Gate {
         self.waiter_count -= unwound.len();
         for waiter in unwound {
             match waiter.message {
-                Message::Reply { to, .. } | Message::EvictionRefusal(to) => {
+                Message::Reply { to, .. } | Message::Refusal(to, _) => {
                     self.send_refusal(to, Refusal::Interrupted)
                 }
                 Message::AdminDone(connection) | Message::BackupCut(connection, _) => {

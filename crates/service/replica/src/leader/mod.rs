@@ -24,7 +24,7 @@ use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     ClientId, ConnectionId, CorrectionBatch, InDoubtTransaction, Refusal, ReplicaId, ReplicaStatus,
-    Request, Timestamp,
+    ReplyMode, Request, RequestId, Timestamp,
 };
 use flushline_store::ReadToken;
 
@@ -113,6 +113,9 @@ impl Leader {
     pub fn handle_request(&mut self, host: &mut Host, connection: ConnectionId, request: Request) {
         let requester = Requester { connection, id: request.id };
         let deadline = host.now + WAITER_TIMEOUT;
+        if request.mode == ReplyMode::Cancel {
+            self.stop_attempts(host, request.id);
+        }
         if request.call.operation.origin_shard() != host.config.shard {
             host.gate.send_refusal(requester, Refusal::WrongShard);
         } else if is_for_other_term(host, &request) {
@@ -131,6 +134,19 @@ impl Leader {
             return self.run_spawned_tasks(host);
         }
         self.record_activity(requester.id.client, host.now);
+    }
+
+    /// Makes way for the cancellation of the request `id`. The cancellation takes the reply lock, so
+    /// it precedes every transaction of that request that this shard has not prepared.
+    fn stop_attempts(&mut self, host: &mut Host, id: RequestId) {
+        if let Some((task_id, task)) = self.scheduler.find_parked_request(id)
+            && task.request.mode != ReplyMode::Cancel
+            && let Some(task) = self.scheduler.take_parked(task_id)
+        {
+            self.scheduler.leave_lock_queues(host, task_id);
+            self.finish_task(host, task_id, &task);
+        }
+        self.as_participant(host).withdraw_votes(id);
     }
 
     /// A request that is refused or repeats a parked one also shows that `client` is alive.

@@ -86,7 +86,7 @@ impl RequestExecutor<'_> {
         session.active_at = self.host.now;
         session.acknowledge_below(acknowledged_below);
         if session.is_evicted {
-            self.host.send_when_all_saved(Message::EvictionRefusal(task.requester()));
+            self.host.send_when_all_saved(Message::Refusal(task.requester(), Refusal::Evicted));
             return Ok(());
         }
         let is_mutation = call.operation.is_mutation();
@@ -99,10 +99,15 @@ impl RequestExecutor<'_> {
             {
                 return task.refuse(self.host, Refusal::Acknowledged);
             } else if task.request.sent_after.is_none() {
-                return task
-                    .refuse(self.host, Refusal::PositionRequired(self.host.node.frontier().lsn));
+                // The frontier of a deposed leader may be below its successor's release watermark.
+                let reason = Refusal::PositionRequired(self.host.node.frontier().lsn);
+                let round = self.host.node.request_read_round();
+                let refusal = Message::Refusal(task.requester(), reason);
+                self.host.gate.send_when_confirmed_and_saved(round, Dependency::None, refusal);
+                return Ok(());
             } else if session.is_too_old(&task.request) {
-                self.host.send_when_all_saved(Message::EvictionRefusal(task.requester()));
+                let reason = Refusal::Expired(*self.host.node.frontier());
+                self.host.send_when_all_saved(Message::Refusal(task.requester(), reason));
                 return Ok(());
             } else if !session.has_capacity_for(self.host, &task.request)
                 && !task.prediction.is_proposed()

@@ -11,6 +11,11 @@ fn build_unlink(name: &str) -> Operation {
     Operation::Unlink { parent: ROOT, name: build_name(name) }
 }
 
+#[track_caller]
+fn assert_expired(answers: &[Result<Outcome, Refusal>]) {
+    assert!(matches!(answers, [Err(Refusal::Expired(_))]), "a late copy got {answers:?}");
+}
+
 #[test]
 fn a_delayed_copy_of_a_failed_create_never_executes() {
     let mut cluster = Cluster::start(1);
@@ -132,7 +137,7 @@ fn idle_sessions_are_released_and_late_copies_are_refused() {
         assert_succeeded(&cluster.call(unlink.clone()));
     }
     assert_eq!((cluster.count_records(0).reply_count, cluster.get_status(0).session_count), (1, 1));
-    assert_eq!(cluster.call(create.clone()), [Err(Refusal::Evicted)]);
+    assert_expired(&cluster.call(create.clone()));
 
     let mut later =
         Request { sent_after: None, ..build_request(1, 2, build_create(ROOT, "g", 11)) };
@@ -140,10 +145,10 @@ fn idle_sessions_are_released_and_late_copies_are_refused() {
     assert_eq!(cluster.call(later.clone()), [Err(Refusal::PositionRequired(frontier))]);
     later.sent_after = Some(frontier);
     assert_succeeded(&cluster.call(later));
-    assert_eq!(cluster.call(create.clone()), [Err(Refusal::Evicted)]);
+    assert_expired(&cluster.call(create.clone()));
 
     cluster.restart_shard(0);
-    assert_eq!(cluster.call(create), [Err(Refusal::Evicted)]);
+    assert_expired(&cluster.call(create));
     // This session was never released, so it accepts a request of any age.
     assert_succeeded(&cluster.call(build_request(2, 2, build_unlink("g"))));
 }
@@ -168,5 +173,38 @@ fn only_the_oldest_evictions_for_a_timeout_are_forgotten() {
             == [Err(Refusal::Evicted)]
     };
     assert_eq!([1, 2, 3].map(&mut is_evicted), [false, true, true]);
-    assert_eq!(cluster.call(build_open(1)), [Err(Refusal::Evicted)], "a late copy executed");
+    assert_expired(&cluster.call(build_open(1)));
+}
+
+/// LOSS-4: the rename waits for a fetch, or is prepared and waits for the decision.
+#[test]
+fn a_cancellation_stops_a_transaction_that_waits_for_another_shard() {
+    use TransactionMessage::{Fetch, Vote, Wound};
+    let outages: [fn(&TransactionMessage) -> bool; 2] = [
+        |message| matches!(message, Fetch { .. }),
+        |message| matches!(message, Vote(_) | Wound(_)),
+    ];
+    for (is_dropped, is_prepared) in outages.into_iter().zip([false, true]) {
+        let (mut cluster, id) = (Cluster::start(2), InodeId::new(ShardId(1), 10));
+        let mkdir = Operation::Mkdir { parent: ROOT, name: build_name("d"), id, mode: 0o755 };
+        assert_succeeded(&cluster.call(build_request(1, 1, mkdir)));
+        assert_succeeded(&cluster.call(build_request(1, 2, build_create(ROOT, "f", 10))));
+        let (name, new_name) = (build_name("f"), build_name("g"));
+        let rename =
+            Operation::Rename { parent: ROOT, name, new_parent: id, new_name, no_replace: false };
+        let rename = build_request(2, 1, rename);
+        cluster.run_for(Duration::from_secs(5));
+        cluster.is_dropped = is_dropped;
+        assert_eq!(cluster.call(rename.clone()), []);
+        assert_eq!(cluster.get_status(0).in_doubt_count, u64::from(is_prepared));
+
+        let mut answers = cluster.call(Request { mode: ReplyMode::Cancel, ..rename });
+        assert_eq!(answers.is_empty(), is_prepared);
+        cluster.is_dropped = |_| false;
+        answers.extend(cluster.run_for(Duration::from_secs(5)));
+        assert_eq!(answers, [Ok(Outcome::Lost)]);
+        assert_succeeded(&cluster.call(build_request(1, 3, build_lookup(ROOT, "f"))));
+        let status = cluster.get_status(0);
+        assert_eq!((status.lock_count, status.in_doubt_count, status.waiter_count), (0, 0, 0));
+    }
 }

@@ -6,12 +6,14 @@
 use std::time::Duration;
 
 use flushline_faults::Mutant;
-use flushline_protocol::{Decision, Lock, Proposal, Route, TransactionId, TransactionMessage};
+use flushline_protocol::{
+    Decision, Lock, Proposal, RequestId, Route, TransactionId, TransactionMessage,
+};
 
 use super::origin::resume_request;
 use super::participant::Participant;
 use super::records::PreparedTransaction;
-use super::route::{count_remaining_stages, find_deciding_shard};
+use super::route::{count_remaining_stages, find_deciding_shard, list_next_shards};
 use crate::gate::Dependency;
 use crate::leader::exchanges::Exchange;
 use crate::leader::scheduler::locks::{LockDuration, LockSet, have_conflict};
@@ -107,6 +109,19 @@ impl Participant<'_> {
         let prepares = self.transactions.prepared.iter();
         let ids = prepares.filter(|(_, prepared)| predicate(self, prepared)).map(|(&id, _)| id);
         Vec::from_iter(ids).into_iter().for_each(|id| self.send_wound(id));
+    }
+
+    /// Replaces the votes for the cancelled `request` by a wound. The deciding shard would otherwise
+    /// execute it at the end of its outage.
+    pub fn withdraw_votes(&mut self, request: RequestId) {
+        let prepares = self.transactions.prepared.iter();
+        let ids = prepares.filter(|(_, prepared)| prepared.proposal.request.id == request);
+        for id in Vec::from_iter(ids.map(|(&id, _)| id)) {
+            for shard in list_next_shards(&self.transactions.prepared[&id].proposal) {
+                self.exchanges.end_exchange(Exchange::Vote(id, shard));
+            }
+            self.send_wound(id);
+        }
     }
 
     fn send_wound(&mut self, id: TransactionId) {
