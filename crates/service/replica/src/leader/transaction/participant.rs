@@ -37,6 +37,7 @@ use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::locks::LockDuration::{Instant, UntilResolved};
 use crate::leader::scheduler::locks::{is_covered, merge_lock};
 use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+use crate::leader::session::replies::Session;
 use crate::leader::state::ExecutedState;
 use crate::leader::stripes::changes_all_stripes;
 
@@ -66,6 +67,18 @@ fn build_abort_fact(shard: ShardId, request: RequestId) -> Fact {
     Fact { object: Object::Reply(shard, request), value: Some(Bytes::new()) }
 }
 
+/// Loads the session on the origin. The cache may have dropped it, and with it the acknowledgement of
+/// the request, which frees a reply slot.
+fn load_requester<'a>(
+    host: &mut Host,
+    state: &'a mut ExecutedState,
+    proposal: &Proposal,
+) -> TaskResult<&'a mut Session> {
+    let session = state.load_session(host, proposal.request.id.client)?;
+    session.acknowledge_below(proposal.request.acknowledged_below);
+    Ok(session)
+}
+
 /// A shard's role in the transactions that lock its objects.
 pub struct Participant<'a> {
     pub host: &'a mut Host,
@@ -85,10 +98,10 @@ impl Participant<'_> {
         let shard = self.host.config.shard;
         let is_last = find_deciding_shard(proposal) == shard;
         let id = get_transaction_id(proposal);
-        let (request, client) = (&proposal.request, proposal.request.id.client);
+        let request = &proposal.request;
         let is_settled = is_origin(self.host, proposal)
             && (is_for_other_term(self.host, request)
-                || self.state.load_session(self.host, client)?.is_settled(request));
+                || load_requester(self.host, self.state, proposal)?.is_settled(request));
         match id {
             Some(id) if is_last => self.decide_transaction(task_id, id, proposal, is_settled),
             None if is_settled => {
@@ -377,7 +390,7 @@ impl Participant<'_> {
         let effects = decision.map_or(&[][..], |decision| &decision.effects);
         let mut draft = self.state.draft_entry(self.host, effects)?;
         if let Some(outcome) = outcome.filter(|_| is_origin) {
-            self.state.load_session(self.host, request.client)?;
+            load_requester(self.host, self.state, proposal)?;
             self.state.sessions.record_reply(self.host, &mut draft, request, outcome.clone());
         }
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
