@@ -1,5 +1,4 @@
 # Bug: WRONG-28
-# Expected failure: ^reply: .*ENOENT
 # Race: the watch must be pending at the power loss
 # Seconds: 5
 # Cores: 1

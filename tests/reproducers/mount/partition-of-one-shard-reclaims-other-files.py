@@ -1,5 +1,4 @@
 # Bug: LOSS-30
-# Expected failure: fgetxattr on shard 0 gives ESTALE
 # Seconds: 150
 # Cores: 0.5
 """A partition of one shard makes a running mount lose its open unlinked files on the other shards.
