@@ -1,7 +1,6 @@
 # Bug: LOSS-22
-# Expected failure: names: .*'newer
 # Race: the restored shard must reuse the terms of the newer disk, whose replica must win the election
-# Seconds: 10
+# Seconds: 70
 # Cores: 1
 """A newer disk that returns after a restore passes log matching, and its replica then serves the abandoned history.
 

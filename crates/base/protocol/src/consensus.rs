@@ -127,6 +127,16 @@ pub struct Append {
     pub read_round: ReadRound,
     /// The leader has damage, of which the receiver may hold the last good copy.
     pub is_repairing: bool,
+    /// Of the entries up to `previous`, until the receiver has acknowledged any.
+    pub samples: Vec<EntrySample>,
+}
+
+/// Reveals two logs that have different entries at one position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntrySample {
+    pub position: LogPosition,
+    /// Of the payload.
+    pub hash: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +175,8 @@ pub struct RestartResponse {
     pub configuration: Box<Configuration>,
     /// From a leader: the acknowledgement that it discarded. A querier behind it has an old disk.
     pub acknowledged: Option<Lsn>,
+    /// Of the entries up to `position`.
+    pub samples: Vec<EntrySample>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

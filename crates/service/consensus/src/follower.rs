@@ -8,6 +8,7 @@ use flushline_protocol::{
 use crate::adapter::AppendOutcome;
 use crate::context::Context;
 use crate::lineage::Lineage;
+use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
 use crate::snapshot::SnapshotReceiver;
 
 pub struct Follower {
@@ -45,6 +46,14 @@ impl Follower {
         }
         self.nonce = nonce;
         self.read_round = self.read_round.max(read_round);
+        if self.lineage != Lineage::Diverged && has_conflict(context, &append.samples) {
+            tracing::error!(leader = %self.leader, "{DIVERGENCE_MESSAGE}");
+            self.lineage = Lineage::Diverged;
+        }
+        // Only a new era shows that an operator has chosen the leader's history.
+        if self.lineage == Lineage::Diverged && context.applied_era() == term.era() {
+            return;
+        }
         let min_lsn = if append.is_repairing { Lsn(0) } else { append.frontier };
         if !context.has_data || !self.lineage.can_match_at(context, previous, min_lsn) {
             let is_final = !context.has_data || append.is_repairing;

@@ -13,6 +13,7 @@ mod health;
 mod integrity;
 mod leader;
 mod lineage;
+mod log_samples;
 mod member;
 mod membership;
 mod node;

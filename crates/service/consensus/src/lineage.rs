@@ -18,6 +18,8 @@ pub enum Lineage {
     /// The applied entries are a prefix of the leader's log.
     Shared,
     Unverified,
+    /// The two logs have different entries at one position.
+    Diverged,
 }
 
 impl Lineage {
@@ -31,7 +33,8 @@ impl Lineage {
     pub fn can_match_at(self, context: &Context, position: LogPosition, frontier: Lsn) -> bool {
         let committed = context.raft.committed_lsn();
         self == Self::Shared
-            || position.lsn >= frontier.max(committed)
+            || self == Self::Unverified
+                && position.lsn >= frontier.max(committed)
                 && (position.lsn > committed || context.raft.store().log().contains(position))
     }
 }

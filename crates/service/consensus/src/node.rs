@@ -97,7 +97,9 @@ impl Node {
                 State::Damaged(query) | State::Restarting(query),
                 ConsensusMessage::RestartResponse(response),
             ) => {
-                query.handle_response(self.context.now(), from, response);
+                if !query.is_from_other_history(&self.context, &response) {
+                    query.handle_response(self.context.now(), from, response);
+                }
                 self.advance_restart();
             }
             (State::Joined(member), message) => {

@@ -22,6 +22,7 @@ use flushline_protocol::{
 };
 
 use crate::context::{Context, ErasedState};
+use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
 
 /// Collects the peers' answers to the query of one restart.
 #[derive(Default)]
@@ -38,6 +39,7 @@ pub struct RestartQuery {
     response_times: BTreeMap<ReplicaIndex, Timestamp>,
     /// The floor that the operator of a forced start has set, which needs no peer's answer.
     min_position: LogPosition,
+    has_reported_divergence: bool,
 }
 
 impl RestartQuery {
@@ -53,6 +55,7 @@ impl RestartQuery {
             responses: BTreeMap::new(),
             response_times: BTreeMap::new(),
             min_position: forced_start.map(|start| start.min_position).unwrap_or_default(),
+            has_reported_divergence: false,
         }
     }
 
@@ -76,6 +79,19 @@ impl RestartQuery {
         for peer in BTreeSet::from_iter(members.filter(|&index| index != self.own_index)) {
             context.send_message(peer, ConsensusMessage::RestartQuery { nonce: self.nonce });
         }
+    }
+
+    /// Whether `response` is from another history, which the local log would displace although no era
+    /// has fenced either. Such an answer does not count, so that the replica waits for an operator.
+    pub fn is_from_other_history(&mut self, context: &Context, response: &RestartResponse) -> bool {
+        let last = context.raft.last_position();
+        let is_other = last >= response.position
+            && last.term.era() == response.position.term.era()
+            && has_conflict(context, &response.samples);
+        if is_other && !std::mem::replace(&mut self.has_reported_divergence, true) {
+            tracing::error!("{DIVERGENCE_MESSAGE}");
+        }
+        is_other
     }
 
     /// Keeps each peer's lowest position. Any answer is safe, and an earlier one can name an

@@ -7,6 +7,7 @@ use flushline_protocol::{
 };
 
 use crate::context::Context;
+use crate::log_samples::sample_log;
 use crate::snapshot::SnapshotSender;
 
 /// A larger batch would save nothing.
@@ -94,6 +95,7 @@ impl Peer {
         let needs_heartbeat = slices.is_empty() && read_round > self.sent_round;
         let heartbeat = needs_heartbeat.then(|| context.raft.build_heartbeat(self.index));
         self.sent_round = read_round;
+        let is_matched = context.raft.get_acknowledged_lsn(self.index) > Lsn(0);
         for slice in slices.into_iter().chain(heartbeat) {
             let append = Append {
                 term: context.raft.term(),
@@ -103,6 +105,11 @@ impl Peer {
                 frontier: context.raft.committed_lsn(),
                 read_round,
                 is_repairing: context.raft.store().is_repairing(),
+                samples: if is_matched {
+                    Vec::new()
+                } else {
+                    sample_log(context, slice.previous.lsn)
+                },
             };
             context.send_message(self.index, ConsensusMessage::Append(append));
         }

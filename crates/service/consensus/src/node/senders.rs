@@ -5,6 +5,7 @@ use flushline_protocol::{
 };
 
 use super::{Node, State};
+use crate::log_samples::sample_log;
 use crate::processes::find_process;
 use crate::restart::RestartQuery;
 
@@ -117,6 +118,11 @@ impl Node {
             },
             configuration: Box::new(raft.configurations().find_up_to(*raft.flushed_lsn()).clone()),
             acknowledged: self.state.as_leader().map(|leader| leader.get_discarded_lsn(from)),
+            samples: if self.has_data() {
+                sample_log(&self.context, flushed.last.lsn)
+            } else {
+                Vec::new()
+            },
         };
         self.context.send_message(from, ConsensusMessage::RestartResponse(response));
     }

@@ -83,6 +83,34 @@ fn new_era_fences_a_disk_that_returns_at_a_restart_of_the_whole_shard() {
     }
 }
 
+/// LOSS-22: no era has fenced the disk, whose log is ahead of the restored ones or behind them.
+#[test]
+fn unfenced_disk_with_reused_positions_neither_leads_nor_follows() {
+    for (restart_count, is_shard_restarted) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut cluster = abandon_history(7, restart_count);
+        let abandoned_image = cluster.replicas[2].drive.model().durable_image().clone();
+        cluster.apply_disk_fault(2, DriveFault::Erase);
+        cluster.start_all();
+        cluster.check_convergence();
+        (if is_shard_restarted { 0..3 } else { 2..3 }).for_each(|index| cluster.power_off(index));
+        cluster.replicas[2].drive.replace_image(abandoned_image);
+        cluster.load_interval = None;
+        cluster.start_all();
+        cluster.run_for(millis(5000));
+        assert_ne!(cluster.find_leader(), Some(2));
+        if let Some(leader) = cluster.find_leader() {
+            assert!(!cluster.get_node(leader).get_status().membership.excluded.is_empty());
+            let now = cluster.now;
+            cluster.get_node(leader).start_era(now);
+        } else {
+            (0..3).for_each(|index| cluster.power_off(index));
+            force_start(&mut cluster, [0, 1], Era(0));
+            cluster.start_all();
+        }
+        cluster.check_convergence();
+    }
+}
+
 #[test]
 fn new_era_fences_a_disk_whose_terms_a_restored_shard_has_reused() {
     for seed in 0..24 {

@@ -56,6 +56,7 @@ impl MessageGenerator<'_> {
             6 => ConsensusMessage::TimeoutNow { term },
             7 => ConsensusMessage::RestartQuery { nonce },
             8 => ConsensusMessage::RestartResponse(RestartResponse {
+                samples: vec![flushline_protocol::EntrySample { position, hash: number }],
                 nonce,
                 term,
                 position,
@@ -93,6 +94,7 @@ impl MessageGenerator<'_> {
                     frontier: lsn,
                     read_round,
                     is_repairing: flag,
+                    samples: Vec::new(),
                 })
             }
         }

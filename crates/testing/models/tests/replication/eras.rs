@@ -20,6 +20,10 @@ enum Rule {
     TrustsUncommittedEra,
     /// A snapshot replaces every log of an earlier era.
     AlwaysInstallsSnapshot,
+    /// A leader does not infer from its log which entries were committed before its restart.
+    ForgetsCommittedEra,
+    /// A leader with damage relies on log matching alone, even in a shard that has reused positions.
+    RepairsAfterRestore,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +44,8 @@ struct Replica {
     term: u8,
     log: Vec<Entry>,
     applied_count: usize,
+    /// The entries that were applied before the last restart, which the log proves to be committed.
+    proven_count: usize,
     /// The id of the entry of the leader whose history this replica has verified as its own.
     verified_leader: Option<u8>,
     is_leader: bool,
@@ -67,6 +73,7 @@ enum Transition {
     },
     Replicate {
         follower: usize,
+        is_repairing: bool,
     },
     Commit {
         follower: usize,
@@ -78,7 +85,10 @@ enum Transition {
     /// All disks are replaced by copies from before the first election.
     Restore,
     AcceptRollback,
-    ReturnDisk,
+    /// With `is_restart`, the other replicas restart too, from a checkpoint before all entries.
+    ReturnDisk {
+        is_restart: bool,
+    },
 }
 
 impl Replica {
@@ -110,7 +120,13 @@ impl Shard {
     }
 
     /// `Lineage::can_match_at`, for an append that follows `lsn`.
-    fn can_match_at(&self, leader: &Replica, follower: &Replica, lsn: usize) -> bool {
+    fn can_match_at(
+        &self,
+        leader: &Replica,
+        follower: &Replica,
+        lsn: usize,
+        is_repairing: bool,
+    ) -> bool {
         let known_lsn = match self.rule {
             Rule::TrustsUncommittedEra => follower.log.len(),
             _ => follower.applied_count,
@@ -123,20 +139,21 @@ impl Shard {
             Rule::TrustsLogMatching => true,
             Rule::AlwaysInstallsSnapshot => is_shared,
             _ => {
+                let frontier = if is_repairing { 0 } else { leader.applied_count };
                 is_shared
-                    || lsn >= leader.applied_count.max(follower.applied_count)
+                    || lsn >= frontier.max(follower.applied_count)
                         && (lsn > follower.applied_count || is_matching)
             }
         }
     }
 
     /// The leader probes backward from its own entry, until the follower appends or needs a snapshot.
-    fn replicate_log(&self, leader: &Replica, follower: &mut Replica) {
+    fn replicate_log(&self, leader: &Replica, follower: &mut Replica, is_repairing: bool) {
         if follower.term < leader.term || follower.is_leader {
             follower.enter_term(leader.term);
         }
         for lsn in (0..leader.log.len()).rev() {
-            if !self.can_match_at(leader, follower, lsn) {
+            if !self.can_match_at(leader, follower, lsn, is_repairing) {
                 follower.log = leader.log[..leader.applied_count].to_vec();
                 follower.applied_count = leader.applied_count;
                 break;
@@ -158,7 +175,7 @@ impl Shard {
 
     fn apply_peer_step(&self, state: &mut State, index: usize, step: Transition) -> Option<()> {
         let (Transition::Elect { voter: peer }
-        | Transition::Replicate { follower: peer }
+        | Transition::Replicate { follower: peer, .. }
         | Transition::Commit { follower: peer }
         | Transition::Resume { peer }) = step
         else {
@@ -173,12 +190,17 @@ impl Shard {
             {
                 let (term, id) = (replica.term.max(peer.term) + 1, state.election_count);
                 peer.enter_term(term);
+                if self.rule != Rule::ForgetsCommittedEra {
+                    replica.applied_count = replica.applied_count.max(replica.proven_count);
+                }
                 replica.log.push(Entry { term, id });
                 (replica.term, replica.is_leader, replica.verified_leader) = (term, true, Some(id));
                 state.election_count += 1;
             }
-            Transition::Replicate { .. } if replica.is_leader && replica.term >= peer.term => {
-                self.replicate_log(replica, peer)
+            Transition::Replicate { is_repairing, .. }
+                if replica.is_leader && replica.term >= peer.term =>
+            {
+                self.replicate_log(replica, peer, is_repairing)
             }
             Transition::Commit { .. }
                 if peer.is_following(replica)
@@ -227,9 +249,13 @@ impl Model for Shard {
             let mut steps = Vec::new();
             for peer in 0..REPLICA_COUNT {
                 steps.extend([
-                    Transition::Replicate { follower: peer },
+                    Transition::Replicate { follower: peer, is_repairing: false },
                     Transition::Commit { follower: peer },
                 ]);
+                // The model has no samples of the payloads, which reveal most reused positions.
+                if !state.has_restored || self.rule == Rule::RepairsAfterRestore {
+                    steps.push(Transition::Replicate { follower: peer, is_repairing: true });
+                }
                 if state.election_count < self.max_election_count {
                     steps.push(Transition::Elect { voter: peer });
                 }
@@ -239,7 +265,9 @@ impl Model for Shard {
             steps.extend((can_start_era && is_serving).then_some(Transition::AcceptRollback));
             let can_restore = state.era_count == 0 && !state.has_restored;
             steps.extend((can_restore && !replica.log.is_empty()).then_some(Transition::Restore));
-            steps.extend(is_fenced.then_some(Transition::ReturnDisk));
+            if is_fenced {
+                steps.extend([false, true].map(|is_restart| Transition::ReturnDisk { is_restart }));
+            }
             actions.extend(steps.into_iter().map(|step| (index, step)));
         }
     }
@@ -257,7 +285,11 @@ impl Model for Shard {
                 next.era_count += 1;
                 self.start_era(&mut next.replicas[index], next.era_count);
             }
-            Transition::ReturnDisk => {
+            Transition::ReturnDisk { is_restart } => {
+                for replica in next.replicas.iter_mut().filter(|_| is_restart) {
+                    replica.enter_term(replica.term);
+                    replica.proven_count = std::mem::take(&mut replica.applied_count);
+                }
                 let mut disk = Replica { is_learner: true, ..next.removed_disk.take()? };
                 let terms = state.replicas.iter().map(|replica| replica.term);
                 disk.enter_term(terms.fold(disk.term, u8::max));
@@ -319,4 +351,7 @@ fn era_clock_and_lineage_check_are_each_necessary() {
     check_refuted(Rule::TrustsLogMatching, FOLLOWERS_AGREE);
     check_refuted(Rule::TrustsUncommittedEra, FOLLOWERS_AGREE);
     check_refuted(Rule::AlwaysInstallsSnapshot, SAVED_ENTRIES_STAY);
+    // LOSS-22.
+    check_refuted(Rule::ForgetsCommittedEra, FOLLOWERS_AGREE);
+    check_refuted(Rule::RepairsAfterRestore, FOLLOWERS_AGREE);
 }

@@ -3,3 +3,4 @@
 mod eras;
 mod membership;
 mod restart_rule;
+mod resumption;
