@@ -1,5 +1,4 @@
 # Bug: HANG-5
-# Expected failure: s0r2 has not caught up
 # Seconds: 75
 # Cores: 0.5
 """A replica whose snapshot once ran out of host space never catches up, even after space is freed.

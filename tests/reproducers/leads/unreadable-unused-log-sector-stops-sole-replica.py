@@ -1,5 +1,4 @@
 # Bug: HANG-30
-# Expected failure: ^error: /saved: EAGAIN
 # Seconds: 20
 # Cores: 0.5
 """A replica recovers every flushed entry. One sector that holds no data, 512 KiB past the log's end, is unreadable.

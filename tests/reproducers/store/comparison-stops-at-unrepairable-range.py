@@ -1,5 +1,4 @@
 # Bug: OTHER-7
-# Expected failure: \] 0 comparisons on the three replicas
 # Seconds: 30
 # Cores: 0.5
 """Replicas compare 64 KiB every 250 ms.

@@ -1,6 +1,4 @@
 # Bug: LOSS-21
-# Expected failure: stat of the saved file: .*ENOENT
-# Race: the replicas must stop before they write their watermarks
 # Seconds: 10
 # Cores: 0.5
 """Log damage above the watermark counts as a torn write, so two damaged followers of five lose a saved entry.

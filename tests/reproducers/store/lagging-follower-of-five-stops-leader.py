@@ -1,5 +1,4 @@
 # Bug: HANG-1
-# Expected failure: unlink with a timeout of 30 s: \{'ok': False
 # Race: the snapshot must not fit, which depends on the progress of compaction
 # Seconds: 90
 # Cores: 2

@@ -2,6 +2,9 @@
 //!
 //! The transfer proves nothing about the receiver's disk. When it ends, the leader probes with an
 //! ordinary append, which is acknowledged after the flush or rejected if the install was abandoned.
+//!
+//! A transfer pins the leader's tables, so it yields to a compaction that the leader needs: when it makes no
+//! progress, or when the leader's log is full. It starts again after that compaction.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -9,7 +12,7 @@ use flushline_faults::{CrashPoint, Limit, LimitName};
 use flushline_protocol::{
     Configuration, ConsensusMessage, LogPosition, ReplicaIndex, SnapshotChunk, Timestamp,
 };
-use flushline_store::{CacheMiss, ReadToken, Snapshot, StoreError};
+use flushline_store::{CacheMiss, ReadToken, Snapshot, Store, StoreError};
 
 use crate::context::Context;
 use crate::lineage::Lineage;
@@ -17,9 +20,24 @@ use crate::lineage::Lineage;
 /// The number of chunks that are sent but not yet consumed by the receiver's store.
 const WINDOW_CHUNKS: Limit<u64> = Limit::new(LimitName::SnapshotWindowChunks, 8);
 const MAX_CHUNK_BYTES: Limit<usize> = Limit::new(LimitName::SnapshotChunkBytes, 256 << 10);
+/// In election timeouts: how long a transfer without progress may delay a compaction.
+const STALL_TIMEOUT_FACTOR: u32 = 8;
+/// An unanswered transfer starts again once the tree has shrunk by this fraction, because it may fit then.
+const SHRINKAGE_DIVISOR: u64 = 8;
+
+enum Source {
+    Pinned(Box<Snapshot>),
+    /// The snapshot was dropped at this `Store::count_full_compactions`. The chunks of the window are still
+    /// repeated, because they make a receiver without space format its disk.
+    Released {
+        compaction_count: u64,
+    },
+    /// The compaction has run.
+    Outdated,
+}
 
 pub struct SnapshotSender {
-    snapshot: Snapshot,
+    source: Source,
     configuration: Configuration,
     transfer_number: u64,
     /// `None` after the last chunk was read.
@@ -27,6 +45,7 @@ pub struct SnapshotSender {
     window: VecDeque<SnapshotChunk>,
     awaited_read: Option<ReadToken>,
     last_progress_time: Timestamp,
+    last_send_time: Timestamp,
     /// Whether the receiver has responded. It does not while it waits to format its disk.
     pub is_accepted: bool,
 }
@@ -34,13 +53,14 @@ pub struct SnapshotSender {
 impl SnapshotSender {
     pub fn new(snapshot: Snapshot, configuration: Configuration, transfer_number: u64) -> Self {
         Self {
-            snapshot,
+            source: Source::Pinned(Box::new(snapshot)),
             configuration,
             transfer_number,
             next_index: Some(0),
             window: VecDeque::new(),
             awaited_read: None,
             last_progress_time: Timestamp(0),
+            last_send_time: Timestamp(0),
             is_accepted: false,
         }
     }
@@ -58,13 +78,15 @@ impl SnapshotSender {
         self.awaited_read.take_if(|awaited| *awaited == token);
     }
 
-    /// The snapshot does not list damage that was found after its creation, so the transfer must start again.
+    /// Whether the transfer must start again: the snapshot was dropped for a compaction, or does not list
+    /// damage that was found after its creation.
     pub fn is_damaged(&self) -> bool {
-        self.awaited_read == Some(ReadToken::REPAIR)
+        self.awaited_read == Some(ReadToken::REPAIR) || matches!(self.source, Source::Outdated)
     }
 
     pub fn can_read_chunk(&self) -> bool {
         self.next_index.is_some()
+            && matches!(self.source, Source::Pinned(_))
             && self.awaited_read.is_none()
             && (self.window.len() as u64) < WINDOW_CHUNKS.get()
     }
@@ -74,38 +96,71 @@ impl SnapshotSender {
         if self.can_read_chunk() {
             self.send_next_chunk(context, peer);
         }
-        if context.now() - self.last_progress_time >= context.config.timeouts.election {
-            self.last_progress_time = context.now();
+        let stall_timeout = STALL_TIMEOUT_FACTOR * context.config.timeouts.election;
+        let is_stalled =
+            !self.window.is_empty() && context.now() - self.last_progress_time >= stall_timeout;
+        self.yield_to_compaction(context.raft.store(), is_stalled);
+        if context.now() - self.last_send_time >= context.config.timeouts.election {
+            self.last_send_time = context.now();
             for chunk in &self.window {
                 context.send_message(peer, ConsensusMessage::SnapshotChunk(chunk.clone()));
             }
         }
     }
 
-    fn send_next_chunk(&mut self, context: &mut Context, peer: ReplicaIndex) {
-        let Some(index) = self.next_index else { return };
-        let max_bytes = MAX_CHUNK_BYTES.get().min(context.config.store.table_bytes);
-        let content =
-            match context.raft.store_mut().read_snapshot_chunk(&mut self.snapshot, max_bytes) {
-                Ok(content) => content,
-                Err(CacheMiss(token)) => {
-                    self.awaited_read = Some(token);
-                    return;
+    fn yield_to_compaction(&mut self, store: &Store, is_stalled: bool) {
+        match &self.source {
+            Source::Pinned(snapshot) => {
+                let has_shrunk = || {
+                    let size_bytes = snapshot.size_bytes();
+                    store.estimate_snapshot_bytes() < size_bytes - size_bytes / SHRINKAGE_DIVISOR
+                };
+                // The window holds all that remains of a snapshot whose last chunk is read.
+                if self.next_index.is_none() && self.is_accepted
+                    || store.is_stopped_for_space()
+                    || is_stalled && (store.needs_compaction() || !self.is_accepted && has_shrunk())
+                {
+                    self.source =
+                        Source::Released { compaction_count: store.count_full_compactions() };
                 }
-            };
+            }
+            Source::Released { compaction_count } => {
+                let is_compacted = !store.needs_compaction()
+                    || store.count_full_compactions() != *compaction_count;
+                let can_finish = self.next_index.is_none() && self.is_accepted;
+                if is_compacted && !can_finish && !store.is_stopped_for_space() {
+                    self.source = Source::Outdated;
+                }
+            }
+            Source::Outdated => {}
+        }
+    }
+
+    fn send_next_chunk(&mut self, context: &mut Context, peer: ReplicaIndex) {
+        let (Some(index), Source::Pinned(snapshot)) = (self.next_index, &mut self.source) else {
+            return;
+        };
+        let max_bytes = MAX_CHUNK_BYTES.get().min(context.config.store.table_bytes);
+        let content = match context.raft.store_mut().read_snapshot_chunk(snapshot, max_bytes) {
+            Ok(content) => content,
+            Err(CacheMiss(token)) => {
+                self.awaited_read = Some(token);
+                return;
+            }
+        };
         let chunk = SnapshotChunk {
             term: context.raft.term(),
             transfer_number: self.transfer_number,
-            position: self.snapshot.position(),
+            position: snapshot.position(),
             configuration: Box::new(self.configuration.clone()),
-            size_bytes: self.snapshot.size_bytes(),
+            size_bytes: snapshot.size_bytes(),
             index,
             data: content.data,
             is_last: content.is_last,
-            damaged_ranges: self.snapshot.list_damaged_ranges(),
+            damaged_ranges: snapshot.list_damaged_ranges(),
         };
         self.next_index = (!chunk.is_last).then_some(index + 1);
-        self.last_progress_time = context.now();
+        (self.last_progress_time, self.last_send_time) = (context.now(), context.now());
         self.window.push_back(chunk.clone());
         context.send_message(peer, ConsensusMessage::SnapshotChunk(chunk));
         context.report_crash_point(CrashPoint::SnapshotChunkSent);

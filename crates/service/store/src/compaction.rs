@@ -304,6 +304,7 @@ impl Job {
             }
         } else {
             output.input_count = 0;
+            tree.full_compaction_count += u64::from(inputs.end == runs.len());
             runs.drain(if table_count == 0 { output_index..inputs.end } else { inputs });
         }
         table_count

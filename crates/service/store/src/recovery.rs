@@ -6,8 +6,10 @@
 //! | intact frames follow that were written before the gap was flushed | a power loss; ignored |
 //! | the superblock, the manifest or a following frame states that the gap was flushed | corruption |
 //!
+//! An unreadable sector counts as corruption only if it can hold a part of the frame that ends the chain.
 //! It corrects a single flipped bit. After other corruption it reads the log once more, from the checkpoint on.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -85,6 +87,12 @@ pub struct Recovery {
     /// When finished, the log from `flushed_offset` on: before and after the ring's last wrap.
     pub previous_cycle: LogBuffer,
     pub buffer: LogBuffer,
+    /// The length of the last read of the log.
+    read_length: u64,
+    /// Set by a failed read. It halves until a single sector fails, and doubles after each success.
+    max_read_length: Option<u64>,
+    /// The log offsets of the unreadable sectors, which `buffer` has as zeros.
+    unreadable_sectors: Vec<Range<u64>>,
 }
 
 impl Recovery {
@@ -145,10 +153,7 @@ impl Recovery {
             Stage::IdentityCopy | Stage::BlankPrefix => {
                 result.or(Err(StoreError::Foreign(ForeignContent::Unreadable)))?
             }
-            Stage::Log => {
-                let offset = self.superblock.ring.to_disk_offset(self.buffer.end_offset());
-                result.or(Err(StoreError::Corrupt { structure: "log", offset }))?
-            }
+            Stage::Log => self.isolate_unreadable_sectors(config, result),
         };
         match (&self.stage, &self.superblock.manifest) {
             (Stage::Superblock, _) => {
@@ -188,6 +193,25 @@ impl Recovery {
         self.replay_log(config, io)
     }
 
+    /// Returns the bytes that continue `buffer`. After a failed read of several sectors there are none.
+    fn isolate_unreadable_sectors(
+        &mut self,
+        config: &StoreConfig,
+        result: Result<Bytes, IoError>,
+    ) -> Bytes {
+        let (offset, sector_bytes) = (self.buffer.end_offset(), u64::from(config.sector_bytes));
+        if let Ok(data) = result {
+            self.max_read_length = self.max_read_length.and_then(|length| length.checked_mul(2));
+            return data;
+        }
+        self.max_read_length = Some((self.read_length / 2).next_multiple_of(sector_bytes));
+        if self.read_length > sector_bytes {
+            return Bytes::new();
+        }
+        self.unreadable_sectors.push(offset..offset + sector_bytes);
+        vec![0; sector_bytes as usize].into()
+    }
+
     fn check_ownership(&self, found: Option<DiskIdentity>) -> Result<(), StoreError> {
         self.owner.map_or(Ok(()), |owner| owner.check_ownership(found))
     }
@@ -220,12 +244,19 @@ impl Recovery {
         let read_bytes = (config.checkpoint_bytes / 4).clamp(16 << 10, 1 << 20);
         let frame_length = Frame::peek_length(self.buffer.slice_from(end_offset)).unwrap_or(0);
         let ring = self.superblock.ring;
+        let frame_end = end_offset + frame_length.max(FRAME_OVERHEAD_BYTES) as u64;
+        let hides_frame = |sector: &Range<u64>| sector.start < frame_end && end_offset < sector.end;
+        if self.unreadable_sectors.iter().any(hides_frame) {
+            let offset = ring.to_disk_offset(end_offset);
+            return Err(StoreError::Corrupt { structure: "log", offset });
+        }
         let cycle_end = ring.get_cycle_end(end_offset);
         let read_offset = self.buffer.end_offset();
         if read_offset < cycle_end.min(end_offset + frame_length as u64 + read_bytes / 2) {
             let start = ring.to_disk_offset(read_offset);
-            let length = read_bytes.min(cycle_end - read_offset);
-            io.submit_recovery_read(start..start + length);
+            let max_length = self.max_read_length.unwrap_or(u64::MAX);
+            self.read_length = read_bytes.min(cycle_end - read_offset).min(max_length);
+            io.submit_recovery_read(start..start + self.read_length);
             return Ok(false);
         }
 

@@ -43,8 +43,8 @@ use crate::space::Allocator;
 use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{
-    CacheMiss, DiskIdentity, FlushedState, HardState, LogEntry, LogVersion, MergeStep, ReadToken,
-    RunSearcher, SearchResults, StoreConfig, StoreError, StoreOutput, WriteBatch,
+    CacheMiss, DiskIdentity, HardState, LogEntry, LogVersion, MergeStep, ReadToken, RunSearcher,
+    SearchResults, StoreConfig, StoreError, StoreOutput, WriteBatch,
 };
 
 /// The interval at which a caller with a clock calls [`Store::handle_tick`].
@@ -154,7 +154,7 @@ impl Store {
             (Purpose::ExtentWrite(_), _) => self.extend_reservation(),
             (Purpose::OpeningWrite, _) => self.complete_opening_write(),
             (Purpose::IdentityWrite, _) => {}
-            (Purpose::WatermarkWrite { .. }, _) => self.watermark.is_in_flight = false,
+            (Purpose::WatermarkWrite { .. }, _) => self.complete_watermark_write(),
             (Purpose::LogWrite, _) => self.log_writer.complete_write(),
             (Purpose::Flush, _) => self.complete_flush(),
             (Purpose::SuperblockWrite, _) => self.complete_commit(),
@@ -353,10 +353,6 @@ impl Store {
         self.log_writer.version()
     }
 
-    pub fn flushed_state(&self) -> FlushedState {
-        self.log_writer.flushed.state
-    }
-
     /// The log with all changes, flushed or not.
     pub fn log(&self) -> &Log {
         &self.log
@@ -370,9 +366,12 @@ impl Store {
         let unapplied_count = self.log.last_position().lsn.0 - self.applied_position().lsn.0;
         let unapplied_bytes =
             end_offset - self.unapplied_offset + unapplied_count * FRAME_OVERHEAD_BYTES as u64;
-        let quarter_bytes = self.config.log_bytes / 4;
-        unapplied_bytes > quarter_bytes
-            || end_offset - self.log_writer.start_offset() > 3 * quarter_bytes
+        unapplied_bytes > self.config.log_bytes / 4 || self.is_log_mostly_used()
+    }
+
+    fn is_log_mostly_used(&self) -> bool {
+        let used_bytes = self.log_writer.queued_end_offset() - self.log_writer.start_offset();
+        used_bytes > 3 * (self.config.log_bytes / 4)
     }
 
     /// If false, no change of the log becomes durable before a checkpoint or an install frees space.

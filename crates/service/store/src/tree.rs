@@ -41,6 +41,8 @@ pub struct Tree {
     pub checkpoint: LogPosition,
     /// The memtables that checkpoints have written.
     pub checkpointed_count: u64,
+    /// See `Store::count_full_compactions`.
+    pub full_compaction_count: u64,
     /// Each snapshot holds a reference.
     pub snapshot_pin: Arc<()>,
 }
@@ -107,7 +109,7 @@ impl Tree {
         output_index + 1..output_index + 1 + self.runs[output_index].input_count
     }
 
-    fn iter_memtables(&self) -> impl Iterator<Item = &Memtable> {
+    pub fn iter_memtables(&self) -> impl Iterator<Item = &Memtable> {
         std::iter::once(&self.memtable).chain(self.immutable_memtables.iter().map(Arc::as_ref))
     }
 

@@ -58,6 +58,12 @@ impl Comparison {
         if !has_peers || self.awaited_read.is_some_and(|token| store.is_read_pending(token)) {
             return None;
         }
+        // A range without a good copy must not hold up the keys above it.
+        let start = &mut self.remaining_keys.start;
+        if let Some(damaged) = store.list_damaged_ranges().iter().find(|keys| keys.contains(start))
+        {
+            *start = damaged.end.as_key().unwrap_or_default().to_vec();
+        }
         let result = store.read_range_digest(&self.remaining_keys, max_bytes);
         result.inspect_err(|CacheMiss(token)| self.awaited_read = Some(*token)).ok()
     }

@@ -26,6 +26,10 @@ pub use self::verification::VerificationQuery;
 use self::verification::VerificationServer;
 use crate::context::Context;
 
+/// A disk whose log is damaged above its watermark looks old, and the restart rule tolerates one old disk. A
+/// larger shard must tolerate two damaged disks, so each must detect the loss of whatever it has acknowledged.
+const MAX_REPLICAS_WITH_LAGGING_WATERMARK: u8 = 3;
+
 #[derive(Default)]
 pub struct Integrity {
     pub scrubs: ScrubSchedule,
@@ -36,6 +40,8 @@ pub struct Integrity {
     range_server: RangeServer,
     verification_server: VerificationServer,
     tick_deadline: Timestamp,
+    /// Replaces `tick_deadline` while the store has no data.
+    empty_tick_deadline: Timestamp,
     write_retry_deadline: Timestamp,
     /// If every replica has a failing disk, each must still lead for a while.
     min_transfer_time: Timestamp,
@@ -96,9 +102,16 @@ impl Integrity {
         self.range_server.advance(context);
     }
 
-    /// Repeats the writes that lacked space. Unlike `advance`, it must run in every state.
+    /// Repeats the writes and reservations that lacked space. Unlike `advance`, it must run in every state.
     pub fn retry_deferred_writes(&mut self, context: &mut Context) {
         let now = context.now();
+        if context.config.replica_count > MAX_REPLICAS_WITH_LAGGING_WATERMARK {
+            context.raft.store_mut().require_durable_watermark();
+        }
+        if !context.has_data && now >= self.empty_tick_deadline {
+            self.empty_tick_deadline = now + TICK_INTERVAL;
+            context.raft.store_mut().handle_tick();
+        }
         if context.raft.store().has_deferred_writes() && now >= self.write_retry_deadline {
             if self.write_retry_deadline == Timestamp(0)
                 || now - self.write_retry_deadline > TICK_INTERVAL
@@ -137,7 +150,8 @@ impl Integrity {
             scrubbed_bytes: self.scrubs.scrubbed_bytes,
             fetched_bytes: self.range_fetcher.fetched_bytes,
             compared_range_count: self.comparison.matched_count,
-            is_low_on_space: context.has_data && context.raft.store().is_low_on_space(),
+            is_low_on_space: context.has_data && context.raft.store().is_low_on_space()
+                || context.raft.store().lacks_space_for_install(),
             ..context.raft.store().get_integrity_status()
         }
     }

@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use flushline_protocol::{Lsn, Timestamp};
 
-/// All followers get the entries that have not been committed within this time.
+use crate::context::Context;
+
+/// All followers get the entries that have not been committed within this time for each durable write that
+/// an acknowledgement awaits.
 const FALLBACK_TIMEOUT: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
@@ -19,11 +22,14 @@ pub struct AppendDeferral {
 }
 
 impl AppendDeferral {
-    /// Returns whether the preferred followers commit the log, which ends at `last`, in time.
-    pub fn track_commits(&mut self, now: Timestamp, committed: Lsn, last: Lsn) -> bool {
+    /// Returns whether the preferred followers commit the log in time.
+    pub fn track_commits(&mut self, context: &Context) -> bool {
+        let (committed, last) = (context.raft.committed_lsn(), context.raft.last_position().lsn);
+        let write_count = 1 + u32::from(context.raft.store().is_watermark_required());
+        let now = context.now();
         self.awaited_commit.take_if(|(lsn, _)| *lsn <= committed);
         if last > committed {
-            self.awaited_commit.get_or_insert((last, now + FALLBACK_TIMEOUT));
+            self.awaited_commit.get_or_insert((last, now + write_count * FALLBACK_TIMEOUT));
         }
         self.is_overdue = self.awaited_commit.is_some_and(|(_, deadline)| now >= deadline);
         !self.is_overdue

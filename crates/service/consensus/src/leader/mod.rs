@@ -290,8 +290,7 @@ impl Leader {
             self.deferral = AppendDeferral::default();
             return false;
         }
-        let (committed, last) = (context.raft.committed_lsn(), context.raft.last_position().lsn);
-        self.deferral.track_commits(context.now(), committed, last)
+        self.deferral.track_commits(context)
     }
 
     pub fn append_proposals(&mut self, context: &mut Context) {

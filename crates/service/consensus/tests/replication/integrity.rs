@@ -295,3 +295,58 @@ fn new_leader_whose_only_good_peer_has_applied_more_hands_over() {
         cluster.check_convergence();
     }
 }
+
+/// HANG-1
+#[test]
+fn transfer_to_a_follower_without_space_does_not_stop_the_leader() {
+    let mut cluster = Cluster::new(10, 3, RECORD_COUNT);
+    let leader = cluster.wait_for_leader();
+    let [follower, other] = [1, 2].map(|offset| (leader + offset) % 3);
+    cluster.run_for(millis(100));
+    cluster.network.blocked_links.extend([(leader, follower), (other, follower)]);
+    for index in [leader, follower] {
+        cluster.apply_disk_fault(index, DriveFault::FillHost);
+    }
+    cluster.run_for(millis(6000));
+    cluster.network.blocked_links.remove(&(leader, follower));
+    for _ in 0..12 {
+        cluster.run_for(millis(10_000));
+        assert!(!cluster.get_node(leader).store().is_full(), "the leader's log is full");
+    }
+    assert!(cluster.get_sent_count("snapshot-chunk") > 0);
+    cluster.network.blocked_links.clear();
+    cluster.check_convergence();
+}
+
+/// HANG-5
+#[test]
+fn empty_replica_catches_up_once_its_host_has_space_again() {
+    let mut cluster = Cluster::new(11, 3, RECORD_COUNT);
+    cluster.wait_for_leader();
+    cluster.power_off(2);
+    cluster.apply_disk_fault(2, DriveFault::Erase);
+    cluster.network.blocked_links.extend([(0, 2), (1, 2)]);
+    cluster.start_all();
+    cluster.run_for(millis(500));
+    cluster.apply_disk_fault(2, DriveFault::FillHost);
+    cluster.network.blocked_links.clear();
+    cluster.wait_until("the snapshot does not fit", |cluster| {
+        get_integrity(cluster, 2).is_low_on_space
+    });
+    cluster.apply_disk_fault(2, DriveFault::SetFull(false));
+    cluster.check_convergence();
+}
+
+/// OTHER-7
+#[test]
+fn comparisons_pass_a_range_without_a_good_copy() {
+    let mut cluster = Cluster::new(12, 3, RECORD_COUNT);
+    cluster.load_interval = None;
+    (0..3).for_each(|index| damage_table(&mut cluster, index, 41, SectorDamage::Inverted));
+    let leader = cluster.wait_for_leader();
+    cluster.run_for(millis(10_000));
+    let before = get_integrity(&mut cluster, leader);
+    cluster.run_for(millis(5000));
+    let after = get_integrity(&mut cluster, leader);
+    assert!(after.damaged_count > 0 && after.compared_range_count > before.compared_range_count);
+}

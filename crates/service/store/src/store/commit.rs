@@ -15,11 +15,11 @@ use flushline_faults::{CrashPoint, Mutant};
 
 use super::Store;
 use super::opening::Phase;
+use crate::StoreError;
 use crate::io::Purpose;
 use crate::log_writer::LogPrefix;
 use crate::manifest::{Manifest, Superblock};
 use crate::table::Run;
-use crate::{StoreError, StoreOutput};
 
 struct Flush {
     /// `None` if the flush covers no new frame.
@@ -33,6 +33,15 @@ struct Commit {
     /// The manifest's write, until a flush that covers it is submitted.
     unflushed_write: Option<IoId>,
     crash_points: BTreeSet<CrashPoint>,
+    stage: CommitStage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CommitStage {
+    FlushingManifest,
+    /// The superblock waits for a watermark write in flight, which overlaps it.
+    SuperblockDue,
+    WritingSuperblock,
 }
 
 #[derive(Default)]
@@ -60,6 +69,11 @@ impl Committer {
 
     pub fn is_committing(&self) -> bool {
         self.commit.is_some()
+    }
+
+    /// Whether the commit's superblock is in flight, or is the next write to its sector.
+    pub fn is_writing_superblock(&self) -> bool {
+        self.commit.as_ref().is_some_and(|commit| commit.stage != CommitStage::FlushingManifest)
     }
 
     /// Requests a commit unless `runs` are those of the durable manifest, which keeps its tables allocated.
@@ -105,20 +119,18 @@ impl Store {
             return self.write_identity_copy();
         }
         let flush = self.committer.flush.take().expect("no flush is in flight");
+        if let Some(commit) = self.committer.commit.as_mut().filter(|_| flush.covers_manifest) {
+            commit.stage = CommitStage::SuperblockDue;
+        }
         if let Some(mut log_prefix) = flush.log_prefix {
             if Mutant::FrontierAtFlushCompletion.is_active() {
                 log_prefix = self.log_writer.written;
             }
             self.volume.io.mark_crash_point(CrashPoint::LogFlushCompleted);
             self.log_writer.flushed = log_prefix;
-            self.volume.io.push_output(match std::mem::replace(&mut self.phase, Phase::Open) {
-                Phase::Open => StoreOutput::Flushed(log_prefix.state),
-                _ => StoreOutput::Opened,
-            });
+            self.handle_log_flushed();
         }
-        if flush.covers_manifest {
-            self.write_superblock();
-        }
+        self.write_superblock_if_due();
     }
 
     /// If the manifest does not fit, the commit stays due.
@@ -152,17 +164,23 @@ impl Store {
             && !self.watermark.is_in_flight;
         let unflushed_write = (!skips_flush).then_some(id);
         self.repairs.committing_checkpoint = self.tree.checkpointed_count;
+        let stage =
+            if skips_flush { CommitStage::SuperblockDue } else { CommitStage::FlushingManifest };
         self.committer.commit =
-            Some(Commit { superblock, manifest, unflushed_write, crash_points });
-        if skips_flush {
-            self.write_superblock();
-        }
+            Some(Commit { superblock, manifest, unflushed_write, crash_points, stage });
+        self.write_superblock_if_due();
         Ok(())
     }
 
-    fn write_superblock(&mut self) {
+    pub(super) fn write_superblock_if_due(&mut self) {
+        let stage = self.committer.commit.as_ref().map(|commit| commit.stage);
+        if stage != Some(CommitStage::SuperblockDue) || self.watermark.is_in_flight {
+            return;
+        }
+        let flushed_offset = self.advance_watermark();
         let commit = self.committer.commit.as_mut().expect("no commit is in progress");
-        commit.superblock.flushed_offset = self.log_writer.flushed.end_offset;
+        (commit.superblock.flushed_offset, commit.stage) =
+            (flushed_offset, CommitStage::WritingSuperblock);
         let extent = commit.superblock.manifest.as_deref().expect("the commit has no manifest");
         if !self.log_writer.handle_manifest_flushed(&mut self.volume.io, *extent) {
             self.committer.commit = None;
@@ -182,6 +200,7 @@ impl Store {
         self.log_writer.commit_start(log_start);
         (self.committer.superblock, self.committer.manifest) = (commit.superblock, commit.manifest);
         self.repairs.durable_checkpoint = self.repairs.committing_checkpoint;
+        self.complete_watermark_write();
         self.measure_space();
         self.count_replaced_structures();
         let extent_ids = self.volume.allocator.collect_used_ids();

@@ -129,6 +129,33 @@ impl Store {
             && (self.is_low_on_space() || self.volume.allocator.spare_bytes() == 0)
     }
 
+    /// Whether the log is full behind checkpoints that lack space. No snapshot may then pin the tree.
+    pub fn is_stopped_for_space(&self) -> bool {
+        self.is_log_mostly_used() && self.is_waiting_for_space()
+    }
+
+    /// Whether space is scarce, and a compaction that no snapshot prevents could free some.
+    pub fn needs_compaction(&self) -> bool {
+        (self.is_low_on_space() || self.volume.allocator.spare_bytes() == 0)
+            && self.tree.runs.len() + self.tree.immutable_memtables.len() > 1
+    }
+
+    /// Counts the passes over the whole tree that have freed its overwritten and deleted records.
+    pub fn count_full_compactions(&self) -> u64 {
+        self.tree.full_compaction_count
+    }
+
+    /// The [`Snapshot::size_bytes`] of a new snapshot.
+    pub fn estimate_snapshot_bytes(&self) -> u64 {
+        let memtable_sizes = self.tree.iter_memtables().map(|memtable| memtable.size_bytes);
+        memtable_sizes.chain(self.tree.runs.iter().map(|run| run.size_bytes())).sum()
+    }
+
+    /// Whether the last snapshot that this store was to install did not fit.
+    pub fn lacks_space_for_install(&self) -> bool {
+        self.fullness.has_failed_install
+    }
+
     /// Visits the next records of `snapshot`, about `max_bytes` or fewer, and returns `Continue`
     /// after the last. Each record is visited once, also if a call ends with a cache miss. After
     /// [`ReadToken::REPAIR`] the snapshot is useless: it is damaged, or precedes a format.

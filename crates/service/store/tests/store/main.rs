@@ -4,6 +4,7 @@ mod corruption;
 mod discard_crashes;
 mod fixture;
 mod limits;
+mod log_tail;
 mod lookups;
 mod model;
 mod repair;
