@@ -66,12 +66,15 @@ pub enum AdminRequest {
 }
 
 /// The parameters that all replicas of one resumption share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForcedStart {
     /// Above the era of every running replica.
     pub era: crate::Era,
     /// The end of the most advanced running log. The replica supports no candidate behind it.
     pub min_position: LogPosition,
+    /// The members in the cluster map, or none during a rebuild. They replace the membership of a log
+    /// that ends before one of them was promoted.
+    pub members: std::collections::BTreeSet<ReplicaIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

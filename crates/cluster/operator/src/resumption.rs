@@ -25,6 +25,8 @@ pub struct StoppedShard {
     /// The members that can vote once forced, the most advanced first.
     present: Vec<(ReplicaId, DiskState)>,
     absent: Vec<ReplicaId>,
+    /// Whether the cluster map has a new member beside the one that it replaces.
+    is_rebuilding: bool,
 }
 
 /// Ordered from the least useful disk for a resumption to the most advanced.
@@ -75,7 +77,10 @@ impl StoppedShard {
     /// The clock orders two resumptions even if no running member has seen the earlier one.
     fn build_forced_start(&self) -> ForcedStart {
         let clock_era = Era(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+        let present = self.present.iter().map(|(replica, _)| replica);
+        let members = present.chain(&self.absent).map(|replica| replica.index);
         ForcedStart {
+            members: members.filter(|_| !self.is_rebuilding).collect(),
             era: clock_era.max(Era(self.era.0 + 1)),
             min_position: self.iter_positions().next().unwrap_or_default(),
         }
@@ -206,7 +211,9 @@ impl Operator<'_> {
     ) -> Result<Era, AgentError> {
         let (start, mut pending) = (stopped.build_forced_start(), Vec::from_iter(members));
         self.wait_until(stopped.shard, "the replicas to accept a forced start", |_| {
-            pending.retain(|&replica| !self.try_request(replica, &AdminRequest::ForceStart(start)));
+            pending.retain(|&replica| {
+                !self.try_request(replica, &AdminRequest::ForceStart(start.clone()))
+            });
             pending.is_empty().then_some(start.era)
         })
     }
@@ -231,8 +238,12 @@ impl Operator<'_> {
 
     fn describe_shard(&self, shard: ShardId, statuses: &Statuses) -> StoppedShard {
         let membership = find_latest_membership(statuses, self.list_replicas(shard));
+        let replica_count = usize::from(self.deployment.config().cluster.replicas);
+        let is_rebuilding = self.list_replicas(shard).count() > replica_count;
         let is_learner = |replica: ReplicaId| {
-            membership.is_some_and(|membership| membership.learners.contains_key(&replica.index))
+            is_rebuilding
+                && membership
+                    .is_some_and(|membership| membership.learners.contains_key(&replica.index))
         };
         let (mut present, mut absent, mut era) = (Vec::new(), Vec::new(), Era(0));
         for replica in self.list_replicas(shard) {
@@ -249,7 +260,13 @@ impl Operator<'_> {
         // A learner counts only if it is ahead of every other member, and is then promoted to lead.
         let first = present.first().map(|(replica, _)| *replica);
         present.retain(|&(replica, _)| !is_learner(replica) || Some(replica) == first);
-        let quorum_size = usize::from(self.deployment.config().cluster.replicas) / 2 + 1;
-        StoppedShard { shard, quorum_size, era, present, absent }
+        StoppedShard {
+            shard,
+            quorum_size: replica_count / 2 + 1,
+            era,
+            present,
+            absent,
+            is_rebuilding,
+        }
     }
 }

@@ -72,6 +72,21 @@ impl Election {
                 || self.is_forced && context.membership().contains(context.config.index))
     }
 
+    /// Returns the members that the operator has named, if the local log ends before the promotion of one.
+    fn find_replacement_membership(&self, context: &Context) -> Option<Membership> {
+        let members = &context.forced_start.as_ref().filter(|_| self.is_forced)?.members;
+        let index_count = u16::from(members.last()?.0) + 1;
+        let known = context.membership();
+        let is_outdated = known.index_count < index_count
+            || members.iter().any(|member| known.learners.contains_key(member));
+        (is_outdated && members.contains(&context.config.index)).then(|| Membership {
+            epoch: include_all(known).epoch,
+            voters: members.clone(),
+            index_count: index_count.max(known.index_count),
+            ..Membership::default()
+        })
+    }
+
     pub fn next_deadline(&self, context: &Context) -> Option<Timestamp> {
         self.can_campaign(context).then_some(self.campaign_deadline)
     }
@@ -137,7 +152,13 @@ impl Election {
 
     fn request_votes(&mut self, context: &mut Context, phase: ElectionPhase) {
         let (term, last) = (context.raft.term(), context.raft.last_position());
-        for peer in context.list_peers() {
+        let mut peers = context.list_peers();
+        if let Some(membership) = self.find_replacement_membership(context) {
+            peers = Vec::from_iter(
+                membership.voters.into_iter().filter(|&it| it != context.config.index),
+            );
+        }
+        for peer in peers {
             let request = VoteRequest { term, nonce: context.nonce, last };
             let message = match phase {
                 ElectionPhase::PreVote => ConsensusMessage::PreVoteRequest(VoteRequest {
@@ -283,8 +304,14 @@ impl Election {
         };
         let has_granted = |index| index == context.config.index || self.has_grant_from(index);
         let configuration = context.configuration();
-        let mut forced_membership = None;
-        if !configuration.has_quorum(has_granted) || !configuration.is_voter(context.config.index) {
+        let mut forced_membership = self.find_replacement_membership(context);
+        if let Some(membership) = &forced_membership {
+            if !membership.has_quorum(has_granted) {
+                return;
+            }
+        } else if !configuration.has_quorum(has_granted)
+            || !configuration.is_voter(context.config.index)
+        {
             // Only a forced replica that supports this candidate has compared it with the floor.
             let is_forced = self.is_forced
                 || self.responses.values().any(|vote| vote.is_forced && vote.is_granted);

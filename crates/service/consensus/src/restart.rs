@@ -44,7 +44,8 @@ pub struct RestartQuery {
 
 impl RestartQuery {
     pub fn new(context: &mut Context) -> Self {
-        let forced_start = context.forced_start.filter(|_| context.config.override_restart_rule);
+        let forced_start =
+            context.forced_start.as_ref().filter(|_| context.config.override_restart_rule);
         Self {
             own_index: context.config.index,
             nonce: Nonce(context.random.next_u64()),
@@ -356,8 +357,8 @@ impl VoteRestriction {
             Self::from_answers(query, own_term, context.erased_state.take(), has_lost_data);
         context.raft.become_follower(restriction.last_excluded_term, None);
         if context.config.override_restart_rule && !Mutant::ForcedStartKeepsEra.is_active() {
-            match context.forced_start {
-                Some(start) => context.enter_era(start.era),
+            match context.forced_start.as_ref().map(|start| start.era) {
+                Some(era) => context.enter_era(era),
                 None => context.start_era(),
             }
             restriction.last_excluded_term = context.raft.term();

@@ -44,8 +44,10 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
     }
 }
 
-pub fn is_valid_forced_start(start: ForcedStart) -> bool {
-    start.min_position.term.era() < start.era && start.era < Term(COUNTER_BOUND).era()
+pub fn is_valid_forced_start(start: &ForcedStart) -> bool {
+    start.members.len() <= MAX_MEMBER_COUNT
+        && start.min_position.term.era() < start.era
+        && start.era < Term(COUNTER_BOUND).era()
 }
 
 pub fn is_valid_configuration(configuration: &Configuration) -> bool {

@@ -68,7 +68,7 @@ impl Replica {
                 AdminReply::Done
             }
             AdminRequest::ForceStart(start) => {
-                if host.node.force_start(host.now, start) {
+                if host.node.force_start(host.now, &start) {
                     host.config.node.override_restart_rule = true;
                     host.record_event(ServerEvent::Received(Received::ForcedStart));
                     AdminReply::Done

@@ -18,20 +18,20 @@ impl Node {
     /// Joins again as after a start with [`crate::NodeConfig::override_restart_rule`], but keeps the
     /// store open, since its disk might not open again. Returns false if `start` is invalid or this
     /// replica can never join. A repeated or outdated request has no effect.
-    pub fn force_start(&mut self, now: Timestamp, start: ForcedStart) -> bool {
+    pub fn force_start(&mut self, now: Timestamp, start: &ForcedStart) -> bool {
         self.context.clock.advance_to(now);
         if !is_valid_forced_start(start)
             || matches!(self.state, State::Foreign | State::Removed | State::Failed)
         {
             return false;
         }
-        if self.context.forced_start.is_some_and(|previous| previous.era >= start.era)
+        if self.context.forced_start.as_ref().is_some_and(|previous| previous.era >= start.era)
             || self.frontier().term.era() >= start.era
         {
             return true;
         }
         tracing::warn!(%start.era, %start.min_position, "an operator overrides the restart rule");
-        self.context.forced_start = Some(start);
+        self.context.forced_start = Some(start.clone());
         self.context.config.override_restart_rule = true;
         self.repeat_restart_rule();
         if let State::Damaged(query) | State::Restarting(query) = &mut self.state {

@@ -9,12 +9,13 @@ use crate::cluster::{Cluster, millis};
 fn build_forced_start(cluster: &mut Cluster, indexes: &[usize]) -> ForcedStart {
     let logs = Vec::from_iter(indexes.iter().map(|&index| cluster.get_node(index).get_status()));
     ForcedStart {
+        members: Default::default(),
         era: Era(logs.iter().map(|log| log.term.era().0).max().unwrap() + 1),
         min_position: logs.iter().map(|log| log.flushed_position).max().unwrap(),
     }
 }
 
-fn force_replicas(cluster: &mut Cluster, indexes: &[usize], start: ForcedStart) {
+fn force_replicas(cluster: &mut Cluster, indexes: &[usize], start: &ForcedStart) {
     for &index in indexes {
         let now = cluster.now;
         assert!(cluster.get_node(index).force_start(now, start));
@@ -23,7 +24,7 @@ fn force_replicas(cluster: &mut Cluster, indexes: &[usize], start: ForcedStart) 
 
 fn resume_shard(cluster: &mut Cluster, indexes: &[usize]) {
     let start = build_forced_start(cluster, indexes);
-    force_replicas(cluster, indexes, start);
+    force_replicas(cluster, indexes, &start);
 }
 
 fn wait_for_exclusions(cluster: &mut Cluster, expected_count: usize) {
@@ -65,7 +66,7 @@ fn forced_replicas_wait_for_the_most_advanced_one() {
     let start = build_forced_start(&mut cluster, &[0, 3, 4]);
     cluster.isolate_replica(0);
     cluster.start_replica(1);
-    force_replicas(&mut cluster, &[0, 1, 3, 4], start);
+    force_replicas(&mut cluster, &[0, 1, 3, 4], &start);
     cluster.run_for(millis(3000));
     assert_eq!(cluster.find_leader(), None);
     cluster.network.blocked_links.clear();
@@ -96,12 +97,12 @@ fn invalid_repeated_and_outdated_forced_starts_change_nothing() {
     let start = build_forced_start(&mut cluster, &[0, 1, 2]);
     for era in [Era(0), Era(u64::MAX)] {
         let now = cluster.now;
-        assert!(!cluster.get_node(0).force_start(now, ForcedStart { era, ..start }));
+        assert!(!cluster.get_node(0).force_start(now, &ForcedStart { era, ..start.clone() }));
     }
-    force_replicas(&mut cluster, &[0, 1], start);
+    force_replicas(&mut cluster, &[0, 1], &start);
     cluster.check_convergence();
     let term = cluster.get_node(0).term();
-    force_replicas(&mut cluster, &[0, 1, 2], start);
+    force_replicas(&mut cluster, &[0, 1, 2], &start);
     cluster.check_convergence();
     assert_eq!((cluster.get_node(0).term(), term.era()), (term, start.era));
 }
@@ -216,4 +217,21 @@ fn returning_replica_ignores_the_removals_of_its_abandoned_history() {
     cluster.start_replica(1);
     cluster.check_convergence();
     assert_eq!(cluster.get_node(1).get_status().role, Role::Follower);
+}
+
+/// HANG-38.
+#[test]
+fn only_copy_resumes_with_members_that_its_log_does_not_know() {
+    let mut cluster = Cluster::start_serving(9, 3);
+    stop_load(&mut cluster);
+    (0..2).for_each(|index| cluster.power_off(index));
+    let index = cluster.add_blank_replica(ReplicaIndex(3));
+    cluster.run_for(millis(500));
+    let members = [2, 3, 4].map(ReplicaIndex).into();
+    let start = ForcedStart { members, ..build_forced_start(&mut cluster, &[2, index]) };
+    force_replicas(&mut cluster, &[2, index], &start);
+    cluster.check_progress();
+    cluster.add_blank_replica(ReplicaIndex(4));
+    cluster.check_convergence();
+    assert_eq!(cluster.get_node(index).get_status().membership.voters, start.members);
 }

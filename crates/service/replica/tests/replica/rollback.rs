@@ -114,7 +114,7 @@ fn the_first_leader_of_an_era_checks_its_peers_without_a_restart() {
     let message = TransactionMessage::ResolvedBelow { lsn: known_lsn, position };
     let from = ReplicaId { shard: ShardId(1), index: ReplicaIndex(0) };
     cluster.send_input(0, Input::Peer { from, message: PeerMessage::Transaction(message.into()) });
-    let start = ForcedStart { era: Era(1), min_position: LogPosition::default() };
+    let start = ForcedStart { era: Era(1), ..ForcedStart::default() };
     assert_eq!(cluster.call_admin(1, AdminRequest::ForceStart(start)), Some(AdminReply::Done));
     cluster.run_for(Duration::from_secs(1));
     let status = cluster.get_status(1);
