@@ -4,7 +4,7 @@
 returned, won the election, and the shard listed the abandoned files instead of a saved one.
 
 **Cause.** A restored shard reuses terms, so equal positions no longer imply equal entries. There were three gaps. Before
-`accept-rollback`, nothing compared contents. After it, a leader that restarted from a checkpoint before the era had a frontier
+`accept-rollback`, nothing compared contents. After it, a leader that lost power before the checkpoint of the era had a frontier
 low enough for the fenced disk to match. And the server accepted a rollback without a new era.
 
 **Fix.** Restart answers and a leader's first appends carry hashes of sampled entries. A replica does not count a conflicting
@@ -16,9 +16,10 @@ An era at every restart of a whole shard would make positions unique. It was rej
 and replace every lagging follower by a snapshot.
 
 **Test.** `unfenced_disk_with_reused_positions_neither_leads_nor_follows` and
-`new_era_fences_a_disk_that_returns_at_a_restart_of_the_whole_shard` in crates/service/consensus/tests/replication/eras.rs; the
-rule `ForgetsCommittedEra` of the model; `a_restored_shard_stops_until_the_operator_accepts_the_loss` in
-crates/service/replica/tests/replica/rollback.rs; and tests/reproducers/store/newer-disk-passes-log-matching.py.
+`restarted_leader_has_its_frontier_in_the_committed_era_before_any_acknowledgement` in
+crates/service/consensus/tests/replication/eras.rs; the rule `ForgetsCommittedEra` of the model;
+`a_restored_shard_stops_until_the_operator_accepts_the_loss` in crates/service/replica/tests/replica/rollback.rs; and
+tests/reproducers/store/newer-disk-passes-log-matching.py.
 
 **Cost.** About twenty hashes in two messages. A shard that restarts beside such a disk waits for an operator.
 

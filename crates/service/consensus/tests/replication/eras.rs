@@ -1,7 +1,7 @@
 //! A replica returns with a history that an operator has abandoned.
 
-use flushline_drive::DriveFault;
-use flushline_protocol::Era;
+use flushline_drive::{DriveFault, Latency};
+use flushline_protocol::{Era, Role};
 
 use crate::cluster::{Cluster, millis};
 
@@ -62,25 +62,39 @@ fn second_resumption_fences_a_first_that_it_does_not_know() {
     cluster.check_convergence();
 }
 
-/// LOSS-22: the replicas restart before a checkpoint covers the first entry of the era, so that no
-/// applied position shows the era when the newer disk returns.
+/// LOSS-22: the replicas restart before a checkpoint covers the first entry of the era. With a frontier
+/// from before the era, the leader would match its log with a disk that the era has fenced.
 #[test]
-fn new_era_fences_a_disk_that_returns_at_a_restart_of_the_whole_shard() {
-    for seed in 0..24 {
-        let mut cluster = abandon_history(seed % 6, 1);
-        let abandoned_image = cluster.replicas[2].drive.model().durable_image().clone();
-        cluster.apply_disk_fault(2, DriveFault::Erase);
-        cluster.start_all();
-        cluster.check_progress();
-        cluster.run_for(millis(30 * seed));
-        let (leader, now) = (cluster.wait_for_leader(), cluster.now);
-        cluster.get_node(leader).start_era(now);
-        cluster.check_progress();
+fn restarted_leader_has_its_frontier_in_the_committed_era_before_any_acknowledgement() {
+    let mut earlier_checkpoint_count = 0;
+    for seed in 0..20 {
+        let mut cluster = Cluster::start_serving(seed, 3);
+        cluster.load_interval = None;
+        cluster.run_for(millis(3000));
+        let now = cluster.now;
+        cluster.get_node(0).start_era(now);
+        assert_eq!(cluster.wait_for_leader(), 0);
+        let lsn = cluster.get_node(0).next_position().lsn;
+        cluster.submit_write(0);
+        cluster.wait_until("the write is flushed", |cluster| {
+            cluster.get_node(0).get_status().flushed >= lsn
+        });
         (0..3).for_each(|index| cluster.power_off(index));
-        cluster.replicas[2].drive.replace_image(abandoned_image);
+        // No append then arrives before the isolation.
+        cluster.network.latency = Latency::from_millis(5.0, 5.0);
         cluster.start_all();
-        cluster.check_convergence();
+        cluster
+            .wait_until("replica 0 has opened its disk", |cluster| cluster.get_node(0).has_data());
+        earlier_checkpoint_count += u32::from(cluster.get_node(0).frontier().term.era() == Era(0));
+        cluster.wait_until("replica 0 leads", |cluster| {
+            cluster.get_node(0).get_status().role == Role::Leader
+        });
+        cluster.isolate_replica(0);
+        cluster.run_for(millis(50));
+        assert!(!cluster.get_node(0).is_serving());
+        assert_eq!(cluster.get_node(0).frontier().term.era(), Era(1));
     }
+    assert!(earlier_checkpoint_count > 0, "every checkpoint preceded its power loss");
 }
 
 /// LOSS-22: no era has fenced the disk, whose log is ahead of the restored ones or behind them.
