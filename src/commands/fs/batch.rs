@@ -12,12 +12,12 @@ use futures_util::FutureExt;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
 use serde_json::{Value, json};
 
-use super::batch_request::{BytePath, Line, Mode, Request, parse_line};
+use super::batch_request::{Line, Mode, Request, parse_line};
 use super::batch_window::{Footprint, Window};
 use super::format::{
     encode_attributes, encode_bytes, encode_error, encode_usage, encode_watch_event,
 };
-use super::{DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, resolve_inode};
+use super::{DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, call_on_inode};
 use crate::exit::Exit;
 
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -134,7 +134,9 @@ impl Handles {
     async fn execute_request(&mut self, client: &Client, request: Request) -> Result<Value, Error> {
         Ok(match request {
             Request::Open { path } => {
-                let file = client.open(resolve_inode(client, path.as_ref()).await?, 0).await?;
+                let file =
+                    call_on_inode(client, path, async |client, inode| client.open(inode, 0).await)
+                        .await?;
                 self.last_handle += 1;
                 self.files.insert(self.last_handle, file.value);
                 json!({"handle": self.last_handle, "saved": file.is_saved})
@@ -144,7 +146,9 @@ impl Handles {
                 encode_attributes(&client.getattr(inode).await?)
             }
             Request::Watch { path } => {
-                let watcher = client.watch(resolve_inode(client, path.as_ref()).await?).await?;
+                let watcher =
+                    call_on_inode(client, path, async |client, inode| client.watch(inode).await)
+                        .await?;
                 self.last_handle += 1;
                 self.watchers.insert(self.last_handle, watcher);
                 json!({"handle": self.last_handle})
@@ -178,17 +182,20 @@ async fn collect_events(watcher: &mut Watcher, timeout: Duration) -> Result<Vec<
 }
 
 async fn execute_path_request(client: &Client, request: Request) -> Result<Value, Error> {
-    let resolve = |path: BytePath| async move { resolve_inode(client, path.as_ref()).await };
     Ok(match request {
         Request::Stat { path, follow } => encode_attributes(
             &client.stat_path(path, FinalSymlink::follow_if(follow == Some(true))).await?,
         ),
         Request::Readdir { path } => {
-            let mut listing = client.list_directory(resolve(path).await?);
-            let mut names = Vec::new();
-            while let Some(entries) = listing.read_page().await? {
-                names.extend(entries.iter().map(|entry| encode_bytes(entry.name.as_bytes())));
-            }
+            // Each page has its own timeout, so the listing uses `client`.
+            let names = call_on_inode(client, path, async |_, directory| {
+                let (mut listing, mut names) = (client.list_directory(directory), Vec::new());
+                while let Some(entries) = listing.read_page().await? {
+                    names.extend(entries.iter().map(|entry| encode_bytes(entry.name.as_bytes())));
+                }
+                Ok(names)
+            })
+            .await?;
             Value::from_iter([("names", names)])
         }
         Request::Readlink { path } => {
@@ -196,23 +203,37 @@ async fn execute_path_request(client: &Client, request: Request) -> Result<Value
         }
         Request::Statfs {} => encode_usage(&client.statfs().await?),
         Request::Getxattr { path, name } => {
-            json!({"value": encode_bytes(&client.getxattr(resolve(path).await?, name).await?)})
+            json!({"value": encode_bytes(&call_on_inode(client, path, async |client, inode| client.getxattr(inode, name.clone()).await).await?)})
         }
         Request::Listxattr { path } => {
-            let names = client.listxattr(resolve(path).await?).await?;
+            let names =
+                call_on_inode(client, path, async |client, inode| client.listxattr(inode).await)
+                    .await?;
             json!({"names": Value::from_iter(names.iter().map(|name| encode_bytes(name)))})
         }
         Request::Setattr(request) => {
             let changes = request.to_changes();
-            encode_mutation(client.setattr(resolve(request.path).await?, changes).await?)
+            encode_mutation(
+                call_on_inode(client, request.path, async |client, inode| {
+                    client.setattr(inode, changes).await
+                })
+                .await?,
+            )
         }
-        Request::Setxattr { path, name, value } => {
-            let inode = resolve(path).await?;
-            encode_mutation(client.setxattr(inode, name, value, XattrMode::CreateOrReplace).await?)
-        }
-        Request::Removexattr { path, name } => {
-            encode_mutation(client.removexattr(resolve(path).await?, name).await?)
-        }
+        Request::Setxattr { path, name, value } => encode_mutation(
+            call_on_inode(client, path, async |client, inode| {
+                client
+                    .setxattr(inode, name.clone(), value.clone(), XattrMode::CreateOrReplace)
+                    .await
+            })
+            .await?,
+        ),
+        Request::Removexattr { path, name } => encode_mutation(
+            call_on_inode(client, path, async |client, inode| {
+                client.removexattr(inode, name.clone()).await
+            })
+            .await?,
+        ),
         Request::Fsync {} => client.fsync().await.map(|()| json!({}))?,
         request => execute_entry_mutation(client, request).await?,
     })
@@ -230,7 +251,7 @@ async fn execute_entry_mutation(client: &Client, request: Request) -> Result<Val
             encode_creation(client.create_directory_with_layout(path, mode, layout).await?)
         }
         Request::Mknod { path, kind, mode, device } => {
-            let (parent, name) = client.resolve_parent(path).await?;
+            let (parent, name) = client.resolve_file_parent(path).await?;
             let (mode, device) = (get_file_mode(mode), device.unwrap_or(0));
             encode_creation(client.mknod(parent, name, kind, mode, device).await?)
         }

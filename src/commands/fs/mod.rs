@@ -10,8 +10,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use flushline_client::{
-    AttributeChanges, Client, Errno, Error, FileKind, FinalSymlink, InodeId, Layout, ShardId,
-    TimeChange, WatchEvent, XattrMode,
+    AttributeChanges, Client, DirectoryEntry, Errno, Error, FileKind, FinalSymlink, InodeId,
+    Layout, ShardId, TimeChange, WatchEvent, XattrMode,
 };
 
 use self::format::{
@@ -252,8 +252,60 @@ async fn visit_paths(
     Ok(exit)
 }
 
-async fn resolve_inode(client: &Client, path: &Path) -> Result<InodeId, Error> {
-    Ok(client.resolve_path(path, FinalSymlink::Follow).await?.id)
+/// Passes the inode that `path` leads to, also during an atomic replace, to `call`.
+async fn call_on_inode<T>(
+    client: &Client,
+    path: impl AsRef<Path>,
+    call: impl AsyncFn(&Client, InodeId) -> Result<T, Error>,
+) -> Result<T, Error> {
+    let call = &call;
+    client
+        .call_on_path(path, FinalSymlink::Follow, |client, inode| async move {
+            call(&client, inode).await
+        })
+        .await
+}
+
+/// Gives the parents of `path` the default mode, whatever that of `path` is, as mkdir(1) does.
+async fn create_parents(client: &Client, path: &Path, shard: Option<ShardId>) -> Result<(), Error> {
+    match path.parent().filter(|parent| *parent != Path::new("")) {
+        Some(parent) => client
+            .create_directories(parent, DEFAULT_DIRECTORY_MODE, shard)
+            .await
+            .map(drop)
+            .map_err(|error| match error {
+                Error::Errno(Errno::EEXIST) => Errno::ENOTDIR.into(),
+                error => error,
+            }),
+        None => Ok(()),
+    }
+}
+
+async fn touch_file(client: &Client, path: &Path) -> Result<(), Error> {
+    let now = Some(TimeChange::Now);
+    let changes = AttributeChanges { atime: now, mtime: now, ..AttributeChanges::default() };
+    loop {
+        match call_on_inode(client, path, async |client, inode| {
+            client.setattr(inode, changes).await
+        })
+        .await
+        {
+            Err(Error::Errno(Errno::ENOENT)) => {}
+            result => return result.map(drop),
+        }
+        match client.create_file(path, DEFAULT_FILE_MODE).await {
+            Err(Error::Errno(Errno::EEXIST)) => {}
+            result => return result.map(drop),
+        }
+        // Another client has created the name, unless it is a symlink that leads nowhere.
+        if client.read_symlink(path).await.is_ok() {
+            return call_on_inode(client, path, async |client, inode| {
+                client.setattr(inode, changes).await
+            })
+            .await
+            .map(drop);
+        }
+    }
 }
 
 impl Query {
@@ -288,18 +340,25 @@ impl Query {
                 writeln!(output, "{}", escape_bytes(&client.read_symlink(path).await?))?
             }
             Self::Getxattr { name, .. } => {
-                let value =
-                    client.getxattr(resolve_inode(client, path).await?, to_vec(name)).await?;
+                let value = call_on_inode(client, path, async |client, inode| {
+                    client.getxattr(inode, to_vec(name)).await
+                })
+                .await?;
                 writeln!(output, "{}", escape_bytes(&value))?;
             }
             Self::Listxattr(_) => {
-                for name in client.listxattr(resolve_inode(client, path).await?).await? {
+                for name in
+                    call_on_inode(client, path, async |client, inode| client.listxattr(inode).await)
+                        .await?
+                {
                     writeln!(output, "{}", escape_bytes(&name))?;
                 }
             }
             Self::Statfs => writeln!(output, "{}", encode_usage(&client.statfs().await?))?,
             Self::Watch { count, .. } => {
-                let mut watcher = client.watch(resolve_inode(client, path).await?).await?;
+                let mut watcher =
+                    call_on_inode(client, path, async |client, inode| client.watch(inode).await)
+                        .await?;
                 eprintln!("watching {}", path.display());
                 for _ in 0..count.unwrap_or(u64::MAX) {
                     match watcher.receive_event().await? {
@@ -321,35 +380,47 @@ async fn print_listing(
 ) -> anyhow::Result<()> {
     let child = client.resolve_path(path, FinalSymlink::Follow).await?;
     if child.kind != FileKind::Directory {
-        return print_entries(client, &[(child.id, path.as_os_str().as_bytes())], is_long, output)
-            .await;
+        if is_long {
+            write!(
+                output,
+                "{} ",
+                format_attributes(&client.stat_path(path, FinalSymlink::Follow).await?)
+            )?;
+        }
+        return Ok(writeln!(output, "{}", escape_bytes(path.as_os_str().as_bytes()))?);
     }
-    let mut listing = client.list_directory(child.id);
-    while let Some(entries) = listing.read_page().await? {
-        let entries =
-            Vec::from_iter(entries.iter().map(|entry| (entry.child.id, entry.name.as_bytes())));
-        print_entries(client, &entries, is_long, output).await?;
+    // Each page has its own timeout, so the listing uses `client`.
+    let (directory, mut listing, mut page) = call_on_inode(client, path, async |_, directory| {
+        let mut listing = client.list_directory(directory);
+        listing.read_page().await.map(|page| (directory, listing, page))
+    })
+    .await?;
+    while let Some(entries) = page {
+        print_entries(client, directory, &entries, is_long, output).await?;
+        page = listing.read_page().await?;
     }
     Ok(())
 }
 
 async fn print_entries(
     client: &Client,
-    entries: &[(InodeId, &[u8])],
+    directory: InodeId,
+    entries: &[DirectoryEntry],
     is_long: bool,
     output: &mut impl Write,
 ) -> anyhow::Result<()> {
-    let prefixes = entries.iter().map(async |&(inode, _)| match is_long {
-        true => client.getattr(inode).await.map(|attributes| format_attributes(&attributes) + " "),
+    let prefixes = entries.iter().map(async |entry| match is_long {
+        true => client
+            .call_on_entry(directory, entry, |child| client.getattr(child.id))
+            .await
+            .map(|attributes| format_attributes(&attributes) + " "),
         false => Ok(String::new()),
     });
-    for (prefix, (_, name)) in
-        futures_util::future::join_all(prefixes).await.into_iter().zip(entries)
-    {
+    for (prefix, entry) in futures_util::future::join_all(prefixes).await.into_iter().zip(entries) {
         match prefix {
             // It was removed after the page was read.
             Err(Error::Errno(Errno::ENOENT)) => {}
-            prefix => writeln!(output, "{}{}", prefix?, escape_bytes(name))?,
+            prefix => writeln!(output, "{}{}", prefix?, escape_bytes(entry.name.as_bytes()))?,
         }
     }
     Ok(())
@@ -378,8 +449,10 @@ impl Mutation {
         let is_tree_removal = matches!(self, Self::Rm { recursive: true, .. });
         let client = &if is_tree_removal { client.clone() } else { client.with_call_scope() };
         let unchanged = AttributeChanges::default();
-        let set_attributes =
-            async |changes| client.setattr(resolve_inode(client, path).await?, changes).await;
+        let set_attributes = async |changes| {
+            call_on_inode(client, path, async |client, inode| client.setattr(inode, changes).await)
+                .await
+        };
         if let Self::Mkdir { shard, stripes, .. } = *self
             && shard.unwrap_or(0).saturating_add(stripes.unwrap_or(1)) > client.shard_count()
         {
@@ -397,7 +470,10 @@ impl Mutation {
                     Some(layout) => {
                         create_striped_directory(client, path, mode, layout, parents).await?
                     }
-                    None if parents => _ = client.create_directories(path, mode, shard).await?,
+                    None if parents => {
+                        create_parents(client, path, shard).await?;
+                        client.create_directories(path, mode, shard).await?;
+                    }
                     None => _ = client.create_directory(path, mode, shard).await?,
                 }
             }
@@ -405,7 +481,7 @@ impl Mutation {
                 _ = client.create_file(path, mode.unwrap_or(DEFAULT_FILE_MODE)).await?
             }
             Self::Mknod { ref kind, device, .. } => {
-                let (parent, name) = client.resolve_parent(path).await?;
+                let (parent, name) = client.resolve_file_parent(path).await?;
                 let kind = serde_json::from_value(kind.as_str().into())?;
                 client.mknod(parent, name, kind, DEFAULT_FILE_MODE, device).await?;
             }
@@ -426,24 +502,20 @@ impl Mutation {
             Self::Truncate { size, .. } => {
                 _ = set_attributes(AttributeChanges { size: Some(size), ..unchanged }).await?
             }
-            Self::Touch(_) => {
-                let now = Some(TimeChange::Now);
-                match set_attributes(AttributeChanges { atime: now, mtime: now, ..unchanged }).await
-                {
-                    Err(Error::Errno(Errno::ENOENT)) => {
-                        _ = client.create_file(path, DEFAULT_FILE_MODE).await?
-                    }
-                    result => _ = result?,
-                }
-            }
+            Self::Touch(_) => touch_file(client, path).await?,
             Self::Setxattr { ref name, ref value, .. } => {
-                let inode = resolve_inode(client, path).await?;
-                client
-                    .setxattr(inode, to_vec(name), to_vec(value), XattrMode::CreateOrReplace)
-                    .await?;
+                call_on_inode(client, path, async |client, inode| {
+                    client
+                        .setxattr(inode, to_vec(name), to_vec(value), XattrMode::CreateOrReplace)
+                        .await
+                })
+                .await?;
             }
             Self::Removexattr { ref name, .. } => {
-                _ = client.removexattr(resolve_inode(client, path).await?, to_vec(name)).await?
+                _ = call_on_inode(client, path, async |client, inode| {
+                    client.removexattr(inode, to_vec(name)).await
+                })
+                .await?
             }
         }
         Ok(())

@@ -26,9 +26,8 @@ pub async fn create_striped_directory(
 ) -> anyhow::Result<()> {
     let Layout { stripe_count, first_shard } = layout;
     check_stripe_count(stripe_count, client.shard_count() - first_shard.unwrap_or_default().0)?;
-    if let Some(parent) = path.parent().filter(|parent| creates_parents && *parent != Path::new(""))
-    {
-        client.create_directories(parent, mode, first_shard).await?;
+    if creates_parents {
+        super::create_parents(client, path, first_shard).await?;
     }
     match client.create_directory_with_layout(path, mode, layout).await {
         Err(Error::Errno(Errno::EEXIST)) if creates_parents => {

@@ -1,5 +1,4 @@
 # Bug: WRONG-22
-# Expected failure: commands failed .*EEXIST
 # Race: two commands must find the name missing
 # Seconds: 5
 # Cores: 1

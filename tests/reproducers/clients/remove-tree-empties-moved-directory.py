@@ -1,5 +1,4 @@
 # Bug: LOSS-6
-# Expected failure: /s1/keep now has 0 files
 # Race: the move must come before the command enters `keep`
 # Seconds: 10
 # Cores: 2

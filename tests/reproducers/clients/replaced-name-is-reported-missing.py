@@ -1,5 +1,4 @@
 # Bug: WRONG-4
-# Expected failure: of \d+': [1-9]
 # Race: a rename must come between two steps of a call
 # Seconds: 25
 # Cores: 2

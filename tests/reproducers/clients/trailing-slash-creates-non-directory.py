@@ -1,5 +1,4 @@
 # Bug: WRONG-23
-# Expected failure: /: exit code 0; stat of that path: error
 # Seconds: 5
 # Cores: 1
 """`ln`, `ln -s` and `mknod` create a non-directory at a path that ends with a slash.

@@ -1,5 +1,4 @@
 # Bug: SECURITY-8
-# Expected failure: modes of the parents: \['1777'
 # Seconds: 5
 # Cores: 1
 """`fs mkdir -p -m 1777 /srv/project/tmp` gives the mode to the last directory only, as mkdir(1) does.

@@ -9,9 +9,10 @@ use flushline_client_core::{Failure, MissingComponent};
 use flushline_protocol::{
     Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId, Name, PathCall, ShardId,
 };
+use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join, join3, try_join_all};
 
-use crate::{ChangedInode, Client, Error, Layout, Mutation, Result};
+use crate::{ChangedInode, Client, Error, Layout, Listing, Mutation, Result};
 
 /// Whether a resolution follows a symlink in the last component.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +25,16 @@ impl FinalSymlink {
     pub fn follow_if(condition: bool) -> Self {
         if condition { Self::Follow } else { Self::NoFollow }
     }
+}
+
+/// A directory that `remove_tree` has entered.
+struct TreeLevel {
+    parent: InodeId,
+    name: Name,
+    id: InodeId,
+    listing: Listing,
+    /// The directories of the last page that were not empty.
+    subdirectories: Vec<DirectoryEntry>,
 }
 
 /// Operations by path.
@@ -50,6 +61,58 @@ impl Client {
             Ok(Some(child)) if child.kind != FileKind::Directory => Err(Errno::ENOTDIR.into()),
             Ok(_) | Err(Error::Errno(Errno::ENOENT)) => Ok((parent, name)),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Like [`resolve_parent`](Self::resolve_parent), for a new entry that is no directory. As on Linux,
+    /// a trailing slash gives `EEXIST` if the name exists, and otherwise `ENOENT`.
+    pub async fn resolve_file_parent(&self, path: impl AsRef<Path>) -> Result<(InodeId, Name)> {
+        let path = path.as_ref();
+        if to_bytes(path).ends_with(b"/") {
+            self.resolve_entry(to_bytes(path)).await?;
+            return Err(Errno::EEXIST.into());
+        }
+        self.resolve_parent(path).await
+    }
+
+    /// Resolves `path`, and passes its inode to `call`, with a client that has the deadline of the whole
+    /// call. After `ENOENT` it repeats both if a rename has given the path another inode.
+    pub async fn call_on_path<T, F: Future<Output = Result<T>>>(
+        &self,
+        path: impl AsRef<Path>,
+        symlink: FinalSymlink,
+        call: impl Fn(Self, InodeId) -> F,
+    ) -> Result<T> {
+        let (client, mut missing_inode) = (self.with_call_scope(), None);
+        loop {
+            let inode = client.resolve_path(path.as_ref(), symlink).await?.id;
+            if missing_inode == Some(inode) {
+                return Err(Errno::ENOENT.into());
+            }
+            match call(client.clone(), inode).await {
+                Err(Error::Errno(Errno::ENOENT)) => missing_inode = Some(inode),
+                result => return result,
+            }
+        }
+    }
+
+    /// Like [`call_on_path`](Self::call_on_path), for an entry that a listing of `directory` returned.
+    pub async fn call_on_entry<T, F: Future<Output = Result<T>>>(
+        &self,
+        directory: InodeId,
+        entry: &DirectoryEntry,
+        call: impl Fn(Child) -> F,
+    ) -> Result<T> {
+        let mut child = entry.child;
+        loop {
+            match call(child).await {
+                Err(Error::Errno(Errno::ENOENT)) => {}
+                result => return result,
+            }
+            let current = self.lookup(directory, entry.name.clone()).await?;
+            if std::mem::replace(&mut child, current).id == current.id {
+                return Err(Errno::ENOENT.into());
+            }
         }
     }
 
@@ -110,7 +173,7 @@ impl Client {
         .await
     }
 
-    /// Creates each missing directory of `path`, like `mkdir -p`, and returns the last one.
+    /// Creates each missing directory of `path` with `mode`, and returns the last one.
     pub async fn create_directories(
         &self,
         path: impl AsRef<Path>,
@@ -141,15 +204,17 @@ impl Client {
     ) -> Result<Mutation<Attributes>> {
         let (target, path) = (target.into(), path.as_ref().to_owned());
         self.run_call(|client| async move {
-            let (parent, name) = client.resolve_parent(&path).await?;
+            let (parent, name) = client.resolve_file_parent(&path).await?;
             client.symlink(parent, name, target).await
         })
         .await
     }
 
     pub async fn read_symlink(&self, path: impl AsRef<Path>) -> Result<Bytes> {
-        let client = self.with_call_scope();
-        client.readlink(client.resolve_path(path, FinalSymlink::NoFollow).await?.id).await
+        self.call_on_path(path, FinalSymlink::NoFollow, |client, inode| async move {
+            client.readlink(inode).await
+        })
+        .await
     }
 
     pub async fn create_hard_link(
@@ -159,13 +224,15 @@ impl Client {
     ) -> Result<Mutation<ChangedInode>> {
         let (path, new_path) = (path.as_ref().to_owned(), new_path.as_ref().to_owned());
         self.run_call(|client| async move {
-            let (source, destination) = join(
-                client.resolve_path(&path, FinalSymlink::NoFollow),
-                client.resolve_parent(&new_path),
-            )
-            .await;
-            let (inode, (parent, name)) = (source?.id, destination?);
-            client.link(parent, name, inode).await
+            let destination = client.resolve_file_parent(&new_path).shared();
+            let link = client.call_on_path(&path, FinalSymlink::NoFollow, |client, inode| {
+                let destination = destination.clone();
+                async move {
+                    let (parent, name) = destination.await?;
+                    client.link(parent, name, inode).await
+                }
+            });
+            join(link, destination.clone()).await.0
         })
         .await
     }
@@ -188,7 +255,8 @@ impl Client {
         .await
     }
 
-    /// Removes `path` and everything below it, like `rm -r`. It follows no symlink below `path`.
+    /// Removes `path` and everything below it, like `rm -r`. It follows no symlink below `path`, and
+    /// leaves a directory alone once it has been moved out of the tree.
     ///
     /// The timeout applies to each of its operations, because their number has no limit.
     pub async fn remove_tree(&self, path: impl AsRef<Path>) -> Result<()> {
@@ -202,23 +270,51 @@ impl Client {
         if child.kind != FileKind::Directory {
             return self.unlink(parent, name).await.map(drop);
         }
-        // A directory is on the stack twice: first with its id to be emptied, then to be removed.
-        let mut stack = vec![(parent, name, Some(child.id))];
-        while let Some((parent, name, directory)) = stack.pop() {
-            let Some(directory) = directory else {
-                self.rmdir(parent, name).await?;
+        let enter_directory = |parent, name, id| TreeLevel {
+            parent,
+            name,
+            id,
+            listing: self.list_directory(id),
+            subdirectories: Vec::new(),
+        };
+        let mut levels = vec![enter_directory(parent, name, child.id)];
+        while let Some(level) = levels.last_mut() {
+            if let Some(DirectoryEntry { name, child }) = level.subdirectories.pop() {
+                let parent = level.id;
+                levels.push(enter_directory(parent, name, child.id));
+                continue;
+            }
+            let page = level.listing.read_page().await.map_err(to_preparation_error);
+            // This follows the page, so no name that was created after a move is removed.
+            match self.find_moved_level(&levels).await? {
+                Some(0) => return Err(Errno::ENOENT.into()),
+                Some(index) => {
+                    levels.truncate(index);
+                    continue;
+                }
+                None => {}
+            }
+            let mut level = levels.pop().expect("the loop has a level");
+            let Some(entries) = page? else {
+                self.rmdir(level.parent, level.name).await?;
                 continue;
             };
-            stack.push((parent, name, None));
-            let mut listing = self.list_directory(directory);
-            while let Some(entries) = listing.read_page().await.map_err(to_preparation_error)? {
-                let removals = entries.into_iter().map(|entry| self.remove_entry(directory, entry));
-                for entry in try_join_all(removals).await?.into_iter().flatten() {
-                    stack.push((directory, entry.name, Some(entry.child.id)));
-                }
-            }
+            let removals = entries.into_iter().map(|entry| self.remove_entry(level.id, entry));
+            level.subdirectories.extend(try_join_all(removals).await?.into_iter().flatten());
+            levels.push(level);
         }
         Ok(())
+    }
+
+    /// Returns the index of the first of `levels` that its name no longer leads to.
+    async fn find_moved_level(&self, levels: &[TreeLevel]) -> Result<Option<usize>> {
+        let lookups = levels.iter().map(|level| async move {
+            match self.lookup(level.parent, level.name.clone()).await {
+                Err(Error::Errno(Errno::ENOENT)) => Ok(true),
+                result => result.map(|child| child.id != level.id).map_err(to_preparation_error),
+            }
+        });
+        Ok(try_join_all(lookups).await?.into_iter().position(|is_moved| is_moved))
     }
 
     /// See [`rename`](Self::rename).

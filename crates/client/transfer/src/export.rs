@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 
 use flushline_client::{Child, Client, Errno, Error, FileKind, FinalSymlink, InodeId, Name};
-use flushline_protocol::{DirectoryEntry, Inode, MAX_PAGE_ENTRIES};
+use flushline_protocol::{Inode, MAX_PAGE_ENTRIES};
 use futures_util::StreamExt;
 use futures_util::future::{LocalBoxFuture, try_join, try_join_all};
 use futures_util::stream::FuturesUnordered;
@@ -158,29 +158,12 @@ async fn read_page(
     let cursor = page.entries.last().filter(|_| !page.is_last).map(|entry| entry.name.clone());
     let _permits = permits.acquire_many(page.entries.len() as u32).await;
     let reads = page.entries.into_iter().map(|entry| async move {
-        let inode = ignore_removal(read_named_inode(client, directory, &entry).await)?;
+        let inode = ignore_removal(
+            client.call_on_entry(directory, &entry, |child| read_inode(client, child)).await,
+        )?;
         Ok::<_, Error>(inode.map(|inode| (entry.name, inode)))
     });
     Ok(Page { entries: try_join_all(reads).await?.into_iter().flatten().collect(), cursor })
-}
-
-/// Follows the name of `entry` if a rename has replaced its inode.
-async fn read_named_inode(
-    client: &Client,
-    directory: InodeId,
-    entry: &DirectoryEntry,
-) -> Result<Box<Inode>, Error> {
-    let mut child = entry.child;
-    loop {
-        match read_inode(client, child).await {
-            Err(Error::Errno(Errno::ENOENT)) => {}
-            result => return result,
-        }
-        let current = client.lookup(directory, entry.name.clone()).await?;
-        if std::mem::replace(&mut child, current).id == current.id {
-            return Err(Errno::ENOENT.into());
-        }
-    }
 }
 
 async fn read_inode(client: &Client, Child { id, kind }: Child) -> Result<Box<Inode>, Error> {

@@ -1,0 +1,72 @@
+//! Calls by path beside another client's renames.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use flushline_client::{Client, Errno, Error};
+use serde_json::json;
+
+use super::common::TestCluster;
+
+/// LOSS-6. The removal must not finish the directory that it is in, or enter those below it.
+#[test]
+fn removal_of_a_tree_stops_inside_a_directory_that_moves() {
+    const FILE_COUNT: usize = 50_000;
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    let paths =
+        (0..FILE_COUNT).map(|index| format!("moved/f{index}")).chain(["moved/z/kept".into()]);
+    let listing =
+        String::from_iter(paths.map(|path| format!("{}\n", json!({"path": path, "kind": "file"}))));
+    std::fs::write(cluster.path().join("listing"), listing).unwrap();
+    cluster.run(&format!("import {}/listing /tree", cluster.path().display()));
+    let client = Client::connect(cluster.path()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (other, removal) = (client.open_session(), client.remove_tree("/tree"));
+        let move_directory = async {
+            let count_entries = async || {
+                other
+                    .stat_path("/tree/moved", flushline_client::FinalSymlink::Follow)
+                    .await
+                    .unwrap()
+                    .size
+            };
+            while count_entries().await > FILE_COUNT as u64 {}
+            other.rename_path("/tree/moved", "/moved", false).await.unwrap();
+        };
+        futures_util::future::join(removal, move_directory).await.0.unwrap();
+        assert!(matches!(client.remove_directory("/tree").await, Err(Error::Errno(Errno::ENOENT))));
+    });
+    assert_eq!(cluster.list_names("/moved/z"), json!(["kept"]));
+}
+
+/// WRONG-4.
+#[test]
+fn calls_by_path_survive_an_atomic_replace() {
+    let (cluster, is_finished) =
+        (TestCluster::start("--shards 1 --replicas 1"), AtomicBool::new(false));
+    cluster.run("fs create /name");
+    let replies = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut writer = cluster.start_batch_client();
+            // The count ends the loop if the other thread panics.
+            for _ in (0..100_000).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+                writer.call(json!({"op": "create", "path": "/next"}));
+                writer.call(json!({"op": "rename", "path": "/next", "to": "/name"}));
+            }
+        });
+        let mut reader = cluster.start_batch_client();
+        let requests = (0..200).flat_map(|index| {
+            [
+                json!({"op": "listxattr", "path": "/name"}),
+                json!({"op": "setattr", "path": "/name", "size": index}),
+                json!({"op": "setxattr", "path": "/name", "name": "user.a", "value": "b"}),
+                json!({"op": "open", "path": "/name"}),
+                json!({"op": "link", "path": "/name", "to": format!("/link-{index}")}),
+            ]
+        });
+        let replies =
+            Vec::from_iter(requests.map(|request| (reader.call(request.clone()), request)));
+        is_finished.store(true, Ordering::Relaxed);
+        replies
+    });
+    assert_eq!(replies.iter().find(|(reply, _)| reply["ok"] != true), None);
+}
