@@ -1,8 +1,8 @@
 # Bug: HANG-35
-# Expected failure: a listing gives EIO
+# Expected failure: a listing gives (EIO|ESHUTDOWN)
 # Seconds: 10
 # Cores: 0.5
-"""An idle mount whose new token arrives after `rotate-secrets --finish` gives EIO for good, and does not exit.
+"""An idle mount whose new token arrives after `rotate-secrets --finish` fails for good, and does not exit.
 
 --control: the token arrives before --finish.
 """

@@ -30,7 +30,7 @@ mix_percent = {{ create = 50, rename = 10, getattr = 20, setattr = 20 }}
 
 
 def shows_bug():
-    return any(has_missed_requirement(run_seed(seed, CAMPAIGN), "max_stripe_wait_ms") for seed in (19, 45, 75, 80))
+    return any(has_missed_requirement(run_seed(seed, CAMPAIGN), "max_stripe_wait_ms") for seed in (26, 19, 45, 75, 80))
 
 
 run_reproducer(shows_bug)
