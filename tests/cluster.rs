@@ -5,6 +5,8 @@ mod backup;
 mod common;
 #[path = "cluster/damage.rs"]
 mod damage;
+#[path = "cluster/disks.rs"]
+mod disks;
 #[path = "cluster/eras.rs"]
 mod eras;
 #[path = "cluster/growth.rs"]

@@ -1,5 +1,4 @@
 # Bug: LOSS-1
-# Expected failure: `fs ls /data` lists \d+ of 200000 files
 # Race: the commands must reach the agent together
 # Seconds: 40
 # Cores: 1

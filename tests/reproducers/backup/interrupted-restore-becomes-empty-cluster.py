@@ -1,5 +1,4 @@
 # Bug: LOSS-19
-# Expected failure: the restored root has \[\]
 # Race: the kill must come between two renames
 # Seconds: 10
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: OTHER-5
-# Expected failure: the replica now uses .*/s0r1\.disk
 # Seconds: 5
 # Cores: 1
 """The disk path of a replica is a symbolic link to another volume, and `cluster replace-replica` rebuilds that replica.

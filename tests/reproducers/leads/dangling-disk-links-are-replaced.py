@@ -1,5 +1,4 @@
 # Bug: HANG-29
-# Expected failure: ^0 of 2 links remain
 # Seconds: 15
 # Cores: 1
 """A restart reopens the data. Two of three machines link their disks to a volume that is not mounted at first.

@@ -1,5 +1,4 @@
 # Bug: HANG-17
-# Expected failure: the rebuild is complete: False
 # Race: the kill must come before the agent creates the disk
 # Seconds: 85
 # Cores: 0.5

@@ -1,5 +1,4 @@
 # Bug: LOSS-10
-# Expected failure: ^\d{1,2} of 120 saved files are readable|^1[01]\d of 120 saved
 # Race: the kill must come before the placement reaches another machine
 # Seconds: 50
 # Cores: 1

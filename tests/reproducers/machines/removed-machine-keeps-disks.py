@@ -1,5 +1,4 @@
 # Bug: OTHER-10
-# Expected failure: remaining disk files: \['
 # Seconds: 25
 # Cores: 0.5
 """A machine that returns after `remove-machine` never deletes the disk files of its replaced members.

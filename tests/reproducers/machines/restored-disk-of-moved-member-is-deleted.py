@@ -1,5 +1,4 @@
 # Bug: LOSS-18
-# Expected failure: s0r0\.disk was deleted: True
 # Seconds: 60
 # Cores: 0.5
 """The documented restore from a disk copy fails if a replica has moved since: the agent deletes a restored disk.

@@ -143,4 +143,7 @@ pub enum MembershipChange {
     /// For a learner, cancels its addition. Refused if fewer voters and excluded members would
     /// remain than the shard was created with.
     Remove(ReplicaIndex),
+    /// Stops counting the member in quorums until it has acknowledged this change, so that its disk
+    /// may be erased. Refused unless every other copy is a voter that has caught up.
+    Exclude(ReplicaIndex),
 }

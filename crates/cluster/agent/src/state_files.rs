@@ -1,6 +1,8 @@
 //! The stored form of the cluster state: `placement.toml` and `topology.toml`.
 
-use std::fs::File;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
 
 use flushline_control::{ClusterSettings, ClusterState, MachineRecord};
 use flushline_transport::{ClusterDirectory, FileError, read_toml, write_toml};
@@ -8,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 const PLACEMENT_FILE: &str = "placement.toml";
 const LOCK_FILE: &str = "placement.lock";
+const RESTORE_MARKER_FILE: &str = "incomplete-restore.toml";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -71,4 +74,31 @@ fn write_files(state: ClusterState, directory: &ClusterDirectory) -> Result<(), 
     let file = PlacementFile { format_version: FORMAT_VERSION, settings, machines };
     write_toml(&directory.path().join(PLACEMENT_FILE), &file)?;
     directory.update_topology(&topology)
+}
+
+/// Makes the next [`store_state`] start afresh.
+pub(crate) fn remove_state(directory: &ClusterDirectory) -> Result<(), FileError> {
+    remove_file(directory, PLACEMENT_FILE)
+}
+
+/// Whether a restore may have given disks their final names, and has not stored `deployment.toml`.
+pub(crate) fn is_restore_incomplete(directory: &ClusterDirectory) -> bool {
+    directory.path().join(RESTORE_MARKER_FILE).exists()
+}
+
+pub(crate) fn store_restore_marker(directory: &ClusterDirectory) -> Result<(), FileError> {
+    let content = BTreeMap::from([("format_version", FORMAT_VERSION)]);
+    write_toml(&directory.path().join(RESTORE_MARKER_FILE), &content)
+}
+
+pub(crate) fn remove_restore_marker(directory: &ClusterDirectory) -> Result<(), FileError> {
+    remove_file(directory, RESTORE_MARKER_FILE)
+}
+
+fn remove_file(directory: &ClusterDirectory, name: &str) -> Result<(), FileError> {
+    let path = directory.path().join(name);
+    match fs::remove_file(&path).and_then(|()| File::open(directory.path())?.sync_all()) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(FileError::new(&path, error)),
+        _ => Ok(()),
+    }
 }

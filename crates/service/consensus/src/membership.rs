@@ -22,6 +22,8 @@ pub enum MembershipError {
     TooFewCopies(u8),
     #[error("the remaining voters that respond would not form a quorum")]
     NoQuorum,
+    #[error("replica {0} is absent or has not caught up")]
+    LaggingMember(ReplicaIndex),
 }
 
 /// `replica_count` is the number of copies that the shard must keep.
@@ -59,6 +61,15 @@ pub fn apply_change(
             }
             if next.voters.len() + next.excluded.len() < replica_count.into() {
                 return Err(MembershipError::TooFewCopies(replica_count));
+            }
+        }
+        MembershipChange::Exclude(member) => {
+            if let Some(&other) = current.excluded.iter().find(|&&other| other != member) {
+                return Err(MembershipError::LaggingMember(other));
+            }
+            if !current.learners.contains_key(&member) {
+                check_holds_copy(member)?;
+                next = exclude_voter(current, member);
             }
         }
     }

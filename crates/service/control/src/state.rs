@@ -4,12 +4,13 @@
 //! settings. Like the map it has no primary copy: each part has a version or only grows, and two
 //! copies merge.
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use flushline_protocol::{ReplicaId, Topology, codec};
+use flushline_protocol::{ReplicaId, ShardId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{AgentEntry, AgentRole, InvalidRequest};
@@ -108,12 +109,63 @@ impl MachineRecord {
 impl ClusterState {
     /// Returns whether `other` had anything new.
     pub fn merge(&mut self, other: &Self) -> bool {
-        let digest = self.compute_digest();
+        let (digest, mut other) = (self.compute_digest(), Cow::Borrowed(other));
+        for shard in self.list_conflicting_shards(&other) {
+            if self.rank_placement(shard) > other.rank_placement(shard) {
+                other.to_mut().abandon_placement(shard, self);
+            } else {
+                self.abandon_placement(shard, &other);
+            }
+        }
         self.topology.map.merge(&other.topology);
         self.settings = self.settings.max(other.settings);
         self.machines.iter_mut().zip(&other.machines).for_each(|(own, other)| own.merge(other));
         self.machines.extend(other.machines.iter().skip(self.machines.len()).cloned());
         self.compute_digest() != digest
+    }
+
+    /// Lists the shards whose first members have other machines in `other`. That happens if a machine
+    /// commits new shards, is lost before it has told the others, and is removed.
+    pub fn list_conflicting_shards(&self, other: &Self) -> BTreeSet<ShardId> {
+        if !self.topology.has_added_shards() {
+            return BTreeSet::new();
+        }
+        let (own_hosts, other_hosts) = (self.map_first_hosts(), other.map_first_hosts());
+        let conflicts = own_hosts.iter().filter(|&(replica, host)| {
+            other_hosts.get(replica).is_some_and(|other_host| other_host != host)
+        });
+        conflicts.map(|(replica, _)| replica.shard).collect()
+    }
+
+    /// Returns the machine of each member with which its shard was created.
+    fn map_first_hosts(&self) -> BTreeMap<ReplicaId, usize> {
+        let mut hosts = BTreeMap::new();
+        for (host, machine) in self.machines.iter().enumerate() {
+            let replicas = machine.replicas.iter();
+            let first = replicas.filter(|id| id.index.0 < self.topology.replica_count());
+            hosts.extend(first.map(|&replica| (replica, host)));
+        }
+        hosts
+    }
+
+    /// The greater placement wins a conflict. Only an open one can hold data, and a shard opens only
+    /// after every machine has accepted its placement.
+    fn rank_placement(&self, shard: ShardId) -> (bool, Vec<usize>) {
+        let hosts = self.map_first_hosts().into_iter().filter(|(id, _)| id.shard == shard);
+        (shard.0 < self.topology.open_shard_count(), hosts.map(|(_, host)| host).collect())
+    }
+
+    /// A merge with `winner` must follow. The addresses get a new version, so that they also prevail
+    /// in the maps of servers and clients.
+    fn abandon_placement(&mut self, shard: ShardId, winner: &Self) {
+        for machine in &mut self.machines {
+            machine.replicas.retain(|replica| replica.shard != shard);
+        }
+        for (replica, address) in winner.topology.list_replicas() {
+            if replica.shard == shard {
+                self.topology.map.set_address(replica, address);
+            }
+        }
     }
 
     pub fn compute_digest(&self) -> StateDigest {
@@ -204,5 +256,50 @@ impl ClusterState {
         }
         self.machines[machine].agent.address = address;
         self.machines[machine].version += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::{ClusterConfig, ClusterMap};
+
+    use super::*;
+
+    /// Returns a cluster of one replica per shard, whose added shard 1 is on `host`.
+    fn place_added_shard(host: u8) -> ClusterState {
+        let get_address = |index| SocketAddr::from(([127, 0, 0, index], 1));
+        let machines = (0..3).map(|index| MachineRecord::new(AgentEntry::new(get_address(index))));
+        let mut map = ClusterMap::without_addresses(ClusterConfig { shards: 1, replicas: 1 });
+        map.add_shards(2, |_| get_address(host));
+        let mut state = ClusterState {
+            topology: Topology { map, ..Default::default() },
+            machines: machines.collect(),
+            settings: ClusterSettings::new(0),
+        };
+        state.machines[usize::from(host)].replicas.insert(ADDED);
+        state
+    }
+
+    const ADDED: ReplicaId =
+        ReplicaId { shard: ShardId(1), index: flushline_protocol::ReplicaIndex(0) };
+
+    /// LOSS-10
+    #[test]
+    fn open_placement_prevails_over_an_abandoned_one_in_either_order() {
+        for (open_host, abandoned_host) in [(1, 2), (2, 1)] {
+            let (mut open, abandoned) =
+                (place_added_shard(open_host), place_added_shard(abandoned_host));
+            open.topology.map.open_shards(2);
+            let (mut first, mut second) = (open.clone(), abandoned.clone());
+            first.merge(&abandoned);
+            second.merge(&open);
+            assert_eq!(first, second);
+            assert_eq!(first.machines, open.machines);
+            // A server may hold the abandoned map.
+            let mut map = abandoned.topology.map.clone();
+            map.merge(&first.topology);
+            assert_eq!(map.get_address(ADDED), open.topology.get_address(ADDED));
+            assert!(!first.merge(&abandoned) && !first.merge(&open));
+        }
     }
 }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flushline_protocol::ClusterId;
-use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets};
+use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets, read_running_clock};
 
 use super::Deployment;
 use super::links::AgentLinks;
@@ -14,11 +15,13 @@ use crate::message::{
     Close, Detach, ListDisks, Open, PrepareDisks, ReservePorts, StartServers, StopServers,
 };
 use crate::process::{ChildProcess, ExitWatch};
-use crate::service::lock_directory;
+use crate::service::{OPEN_TIMEOUT, lock_directory};
 use crate::{
     AgentEntry, AgentError, ClusterState, DeploymentConfig, Inventory, MachineRecord,
     MachineStatus, Request, build_command, state_files,
 };
+
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Deployment {
     /// Creates a cluster in `directory`, loads its disks and starts its servers. Without an
@@ -28,6 +31,12 @@ impl Deployment {
         config: DeploymentConfig,
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
+        if state_files::is_restore_incomplete(directory) {
+            return Err(AgentError::InvalidRequest(format!(
+                "{} holds an interrupted restore; repeat `cluster restore`, or delete the directory",
+                directory.path().display()
+            )));
+        }
         let deployment = Self::create(directory, config, inventory)?;
         deployment.start_servers(true).map(|()| deployment)
     }
@@ -38,6 +47,19 @@ impl Deployment {
         config: DeploymentConfig,
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
+        // The private agent of a killed command exits by itself, and only a manifest has its address.
+        let deadline = read_running_clock() + 2 * OPEN_TIMEOUT;
+        while Self::load_config(directory)?.is_none()
+            && inventory.is_none()
+            && lock_directory(directory.path(), File::try_lock_shared)
+                .is_ok_and(|lock| lock.is_none())
+        {
+            if read_running_clock() >= deadline {
+                let message = format!("another agent uses {}", directory.path().display());
+                return Err(AgentError::Failed(message));
+            }
+            std::thread::sleep(LOCK_POLL_INTERVAL);
+        }
         if Self::load_config(directory)?.is_some() {
             let message = format!("{} already holds a cluster", directory.path().display());
             return Err(AgentError::InvalidRequest(message));
@@ -96,6 +118,7 @@ impl Deployment {
         self.check_disks_exist()?;
         self.call_and_record_failures(PrepareDisks { is_new_cluster: false }, &mut failures)?;
         self.manifest.store(&self.directory)?;
+        state_files::remove_restore_marker(&self.directory)?;
         state_files::store_state(&state, &self.directory)?;
         self.call_and_record_failures(StartServers { state }, &mut failures)?;
         for &agent in failures.keys() {
@@ -309,6 +332,7 @@ impl Deployment {
     pub fn start_servers(&self, is_new_cluster: bool) -> Result<(), AgentError> {
         self.call_all(PrepareDisks { is_new_cluster })?;
         self.manifest.store(&self.directory)?;
+        state_files::remove_restore_marker(&self.directory)?;
         state_files::store_state(&self.get_state(), &self.directory)?;
         self.call_all(StartServers { state: (*self.get_state()).clone() }).map(drop)
     }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use flushline_backup::ShardSummary;
 
 use super::Deployment;
-use crate::AgentError;
 use crate::message::{BeginRestore, CommitRestores, ContinueRestore};
+use crate::{AgentError, state_files};
 
 /// The chunks of all shards that are restored at once must fit in the output of one connection.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -40,6 +40,7 @@ impl Deployment {
 
     /// Call it once [`Self::restore_shard`] has succeeded for every shard.
     pub fn start_restored_servers(&self) -> Result<(), AgentError> {
+        state_files::store_restore_marker(&self.directory)?;
         self.call_all(CommitRestores {})?;
         self.start_servers(false)
     }

@@ -117,7 +117,14 @@ impl Agent {
                 self.address()
             );
             let (directory, mut state) = (self.get_deployment_directory(id), request.state);
-            state_files::load_state(&directory)?.inspect(|stored| _ = state.merge(stored));
+            match state_files::load_state(&directory)? {
+                // The agent stored this as a machine that was removed, and now joins as a new one.
+                Some(stored) if stored.machines.len() <= request.machine_index => {
+                    state_files::remove_state(&directory)?
+                }
+                Some(stored) => _ = state.merge(&stored),
+                None => {}
+            }
             let machine = self.open_machine(id, config, request.machine_index, state)?;
             if !directory.has_secrets() {
                 directory.store_credentials(Identity::Client, &request.client)?;

@@ -1,12 +1,17 @@
 //! Creates, extends and deletes the disk files of a machine.
+//!
+//! A creation never replaces a directory entry. A link whose target is missing may be the only trace
+//! of a disk on a volume that is not mounted.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::path::Path;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use bytes::Bytes;
 use flushline_control::{DiskDisposal, select_disk_disposal};
-use flushline_device::FileDevice;
+use flushline_device::{BlockDevice, FileDevice, IoCommand};
 use flushline_namespace::value::{encode_counters, encode_record};
 use flushline_protocol::{
     Attributes, ClusterId, FileKind, FileTime, InodeId, NamespaceRecord, ReplicaId, ShardId,
@@ -14,12 +19,18 @@ use flushline_protocol::{
 use flushline_store::upgrade::{DiskSummary, inspect_disk, upgrade_disk};
 use flushline_store::{BulkLoader, DiskIdentity, StoreConfig, StoreError};
 use flushline_transport::ClusterDirectory;
-use rustix::fs::{SeekFrom, seek};
+use rustix::fs::{CWD, RenameFlags, SeekFrom, renameat_with, seek};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 
 use super::{Machine, MachineContext, ManagedServer, run_in_parallel};
 use crate::ClusterState;
+
+/// The store takes a disk for blank if its log and this many further bytes are zero.
+const ERASED_MARGIN_BYTES: u64 = 16 << 20;
+const ERASURE_CHUNK_BYTES: u64 = 1 << 20;
+/// As in Linux.
+const MAX_LINK_DEPTH: usize = 40;
 
 /// Every user may create in the root, as a new cluster has no other directory. The times are fixed
 /// because the replicas must be equal.
@@ -40,10 +51,10 @@ const ROOT_ATTRIBUTES: Attributes = Attributes {
 impl Machine {
     pub fn create_missing_disks(&self, is_new_cluster: bool) -> anyhow::Result<()> {
         let servers = self.list_servers().into_iter();
-        run_in_parallel(servers.filter(|server| !server.disk_path().exists()), |server| {
+        run_in_parallel(servers.filter(|server| server.lacks_disk()), |server| {
             // With the initial namespace, a replica that lost its file would count as having data.
             if !is_new_cluster {
-                return server.create_blank_disk();
+                return server.create_missing_disk();
             }
             self.create_formatted_disk(server.replica)
         })?;
@@ -61,42 +72,36 @@ impl Machine {
     /// restore of an older copy of the cluster. Unless no server has used it, it gets another name.
     pub(super) fn vacate_disk_path(&self, replica: ReplicaId) -> anyhow::Result<()> {
         let path = self.context.directory.disk_path(replica);
-        if path.symlink_metadata().is_err() {
+        if is_absent(&path) {
             return Ok(());
         }
-        match select_disk_disposal(read_identity(&path).is_none_or(|found| found.member.is_some()))
-        {
-            DiskDisposal::Delete => return Ok(fs::remove_file(path)?),
-            DiskDisposal::Adopt => return Ok(()),
-            DiskDisposal::Rename => {}
+        let cluster = self.context.config.require_cluster_id()?;
+        let is_unused = read_identity(&path)
+            .is_some_and(|found| found.member.is_none() && found.cluster == cluster);
+        match select_disk_disposal(!is_unused) {
+            DiskDisposal::Delete => Ok(fs::remove_file(path)?),
+            DiskDisposal::Adopt => Ok(()),
+            DiskDisposal::Rename => rename_to_orphan(&path),
         }
-        let mut paths = (1u32..).map(|number| path.with_extension(format!("orphan{number}")));
-        let orphan_path = paths.find(|path| !path.exists()).expect("the range has no end");
-        tracing::warn!(%replica, path = %orphan_path.display(), "a used disk file was renamed");
-        fs::rename(path, orphan_path)?;
-        Ok(File::open(self.context.directory.disk_directory())?.sync_all()?)
     }
 
-    /// An interrupted creation leaves disks that no server has used, with another cluster id.
-    pub(super) fn delete_disks_of_failed_creation(&self) -> anyhow::Result<()> {
+    /// An interrupted creation or restore leaves disks that no server has used, with another
+    /// cluster id.
+    pub(super) fn delete_disk_of_failed_creation(&self, path: &Path) -> anyhow::Result<()> {
         let cluster = self.context.config.require_cluster_id()?;
-        for path in self.list_servers().iter().map(|server| server.disk_path()) {
-            if read_identity(&path)
+        if path.symlink_metadata().is_ok_and(|file| file.is_file())
+            && read_identity(path)
                 .is_some_and(|found| found.member.is_none() && found.cluster != cluster)
-            {
-                fs::remove_file(path)?;
-            }
+        {
+            fs::remove_file(path)?;
         }
         Ok(())
     }
 
-    /// The shard must have committed the removal of `replica`. A link, a block device and a file
-    /// that may be foreign stay.
+    /// The shard must have confirmed the removal of `replica`.
     pub(super) fn delete_removed_disk(&self, replica: ReplicaId) -> anyhow::Result<()> {
-        let (context, path) = (&self.context, self.context.directory.disk_path(replica));
-        if path.symlink_metadata().is_ok_and(|file| file.is_file())
-            && (context.extension.has_volatile_disks() || context.is_disk_own_or_blank(replica))
-        {
+        let path = self.context.directory.disk_path(replica);
+        if self.context.is_disk_deletable(replica) {
             fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
             tracing::info!(%replica, "deleted the disk of a removed member");
         }
@@ -126,6 +131,12 @@ impl Machine {
 }
 
 impl MachineContext {
+    /// A link, a block device and a file that may be foreign are never deleted.
+    pub(super) fn is_disk_deletable(&self, replica: ReplicaId) -> bool {
+        self.directory.disk_path(replica).symlink_metadata().is_ok_and(|file| file.is_file())
+            && (self.extension.has_volatile_disks() || self.is_disk_own_or_blank(replica))
+    }
+
     fn is_disk_own_or_blank(&self, replica: ReplicaId) -> bool {
         let path = self.directory.disk_path(replica);
         match read_identity(&path) {
@@ -140,6 +151,35 @@ impl MachineContext {
         let ReplicaId { shard, index } = replica;
         Ok(DiskIdentity { cluster: self.config.require_cluster_id()?, shard, member: Some(index) })
     }
+}
+
+/// False for a dangling link, and after any error other than the absence of the entry.
+fn is_absent(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+fn rename_to_orphan(path: &Path) -> anyhow::Result<()> {
+    let mut paths = (1u32..).map(|number| path.with_extension(format!("orphan{number}")));
+    let orphan_path = paths.find(|path| path.symlink_metadata().is_err());
+    let orphan_path = orphan_path.expect("the range has no end");
+    tracing::warn!(path = %orphan_path.display(), "a disk file that may hold data was renamed");
+    fs::rename(path, orphan_path)?;
+    sync_parent_directory(path)
+}
+
+fn sync_parent_directory(path: &Path) -> anyhow::Result<()> {
+    Ok(File::open(path.parent().expect("a disk path has a directory"))?.sync_all()?)
+}
+
+/// Unlike [`fs::canonicalize`], this accepts a link whose target does not exist.
+fn resolve_links(mut path: PathBuf) -> anyhow::Result<PathBuf> {
+    for _ in 0..MAX_LINK_DEPTH {
+        match fs::read_link(&path) {
+            Ok(target) => path = path.with_file_name("").join(target),
+            Err(_) => return Ok(path),
+        }
+    }
+    anyhow::bail!("{} is reached through more than {MAX_LINK_DEPTH} links", path.display())
 }
 
 /// The identity has a member once a server has used the disk.
@@ -183,10 +223,56 @@ impl ManagedServer {
         Ok(upgrade_disk(&mut *device, store, identity)?)
     }
 
-    /// The replica must have no process.
-    pub fn create_blank_disk(&self) -> anyhow::Result<()> {
+    pub(super) fn lacks_disk(&self) -> bool {
+        is_absent(&self.disk_path())
+    }
+
+    /// Creates a blank disk, unless the disk path has an entry.
+    pub(super) fn create_missing_disk(&self) -> anyhow::Result<()> {
+        if !self.lacks_disk() {
+            return Ok(());
+        }
         let capacity_bytes = self.context.get_state().settings.capacity_bytes;
         create_disk_file(&self.disk_path(), capacity_bytes, |_| Ok(()))
+    }
+
+    /// Makes the file or block device to which the disk path leads blank. The replica must have no
+    /// process. The permission covers only its own data, so the file of another member is renamed.
+    pub(super) fn erase_disk(&self) -> anyhow::Result<()> {
+        let path = resolve_links(self.disk_path())?;
+        let capacity_bytes = self.context.get_state().settings.capacity_bytes;
+        if is_absent(&path) {
+            return create_disk_file(&path, capacity_bytes, |_| Ok(()));
+        }
+        let file_type = path.metadata()?.file_type();
+        anyhow::ensure!(
+            file_type.is_file() || file_type.is_block_device(),
+            "{} is neither a regular file nor a block device",
+            path.display()
+        );
+        // A wrong link may lead to the disk of a running server, which holds this lock. A file that
+        // fails to open for another reason can still be replaced.
+        let device = match FileDevice::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => return Err(error.into()),
+            result => result,
+        };
+        if file_type.is_block_device() {
+            let length = self.context.config.store.log_bytes + ERASED_MARGIN_BYTES;
+            return write_zeros(&mut device?, length);
+        }
+        let own = self.context.get_disk_identity(self.replica)?;
+        let is_foreign = read_identity(&path).is_some_and(|found| !own.may_use(found));
+        install_disk_file(
+            &path,
+            capacity_bytes,
+            |_| Ok(()),
+            |source| {
+                if is_foreign {
+                    rename_to_orphan(&path)?;
+                }
+                Ok(fs::rename(source, &path)?)
+            },
+        )
     }
 
     /// Extends a regular file to the cluster's capacity, after a growth or a truncation. A file that
@@ -230,22 +316,57 @@ fn write_empty_namespace(
     Ok(loader.finish().map(drop)?)
 }
 
-/// Replaces `path` atomically and durably, so an interrupted load never looks like a disk.
+fn write_zeros(device: &mut FileDevice, length: u64) -> anyhow::Result<()> {
+    let (length, zeros) =
+        (length.min(device.capacity_bytes()), Bytes::from(vec![0; ERASURE_CHUNK_BYTES as usize]));
+    for offset in (0..length).step_by(zeros.len()) {
+        let data = zeros.slice(..ERASURE_CHUNK_BYTES.min(length - offset) as usize);
+        device.execute_command(IoCommand::Write { offset, data, fua: false })?;
+    }
+    Ok(device.execute_command(IoCommand::Flush).map(drop)?)
+}
+
+/// Creates `path` atomically and durably, so an interrupted load never looks like a disk. Fails if
+/// `path` exists, even as a dangling link.
 pub fn create_disk_file(
     path: &Path,
     capacity_bytes: u64,
     write_content: impl FnOnce(&mut FileDevice) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    install_disk_file(path, capacity_bytes, write_content, |source| {
+        rename_exclusively(source, path)
+    })
+}
+
+/// Fails if `target` exists.
+pub(super) fn rename_exclusively(source: &Path, target: &Path) -> anyhow::Result<()> {
+    match renameat_with(CWD, source, CWD, target, RenameFlags::NOREPLACE) {
+        // Some filesystems, such as NFS, lack the flag.
+        Err(Errno::INVAL | Errno::NOSYS) if is_absent(target) => Ok(fs::rename(source, target)?),
+        result => Ok(result?),
+    }
+}
+
+/// `rename` moves the finished temporary file to `path`.
+fn install_disk_file(
+    path: &Path,
+    capacity_bytes: u64,
+    write_content: impl FnOnce(&mut FileDevice) -> anyhow::Result<()>,
+    rename: impl FnOnce(&Path) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let create_file = || {
-        let directory = path.parent().expect("a disk path has a directory");
-        fs::create_dir_all(directory)?;
-        let temporary_path = path.with_extension("new");
+        fs::create_dir_all(path.parent().expect("a disk path has a directory"))?;
+        let temporary_path = match path.extension() {
+            Some(extension) if extension == "disk" => path.with_extension("new"),
+            // The target of a link is among the user's own files.
+            _ => path.with_added_extension("flushline-new"),
+        };
         if temporary_path.exists() {
             fs::remove_file(&temporary_path)?;
         }
         write_content(&mut FileDevice::create(&temporary_path, capacity_bytes)?)?;
-        fs::rename(&temporary_path, path)?;
-        anyhow::Ok(File::open(directory)?.sync_all()?)
+        rename(&temporary_path)?;
+        sync_parent_directory(path)
     };
     create_file().with_context(|| format!("cannot create {}", path.display()))
 }

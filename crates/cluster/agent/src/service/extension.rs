@@ -42,7 +42,7 @@ pub trait Extension: Send + Sync {
         erases_disk: bool,
         _command: &mut Command,
     ) -> anyhow::Result<()> {
-        if erases_disk { server.create_blank_disk() } else { server.extend_disk() }
+        if erases_disk { server.erase_disk() } else { server.extend_disk() }
     }
 
     /// Ends the extension's own processes.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId};
 use flushline_transport::read_running_clock;
 
@@ -51,10 +51,18 @@ impl Machine {
 
     pub(super) fn apply_state(&self, state: &ClusterState) -> anyhow::Result<()> {
         self.merge_state(state);
+        if let Some(shard) = self.context.get_state().list_conflicting_shards(state).first() {
+            bail!("another command has placed shard {shard} on other machines; repeat this one");
+        }
         self.context.store_state()?;
         let request = AdminRequest::MergeClusterMap(state.topology.map.clone());
         run_in_parallel(self.list_servers(), |server| deliver_map(&server, &request))?;
-        self.reconcile_servers()
+        self.reconcile_servers()?;
+        // A campaign finishes the history streams of its removed members too.
+        if !self.context.rebuilds_for_campaign() {
+            self.delete_removed_disks()?;
+        }
+        Ok(())
     }
 
     fn require_shard_count(&self, expected_count: u16) -> anyhow::Result<()> {

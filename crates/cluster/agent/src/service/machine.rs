@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use flushline_protocol::{ReplicaId, Timestamp};
@@ -27,6 +27,8 @@ pub struct Machine {
     pub(super) reservations: Mutex<Reservations>,
     pub(super) blocked_rebuilds: Mutex<Vec<(ReplicaId, RebuildBlocker)>>,
     pub(super) restores: Mutex<super::restore::Restores>,
+    /// The cluster has removed this machine, which has since deleted the disks that it may.
+    pub(super) has_completed_removal: AtomicBool,
     start_time: Timestamp,
 }
 
@@ -39,6 +41,7 @@ impl Machine {
             reservations: Mutex::default(),
             blocked_rebuilds: Mutex::default(),
             restores: Mutex::default(),
+            has_completed_removal: false.into(),
             start_time: read_clock(),
         });
         machine.start_background_tasks()?;
@@ -106,7 +109,9 @@ impl Machine {
                 let _guard = self.change_lock.lock();
                 call.answer_with(|call| {
                     if call.is_new_cluster {
-                        self.delete_disks_of_failed_creation()?;
+                        for server in self.list_servers() {
+                            self.delete_disk_of_failed_creation(&server.disk_path())?;
+                        }
                     }
                     extension.prepare_disks(self, call.is_new_cluster)
                 })
@@ -126,9 +131,10 @@ impl Machine {
             WorkRequest::StopServers(call) => call.answer_with(|_| {
                 self.end_processes().and_then(|()| extension.finish_deployment(self))
             }),
-            WorkRequest::RestartServer(call) => {
-                call.answer_with(|call| self.get_server(call.replica)?.restart_process(call.mode))
-            }
+            WorkRequest::RestartServer(call) => call.answer_with(|call| match call.mode {
+                RestartMode::EraseDisk => self.get_server(call.replica)?.replace_disk(),
+                mode => self.get_server(call.replica)?.restart_process(mode),
+            }),
             WorkRequest::PrepareShards(call) => {
                 call.answer_with(|call| self.prepare_shards(&call.state, call.replicas))
             }

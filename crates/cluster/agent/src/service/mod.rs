@@ -4,6 +4,7 @@ mod context;
 mod control;
 mod control_driver;
 mod disks;
+mod erasure;
 mod extension;
 mod growth;
 mod logs;
@@ -48,7 +49,7 @@ use crate::{AgentError, ServerObservation};
 /// Further requests fail.
 const MAX_RUNNING_REQUESTS: usize = 1024;
 /// A private agent exits if its controller has not opened a deployment by then.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A run with external faults ends if its controller stays disconnected for this long.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(300);
 /// The request of a repeated command can overtake the close of the killed command's connection. An
@@ -202,7 +203,7 @@ impl Agent {
                 self.lacks_resume_file =
                     self.lacks_resume_file && self.write_resume_file().is_err();
                 if self.deployment.as_ref().is_some_and(|active| {
-                    active.machine.context.is_removed()
+                    active.machine.has_completed_removal.load(Ordering::Relaxed)
                         || active.awaits_controller()
                             && now - active.disconnect_time > CONTROLLER_TIMEOUT
                 }) {

@@ -17,34 +17,54 @@ impl Machine {
     /// Each task has a thread, because each can wait for another machine or for a disk.
     pub(super) fn start_background_tasks(self: &Arc<Self>) -> io::Result<()> {
         let mut driver = None;
-        self.start_task("control", Duration::ZERO, move |machine| {
+        self.start_managed_task("control", Duration::ZERO, move |machine| {
             driver
                 .get_or_insert_with(|| ControlDriver::new(&machine.context))
                 .run_interval(machine, TASK_INTERVAL);
             Ok(())
         })?;
-        self.start_task("resolve", RESOLVE_INTERVAL, |machine| {
+        self.start_managed_task("resolve", RESOLVE_INTERVAL, |machine| {
             machine.context.update_own_address();
             Ok(())
         })?;
-        self.start_task("reconcile", TASK_INTERVAL, |machine| machine.reconcile_servers())
+        self.start_managed_task("reconcile", TASK_INTERVAL, |machine| machine.reconcile_servers())?;
+        self.start_task("delete", |machine| {
+            if machine.context.is_removed() {
+                let result = machine.delete_removed_disks();
+                machine.has_completed_removal.store(true, Ordering::Relaxed);
+                return result.map(|_| ERROR_DELAY);
+            }
+            let is_waiting = machine.context.is_self_managed() && machine.delete_removed_disks()?;
+            Ok(if is_waiting { ERROR_DELAY } else { TASK_INTERVAL })
+        })
     }
 
-    fn start_task(
+    /// `task` runs only while the agents manage the cluster.
+    fn start_managed_task(
         self: &Arc<Self>,
         name: &'static str,
         interval: Duration,
         mut task: impl FnMut(&Arc<Self>) -> anyhow::Result<()> + Send + 'static,
     ) -> io::Result<()> {
+        self.start_task(name, move |machine| {
+            if !machine.context.is_self_managed() && !machine.context.rebuilds_for_campaign() {
+                return Ok(TASK_INTERVAL);
+            }
+            task(machine).map(|()| interval)
+        })
+    }
+
+    /// `task` returns the delay before its next run.
+    fn start_task(
+        self: &Arc<Self>,
+        name: &'static str,
+        mut task: impl FnMut(&Arc<Self>) -> anyhow::Result<Duration> + Send + 'static,
+    ) -> io::Result<()> {
         let machine = Arc::downgrade(self);
         let mut run_once = move || {
-            let machine = machine.upgrade()?;
-            if !machine.context.is_self_managed() && !machine.context.rebuilds_for_campaign() {
-                return Some(TASK_INTERVAL);
-            }
-            let result =
-                task(&machine).inspect_err(|error| tracing::warn!("task {name} failed: {error:#}"));
-            Some(result.map_or(ERROR_DELAY, |()| interval))
+            let result = task(&machine.upgrade()?)
+                .inspect_err(|error| tracing::warn!("task {name} failed: {error:#}"));
+            Some(result.unwrap_or(ERROR_DELAY))
         };
         let run = move || std::iter::from_fn(&mut run_once).for_each(std::thread::sleep);
         std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
@@ -56,7 +76,7 @@ impl Machine {
         let mut result = if self.context.rebuilds_for_campaign() {
             Ok(())
         } else {
-            self.delete_removed_members()
+            self.close_unplaced_servers()
         };
         for (replica, address) in self.list_placed_replicas() {
             result = result.and(match self.get_server(replica) {
@@ -71,31 +91,31 @@ impl Machine {
         result
     }
 
-    fn delete_removed_members(&self) -> anyhow::Result<()> {
-        let state = self.context.get_state();
+    /// Ends the servers of removed members and of an abandoned placement. Their disks stay.
+    pub(super) fn close_unplaced_servers(&self) -> anyhow::Result<()> {
+        let placed = self.list_placed_replicas();
         for server in self.list_servers() {
-            if state.topology.is_removed(server.replica) {
+            if placed.iter().all(|&(replica, _)| replica != server.replica) {
                 server.slot.lock().kill_process()?;
                 self.servers.write().remove(&server.replica);
             }
         }
-        let placed = state.machines[self.context.machine_index].replicas.iter();
-        let mut removed = placed.filter(|&&replica| state.topology.is_removed(replica));
-        removed.try_for_each(|&replica| self.delete_removed_disk(replica))
+        Ok(())
     }
 
     fn start_new_server(&self, server: &ManagedServer) -> anyhow::Result<()> {
-        // A simulated drive starts with the initial content of its shard, like an original member.
-        let has_disk = server.disk_path().exists()
-            || server.replica.index.0 < self.context.config.cluster.replicas;
-        if let Err(error) = self.context.extension.prepare_disks(self, false) {
-            self.servers.write().remove(&server.replica);
-            return Err(error);
-        }
-        server.restart_process(if has_disk {
-            RestartMode::KeepDisk
+        let (extension, mut mode) = (&self.context.extension, RestartMode::KeepDisk);
+        let result = if extension.has_volatile_disks() {
+            // A simulated drive starts with the initial content of its shard, like an original member.
+            if server.lacks_disk() && server.replica.index.0 >= self.context.config.cluster.replicas
+            {
+                mode = RestartMode::EraseDisk;
+            }
+            extension.prepare_disks(self, false)
         } else {
-            RestartMode::EraseDisk
-        })
+            server.create_missing_disk()
+        };
+        result.inspect_err(|_| _ = self.servers.write().remove(&server.replica))?;
+        server.restart_process(mode)
     }
 }

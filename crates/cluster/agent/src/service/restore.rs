@@ -1,7 +1,7 @@
 //! Writes the disks of a new cluster from the shard files that a controller streams to this machine.
 //!
 //! The disks keep a staging name until every machine has finished. So a restore that fails leaves no
-//! disk, and none ever replaces an existing one.
+//! disk, or only disks that its repetition deletes, and none ever replaces any other.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
@@ -16,7 +16,9 @@ use flushline_device::{BlockDevice, FileDevice, IoCommand, IoError, sync_with_di
 use flushline_protocol::ShardId;
 use flushline_store::StoreError;
 
+use super::disks::rename_exclusively;
 use super::{Machine, reject_request};
+use crate::state_files;
 
 /// The chunks that may wait for the thread of a shard.
 const MAX_QUEUED_CHUNKS: usize = 2;
@@ -52,6 +54,9 @@ impl Machine {
         let servers = self.list_servers().into_iter();
         for server in servers.filter(|server| server.replica.shard == summary.shard) {
             let final_path = server.disk_path();
+            if state_files::is_restore_incomplete(&self.context.directory) {
+                self.delete_disk_of_failed_creation(&final_path)?;
+            }
             if final_path.symlink_metadata().is_ok() {
                 return Err(reject_request(format!("{} already exists", final_path.display())));
             }
@@ -101,7 +106,7 @@ impl Machine {
         let restores = std::mem::take(&mut *self.restores.lock());
         ensure!(restores.values().all(|restore| restore.is_complete), "a restore is incomplete");
         for disk in restores.values().flat_map(|restore| &restore.disks) {
-            std::fs::rename(&disk.path, &disk.final_path)?;
+            rename_exclusively(&disk.path, &disk.final_path)?;
             sync_with_directory(&disk.final_path)?;
         }
         Ok(())

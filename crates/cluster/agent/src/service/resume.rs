@@ -88,9 +88,17 @@ impl Agent {
         let state = state_files::load_state(&self.get_deployment_directory(id))?;
         let state = state.context("the deployment has no placement.toml")?;
         let machine = self.open_machine(id, config, machine_index, state)?;
-        // Each monitor starts its server, and retries with a delay if that fails.
+        // Each monitor starts its server, and retries with a delay if that fails. The reconciliation
+        // starts those that are left out.
         for (replica, address) in machine.list_placed_replicas() {
-            machine.open_server(replica, address)?.slot.lock().set_state(ServerState::Exited);
+            let server = machine.open_server(replica, address)?;
+            // The previous agent may have ended between the placement and the first start. Any
+            // other missing file may be on a volume that is not mounted yet.
+            if !server.get_log_path().exists() && server.lacks_disk() {
+                machine.servers.write().remove(&replica);
+            } else {
+                server.slot.lock().set_state(ServerState::Exited);
+            }
         }
         machine.context.store_state_for_start()?;
         machine.context.is_detached.store(true, Ordering::Relaxed);

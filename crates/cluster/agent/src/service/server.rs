@@ -155,6 +155,10 @@ impl ManagedServer {
         self.context.directory.disk_path(self.replica)
     }
 
+    pub(super) fn get_log_path(&self) -> PathBuf {
+        self.context.directory.log_directory().join(format!("server-{}.log", self.replica))
+    }
+
     pub fn create_connection(&self) -> io::Result<BlockingConnection> {
         self.context.create_connection(self.address())
     }
@@ -186,7 +190,8 @@ impl ManagedServer {
         self.start_process(&mut slot, mode).inspect_err(|_| slot.set_state(ServerState::Exited))
     }
 
-    /// Kills the previous process, and returns once the new process listens.
+    /// Kills the previous process, and returns once the new process listens. `EraseDisk` is
+    /// unconditional here.
     pub fn start_process(&self, slot: &mut ProcessSlot, mode: RestartMode) -> anyhow::Result<()> {
         ensure!(!self.context.is_ending.load(Ordering::SeqCst), "the deployment has ended");
         slot.kill_process()?;
@@ -200,8 +205,7 @@ impl ManagedServer {
             command.arg("--override-restart-rule");
         }
         extension.prepare_start(self, mode == RestartMode::EraseDisk, &mut command)?;
-        let log_path = directory.log_directory().join(format!("server-{}.log", self.replica));
-        let (process, _) = ChildProcess::spawn(command, &log_path)?;
+        let (process, _) = ChildProcess::spawn(command, &self.get_log_path())?;
         slot.process = Some(process);
         slot.earlier_cpu_time = slot.status.statistics.cpu_time;
         slot.status.start_count += 1;

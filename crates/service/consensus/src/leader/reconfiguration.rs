@@ -16,6 +16,9 @@ use crate::payload::encode_configuration;
 
 /// A member has caught up if it is behind the frontier by at most one or two of these.
 const FRONTIER_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// After a requested exclusion, the time in which its requester stops the member. Only availability
+/// depends on it.
+const PROMOTION_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Reconfiguration {
@@ -24,6 +27,8 @@ pub struct Reconfiguration {
     /// The older one is first.
     frontier_samples: [Lsn; 2],
     sample_deadline: Timestamp,
+    /// No promotion begins earlier.
+    promotion_time: Timestamp,
 }
 
 impl Leader {
@@ -42,6 +47,16 @@ impl Leader {
         }
         if !self.has_active_quorum(context, &next) {
             return Err(MembershipError::NoQuorum);
+        }
+        if matches!(change, MembershipChange::Exclude(_)) {
+            let mut voters = self.peers.iter().filter(|peer| next.voters.contains(&peer.index));
+            // The change stops the shard if one of them has just failed.
+            if let Some(peer) =
+                voters.find(|peer| !self.is_current(context, peer) || !peer.is_responsive(context))
+            {
+                return Err(MembershipError::LaggingMember(peer.index));
+            }
+            self.reconfiguration.promotion_time = context.now() + PROMOTION_DELAY;
         }
         self.begin_change(context, next);
         Ok(())
@@ -89,13 +104,20 @@ impl Leader {
     fn choose_next_membership(&self, context: &Context) -> Option<Membership> {
         let (current, timeout) = (context.membership(), context.config.timeouts.exclusion);
         let promotions = (self.peers.iter())
-            .filter(|peer| !current.voters.contains(&peer.index) && self.is_current(context, peer))
+            .filter(|peer| !current.voters.contains(&peer.index) && self.may_promote(context, peer))
             .map(|peer| promote_member(current, peer.index));
         let exclusions = (self.peers.iter())
             .filter(|peer| current.voters.contains(&peer.index))
             .filter(|peer| !peer.has_responded_within(context, timeout))
             .map(|peer| exclude_voter(current, peer.index));
         promotions.chain(exclusions).find(|next| self.has_active_quorum(context, next))
+    }
+
+    /// An acknowledgement from before the last change may be that of a disk which is about to be erased.
+    fn may_promote(&self, context: &Context, peer: &super::Peer) -> bool {
+        self.is_current(context, peer)
+            && context.raft.get_acknowledged_lsn(peer.index) >= context.configuration().position.lsn
+            && context.now() >= self.reconfiguration.promotion_time
     }
 
     /// Whether `peer` responds and has caught up.

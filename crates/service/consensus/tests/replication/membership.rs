@@ -341,3 +341,29 @@ fn two_processes_of_one_member_never_both_count() {
     cluster.run_for(millis(5000));
     cluster.check_progress();
 }
+
+/// LOSS-1: an exclusion permits the erasure of a disk, so at most one may be in force.
+#[test]
+fn requested_exclusion_blocks_others_until_a_later_process_has_caught_up() {
+    let mut cluster = Cluster::start_serving(15, 3);
+    let exclude = |index| MembershipChange::Exclude(ReplicaIndex(index));
+    cluster.run_for(millis(600));
+    cluster.power_off(2);
+    assert_eq!(cluster.get_node(0).change_membership(exclude(2)), Ok(()));
+    wait_for_voters(&mut cluster, &[0, 1]);
+    let refusal = Err(MembershipError::LaggingMember(ReplicaIndex(2)));
+    for _ in 0..300 {
+        cluster.run_for(millis(10));
+        assert_eq!(cluster.get_node(0).change_membership(exclude(1)), refusal);
+    }
+    // The repetition of a killed command.
+    assert_eq!(cluster.get_node(0).change_membership(exclude(2)), Ok(()));
+    cluster.run_for(millis(100));
+    cluster.apply_disk_fault(2, DriveFault::Erase);
+    cluster.start_replica(2);
+    wait_for_voters(&mut cluster, &[0, 1, 2]);
+    assert_eq!(cluster.get_node(0).change_membership(exclude(1)), Ok(()));
+    wait_for_voters(&mut cluster, &[0, 2]);
+    wait_for_voters(&mut cluster, &[0, 1, 2]);
+    cluster.check_convergence();
+}

@@ -56,6 +56,7 @@ enum Phase {
 enum Activity {
     Starting(Attempt, Phase),
     Cancelling(ShardId),
+    Readmitting,
 }
 
 #[derive(Default)]
@@ -121,7 +122,7 @@ impl Rebuilder {
             if let Some(step) = plan_step(state, shard, &status.log) {
                 let cancellation_count = *self.cancellation_counts.get(&shard).unwrap_or(&0);
                 let delay = match step {
-                    RebuildStep::Cancel { .. } => CONFIRMATION_DELAY,
+                    RebuildStep::Cancel { .. } | RebuildStep::Readmit { .. } => CONFIRMATION_DELAY,
                     RebuildStep::Replace { member: index, .. }
                         if state.find_in_place_host(ReplicaId { shard, index }).is_some() =>
                     {
@@ -157,6 +158,11 @@ impl Rebuilder {
             RebuildStep::Cancel { learner } => {
                 self.activity = Some(Activity::Cancelling(leader.shard));
                 return change_membership(context, leader, MembershipChange::Remove(learner));
+            }
+            RebuildStep::Readmit { learner: member, replaces } => {
+                self.activity = Some(Activity::Readmitting);
+                let change = MembershipChange::AddLearner { member, replaces: Some(replaces) };
+                return change_membership(context, leader, change);
             }
         };
         let log = &leaders[&leader].log;

@@ -16,8 +16,18 @@ const MAX_CANCELLATIONS_PER_MACHINE: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RebuildStep {
-    Replace { member: ReplicaIndex, is_requested: bool },
-    Cancel { learner: ReplicaIndex },
+    Replace {
+        member: ReplicaIndex,
+        is_requested: bool,
+    },
+    Cancel {
+        learner: ReplicaIndex,
+    },
+    /// The shard was restored from disks that predate `learner`, which the cluster map knows already.
+    Readmit {
+        learner: ReplicaIndex,
+        replaces: ReplicaIndex,
+    },
 }
 
 /// What a machine can still take.
@@ -71,6 +81,7 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
         Duration::from_millis(follower.map_or(0, |follower| follower.silence_ms))
     };
     let is_leaving = |index| state.is_leaving(ReplicaId { shard, index });
+    let is_unmapped = |index| state.topology.is_removed(ReplicaId { shard, index });
     let (membership, delay) = (&log.membership, state.settings.rebuild_delay());
     if let Some((&learner, &replaced)) = membership.learners.first_key_value() {
         // The agent that added a learner may have failed before it could publish its address.
@@ -98,6 +109,7 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
             })
         };
         let is_obsolete = is_leaving(learner)
+            || is_unmapped(learner)
             || if get_silence(learner) >= timeout {
                 !is_placed
                     || replaced.is_none_or(|member| has_returned(member) || has_alternative(member))
@@ -105,6 +117,14 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
                 is_first_attempt && replaced.is_some_and(has_returned)
             };
         return is_obsolete.then_some(RebuildStep::Cancel { learner });
+    }
+    // A removal in the map is final, so the log must repeat the changes that it has lost.
+    if let Some(learner) = membership.next_index()
+        && state.topology.list_changes(shard).iter().any(|(id, _)| id.index >= learner)
+    {
+        let members = membership.iter_members();
+        let replaces = members.max_by_key(|&member| (is_unmapped(member), get_silence(member)))?;
+        return Some(RebuildStep::Readmit { learner, replaces });
     }
     // The most silent member is first, because replacing it restores a copy.
     let members = membership.iter_members();
@@ -247,6 +267,26 @@ mod tests {
         assert_eq!(plan_for_silences(&state, &[0, 0, 0]), cancel);
         state.machines[2].status = MachineStatus::Draining;
         assert_eq!(plan_for_silences(&state, &[0, 0, 0]), None);
+    }
+
+    /// LOSS-18: the map has replaced member 0 by member 4, after a cancelled member 3.
+    #[test]
+    fn restored_log_repeats_the_changes_that_the_map_has() {
+        let mut state = create_state("abcd");
+        for index in [3, 4] {
+            state.topology.map.set_address(get_replica(index), state.machines[3].agent.address);
+        }
+        [0, 3].into_iter().for_each(|index| state.topology.map.remove_member(get_replica(index)));
+        let [replaces, cancelled, successor] = [0, 3, 4].map(ReplicaIndex);
+        let mut log = LogStatus { membership: Membership::new(3), ..Default::default() };
+        let readmit = |learner| Some(RebuildStep::Readmit { learner, replaces });
+        assert_eq!(plan_step(&state, SHARD, &log), readmit(cancelled));
+        log.membership.learners.insert(cancelled, Some(replaces));
+        log.membership.index_count = 4;
+        let cancel = Some(RebuildStep::Cancel { learner: cancelled });
+        assert_eq!(plan_step(&state, SHARD, &log), cancel);
+        log.membership.learners.clear();
+        assert_eq!(plan_step(&state, SHARD, &log), readmit(successor));
     }
 
     #[test]

@@ -86,6 +86,7 @@ impl ConsensusAudit {
         let is_saved = match change {
             MembershipChange::AddLearner { member, .. } => status.membership.contains(member),
             MembershipChange::Remove(member) => !status.membership.contains(member),
+            MembershipChange::Exclude(member) => !status.membership.voters.contains(&member),
         };
         (matches!(reply, AdminReply::Done) && status.role == Role::Leader && !is_saved)
             .then(|| format!("confirms {change:?} before that change is saved"))

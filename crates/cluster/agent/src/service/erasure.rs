@@ -1,0 +1,137 @@
+//! Erases and deletes disks that hold data. Only the shard itself can permit that.
+//!
+//! The health check of a command is outdated when its request arrives. The cluster map does not
+//! suffice either: it keeps a removal that a restore from older disks has undone.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use flushline_protocol::{
+    AdminReply, AdminRequest, Membership, MembershipChange, ReplicaId, ReplicaIndex, Role, ShardId,
+};
+use flushline_transport::{BlockingConnection, read_running_clock};
+
+use super::{Machine, MachineContext, ManagedServer, fetch_status, run_in_parallel};
+use crate::{RestartMode, ServerState};
+
+/// Limits the wait for a shard in which another member is being rebuilt.
+const FIRST_EXCLUSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Limits the time for which a server stays stopped without the permission to erase its disk.
+const SECOND_EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+struct ServingLeader {
+    replica: ReplicaId,
+    membership: Membership,
+    /// The members that answered as its followers.
+    followers: BTreeSet<ReplicaIndex>,
+    connection: BlockingConnection,
+}
+
+impl MachineContext {
+    fn find_serving_leader(&self, shard: ShardId) -> anyhow::Result<Option<ServingLeader>> {
+        let topology = &self.get_state().topology;
+        let answers = run_in_parallel(topology.list_members(shard), |replica| {
+            let address = topology.get_address(replica).expect("a member has an address");
+            let connector = self.connector.read().with_destination(topology, replica);
+            let mut connection = BlockingConnection::new(address, &connector)?;
+            let status = fetch_status(&mut connection).filter(|status| !status.is_frozen);
+            Ok(status.map(|status| (status, replica, connection)))
+        })?;
+        let (leaders, others): (Vec<_>, Vec<_>) =
+            answers.into_iter().flatten().partition(|(status, ..)| status.is_serving);
+        let followers = others.iter().filter(|(status, ..)| status.log.role == Role::Follower);
+        let newest = leaders.into_iter().max_by_key(|(status, ..)| status.log.term);
+        Ok(newest.map(|(status, replica, connection)| ServingLeader {
+            replica,
+            membership: status.log.membership,
+            followers: followers.map(|(_, replica, _)| replica.index).collect(),
+            connection,
+        }))
+    }
+}
+
+impl ManagedServer {
+    /// Restarts the server on a blank disk, if its shard permits that.
+    ///
+    /// The permission is an exclusion that is proposed after the process has ended. Its commit proves
+    /// that a quorum of other members has every saved entry. The shard excludes no other member on
+    /// request until it has included this one again, and for that this one must acknowledge the
+    /// exclusion. So the permission is valid, however late it is used, until a process starts here.
+    pub(super) fn replace_disk(&self) -> anyhow::Result<()> {
+        let describe_refusal = || format!("{} keeps its disk", self.replica);
+        // This exclusion permits nothing. It keeps concurrent requests from stopping a quorum.
+        self.request_exclusion(FIRST_EXCLUSION_TIMEOUT).with_context(describe_refusal)?;
+        let epoch = {
+            let mut slot = self.slot.lock();
+            slot.kill_process()?;
+            slot.epoch
+        };
+        let permission = self.request_exclusion(SECOND_EXCLUSION_TIMEOUT);
+        let mut slot = self.slot.lock();
+        ensure!(slot.epoch == epoch, "{}: another request has restarted it", describe_refusal());
+        let mode = if permission.is_ok() { RestartMode::EraseDisk } else { RestartMode::KeepDisk };
+        self.start_process(&mut slot, mode).inspect_err(|_| slot.set_state(ServerState::Exited))?;
+        permission.with_context(describe_refusal)
+    }
+
+    /// Returns once the shard has committed an exclusion that it proposed during this call.
+    fn request_exclusion(&self, timeout: Duration) -> anyhow::Result<()> {
+        let deadline = read_running_clock() + timeout;
+        let attempt_exclusion = || {
+            let leader = self.context.find_serving_leader(self.replica.shard)?;
+            let mut leader = leader.context("its shard has no serving leader")?;
+            let index = self.replica.index;
+            // The leader notices a failure later, and an exclusion beside one stops the shard.
+            let mut absent = leader.membership.voters.difference(&leader.followers);
+            if let Some(voter) = absent.find(|voter| ![index, leader.replica.index].contains(voter))
+            {
+                bail!("replica {voter} does not follow the leader");
+            }
+            if leader.replica == self.replica {
+                let successor = leader.membership.voters.iter().find(|&&voter| voter != index);
+                let to = *successor.context("it is the only voter of its shard")?;
+                let request = AdminRequest::TransferLeadership { to };
+                leader.connection.call::<AdminReply>(&request, timeout)?;
+                bail!("it leads its shard");
+            }
+            let request = AdminRequest::ChangeMembership(MembershipChange::Exclude(index));
+            match leader.connection.call(&request, timeout)? {
+                AdminReply::Done => Ok(()),
+                AdminReply::Refused(reason) => bail!("{reason}"),
+                reply => bail!("{} answered {reply:?}", leader.replica),
+            }
+        };
+        loop {
+            match attempt_exclusion() {
+                Err(_) if read_running_clock() < deadline => std::thread::sleep(RETRY_INTERVAL),
+                result => return result,
+            }
+        }
+    }
+}
+
+impl Machine {
+    /// Deletes the disks of this machine's removed members, as far as the serving leaders of their
+    /// shards confirm the removals. Returns whether a disk awaits that confirmation.
+    pub(super) fn delete_removed_disks(&self) -> anyhow::Result<bool> {
+        let state = self.context.get_state();
+        let placed = state.machines[self.context.machine_index].replicas.iter().copied();
+        let removed = placed
+            .filter(|&replica| state.topology.is_removed(replica))
+            .filter(|&replica| self.context.is_disk_deletable(replica));
+        let confirmations = run_in_parallel(removed, |replica| {
+            let leader = self.context.find_serving_leader(replica.shard)?;
+            let is_confirmed =
+                leader.is_some_and(|leader| leader.membership.is_removed(replica.index));
+            if is_confirmed {
+                let _guard = self.change_lock.lock();
+                self.close_unplaced_servers()?;
+                self.delete_removed_disk(replica)?;
+            }
+            Ok(is_confirmed)
+        })?;
+        Ok(confirmations.contains(&false))
+    }
+}
