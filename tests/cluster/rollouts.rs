@@ -171,3 +171,41 @@ fn disk_size_that_a_machine_refuses_is_not_stored() {
     cluster.run("cluster replace-replica --shard 0 --replica 1");
     cluster.run("cluster grow-disks --capacity-gib 2");
 }
+
+/// SECURITY-1 and SECURITY-3
+#[test]
+fn only_one_of_two_directories_rotates_at_a_time() {
+    let agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1");
+    let names = ["topology.toml", "deployment.toml", "client.token", "peer.token", "admin.token"];
+    let other = cluster.copy_files(&[&names[..], &["tls.crt", "tls.key"]].concat());
+    let run_in_other = |arguments: &str, expected_code| {
+        run_command(build_command(arguments).arg("--cluster").arg(other.path()), expected_code)
+    };
+    cluster.run("cluster rotate-secrets");
+    for arguments in ["cluster rotate-secrets", "cluster rotate-secrets --finish"] {
+        assert!(run_in_other(arguments, 2).contains("another directory"));
+    }
+    assert!(!other.path().join("rotation.toml").exists());
+    cluster.run("cluster rotate-secrets --finish");
+    run_in_other("fs ls /", 1);
+    cluster.run("fs ls /");
+}
+
+/// CRASH-6
+#[test]
+fn agent_waits_for_a_command_that_probes_its_directory() {
+    let mut agents = TestAgents::start(1);
+    agents.kill_agent(0);
+    let directory = fs::File::open(agents.agent_path(0)).unwrap();
+    directory.lock_shared().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // The probe is slow, so that the agent meets it.
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            directory.unlock().unwrap();
+        });
+        agents.restart_agent(0);
+    });
+    agents.start_cluster("--shards 1 --replicas 1").run("fs mkdir /a");
+}

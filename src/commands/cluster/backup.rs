@@ -79,7 +79,7 @@ impl RestoreArguments {
         let report_progress = |verb, bytes| {
             printer.print_progress(format_args!("{verb} {} of {total}", format_mib(bytes)))
         };
-        backup.verify_files(|bytes| report_progress("verified", bytes))?;
+        let first_inode_number = backup.verify_files(|bytes| report_progress("verified", bytes))?;
 
         let cluster = ClusterConfig {
             shards: manifest.shards.len() as u16,
@@ -88,7 +88,8 @@ impl RestoreArguments {
         let store = StoreConfig::new(manifest.capacity_bytes, 4096);
         let capacities =
             manifest.shards.iter().map(|&shard| compute_restore_capacity(shard, store));
-        let config = self.options.build_config(cluster, capacities.max(), false);
+        let mut config = self.options.build_config(cluster, capacities.max(), false);
+        config.first_inode_number = Some(first_inode_number);
         let deployment = Deployment::create(directory, config, inventory.as_ref())?;
         backup.restore_cluster(&deployment, |bytes| report_progress("restored", bytes))?;
         let summary = self.options.wait_until_serving(deployment, timeout)?;

@@ -83,11 +83,11 @@ impl Command {
                 format!("{} is active", agent.address)
             }
             Self::DrainMachine(MachineArgument { agent }) => {
-                operator.drain_machine(agent.address)?;
+                operator.drain_machine(&agent)?;
                 format!("{} is drained", agent.address)
             }
             Self::RemoveMachine(MachineArgument { agent }) => {
-                operator.remove_machine(agent.address)?;
+                operator.remove_machine(&agent)?;
                 format!("{} is removed", agent.address)
             }
             Self::ChangeAddress { machine: MachineArgument { agent }, target } => {
@@ -98,7 +98,10 @@ impl Command {
             Self::AddShards { count } => {
                 let shard_count =
                     operator.deployment.get_state().topology.open_shard_count() + count;
-                operator.deployment.grow_cluster(shard_count, operator.timeout)?;
+                anyhow::ensure!(
+                    operator.deployment.grow_cluster(shard_count, operator.timeout)?,
+                    "another command has opened new shards meanwhile, so this one added none"
+                );
                 format!("the cluster has {shard_count} shards")
             }
             Self::Configure(options) => {

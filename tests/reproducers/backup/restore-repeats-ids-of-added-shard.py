@@ -1,5 +1,4 @@
 # Bug: WRONG-21
-# Expected failure: ^[1-9]\d* of 100 ids are repeated
 # Seconds: 5
 # Cores: 1
 """A shard is added after a backup. The backup is restored, and the restored cluster is grown to the same size.

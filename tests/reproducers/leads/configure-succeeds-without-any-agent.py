@@ -1,5 +1,4 @@
 # Bug: WRONG-27
-# Expected failure: a rebuild began within 15 s: True
 # Seconds: 10
 # Cores: 1
 """`cluster configure` exits with 0 only if the cluster has the setting.

@@ -1,5 +1,4 @@
 # Bug: SECURITY-3
-# Expected failure: accepts_old=True, accepts_new=False
 # Seconds: 5
 # Cores: 1
 """`rotate-secrets --finish` from a directory that still has the old secrets revokes the new ones and keeps the old

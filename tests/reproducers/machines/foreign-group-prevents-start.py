@@ -1,5 +1,4 @@
 # Bug: OTHER-15
-# Expected failure: Operation not permitted
 # Seconds: 5
 # Cores: 1
 """Without root, no command can replace a file whose group the user is not in.

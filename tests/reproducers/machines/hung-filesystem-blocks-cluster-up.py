@@ -1,5 +1,4 @@
 # Bug: HANG-31
-# Expected failure: --timeout 5` has not returned
 # Seconds: 60
 # Cores: 0.5
 """One machine whose filesystem hangs (fsfreeze) blocks `cluster up` without limit, and ending the command stops the

@@ -1,5 +1,4 @@
 # Bug: HANG-19
-# Expected failure: the last 1 shards are not open yet
 # Race: the kill must come before the new shard's first election
 # Seconds: 55
 # Cores: 0.5

@@ -1,5 +1,4 @@
 # Bug: WRONG-20
-# Expected failure: ^observed .*78\.1:7400"\} 0\.0
 # Seconds: 10
 # Cores: 1
 """With fresh copies of the four documented monitor files, the machines come from the creation-time `deployment.toml`.

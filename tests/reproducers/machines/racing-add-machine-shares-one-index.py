@@ -1,5 +1,4 @@
 # Bug: WRONG-19
-# Expected failure: a machine whose addition succeeded is not listed
 # Race: the commands must overlap
 # Seconds: 10
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: WRONG-19
-# Expected failure: ^1 shards were added
 # Race: the commands must overlap
 # Seconds: 5
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: HANG-15
-# Expected failure: ^\d{2,} moves after
 # Seconds: 50
 # Cores: 1
 """`cluster rebalance` moves replicas between the old machines without end if the new machine has no space.

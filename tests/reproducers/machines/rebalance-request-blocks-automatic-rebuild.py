@@ -1,5 +1,4 @@
 # Bug: HANG-16
-# Expected failure: the rebuild is complete: False
 # Seconds: 125
 # Cores: 0.5
 """After a `rebalance` toward a machine whose servers cannot be reached, every rebuild of that member selects that

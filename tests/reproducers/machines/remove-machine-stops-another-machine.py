@@ -1,5 +1,4 @@
 # Bug: HANG-18
-# Expected failure: mds1 runs 0 servers
 # Seconds: 35
 # Cores: 0.5
 """`remove-machine` of a lost machine ends the servers of the healthy machine that now has its IP address.

@@ -1,5 +1,4 @@
 # Bug: SECURITY-2
-# Expected failure: is_finished=False, old client token accepted=True
 # Seconds: 5
 # Cores: 1
 """A rotation skips an agent with `roles = ["load"]` that shares the cluster's secrets, and can then never finish.

@@ -1,5 +1,4 @@
 # Bug: SECURITY-1
-# Expected failure: generation 1 is accepted again: True
 # Seconds: 5
 # Cores: 1
 """`rotate-secrets` makes revoked secrets valid again and replaces none, if another directory finished the last

@@ -1,5 +1,4 @@
 # Bug: OTHER-16
-# Expected failure: placement.*No space left
 # Seconds: 10
 # Cores: 1
 """The tenth `cluster up` of a cluster on one machine fails on a full filesystem. With --control it is the ninth."""

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 pub struct DeploymentConfig {
     /// `None` in a directory of release 0.1.0.
     pub cluster_id: Option<ClusterId>,
+    /// Of each added shard, if the cluster was restored. The original may have had that shard too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_inode_number: Option<u64>,
     /// The size at creation. The cluster map has the current one.
     pub cluster: ClusterConfig,
     pub store: StoreConfig,
@@ -24,6 +27,6 @@ impl DeploymentConfig {
 
     pub fn new(cluster: ClusterConfig, store: StoreConfig) -> Self {
         let cluster_id = Some(ClusterId(RandomState::new().hash_one(())));
-        Self { cluster_id, cluster, store, extension: Default::default() }
+        Self { cluster_id, first_inode_number: None, cluster, store, extension: Default::default() }
     }
 }

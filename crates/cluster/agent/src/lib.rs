@@ -23,7 +23,7 @@ pub use flushline_control::{
 };
 pub use inventory::{Inventory, resolve_agent};
 pub use message::{
-    AgentError, AgentRequest, AgentStatus, Request, RestartMode, ServerObservation,
+    AgentError, AgentRequest, AgentStatus, Request, RestartMode, SecretsRole, ServerObservation,
     ServerProcessStatus, ServerState,
 };
 pub use process::{ProcessStatistics, announce_ready, build_command, exit_with_parent};

@@ -32,10 +32,12 @@ impl DeploymentId {
     pub fn call_agent<R: Request>(
         self,
         connection: &mut BlockingConnection,
+        machine_index: Option<usize>,
         request: R,
     ) -> anyhow::Result<R::Reply> {
         let deadline = read_running_clock() + BRIEF_TIMEOUT;
-        let call = AgentCall { call_id: 0, deployment: self, request: request.into() };
+        let call =
+            AgentCall { call_id: 0, deployment: self, machine_index, request: request.into() };
         connection.send_request(&call);
         loop {
             let message = connection.receive_reply(deadline - read_running_clock())?;
@@ -50,6 +52,8 @@ impl DeploymentId {
 pub(crate) struct AgentCall {
     pub call_id: u64,
     pub deployment: DeploymentId,
+    /// Another machine of the deployment refuses the call. It may have this one's former address.
+    pub machine_index: Option<usize>,
     pub request: AgentRequest,
 }
 
@@ -63,6 +67,10 @@ pub enum AgentRequest {
 }
 
 impl AgentRequest {
+    pub(crate) fn is_opening(&self) -> bool {
+        matches!(self, Self::Control(ControlRequest::Open(_) | ControlRequest::CheckOpen(_)))
+    }
+
     /// Whether the monitor token suffices. Every other request needs the admin token.
     pub(crate) fn is_read_only(&self) -> bool {
         matches!(
@@ -130,9 +138,11 @@ define_requests! {
         -> Option<ClusterState>;
     /// Returns `None` if the agent's state has `known_digest`.
     GetState { known_digest: StateDigest } -> Option<ClusterState>;
-    /// Takes effect in the agent at once, and in each server when it next starts.
+    /// Takes effect in the agent at once, and in each server when it next starts. Refused unless the
+    /// agent has this rotation, or only its old secrets.
     StoreRotation { rotation: Box<Rotation> } -> ();
-    /// Also closes the agent's other connections, which may have presented an old token.
+    /// Also closes the agent's other connections, which may have presented an old token. Refused
+    /// unless the agent uses `secrets` as its new or only ones.
     FinishRotation { secrets: Secrets } -> ();
     /// Replaces the agent's process and its servers by those of the installed executable.
     /// Returns the path of that executable if the agent runs it already.
@@ -147,6 +157,9 @@ define_requests! {
     SetPollInterval { shard: ShardId, interval: Duration } -> ();
     /// Returns the agent's index in `state`, or `None` if it neither runs the cluster nor has its disks.
     IdentifyMachine { state: ClusterState } -> Option<usize>;
+    ClassifySecrets { secrets: Secrets } -> SecretsRole;
+    /// Fails if the agent would refuse an [`Open`] with these arguments. Changes nothing.
+    CheckOpen { machine_index: usize, state: ClusterState } -> ();
 }
 
 define_requests! {
@@ -185,6 +198,23 @@ define_requests! {
     ApplyState { state: ClusterState } -> ();
     /// Fails unless the machine can create a disk file of this size.
     CheckDiskSize { capacity_bytes: u64 } -> ();
+    /// Merges `changed`, unless the agent knows an operator's change that `base` lacks. In that case
+    /// it returns its state.
+    CommitChange { base: Box<ClusterState>, changed: Box<ClusterState> } -> Option<ClusterState>;
+}
+
+/// What a set of secrets is to an agent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SecretsRole {
+    /// The agent has no rotation, and accepts only these.
+    Sole,
+    /// Its rotation replaces them.
+    Old,
+    /// Its rotation introduces them, but it does not open connections with them yet.
+    Accepted,
+    /// Its rotation introduces them, and it opens connections with them.
+    Active,
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -324,6 +354,7 @@ mod tests {
             Reply<MeasureCapacity>,
             Reply<ReserveReplica>,
             Reply<GetStatus>,
+            Reply<ClassifySecrets>,
         )>(include_str!("../tests/golden/replies.txt"));
     }
 
@@ -334,7 +365,8 @@ mod tests {
         let request =
             MergeState { state: ClusterState { topology: Default::default(), machines, settings } }
                 .into();
-        let call = AgentCall { call_id: 1, deployment: DeploymentId(2), request };
+        let call =
+            AgentCall { call_id: 1, deployment: DeploymentId(2), machine_index: Some(3), request };
         fuzz_decoder(&codec::encode(&call), |data| codec::decode::<AgentCall>(&data).is_ok());
         let status =
             ServerObservation::Status { replica: ReplicaId::default(), status: Box::default() };

@@ -8,10 +8,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_agent::{AgentEntry, AgentError, ClusterState, MachineStatus, RebuildBlocker};
+use flushline_agent::{
+    AgentEntry, AgentError, ClusterState, MachineRecord, MachineStatus, RebuildBlocker, RestartMode,
+};
+use flushline_protocol::{LogPosition, ReplicaId, ReplicaStatus, Role};
 use flushline_transport::read_running_clock;
 
 use crate::Operator;
+use crate::status::fetch_statuses;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -20,7 +24,7 @@ impl Operator<'_> {
     pub fn add_machine(&self, entry: AgentEntry) -> Result<(), AgentError> {
         let state = self.get_inventory_state()?;
         let Ok(machine) = state.find_machine(entry.address) else {
-            if self.deployment.directory().load_rotation()?.is_some() {
+            if self.deployment.is_rotating()? {
                 let message =
                     "a rotation is under way; run `cluster rotate-secrets --finish` first";
                 return Err(AgentError::InvalidRequest(message.into()));
@@ -45,10 +49,69 @@ impl Operator<'_> {
     }
 
     /// Returns once every replica of the machine has been rebuilt elsewhere.
-    pub fn drain_machine(&self, address: SocketAddr) -> Result<(), AgentError> {
-        let machine = self.get_inventory_state()?.find_machine(address)?;
+    pub fn drain_machine(&self, agent: &AgentEntry) -> Result<(), AgentError> {
+        self.move_replicas_from(self.select_machine(agent)?)
+    }
+
+    fn move_replicas_from(&self, machine: usize) -> Result<(), AgentError> {
         self.set_machine_status(machine, MachineStatus::Draining)?;
-        self.wait_for_moves(|state| state.list_hosted_replicas(machine).count())
+        self.wait_for_moves(|state| {
+            self.start_unused_shards(state, machine)?;
+            Ok(state.list_hosted_replicas(machine).count())
+        })
+    }
+
+    /// A new shard waits for all its members, so it could never replace one on the lost `machine`.
+    /// While a quorum of them have never flushed an entry, a forced start loses nothing.
+    fn start_unused_shards(&self, state: &ClusterState, machine: usize) -> Result<(), AgentError> {
+        let is_unopened =
+            |replica: &ReplicaId| replica.shard.0 >= state.topology.open_shard_count();
+        for leaving in state.list_hosted_replicas(machine).filter(is_unopened) {
+            let statuses = fetch_statuses(self.deployment, self.list_replicas(leaving.shard))?;
+            let is_unused = |status: &ReplicaStatus| {
+                status.log.flushed_position == LogPosition::default()
+                    && !matches!(status.log.role, Role::Recovering | Role::Foreign)
+            };
+            if statuses.contains_key(&leaving)
+                || statuses.len() <= usize::from(state.topology.replica_count()) / 2
+                || !statuses.values().all(is_unused)
+            {
+                continue;
+            }
+            let waiting = statuses.iter().filter(|(_, status)| status.log.role == Role::Restarting);
+            for (&replica, _) in waiting {
+                self.deployment.restart_server(replica, RestartMode::OverrideRestartRule)?;
+            }
+            self.wait_for_leader(leaving.shard)?;
+        }
+        Ok(())
+    }
+
+    /// A machine may have taken over the address of a lost one. Its host name then names the former,
+    /// and the bare address the latter.
+    fn select_machine(&self, agent: &AgentEntry) -> Result<usize, AgentError> {
+        let state = self.get_inventory_state()?;
+        let mut machines = Vec::from_iter(0..state.machines.len());
+        machines.retain(|&index| {
+            let machine = &state.machines[index];
+            machine.agent.address == agent.address && machine.status != MachineStatus::Removed
+        });
+        if machines.len() < 2 {
+            return Ok(state.find_machine(agent.address)?);
+        }
+        if agent.host_name.is_some() {
+            machines.retain(|&index| state.machines[index].agent.host_name == agent.host_name);
+        } else {
+            let holder = self.deployment.identify_agent(agent.address)?;
+            machines.retain(|&index| Some(index) != holder);
+        }
+        match machines[..] {
+            [machine] => Ok(machine),
+            _ => Err(AgentError::InvalidRequest(format!(
+                "several machines have the address {}; name one by its host name",
+                agent.address
+            ))),
+        }
     }
 
     /// Moves replicas until none could go to a machine that has at least two fewer. Returns the
@@ -59,12 +122,12 @@ impl Operator<'_> {
         let mut move_count = 0;
         loop {
             self.wait_for_moves(|state| {
-                state.topology.list_replicas().filter(|&(id, _)| state.is_leaving(id)).count()
+                Ok(state.topology.list_replicas().filter(|&(id, _)| state.is_leaving(id)).count())
             })?;
             let mut statuses = self.deployment.get_each_status();
             statuses.retain(|_, status| status.is_ok());
             let reachable = statuses.into_keys().collect();
-            match self.deployment.change_state(|state| Ok(request_moves(state, &reachable)))? {
+            match self.deployment.commit_change(|state| Ok(request_moves(state, &reachable)))? {
                 0 => return Ok(move_count),
                 count => move_count += count,
             }
@@ -74,11 +137,11 @@ impl Operator<'_> {
     /// The timeout starts again whenever the number of remaining replicas falls.
     fn wait_for_moves(
         &self,
-        count_remaining: impl Fn(&ClusterState) -> usize,
+        count_remaining: impl Fn(&ClusterState) -> Result<usize, AgentError>,
     ) -> Result<(), AgentError> {
         let (mut min_count, mut progress_time) = (usize::MAX, read_running_clock());
         loop {
-            match count_remaining(&*self.deployment.refresh_state_and_reconnect()?) {
+            match count_remaining(&*self.deployment.refresh_state_and_reconnect()?)? {
                 0 => return Ok(()),
                 count if count < min_count => {
                     (min_count, progress_time) = (count, read_running_clock())
@@ -97,14 +160,14 @@ impl Operator<'_> {
     }
 
     /// Drains the machine first. It need not be reachable, and may be removed already.
-    pub fn remove_machine(&self, address: SocketAddr) -> Result<(), AgentError> {
-        let state = self.get_inventory_state()?;
+    pub fn remove_machine(&self, agent: &AgentEntry) -> Result<(), AgentError> {
+        let (state, address) = (self.get_inventory_state()?, agent.address);
         let is_known = state.machines.iter().any(|machine| machine.agent.address == address);
         if is_known && state.find_machine(address).is_err() {
             return self.deployment.publish_state();
         }
-        self.drain_machine(address)?;
-        let machine = self.deployment.get_state().find_machine(address)?;
+        let machine = self.select_machine(agent)?;
+        self.move_replicas_from(machine)?;
         // The machine may be the only one that knows of its last removal.
         self.deployment.publish_state()?;
         self.deployment.close_agent(machine);
@@ -156,7 +219,19 @@ impl Operator<'_> {
     }
 
     fn set_machine_status(&self, machine: usize, status: MachineStatus) -> Result<(), AgentError> {
-        self.deployment.change_state(|state| {
+        self.deployment.commit_change(|state| {
+            let MachineRecord { status: previous, ref agent, .. } = state.machines[machine];
+            let is_overtaken = match status {
+                MachineStatus::Removed => {
+                    previous == MachineStatus::Active
+                        || state.list_hosted_replicas(machine).next().is_some()
+                }
+                _ => previous == MachineStatus::Removed,
+            };
+            if is_overtaken {
+                let message = format!("another command has changed {} meanwhile", agent.address);
+                return Err(AgentError::Failed(message));
+            }
             state.machines[machine].status = status;
             state.machines[machine].version += 1;
             if status == MachineStatus::Draining {

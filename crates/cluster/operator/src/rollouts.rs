@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use flushline_agent::{AgentError, ClusterSettings};
+use flushline_agent::{AgentError, ClusterSettings, SecretsRole};
 use flushline_transport::{Rotation, Secrets, TlsIdentity};
 
 use crate::Operator;
@@ -16,9 +16,9 @@ const PENDING_RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 impl Operator<'_> {
     pub fn change_settings(
         &self,
-        change: impl FnOnce(&mut ClusterSettings),
+        change: impl Fn(&mut ClusterSettings),
     ) -> Result<ClusterSettings, AgentError> {
-        self.deployment.change_state(|state| {
+        self.deployment.commit_change(|state| {
             let previous = state.settings;
             change(&mut state.settings);
             state.settings.version += u32::from(state.settings != previous);
@@ -84,33 +84,53 @@ impl Operator<'_> {
 
     /// Makes the cluster use new secrets, while it still accepts the old ones.
     pub fn start_rotation(&self) -> Result<(), AgentError> {
-        self.deployment.get_status()?;
         let directory = self.deployment.directory();
-        let mut rotation = match directory.load_rotation()? {
-            Some(rotation) => rotation,
-            None => {
-                let old = directory.load_secrets()?;
-                let tls = old.tls.as_ref().map(|_| TlsIdentity::generate()).transpose();
-                let new = Secrets::generate(tls.map_err(AgentError::from_failure)?);
-                Rotation { uses_new: false, old, new }
-            }
-        };
+        let mut rotation = self.select_rotation()?;
         if !rotation.uses_new {
-            self.apply_rotation(&rotation)?;
+            if let Err(error) = self.apply_rotation(&rotation) {
+                // The file of a rotation that has lost a race would override the winner's secrets.
+                let is_unknown =
+                    |roles: Vec<_>| roles.iter().all(|&role| role == SecretsRole::Unknown);
+                if matches!(error, AgentError::InvalidRequest(_))
+                    && self.deployment.classify_secrets(&rotation.new).is_ok_and(is_unknown)
+                {
+                    directory.store_secrets(&rotation.old)?;
+                }
+                return Err(error);
+            }
             rotation.uses_new = true;
         }
         self.apply_rotation(&rotation)
+    }
+
+    /// Returns the rotation of this directory unless the agents have finished it, or else a new one.
+    fn select_rotation(&self) -> Result<Rotation, AgentError> {
+        let directory = self.deployment.directory();
+        let old = directory.load_secrets()?;
+        let roles = self.deployment.classify_secrets(&old)?;
+        let is_sole = roles.iter().all(|&role| role == SecretsRole::Sole);
+        match directory.load_rotation()? {
+            Some(rotation) if !rotation.uses_new => return Ok(rotation),
+            Some(rotation) if !roles.contains(&SecretsRole::Sole) => return Ok(rotation),
+            _ if is_sole => {}
+            _ => return Err(explain_roles(&roles)),
+        }
+        let tls = old.tls.as_ref().map(|_| TlsIdentity::generate()).transpose();
+        let new = Secrets::generate(tls.map_err(AgentError::from_failure)?);
+        Ok(Rotation { uses_new: false, old, new })
     }
 
     /// Revokes the old secrets. The restarts close every connection that presented one.
     pub fn finish_rotation(&self) -> Result<(), AgentError> {
         let directory = self.deployment.directory();
         if directory.load_rotation()?.is_some_and(|rotation| !rotation.uses_new) {
-            let message = "the rotation was interrupted; run `cluster rotate-secrets` again first";
-            return Err(AgentError::InvalidRequest(message.into()));
+            return Err(explain_roles(&[SecretsRole::Accepted]));
         }
-        self.deployment.get_status()?;
         let secrets = directory.load_secrets()?;
+        let roles = self.deployment.classify_secrets(&secrets)?;
+        if !roles.iter().all(|role| matches!(role, SecretsRole::Sole | SecretsRole::Active)) {
+            return Err(explain_roles(&roles));
+        }
         self.deployment.distribute_final_secrets(&secrets)?;
         self.restart_servers()?;
         Ok(directory.store_secrets(&secrets)?)
@@ -121,4 +141,16 @@ impl Operator<'_> {
         self.deployment.distribute_rotation(rotation)?;
         self.restart_servers()
     }
+}
+
+/// `roles` says what the secrets of this directory are to each agent.
+fn explain_roles(roles: &[SecretsRole]) -> AgentError {
+    let message = if roles.contains(&SecretsRole::Old) || roles.contains(&SecretsRole::Unknown) {
+        "another directory has started a rotation; continue it there, or copy its new secrets here"
+    } else if roles.contains(&SecretsRole::Accepted) {
+        "the rotation was interrupted; run `cluster rotate-secrets` again first, where it was started"
+    } else {
+        "a rotation is under way; run `cluster rotate-secrets --finish` first"
+    };
+    AgentError::InvalidRequest(message.into())
 }

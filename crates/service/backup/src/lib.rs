@@ -12,7 +12,7 @@ mod shard_file;
 pub use coordinator::{AttemptError, Coordinator, Output};
 pub use manifest::{FORMAT_VERSION, Manifest, ManifestError, ShardSummary};
 pub use restore::{
-    RestoreError, SKIPPED_INODE_NUMBERS, compute_restore_capacity, restore_shard,
-    skip_inode_numbers,
+    RestoreError, SKIPPED_INODE_NUMBERS, compute_first_inode_number, compute_restore_capacity,
+    restore_shard, skip_inode_numbers,
 };
 pub use shard_file::{ShardFileError, ShardFileWriter, verify_shard_file};

@@ -58,6 +58,26 @@ pub fn compute_restore_capacity(summary: ShardSummary, config: StoreConfig) -> u
     config.capacity_bytes.max(required_bytes >> 20 << 20)
 }
 
+/// Verifies `input`, and returns the first inode number that its restored shard grants.
+pub fn compute_first_inode_number(
+    input: impl Read,
+    summary: ShardSummary,
+) -> Result<u64, RestoreError> {
+    let mut reader = ShardFileReader::open(input, summary)?;
+    let (counter_key, mut next_number) = (Key::new(Table::NextNumber).to_vec(), None);
+    // The first frame has the effects of the transactions in doubt.
+    reader.read_frame()?;
+    while let Some(frame) = reader.read_frame()? {
+        RecordPage(frame.into()).visit_records(|key, value| {
+            if key == counter_key {
+                next_number = Some(decode_counter(Some(value))?);
+            }
+            Ok::<_, RestoreError>(())
+        })?;
+    }
+    Ok(next_number.and_then(skip_inode_numbers).ok_or(MalformedRecord)?)
+}
+
 /// Formats `device` for `cluster` with the content of `input`, which must match `summary`. Equal
 /// arguments give equal disks. After an error, `device` has no superblock.
 pub fn restore_shard(

@@ -168,6 +168,18 @@ impl ClusterState {
         }
     }
 
+    /// Compares the parts that only an operator's commands change.
+    pub fn has_same_operator_changes(&self, other: &Self) -> bool {
+        let is_same = |(own, other): (&MachineRecord, &MachineRecord)| {
+            (own.version, own.status, &own.agent, &own.requested_replicas)
+                == (other.version, other.status, &other.agent, &other.requested_replicas)
+        };
+        self.settings == other.settings
+            && self.topology.open_shard_count() == other.topology.open_shard_count()
+            && self.machines.len() == other.machines.len()
+            && self.machines.iter().zip(&other.machines).all(is_same)
+    }
+
     pub fn compute_digest(&self) -> StateDigest {
         StateDigest(xxhash_rust::xxh3::xxh3_64(&codec::encode(self)))
     }
@@ -207,6 +219,12 @@ impl ClusterState {
             MachineStatus::Active => machine.requested_replicas.contains(&replica),
             MachineStatus::Draining | MachineStatus::Removed => machine.replicas.contains(&replica),
         })
+    }
+
+    /// Whether `replica` must leave its machine, for whichever other one.
+    pub fn is_draining(&self, replica: ReplicaId) -> bool {
+        let host = self.find_host(replica);
+        host.is_some_and(|host| self.machines[host].status != MachineStatus::Active)
     }
 
     /// Returns the machine of `replica`, if that machine is to hold its successor too. A campaign asks

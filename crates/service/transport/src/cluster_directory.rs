@@ -5,7 +5,7 @@
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use flushline_protocol::{ClusterMap, ReplicaId};
@@ -117,8 +117,18 @@ pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), FileError> {
         fs::create_dir_all(directory)?;
         let mut file = NamedTempFile::new_in(directory)?;
         if let Ok(previous) = path.metadata() {
-            fchown(&file, Some(previous.uid()), Some(previous.gid()))?;
-            file.as_file().set_permissions(previous.permissions())?;
+            fchown(&file, Some(previous.uid()), None)?;
+            let mut mode = previous.mode();
+            // Only root may give a file to a group that it is not in.
+            if let Err(error) = fchown(&file, None, Some(previous.gid())) {
+                if overwrite_sector(&path, text.as_bytes()).unwrap_or(false) {
+                    return Ok(());
+                }
+                tracing::warn!(path = %path.display(), %error, "the file loses its group");
+                // The new group gets no more than everybody has.
+                mode &= !0o070 | (mode & 0o007) << 3;
+            }
+            file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
         }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;

@@ -15,7 +15,10 @@ impl Deployment {
         let mut connection =
             BlockingConnection::new(address, &self.connector).map_err(AgentError::from_failure)?;
         let request = IdentifyMachine { state: (*self.get_state()).clone() };
-        self.manifest.id.call_agent(&mut connection, request).map_err(AgentError::from_failure)
+        self.manifest
+            .id
+            .call_agent(&mut connection, None, request)
+            .map_err(AgentError::from_failure)
     }
 
     /// Moves each machine to the current address of its host name, if the agents confirm the move.

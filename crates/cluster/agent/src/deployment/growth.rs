@@ -1,5 +1,6 @@
 //! Executes the steps of a [`Growth`] on the agents.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use flushline_control::{Growth, GrowthStep};
@@ -8,32 +9,62 @@ use flushline_transport::read_running_clock;
 
 use super::Deployment;
 use crate::message::{ApplyState, BRIEF_TIMEOUT, CommitShards, PrepareShards};
-use crate::{AgentError, state_files};
+use crate::{AgentError, ClusterState, state_files};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Deployment {
     /// Returns once the cluster has `shard_count` open shards. It continues an interrupted call.
-    /// `timeout` limits the wait for the leader of each new shard.
-    pub fn grow_cluster(&self, shard_count: u16, timeout: Duration) -> Result<(), AgentError> {
+    /// `timeout` limits the wait for the leader of each new shard. Returns false if another call has
+    /// opened shards since the last refresh of the state, so that these are not all this call's.
+    pub fn grow_cluster(&self, shard_count: u16, timeout: Duration) -> Result<bool, AgentError> {
+        self.continue_growth(self.get_state().topology.open_shard_count()..shard_count, timeout)
+    }
+
+    fn continue_growth(&self, shards: Range<u16>, timeout: Duration) -> Result<bool, AgentError> {
+        let shard_count = shards.end;
         let (mut growth, first_step) =
             Growth::start(&*self.refresh_state()?, shard_count, !self.has_private_agent())?;
-        let mut next_step = Some(first_step);
-        while let Some(step) = next_step {
+        let mut step = first_step;
+        loop {
+            if let GrowthStep::Open { state } = &step {
+                return self.open_shards(state, shards.start);
+            }
             if let Err(error) = self.execute_growth_step(&mut growth, &step, timeout) {
                 // The commit of a killed call can arrive after this one has started.
                 let is_overtaken =
                     matches!(step, GrowthStep::Prepare { .. } | GrowthStep::Commit { .. })
                         && self.refresh_state()?.topology.shard_count() == shard_count;
                 return if is_overtaken {
-                    self.grow_cluster(shard_count, timeout)
+                    self.continue_growth(shards, timeout)
                 } else {
                     Err(error)
                 };
             }
-            next_step = growth.plan_next_step(step, (*self.get_state()).clone());
+            let next_step = growth.plan_next_step(step, (*self.get_state()).clone());
+            step = next_step.expect("the last step opens the shards");
         }
-        Ok(())
+    }
+
+    /// Returns false and opens nothing unless `previous_count` shards are open. So of several calls
+    /// that continue one growth, one reports it.
+    fn open_shards(&self, opened: &ClusterState, previous_count: u16) -> Result<bool, AgentError> {
+        let is_first = self.commit_change(|state| {
+            let is_first = state.topology.open_shard_count() == previous_count;
+            if is_first {
+                state.merge(opened);
+            }
+            Ok(is_first)
+        })?;
+        // The shards are open whatever the results are, and an error would invite a repetition.
+        if let Err(error) = self.distribute_state() {
+            tracing::warn!(%error, "a machine will announce the new shards late");
+        }
+        Ok(is_first)
+    }
+
+    fn distribute_state(&self) -> Result<(), AgentError> {
+        self.call_server_machines(ApplyState { state: (*self.get_state()).clone() })
     }
 
     fn execute_growth_step(
@@ -42,8 +73,6 @@ impl Deployment {
         step: &GrowthStep,
         timeout: Duration,
     ) -> Result<(), AgentError> {
-        let distribute_state =
-            || self.call_server_machines(ApplyState { state: (*self.get_state()).clone() });
         match step {
             GrowthStep::Prepare { hosts } => {
                 let state = self.get_state();
@@ -62,19 +91,13 @@ impl Deployment {
                 state_files::store_state(state, &self.directory)?;
                 self.merge_state(state)?;
             }
-            GrowthStep::Distribute => distribute_state()?,
+            GrowthStep::Distribute => self.distribute_state()?,
             GrowthStep::AwaitLeaders { shards } => {
                 shards
                     .clone()
                     .try_for_each(|shard| self.wait_until_serving(ShardId(shard), timeout))?;
             }
-            GrowthStep::Open { state: opened } => {
-                self.change_state(|state| Ok(state.merge(opened)))?;
-                // The shards are open whatever the results are, and an error would invite a repetition.
-                if let Err(error) = distribute_state() {
-                    tracing::warn!(%error, "a machine will announce the new shards late");
-                }
-            }
+            GrowthStep::Open { .. } => unreachable!("the caller opens the shards"),
         }
         Ok(())
     }

@@ -12,7 +12,8 @@ use super::Deployment;
 use super::links::AgentLinks;
 use super::manifest::Manifest;
 use crate::message::{
-    Close, Detach, ListDisks, Open, PrepareDisks, ReservePorts, StartServers, StopServers,
+    BRIEF_TIMEOUT, CheckOpen, Close, Detach, ListDisks, Open, PrepareDisks, ReservePorts,
+    StartServers, StopServers,
 };
 use crate::process::{ChildProcess, ExitWatch};
 use crate::service::{OPEN_TIMEOUT, lock_directory};
@@ -21,7 +22,13 @@ use crate::{
     MachineStatus, Request, build_command, state_files,
 };
 
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a start waits for a machine after the last other one has completed the step. An agent whose
+/// filesystem hangs still sends heartbeats.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
+/// Each start of a private agent raises the version of its record. From here on that keeps the length
+/// of `placement.toml`, which a full filesystem requires.
+const MIN_PRIVATE_VERSION: u32 = 1_000_000_000;
 
 impl Deployment {
     /// Creates a cluster in `directory`, loads its disks and starts its servers. Without an
@@ -58,7 +65,7 @@ impl Deployment {
                 let message = format!("another agent uses {}", directory.path().display());
                 return Err(AgentError::Failed(message));
             }
-            std::thread::sleep(LOCK_POLL_INTERVAL);
+            std::thread::sleep(POLL_INTERVAL);
         }
         if Self::load_config(directory)?.is_some() {
             let message = format!("{} already holds a cluster", directory.path().display());
@@ -121,29 +128,48 @@ impl Deployment {
         state_files::remove_restore_marker(&self.directory)?;
         state_files::store_state(&state, &self.directory)?;
         self.call_and_record_failures(StartServers { state }, &mut failures)?;
-        for &agent in failures.keys() {
+        let deadline = read_running_clock() + BRIEF_TIMEOUT;
+        for reply in self.start_calls(failures.keys().map(|&agent| (agent, Detach {}))) {
             // The first failure of this agent is the one to report.
-            let _ = self.call_agent(agent, Detach {});
+            let _ = reply.wait_until(deadline);
         }
         self.absent_agents.extend(failures);
         Ok(())
     }
 
-    /// Adds the first error of each agent to `failures`, and fails only once all agents have one.
+    /// Adds the first error of each agent to `failures`, and fails only once all agents have one. An
+    /// agent that exceeds [`STRAGGLER_TIMEOUT`] becomes absent, so that no later step waits for it.
     fn call_and_record_failures<R: Request>(
-        &self,
+        &mut self,
         request: R,
         failures: &mut BTreeMap<usize, AgentError>,
     ) -> Result<Vec<R::Reply>, AgentError> {
-        let (agents, mut replies) = (self.list_agents(), Vec::new());
-        for (&agent, result) in agents.iter().zip(self.call_each(request)) {
-            match result {
-                Ok(reply) => replies.push(reply),
-                Err(error) => _ = failures.entry(agent).or_insert(error),
-            }
+        let (agents, mut replies, mut deadline) = (self.list_agents(), Vec::new(), None);
+        let mut pending =
+            Vec::from_iter(agents.iter().copied().zip(self.broadcast_request(request)));
+        while !pending.is_empty() && deadline.is_none_or(|time| read_running_clock() < time) {
+            let poll_deadline = read_running_clock() + POLL_INTERVAL;
+            pending.retain(|(agent, reply)| {
+                match reply.wait_until(poll_deadline) {
+                    None => return true,
+                    Some(Ok(reply)) => {
+                        replies.push(reply);
+                        deadline = Some(read_running_clock() + STRAGGLER_TIMEOUT);
+                    }
+                    Some(Err(error)) => _ = failures.entry(*agent).or_insert(error),
+                }
+                false
+            });
         }
-        let error = failures.values().next().filter(|_| failures.len() == agents.len());
-        error.cloned().map_or(Ok(replies), Err)
+        for (agent, _) in pending {
+            let address = self.get_state().machines[agent].agent.address;
+            let reason = format!("its start takes {STRAGGLER_TIMEOUT:?} longer than any other");
+            let error =
+                failures.entry(agent).or_insert(AgentError::Unreachable { address, reason });
+            self.absent_agents.insert(agent, error.clone());
+        }
+        let has_failed = agents.iter().all(|agent| failures.contains_key(agent));
+        failures.values().next().filter(|_| has_failed).cloned().map_or(Ok(replies), Err)
     }
 
     /// Opens the ended cluster of `directory` on its agents without starting a server, to reach
@@ -191,13 +217,17 @@ impl Deployment {
     /// Makes the idle agent of `entry` a machine of the running cluster. If the agent cannot join,
     /// the cluster stays unchanged.
     pub fn add_agent(&self, entry: AgentEntry) -> Result<(), AgentError> {
-        let agent = self.change_state(|state| {
-            let agent = state.machines.len();
-            self.merge_state(state)?;
-            state.machines.push(MachineRecord::new(entry));
-            self.merge_state(state)?;
-            self.call_agent(agent, self.build_open_request(agent)?)?;
-            Ok(agent)
+        let agent = self.commit_change(|state| {
+            if let Ok(agent) = state.find_machine(entry.address) {
+                let message = format!("another command has just added {}", entry.address);
+                let is_same = state.machines[agent].agent == entry;
+                return is_same.then_some(agent).ok_or(AgentError::InvalidRequest(message));
+            }
+            let machine_index = state.machines.len();
+            state.machines.push(MachineRecord::new(entry.clone()));
+            self.connect_agent(state, machine_index)?;
+            self.call_agent(machine_index, CheckOpen { machine_index, state: state.clone() })?;
+            Ok(machine_index)
         })?;
         self.start_empty_machine(agent)
     }
@@ -287,7 +317,9 @@ impl Deployment {
             let (process, address) = ChildProcess::spawn(command, &log_path)?;
             manifest.agents[0].address = address.parse()?;
             state.machines[0].agent = manifest.agents[0].clone();
-            state.machines[0].version += 1;
+            let has_space = rustix::fs::statvfs(directory.path())?.f_bavail > 0;
+            let min_version = if has_space { MIN_PRIVATE_VERSION } else { 0 };
+            state.machines[0].version = min_version.max(state.machines[0].version + 1);
             private_agent = Some(process);
         }
         let mut deployment = Self::connect(directory, manifest, state, Identity::Admin)?;

@@ -45,21 +45,25 @@ impl<T: DeserializeOwned> PendingReply<T> {
     }
 
     /// Returns `None` if there is no result when the running clock reaches `deadline`.
-    pub fn wait_until(self, deadline: Timestamp) -> Option<Result<T, AgentError>> {
+    pub fn wait_until(&self, deadline: Timestamp) -> Option<Result<T, AgentError>> {
         let result = loop {
             match self.0.recv_timeout(deadline - read_running_clock()) {
                 Err(mpsc::RecvTimeoutError::Timeout) if read_running_clock() < deadline => {}
-                result => break result.ok()?,
+                Err(mpsc::RecvTimeoutError::Timeout) => return None,
+                result => break result.unwrap_or_else(|_| Err(build_closed_error())),
             }
         };
         Some(result.and_then(|(bytes, _)| codec::decode(&bytes).map_err(AgentError::from_failure)))
     }
 
     pub fn wait_with_arrival_time(self) -> Result<(T, Timestamp), AgentError> {
-        let build_error = |_| AgentError::Failed("the connections to the agents are closed".into());
-        let (bytes, time) = self.0.recv().map_err(build_error)??;
+        let (bytes, time) = self.0.recv().map_err(|_| build_closed_error())??;
         Ok((codec::decode(&bytes).map_err(AgentError::from_failure)?, time))
     }
+}
+
+fn build_closed_error() -> AgentError {
+    AgentError::Failed("the connections to the agents are closed".into())
 }
 
 pub struct AgentLinks {
@@ -230,8 +234,12 @@ impl Worker {
             Err(error) => drop(sender.send(Err(error.clone()))),
             Ok(connection) => {
                 self.last_call_id += 1;
-                let call =
-                    AgentCall { call_id: self.last_call_id, deployment: self.deployment, request };
+                let call = AgentCall {
+                    call_id: self.last_call_id,
+                    deployment: self.deployment,
+                    machine_index: Some(agent),
+                    request,
+                };
                 self.endpoint.send(*connection, &call);
                 link.pending_calls.insert(call.call_id, sender);
             }

@@ -14,7 +14,8 @@ use crate::{
     MachineRecord, state_files,
 };
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 added `machines` and `config.first_inode_number`.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,6 +27,10 @@ pub struct Manifest {
     /// The index in `agents` of each replica when the cluster was created, in the cluster's flat order.
     pub assignment: Vec<usize>,
     pub agents: Vec<AgentEntry>,
+    /// The machines without their replicas, once they differ from `agents`. With these, a directory
+    /// that lacks `placement.toml` still finds an agent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    machines: Vec<MachineRecord>,
     /// Files of release 0.1.0 may have this table.
     #[serde(default, skip_serializing, rename = "linger")]
     _linger: serde::de::IgnoredAny,
@@ -53,6 +58,7 @@ impl Manifest {
             has_private_agent: inventory.is_none(),
             assignment,
             agents,
+            machines: Vec::new(),
             _linger: Default::default(),
             config,
         })
@@ -65,10 +71,10 @@ impl Manifest {
             return Ok(None);
         }
         let manifest: Self = read_toml(&path)?;
-        if manifest.format_version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&manifest.format_version) {
             return Err(FileError::new(
                 &path,
-                format!("`format_version` must be {FORMAT_VERSION}"),
+                format!("`format_version` must be from 1 to {FORMAT_VERSION}"),
             ));
         }
         if manifest.assignment.len() != manifest.config.cluster.list_replicas().count()
@@ -83,8 +89,7 @@ impl Manifest {
     pub fn load_state(&self, directory: &ClusterDirectory) -> Result<ClusterState, FileError> {
         let cluster = self.config.cluster;
         let mut state = state_files::load_state(directory)?.unwrap_or_else(|| {
-            let mut machines: Vec<_> =
-                self.agents.iter().cloned().map(MachineRecord::new).collect();
+            let mut machines = self.list_machines();
             for (replica, &agent) in cluster.list_replicas().zip(&self.assignment) {
                 machines[agent].replicas.insert(replica);
             }
@@ -105,6 +110,28 @@ impl Manifest {
         }
         *cluster_id = self.config.cluster_id;
         Ok(state)
+    }
+
+    fn list_machines(&self) -> Vec<MachineRecord> {
+        let unchanged = self.agents.iter().skip(self.machines.len()).cloned();
+        self.machines.iter().cloned().chain(unchanged.map(MachineRecord::new)).collect()
+    }
+
+    /// Rewrites the stored manifest if `state` has other machines.
+    pub fn update_machines(
+        directory: &ClusterDirectory,
+        state: &ClusterState,
+    ) -> Result<(), FileError> {
+        let Some(manifest) = Self::load(directory)? else { return Ok(()) };
+        let machines = Vec::from_iter(state.machines.iter().map(|machine| MachineRecord {
+            version: machine.version,
+            status: machine.status,
+            ..MachineRecord::new(machine.agent.clone())
+        }));
+        if manifest.has_private_agent || machines == manifest.list_machines() {
+            return Ok(());
+        }
+        Self { format_version: FORMAT_VERSION, machines, ..manifest }.store(directory)
     }
 
     pub fn store(&self, directory: &ClusterDirectory) -> Result<(), FileError> {

@@ -8,11 +8,12 @@ use flushline_protocol::{ReplicaId, Timestamp};
 use flushline_transport::{ClusterDirectory, Identity, Rotation, Secrets, read_running_clock};
 
 use super::Deployment;
+use super::manifest::Manifest;
 use crate::message::{
-    ApplyState, BRIEF_TIMEOUT, CheckDiskSize, Close, FinishRotation, GetState, GetStatus,
-    MergeState, RestartAgent, StoreRotation,
+    ApplyState, BRIEF_TIMEOUT, CheckDiskSize, ClassifySecrets, Close, CommitChange, FinishRotation,
+    GetState, GetStatus, MergeState, RestartAgent, StoreRotation,
 };
-use crate::{AgentError, ClusterState, MachineStatus, Request, state_files};
+use crate::{AgentError, ClusterState, MachineStatus, Request, SecretsRole, state_files};
 
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 const REPLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -49,17 +50,70 @@ impl Deployment {
                 Err(_) => failed_agents.push(agent),
             }
         }
-        // The directory of a monitor may be read-only, and one of release 0.1.0 awaits its upgrade.
-        if self.config().cluster_id.is_some()
-            && let Err(error) = state_files::store_state(&self.get_state(), &self.directory)
-        {
-            tracing::debug!(%error, "cannot cache the cluster state");
-        }
+        self.cache_state();
         Ok(failed_agents)
     }
 
-    /// Applies an operator's change. It is stored here first, and the agents that miss it now learn
-    /// it from the others or from the next `cluster up`.
+    fn cache_state(&self) {
+        // The directory of a monitor may be read-only, and one of release 0.1.0 awaits its upgrade.
+        let state = self.get_state();
+        if self.config().cluster_id.is_some()
+            && let Err(error) = state_files::store_state(&state, &self.directory)
+                .and_then(|()| Manifest::update_machines(&self.directory, &state))
+        {
+            tracing::debug!(%error, "cannot cache the cluster state");
+        }
+    }
+
+    /// Applies an operator's change, which has taken effect when this returns.
+    ///
+    /// The first server machine that answers orders concurrent commands. If another one was faster,
+    /// `change` runs again on its result. While the cluster is down, the next `cluster up` applies it.
+    pub fn commit_change<T>(
+        &self,
+        mut change: impl FnMut(&mut ClusterState) -> Result<T, AgentError>,
+    ) -> Result<T, AgentError> {
+        let Some(arbiter) = self.select_arbiter()? else { return self.change_state(change) };
+        loop {
+            let base = Box::new((*self.get_state()).clone());
+            let mut changed = base.clone();
+            let output = change(&mut changed)?;
+            match self.call_agent(arbiter, CommitChange { base, changed: changed.clone() })? {
+                Some(newer) => self.merge_state(&newer)?,
+                None => {
+                    self.merge_state(&changed)?;
+                    self.call_briefly(MergeState { state: *changed });
+                    self.cache_state();
+                    return Ok(output);
+                }
+            }
+        }
+    }
+
+    /// Refreshes the state. Returns `None` if every server machine answers that the cluster is down.
+    fn select_arbiter(&self) -> Result<Option<usize>, AgentError> {
+        let (failed_agents, state) = (self.merge_agent_states()?, self.get_state());
+        let mut agents = self.list_agents();
+        agents.retain(|&agent| state.machines[agent].is_server());
+        if let Some(&agent) = agents.iter().find(|agent| !failed_agents.contains(agent)) {
+            return Ok(Some(agent));
+        }
+        // They may only be slow.
+        let request = GetState { known_digest: state.compute_digest() };
+        let replies = self.start_calls(agents.iter().map(|&agent| (agent, request.clone())));
+        let mut result = Ok(None);
+        for (agent, reply) in agents.into_iter().zip(replies) {
+            match reply.wait() {
+                Ok(_) => return Ok(Some(agent)),
+                Err(AgentError::NotRunning) => {}
+                Err(error) => result = result.and(Err(error)),
+            }
+        }
+        result
+    }
+
+    /// Like [`Self::commit_change`], but it needs no agent and is not ordered with other commands. It is
+    /// stored here, and the agents that miss it learn it from the others or from the next `cluster up`.
     pub fn change_state<T>(
         &self,
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
@@ -73,7 +127,7 @@ impl Deployment {
 
     /// Sends the merged state of this directory and of the agents to those that answer.
     pub fn publish_state(&self) -> Result<(), AgentError> {
-        self.change_state(|_| Ok(()))
+        self.commit_change(|_| Ok(()))
     }
 
     /// Makes the agents of a campaign replace `replaced` on its machine. Returns once the successor runs.
@@ -143,12 +197,37 @@ impl Deployment {
         }
     }
 
+    /// Whether an agent that answers has a rotation under way.
+    pub fn is_rotating(&self) -> Result<bool, AgentError> {
+        let roles = self.call_briefly(ClassifySecrets { secrets: self.directory.load_secrets()? });
+        let mut agents = self.list_secret_holders().into_iter();
+        Ok(agents.any(|agent| roles[&agent].as_ref().is_ok_and(|&role| role != SecretsRole::Sole)))
+    }
+
+    /// Returns what `secrets` are to each agent that has the cluster's secrets.
+    pub fn classify_secrets(&self, secrets: &Secrets) -> Result<Vec<SecretsRole>, AgentError> {
+        let request = ClassifySecrets { secrets: secrets.clone() };
+        self.call_many(self.list_secret_holders().into_iter().map(|agent| (agent, request.clone())))
+    }
+
+    /// Calls one agent at a time, so that of two concurrent rotations one reaches no agent.
     pub fn distribute_rotation(&self, rotation: &Rotation) -> Result<(), AgentError> {
-        self.call_server_machines(StoreRotation { rotation: Box::new(rotation.clone()) })
+        let request = StoreRotation { rotation: Box::new(rotation.clone()) };
+        let mut agents = self.list_secret_holders().into_iter();
+        agents.try_for_each(|agent| self.call_agent(agent, request.clone()))
     }
 
     pub fn distribute_final_secrets(&self, secrets: &Secrets) -> Result<(), AgentError> {
-        self.call_server_machines(FinishRotation { secrets: secrets.clone() })
+        let request = FinishRotation { secrets: secrets.clone() };
+        let agents = self.list_secret_holders().into_iter();
+        self.call_many(agents.map(|agent| (agent, request.clone()))).map(drop)
+    }
+
+    /// Includes the load machines that have no secrets of their own.
+    fn list_secret_holders(&self) -> Vec<usize> {
+        let (mut agents, state) = (self.list_agents(), self.get_state());
+        agents.retain(|&agent| state.machines[agent].agent.secrets.is_none());
+        agents
     }
 
     pub(super) fn call_server_machines(&self, request: impl Request) -> Result<(), AgentError> {

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use flushline_control::StateDigest;
 use flushline_protocol::ConnectionId;
-use flushline_transport::{ClusterDirectory, FileError, Identity, read_clock};
+use flushline_transport::{ClusterDirectory, Identity, read_clock};
 
 use super::disks::identify_disk_owner;
 use super::{ActiveDeployment, Agent, Machine, MachineContext, reject_request};
@@ -28,14 +28,20 @@ impl Agent {
             ControlRequest::Open(call) => {
                 call.answer_with(|call| self.open_deployment(connection, id, call))
             }
+            ControlRequest::CheckOpen(call) => {
+                call.answer_with(|call| self.check_open(id, call.machine_index, &call.state))
+            }
             ControlRequest::GetState(call) => {
                 call.answer_with(|call| self.get_changed_state(id, call.known_digest))
             }
-            ControlRequest::StoreRotation(call) => call.answer_with(|call| {
-                self.replace_secrets(id, |directory| directory.store_rotation(&call.rotation))
-            }),
+            ControlRequest::ClassifySecrets(call) => {
+                call.answer_with(|call| self.classify_secrets(id, &call.secrets))
+            }
+            ControlRequest::StoreRotation(call) => {
+                call.answer_with(|call| self.store_rotation(id, *call.rotation))
+            }
             ControlRequest::FinishRotation(call) => call.answer_with(|call| {
-                self.replace_secrets(id, |directory| directory.store_secrets(&call.secrets))?;
+                self.finish_rotation(id, &call.secrets)?;
                 for &other in self.connections.iter().filter(|&&other| other != connection) {
                     self.endpoint.reject(other, "the secrets were replaced".into());
                 }
@@ -79,6 +85,35 @@ impl Agent {
             .ok_or(AgentError::NotRunning)?)
     }
 
+    fn check_open(
+        &mut self,
+        id: DeploymentId,
+        machine_index: usize,
+        state: &ClusterState,
+    ) -> anyhow::Result<()> {
+        if let Some(index) = self.identify_machine(id, state)
+            && index != machine_index
+        {
+            let format_address = |index: usize| match state.machines.get(index) {
+                Some(machine) => machine.agent.address.to_string(),
+                None => "HOST:PORT".into(),
+            };
+            let [previous, current] = [index, machine_index].map(format_address);
+            return Err(reject_request(format!(
+                "the agent at {current} is already another machine of this cluster; if its address \
+                 has changed, run `cluster change-address {previous} {current}`"
+            )));
+        }
+        ensure!(
+            self.deployment
+                .as_ref()
+                .is_none_or(|active| active.id == id || active.awaits_controller()),
+            "the agent at {} runs another cluster",
+            self.address()
+        );
+        Ok(())
+    }
+
     fn open_deployment(
         &mut self,
         connection: ConnectionId,
@@ -86,19 +121,7 @@ impl Agent {
         request: Open,
     ) -> anyhow::Result<Option<ClusterState>> {
         let known_digest = request.state.compute_digest();
-        if let Some(index) = self.identify_machine(id, &request.state)
-            && index != request.machine_index
-        {
-            let format_address = |index: usize| match request.state.machines.get(index) {
-                Some(machine) => machine.agent.address.to_string(),
-                None => "HOST:PORT".into(),
-            };
-            let [previous, current] = [index, request.machine_index].map(format_address);
-            return Err(reject_request(format!(
-                "the agent at {current} is already another machine of this cluster; if its address \
-                 has changed, run `cluster change-address {previous} {current}`"
-            )));
-        }
+        self.check_open(id, request.machine_index, &request.state)?;
         // An interrupted `cluster down` has stopped the servers without closing the deployment.
         if self
             .get_deployment(id)
@@ -107,15 +130,9 @@ impl Agent {
             self.end_deployment();
         }
         if self.get_deployment(id).is_err() {
-            if self.deployment.as_ref().is_some_and(ActiveDeployment::awaits_controller) {
-                self.end_deployment();
-            }
+            // A run that awaits its controller gives way.
+            self.end_deployment();
             let config = serde_json::from_str(&request.config_json)?;
-            ensure!(
-                self.deployment.is_none(),
-                "the agent at {} runs another cluster",
-                self.address()
-            );
             let (directory, mut state) = (self.get_deployment_directory(id), request.state);
             match state_files::load_state(&directory)? {
                 // The agent stored this as a machine that was removed, and now joins as a new one.
@@ -191,20 +208,6 @@ impl Agent {
             is_ending: false.into(),
             has_progressed: false.into(),
         })
-    }
-
-    fn replace_secrets(
-        &mut self,
-        id: DeploymentId,
-        store: impl Fn(&ClusterDirectory) -> Result<(), FileError>,
-    ) -> anyhow::Result<()> {
-        let context = Arc::clone(&self.get_deployment(id)?.machine.context);
-        let agent_directory = ClusterDirectory::new(&self.config.directory);
-        store(&agent_directory)?;
-        store(&context.directory)?;
-        self.acceptor.replace_secrets(&agent_directory.load_acceptor()?);
-        *context.connector.write() = agent_directory.load_connector(Identity::Admin)?;
-        Ok(())
     }
 
     fn request_restart(&mut self, id: DeploymentId) -> anyhow::Result<Option<String>> {

@@ -101,9 +101,11 @@ fn execute_call(local: &Machine, call: &ControlCall) -> anyhow::Result<Option<Co
             let mut connection =
                 context.create_connection(state.machines[machine].agent.address)?;
             let request = ReserveReplica { replica, required_bytes };
-            Some(ControlReply::Reservation(
-                context.deployment.call_agent(&mut connection, request)?,
-            ))
+            Some(ControlReply::Reservation(context.deployment.call_agent(
+                &mut connection,
+                Some(machine),
+                request,
+            )?))
         }
         ControlCall::Admin { replica, ref request } => {
             Some(ControlReply::Admin(call_server(local, replica, request)?))
@@ -119,7 +121,11 @@ fn call_gossip_peer<R: Request>(
 ) -> anyhow::Result<R::Reply> {
     let agent = &context.get_state().machines[machine].agent;
     let call_agent = |address| {
-        context.deployment.call_agent(&mut context.create_connection(address)?, request.clone())
+        context.deployment.call_agent(
+            &mut context.create_connection(address)?,
+            Some(machine),
+            request.clone(),
+        )
     };
     call_agent(agent.address).or_else(|error| call_agent(resolve_new_address(agent).ok_or(error)?))
 }
@@ -148,7 +154,13 @@ fn survey_machines(
     let fetch_capacity = |&machine: &usize| {
         let mut connection =
             context.create_connection(state.machines[machine].agent.address).ok()?;
-        Some((machine, context.deployment.call_agent(&mut connection, MeasureCapacity {}).ok()?))
+        Some((
+            machine,
+            context
+                .deployment
+                .call_agent(&mut connection, Some(machine), MeasureCapacity {})
+                .ok()?,
+        ))
     };
     let machines: Vec<_> = state.list_server_machines().collect();
     let groups = run_in_parallel(0..machines.len().min(MAX_SURVEY_THREADS), |offset| {

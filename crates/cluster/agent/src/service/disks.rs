@@ -14,7 +14,7 @@ use flushline_control::{DiskDisposal, select_disk_disposal};
 use flushline_device::{BlockDevice, FileDevice, IoCommand};
 use flushline_namespace::value::{encode_counters, encode_record};
 use flushline_protocol::{
-    Attributes, ClusterId, FileKind, FileTime, InodeId, NamespaceRecord, ReplicaId, ShardId,
+    Attributes, FileKind, FileTime, InodeId, NamespaceRecord, ReplicaId, ShardId,
 };
 use flushline_store::upgrade::{DiskSummary, inspect_disk, upgrade_disk};
 use flushline_store::{BulkLoader, DiskIdentity, StoreConfig, StoreError};
@@ -24,7 +24,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 
 use super::{Machine, MachineContext, ManagedServer, run_in_parallel};
-use crate::ClusterState;
+use crate::{ClusterState, DeploymentConfig};
 
 /// The store takes a disk for blank if its log and this many further bytes are zero.
 const ERASED_MARGIN_BYTES: u64 = 16 << 20;
@@ -64,7 +64,7 @@ impl Machine {
     pub(super) fn create_formatted_disk(&self, replica: ReplicaId) -> anyhow::Result<()> {
         let (config, path) = (&self.context.config, self.context.directory.disk_path(replica));
         create_disk_file(&path, config.store.capacity_bytes, |file| {
-            write_empty_namespace(file, config.store, config.require_cluster_id()?, replica.shard)
+            write_empty_namespace(file, config, replica.shard)
         })
     }
 
@@ -296,11 +296,10 @@ impl ManagedServer {
 
 fn write_empty_namespace(
     file: &mut FileDevice,
-    store: StoreConfig,
-    cluster: ClusterId,
+    config: &DeploymentConfig,
     shard: ShardId,
 ) -> anyhow::Result<()> {
-    let mut loader = BulkLoader::new(file, store, cluster, shard);
+    let mut loader = BulkLoader::new(file, config.store, config.require_cluster_id()?, shard);
     let inode_count = u64::from(shard == InodeId::ROOT.shard());
     if inode_count > 0 {
         let parent = NamespaceRecord::Parent { directory: InodeId::ROOT, parent: InodeId::ROOT };
@@ -310,7 +309,8 @@ fn write_empty_namespace(
             loader.add_record(&key, &value)?;
         }
     }
-    for (key, value) in encode_counters(inode_count + 1, inode_count) {
+    let next_number = config.first_inode_number.unwrap_or(inode_count + 1);
+    for (key, value) in encode_counters(next_number, inode_count) {
         loader.add_record(&key, &value)?;
     }
     Ok(loader.finish().map(drop)?)

@@ -92,6 +92,9 @@ impl Machine {
                 self.merge_state(&call.state);
                 Ok(())
             }),
+            WorkRequest::CommitChange(call) => {
+                call.answer_with(|call| Ok(self.commit_change(&call.base, &call.changed)))
+            }
             WorkRequest::MeasureCapacity(call) => call.answer_with(|_| {
                 anyhow::ensure!(self.context.is_self_managed(), AgentError::NotRunning);
                 self.measure_capacity()
@@ -168,6 +171,18 @@ impl Machine {
 
     pub(super) fn merge_state(&self, other: &ClusterState) {
         self.context.update_state(|state| _ = state.merge(other));
+    }
+
+    fn commit_change(&self, base: &ClusterState, changed: &ClusterState) -> Option<ClusterState> {
+        let mut is_current = false;
+        let state = self.context.update_state(|state| {
+            state.merge(base);
+            is_current = state.has_same_operator_changes(base);
+            if is_current {
+                state.merge(changed);
+            }
+        });
+        (!is_current).then(|| (*state).clone())
     }
 
     /// A server gets another port only if it cannot listen on its own.

@@ -14,6 +14,7 @@ mod reconcile;
 mod reservations;
 mod restore;
 mod resume;
+mod rotation;
 mod server;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,8 +42,7 @@ pub use self::machine::Machine;
 pub use self::monitor::fetch_status;
 pub use self::server::{ManagedServer, ProcessSlot};
 use crate::message::{
-    AgentCall, AgentMessage, AgentRequest, ControlRequest, DeploymentId, HEARTBEAT_INTERVAL,
-    SILENCE_TIMEOUT,
+    AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT,
 };
 use crate::{AgentError, ServerObservation};
 
@@ -55,6 +55,7 @@ const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(300);
 /// The request of a repeated command can overtake the close of the killed command's connection. An
 /// `Open` therefore waits this long for the owner of another deployment to disconnect.
 const OWNER_CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct AgentConfig {
     /// Holds the secrets, and each deployment in a subdirectory.
@@ -139,6 +140,18 @@ pub(crate) fn lock_directory(
     }
 }
 
+/// Returns `None` if another agent runs in `directory`. Commands probe for one with a shared lock,
+/// which this waits out.
+fn lock_agent_directory(directory: &Path) -> anyhow::Result<Option<File>> {
+    loop {
+        let lock = lock_directory(directory, File::try_lock)?;
+        if lock.is_some() || lock_directory(directory, File::try_lock_shared)?.is_none() {
+            return Ok(lock);
+        }
+        std::thread::sleep(LOCK_RETRY_INTERVAL);
+    }
+}
+
 impl Agent {
     pub fn open(mut config: AgentConfig) -> anyhow::Result<Self> {
         if config.is_private {
@@ -149,7 +162,7 @@ impl Agent {
         std::sync::LazyLock::force(&crate::process::EXECUTABLE);
         config.directory = std::path::absolute(&config.directory)?;
         let acceptor = ClusterDirectory::new(&config.directory).load_acceptor()?;
-        let directory_lock = lock_directory(&config.directory, File::try_lock)?
+        let directory_lock = lock_agent_directory(&config.directory)?
             .with_context(|| format!("another agent uses {}", config.directory.display()))?;
         let mut endpoint = Endpoint::new()?;
         endpoint.set_unacknowledged_timeout(SILENCE_TIMEOUT);
@@ -285,7 +298,7 @@ impl Agent {
     }
 
     fn is_blocked_by_owner(&self, call: &AgentCall) -> bool {
-        matches!(call.request, AgentRequest::Control(ControlRequest::Open(_)))
+        call.request.is_opening()
             && (self.deployment.as_ref())
                 .is_some_and(|active| active.id != call.deployment && active.owner.is_some())
     }
@@ -329,8 +342,17 @@ impl Agent {
         connection: ConnectionId,
         call: AgentCall,
     ) -> anyhow::Result<Option<Bytes>> {
-        let AgentCall { call_id, deployment: id, request } = call;
+        let AgentCall { call_id, deployment: id, machine_index, request } = call;
         let machine = self.get_deployment(id).map(|active| Arc::clone(&active.machine));
+        if let Ok(Machine { context, .. }) = machine.as_deref()
+            && let Some(index) = machine_index.filter(|&index| index != context.machine_index)
+            && !request.is_opening()
+        {
+            let address = context.get_state().machines[context.machine_index].agent.address;
+            let reason =
+                format!("machine {} answers instead of machine {index}", context.machine_index);
+            bail!(AgentError::Unreachable { address, reason });
+        }
         match request {
             AgentRequest::Control(request) => {
                 return self.execute_control_request(connection, id, request).map(Some);

@@ -19,7 +19,8 @@ use super::{ActiveDeployment, Agent};
 use crate::message::DeploymentId;
 use crate::{DeploymentConfig, ServerState, build_command, state_files};
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 added `config.first_inode_number`.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,8 +78,8 @@ impl Agent {
         }
         let ResumeFile { format_version, id, machine_index, config, .. } = read_toml(&path)?;
         ensure!(
-            format_version == FORMAT_VERSION,
-            "{}: `format_version` must be {FORMAT_VERSION}",
+            (1..=FORMAT_VERSION).contains(&format_version),
+            "{}: `format_version` must be from 1 to {FORMAT_VERSION}",
             path.display()
         );
         if let Err(error) = config.require_cluster_id() {

@@ -5,19 +5,29 @@ use std::io::{self, Read};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use flushline_agent::Deployment;
-use flushline_backup::{ShardSummary, verify_shard_file};
+use flushline_backup::{ShardSummary, compute_first_inode_number, verify_shard_file};
+use flushline_protocol::InodeId;
 use rayon::prelude::*;
 
 use super::directory::reject_path;
 use super::{Backup, BackupError};
 
 impl Backup {
-    /// Finds any damage before a restore has created anything.
-    pub fn verify_files(&self, report_progress: impl Fn(u64) + Sync) -> Result<(), BackupError> {
+    /// Finds any damage before a restore has created anything. Returns the first inode number of
+    /// the restored root shard, which is also above those of every shard that the original added later.
+    pub fn verify_files(&self, report_progress: impl Fn(u64) + Sync) -> Result<u64, BackupError> {
+        let first_number = AtomicU64::new(0);
         self.read_files(report_progress, |summary, file| {
-            verify_shard_file(file, summary)
-                .map_err(|error| reject_path(&self.get_shard_path(summary.shard), error))
-        })
+            let path = self.get_shard_path(summary.shard);
+            if summary.shard != InodeId::ROOT.shard() {
+                return verify_shard_file(file, summary).map_err(|error| reject_path(&path, error));
+            }
+            let number = compute_first_inode_number(file, summary);
+            first_number
+                .store(number.map_err(|error| reject_path(&path, error))?, Ordering::Relaxed);
+            Ok(())
+        })?;
+        Ok(first_number.into_inner())
     }
 
     /// Writes the disks of the newly created `deployment`, and starts its servers.

@@ -20,7 +20,9 @@ use flushline_protocol::{
 };
 
 pub use self::plan::{Capacity, RebuildBlocker};
-use self::plan::{RebuildStep, check_silent_machines, plan_step, select_machine};
+use self::plan::{
+    RebuildStep, check_silent_machines, get_member_silence, plan_step, select_machine,
+};
 use crate::control_core::Context;
 use crate::{ControlCall, ControlReply, LocalStatuses};
 
@@ -38,6 +40,8 @@ struct Attempt {
     replaced: ReplicaId,
     successor: ReplicaId,
     is_requested: bool,
+    /// `replaced` has been silent for the rebuild delay.
+    is_lost: bool,
     required_bytes: u64,
     /// An earlier attempt has added the successor, but has not placed it.
     has_learner: bool,
@@ -176,6 +180,8 @@ impl Rebuilder {
             replaced,
             successor: ReplicaId { index, ..leader },
             is_requested,
+            is_lost: get_member_silence(log, replaced.index)
+                >= context.state.settings.rebuild_delay(),
             // The margin is for compactions, and for what the shard gains during the transfer.
             required_bytes: log.used_bytes + log.used_bytes / 4 + context.config.log_bytes,
             has_learner: learner.is_some(),
@@ -208,7 +214,13 @@ impl Attempt {
                 if !is_requested {
                     check_silent_machines(context.state, &capacities)?;
                 }
-                let target = select_machine(context.state, replaced, &capacities, required_bytes)?;
+                let target = select_machine(
+                    context.state,
+                    replaced,
+                    self.is_lost,
+                    &capacities,
+                    required_bytes,
+                )?;
                 // A survey that succeeds because a partition has just healed precedes the member's first answer.
                 let host = context.state.find_host(replaced);
                 Some(if !is_requested && host.is_some_and(|host| capacities.contains_key(&host)) {

@@ -74,13 +74,16 @@ impl Capacity {
     }
 }
 
+pub fn get_member_silence(log: &LogStatus, index: ReplicaIndex) -> Duration {
+    let follower = log.followers.iter().find(|follower| follower.index == index);
+    Duration::from_millis(follower.map_or(0, |follower| follower.silence_ms))
+}
+
 /// `log` is the status of the shard's leader. A shard has one learner at a time.
 pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Option<RebuildStep> {
-    let get_silence = |index| {
-        let follower = log.followers.iter().find(|follower| follower.index == index);
-        Duration::from_millis(follower.map_or(0, |follower| follower.silence_ms))
-    };
+    let get_silence = |index| get_member_silence(log, index);
     let is_leaving = |index| state.is_leaving(ReplicaId { shard, index });
+    let is_draining = |index| state.is_draining(ReplicaId { shard, index });
     let is_unmapped = |index| state.topology.is_removed(ReplicaId { shard, index });
     let (membership, delay) = (&log.membership, state.settings.rebuild_delay());
     if let Some((&learner, &replaced)) = membership.learners.first_key_value() {
@@ -101,12 +104,25 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
         // Each cancellation uses up a member index, so none may repeat without end.
         let is_first_attempt = membership.contains(ReplicaIndex(learner.0 - 1));
         let host = state.find_host(ReplicaId { shard, index: learner });
+        let is_lost = |member| get_silence(member) >= delay;
+        // The move of a present member has no alternative, and must not hold up that of a lost one.
         let has_alternative = |index| {
-            state.list_eligible_machines(ReplicaId { shard, index }).any(|machine| {
-                Some(machine) != host
-                    && count_cancellations(state, machine, shard, membership.voters.last().copied())
-                        < MAX_CANCELLATIONS_PER_MACHINE
-            })
+            if !is_lost(index)
+                && membership.iter_members().any(|other| other != learner && is_lost(other))
+            {
+                return true;
+            }
+            let is_rebalanced = is_leaving(index) && !is_lost(index) && !is_draining(index);
+            !is_rebalanced
+                && state.list_eligible_machines(ReplicaId { shard, index }).any(|machine| {
+                    Some(machine) != host
+                        && count_cancellations(
+                            state,
+                            machine,
+                            shard,
+                            membership.voters.last().copied(),
+                        ) < MAX_CANCELLATIONS_PER_MACHINE
+                })
         };
         let is_obsolete = is_leaving(learner)
             || is_unmapped(learner)
@@ -126,10 +142,13 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
         let replaces = members.max_by_key(|&member| (is_unmapped(member), get_silence(member)))?;
         return Some(RebuildStep::Readmit { learner, replaces });
     }
-    // The most silent member is first, because replacing it restores a copy.
+    // The most silent member is first, because replacing it restores a copy. A drain precedes a
+    // rebalancing, whose machine may have no room.
     let members = membership.iter_members();
     let members = members.filter(|&member| get_silence(member) >= delay || is_leaving(member));
-    let member = members.max_by_key(|&member| get_silence(member))?;
+    let member = members.max_by_key(|&member| {
+        (get_silence(member) >= delay || is_draining(member), get_silence(member))
+    })?;
     Some(RebuildStep::Replace { member, is_requested: is_leaving(member) })
 }
 
@@ -164,25 +183,31 @@ pub fn check_silent_machines(
 }
 
 /// Returns the least loaded machine that can take the successor of `replaced`. `capacities` has
-/// the machines that answered.
+/// the machines that answered. Unless the member `is_lost` or drained, a machine that requested it is
+/// the only choice, because a move elsewhere would use up a member index and balance nothing.
 pub fn select_machine(
     state: &ClusterState,
     replaced: ReplicaId,
+    is_lost: bool,
     capacities: &BTreeMap<usize, Capacity>,
     required_bytes: u64,
 ) -> Result<usize, RebuildBlocker> {
-    let machines = state.list_eligible_machines(replaced);
+    let is_requester =
+        |machine: &usize| state.machines[*machine].requested_replicas.contains(&replaced);
+    let mut machines = Vec::from_iter(state.list_eligible_machines(replaced));
+    if !is_lost && !state.is_draining(replaced) && machines.iter().any(is_requester) {
+        machines.retain(is_requester);
+    }
     let mut candidates: Vec<_> =
-        machines.filter_map(|machine| capacities.get_key_value(&machine)).collect();
+        machines.into_iter().filter_map(|machine| capacities.get_key_value(&machine)).collect();
     // Rotating by shard spreads the rebuilds that several agents plan at the same moment.
     let offset = usize::from(replaced.shard.0) % candidates.len().max(1);
     candidates.rotate_left(offset);
     let newest_member = state.topology.list_members(replaced.shard).last().map(|id| id.index);
     candidates.sort_by_key(|&(&machine, capacity)| {
-        let requested_replicas = &state.machines[machine].requested_replicas;
         // A machine on which a rebuild of this shard was cancelled may be unable to run servers.
         let cancelled_count = count_cancellations(state, machine, replaced.shard, newest_member);
-        (!requested_replicas.contains(&replaced), cancelled_count, capacity.replica_count)
+        (cancelled_count, !is_requester(&machine), capacity.replica_count)
     });
     let results = candidates
         .into_iter()
@@ -296,7 +321,8 @@ mod tests {
             let is_kept = |index| {
                 let learner = get_replica(index);
                 let machine =
-                    select_machine(&state, get_replica(2), &create_capacities(0..5), 0).unwrap();
+                    select_machine(&state, get_replica(2), true, &create_capacities(0..5), 0)
+                        .unwrap();
                 state.machines[machine].replicas.insert(learner);
                 state.topology.map.set_address(learner, state.machines[machine].agent.address);
                 let mut log = LogStatus { membership: Membership::new(3), ..Default::default() };
@@ -320,7 +346,7 @@ mod tests {
     fn successor_needs_an_unused_domain_space_and_a_free_slot() {
         let (mut state, mut capacities) = (create_state("abcacd"), create_capacities(0..6));
         let select = |state: &_, capacities: &_, bytes| {
-            select_machine(state, get_replica(2), capacities, bytes)
+            select_machine(state, get_replica(2), true, capacities, bytes)
         };
         assert_eq!(select(&state, &capacities, 100), Ok(4));
         assert_eq!(
@@ -339,9 +365,32 @@ mod tests {
     #[test]
     fn cancelled_rebuild_is_repeated_on_another_machine() {
         let (mut state, capacities) = (create_state("abcde"), create_capacities(0..5));
-        assert_eq!(select_machine(&state, get_replica(2), &capacities, 0), Ok(3));
+        assert_eq!(select_machine(&state, get_replica(2), true, &capacities, 0), Ok(3));
         state.machines[3].replicas.insert(get_replica(3));
-        assert_eq!(select_machine(&state, get_replica(2), &capacities, 0), Ok(4));
+        assert_eq!(select_machine(&state, get_replica(2), true, &capacities, 0), Ok(4));
+    }
+
+    /// HANG-15 and HANG-16
+    #[test]
+    fn request_binds_only_the_move_of_a_present_member() {
+        let (mut state, mut capacities) = (create_state("abcde"), create_capacities(0..5));
+        state.machines[4].requested_replicas.insert(get_replica(2));
+        capacities.get_mut(&4).unwrap().free_bytes = 0;
+        let select = |state: &_, is_lost, required_bytes| {
+            select_machine(state, get_replica(2), is_lost, &capacities, required_bytes)
+        };
+        assert_eq!(select(&state, false, 1), Err(RebuildBlocker::NoSpace { required_bytes: 1 }));
+        assert_eq!(select(&state, true, 1), Ok(3));
+
+        // The learner on the requesting machine stays silent.
+        state.machines[4].replicas.insert(get_replica(3));
+        state.topology.map.set_address(get_replica(3), state.machines[4].agent.address);
+        let cancel = Some(RebuildStep::Cancel { learner: ReplicaIndex(3) });
+        assert_eq!(plan_for_silences(&state, &[0, 0, 400]), None);
+        assert_eq!(plan_for_silences(&state, &[400, 0, 400]), cancel);
+        assert_eq!(plan_for_silences(&state, &[0, 400, 400]), cancel);
+        state.topology.map.remove_member(get_replica(3));
+        assert_eq!((select(&state, false, 0), select(&state, true, 0)), (Ok(4), Ok(3)));
     }
 
     #[test]

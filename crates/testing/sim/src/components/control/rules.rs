@@ -73,7 +73,8 @@ impl Model {
         }
         let members = shard.membership.iter_members().map(|index| shard.to_replica(index));
         let due_members = members.filter(|&member| self.needs_replacement(member));
-        let Some(member) = due_members.max_by_key(|&member| self.get_silence(member)) else {
+        let rank_member = |&member: &_| (self.may_move_anywhere(member), self.get_silence(member));
+        let Some(member) = due_members.max_by_key(rank_member) else {
             return is_reported.then_some(Obligation::ClearBlocker(shard.id));
         };
         let (term, is_requested) = (shard.term, self.is_requested(member));
@@ -89,7 +90,17 @@ impl Model {
     }
 
     pub fn needs_replacement(&self, member: ReplicaId) -> bool {
-        self.get_silence(member) >= self.get_rebuild_delay() || self.is_requested(member)
+        self.is_lost(member) || self.is_requested(member)
+    }
+
+    fn is_lost(&self, member: ReplicaId) -> bool {
+        self.get_silence(member) >= self.get_rebuild_delay()
+    }
+
+    /// Any other member moves only to a machine that has requested it.
+    fn may_move_anywhere(&self, member: ReplicaId) -> bool {
+        let status = self.find_host(member).map(|host| self.machines[host].record.status);
+        self.is_lost(member) || status != Some(MachineStatus::Active)
     }
 
     /// Returns the machines that may get the successor of `replaced`; none if the rebuild must wait.
@@ -113,14 +124,18 @@ impl Model {
             return Vec::new();
         }
         let mut targets = self.list_eligible_machines(replaced);
+        let is_requester =
+            |machine: &usize| self.machines[*machine].record.requested_replicas.contains(&replaced);
+        if !self.may_move_anywhere(replaced) && targets.iter().any(is_requester) {
+            targets.retain(is_requester);
+        }
         targets.retain(|machine| {
             let capacity = capacities.get(machine);
             capacity.is_some_and(|it| it.free_bytes >= REQUIRED_BYTES && it.rebuild_count < limit)
         });
         let rank_machine = |&machine: &usize| {
-            let is_requested = self.machines[machine].record.requested_replicas.contains(&replaced);
             let attempts = shard.cancelled_hosts.iter().filter(|&&host| host == Some(machine));
-            (!is_requested, attempts.count(), capacities[&machine].replica_count)
+            (attempts.count(), !is_requester(&machine), capacities[&machine].replica_count)
         };
         let best_rank = targets.iter().map(rank_machine).min();
         targets.retain(|machine| Some(rank_machine(machine)) == best_rank);
@@ -142,12 +157,17 @@ impl Model {
             let attempts = shard.cancelled_hosts.iter().filter(|&&host| host == Some(machine));
             attempts.count() < MAX_ATTEMPTS_PER_MACHINE
         };
+        let mut members = shard.membership.iter_members().map(|index| shard.to_replica(index));
+        let is_blocking_lost_member = !self.is_lost(replaced)
+            && members.any(|member| member != learner && self.is_lost(member));
         self.is_requested(learner)
             || has_returned && shard.cancelled_hosts.is_empty()
             || self.get_silence(learner) >= learner_timeout
                 && (has_returned
                     || self.find_host(learner).is_none()
-                    || self.list_eligible_machines(replaced).into_iter().any(has_attempts_left))
+                    || is_blocking_lost_member
+                    || (self.may_move_anywhere(replaced) || !self.is_requested(replaced))
+                        && self.list_eligible_machines(replaced).into_iter().any(has_attempts_left))
     }
 
     pub fn check_cancellation(&self, learner: ReplicaId) -> Result<()> {

@@ -1,0 +1,12 @@
+# WRONG-27: `configure` succeeded although no agent accepted it
+
+**Found by** an independent tester who tried earlier testers' leads.
+
+**Symptom.** With a wrong admin token, the command printed the new setting and exited with 0.
+
+**Cause.** The change was stored in the local directory, and the agents' answers were ignored.
+
+**Fix.** A change needs the acceptance of an agent, unless every server machine answers that the cluster is down.
+`change-address` must still work without one.
+
+**Test.** The reproducer `configure-succeeds-without-any-agent.py`.
