@@ -51,16 +51,15 @@ fn interrupted_command_opens_no_shard_and_its_repetition_continues() {
     assert_eq!(cluster.get_status()["shards"].as_array().unwrap().len(), 1);
     agents.restart_agent(3);
 
-    // With a directory in the place of its log, a server cannot start.
-    let logs = (0..4).map(|index| agents.get_deployment_path(index).join("logs/server-s2r0.log"));
-    let logs = Vec::from_iter(logs);
-    logs.iter().for_each(|path| fs::create_dir_all(path).unwrap());
+    // With a directory at the path of its lock, a machine cannot store the committed placement.
+    let lock_path = agents.get_deployment_path(3).join("placement.lock");
+    fs::remove_file(&lock_path).and_then(|()| fs::create_dir(&lock_path)).unwrap();
     cluster.assert_fails("cluster add-shards 3 --timeout 2", 4, "");
     assert!(cluster.run("cluster status").contains("the last 3 shards are not open"));
     assert_eq!(list_used_shards(&mut cluster.start_batch_client()), [0]);
 
     (0..4).for_each(|index| agents.kill_agent(index));
-    logs.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    fs::remove_dir(lock_path).unwrap();
     (0..4).for_each(|index| agents.restart_agent(index));
     assert_eq!(cluster.run("cluster add-shards 3").trim(), "the cluster has 4 shards");
     assert_fully_replicated(&cluster, 4);

@@ -9,13 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_agent::{
-    AgentEntry, AgentError, ClusterState, MachineRecord, MachineStatus, RebuildBlocker, RestartMode,
+    AgentEntry, AgentError, ClusterState, MachineRecord, MachineStatus, RebuildBlocker,
 };
-use flushline_protocol::{LogPosition, ReplicaId, ReplicaStatus, Role};
+use flushline_protocol::ReplicaId;
 use flushline_transport::read_running_clock;
 
 use crate::Operator;
-use crate::status::fetch_statuses;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -62,27 +61,11 @@ impl Operator<'_> {
     }
 
     /// A new shard waits for all its members, so it could never replace one on the lost `machine`.
-    /// While a quorum of them have never flushed an entry, a forced start loses nothing.
     fn start_unused_shards(&self, state: &ClusterState, machine: usize) -> Result<(), AgentError> {
         let is_unopened =
             |replica: &ReplicaId| replica.shard.0 >= state.topology.open_shard_count();
         for leaving in state.list_hosted_replicas(machine).filter(is_unopened) {
-            let statuses = fetch_statuses(self.deployment, self.list_replicas(leaving.shard))?;
-            let is_unused = |status: &ReplicaStatus| {
-                status.log.flushed_position == LogPosition::default()
-                    && !matches!(status.log.role, Role::Recovering | Role::Foreign)
-            };
-            if statuses.contains_key(&leaving)
-                || statuses.len() <= usize::from(state.topology.replica_count()) / 2
-                || !statuses.values().all(is_unused)
-            {
-                continue;
-            }
-            let waiting = statuses.iter().filter(|(_, status)| status.log.role == Role::Restarting);
-            for (&replica, _) in waiting {
-                self.deployment.restart_server(replica, RestartMode::OverrideRestartRule)?;
-            }
-            self.wait_for_leader(leaving.shard)?;
+            self.resume_unused_shard(leaving)?;
         }
         Ok(())
     }

@@ -172,6 +172,21 @@ impl Operator<'_> {
             .collect()
     }
 
+    /// Resumes the shard of `absent` if that member does not answer, and a quorum of the others have
+    /// never flushed an entry. Such a shard has saved nothing.
+    pub(crate) fn resume_unused_shard(&self, absent: ReplicaId) -> Result<(), AgentError> {
+        let statuses = fetch_statuses(self.deployment, self.list_replicas(absent.shard))?;
+        let (stopped, unused) =
+            (self.describe_shard(absent.shard, &statuses), DiskState::Flushed(Default::default()));
+        if !statuses.contains_key(&absent)
+            && stopped.can_resume()
+            && stopped.present.iter().all(|(_, disk)| *disk == unused)
+        {
+            self.resume_shards(&[&stopped])?;
+        }
+        Ok(())
+    }
+
     /// Makes a replica that waits for absent peers join without them. Returns the leader.
     pub fn force_start(&self, replica: ReplicaId) -> Result<ReplicaId, AgentError> {
         self.deployment.check_replica(replica)?;
