@@ -7,7 +7,8 @@ servers.
 
 **Cause.** A call to an agent named no machine.
 
-**Fix.** Every call names a machine index, and another machine refuses it. Of two machines with one address, the bare
+**Fix.** Every call names a machine index, and another machine refuses it, unless it only exchanges the
+cluster state. Of two machines with one address, the bare
 address selects the one that does not answer there.
 
 **Test.** The reproducer `remove-machine-stops-another-machine.py`.

@@ -71,6 +71,15 @@ impl AgentRequest {
         matches!(self, Self::Control(ControlRequest::Open(_) | ControlRequest::CheckOpen(_)))
     }
 
+    /// Any machine may answer these, or machines that have exchanged addresses could not tell of it.
+    pub(crate) fn is_state_exchange(&self) -> bool {
+        matches!(
+            self,
+            Self::Control(ControlRequest::GetState(_))
+                | Self::Work(WorkRequest::MergeState(_) | WorkRequest::CommitChange(_))
+        )
+    }
+
     /// Whether the monitor token suffices. Every other request needs the admin token.
     pub(crate) fn is_read_only(&self) -> bool {
         matches!(

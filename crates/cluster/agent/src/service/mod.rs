@@ -347,6 +347,7 @@ impl Agent {
         if let Ok(Machine { context, .. }) = machine.as_deref()
             && let Some(index) = machine_index.filter(|&index| index != context.machine_index)
             && !request.is_opening()
+            && !request.is_state_exchange()
         {
             let address = context.get_state().machines[context.machine_index].agent.address;
             let reason =
