@@ -12,7 +12,10 @@ the state before it takes a change, and repeats the change on a newer state. Tha
 and the changes of a machine's status. Of several commands that continue one growth, only the one that opens the shards
 succeeds.
 
-**Test.** The reproducer `racing-add-machine-shares-one-index.py` and `racing-add-shards-both-succeed.py`.
+A machine that does not store the change within 10 s gives way to the next.
+
+**Test.** `changes_take_effect_although_the_first_machine_cannot_store_them` in `tests/cluster/machines.rs`.
+The reproducer `racing-add-machine-shares-one-index.py` and `racing-add-shards-both-succeed.py`.
 
 **Cost.** Two commands that reach different first machines, as across a partition, are still not ordered. A quorum would
 order them, but would forbid `add-machine` when it is most needed.

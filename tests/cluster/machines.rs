@@ -258,3 +258,22 @@ fn resumed_server_keeps_its_address_while_its_port_is_taken() {
     assert_eq!(cluster.get_replica_status(0, 0)["address"], address);
     assert_eq!(cluster.list_names("/"), json!([]));
 }
+
+/// WRONG-19: a change must not depend on the machine that normally orders it.
+#[test]
+fn changes_take_effect_although_the_first_machine_cannot_store_them() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1");
+    // An operator needs neither the peer token nor the key for these commands.
+    let names = ["deployment.toml", "topology.toml", "admin.token", "client.token", "tls.crt"];
+    let directory = cluster.copy_files(&names);
+    // The opening of a pipe blocks, as on a filesystem that hangs.
+    let lock_path = agents.get_deployment_path(0).join("placement.lock");
+    fs::remove_file(&lock_path).unwrap();
+    run_command(std::process::Command::new("mkfifo").arg(lock_path), 0);
+    let arguments = format!("cluster add-machine {} --cluster", agents.start_agent());
+    let mut command = build_command(&arguments).arg(directory.path()).spawn().unwrap();
+    wait_until("the command ends", || command.try_wait().unwrap().is_some());
+    assert!(command.wait().unwrap().success());
+    assert_eq!(cluster.get_status()["machines"].as_array().unwrap().len(), 4);
+}

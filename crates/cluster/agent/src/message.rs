@@ -169,6 +169,7 @@ define_requests! {
     ClassifySecrets { secrets: Secrets } -> SecretsRole;
     /// Fails if the agent would refuse an [`Open`] with these arguments. Changes nothing.
     CheckOpen { machine_index: usize, state: ClusterState } -> ();
+    IsRotating {} -> bool;
 }
 
 define_requests! {

@@ -23,7 +23,7 @@ impl Operator<'_> {
     pub fn add_machine(&self, entry: AgentEntry) -> Result<(), AgentError> {
         let state = self.get_inventory_state()?;
         let Ok(machine) = state.find_machine(entry.address) else {
-            if self.deployment.is_rotating()? {
+            if self.deployment.is_rotating() {
                 let message =
                     "a rotation is under way; run `cluster rotate-secrets --finish` first";
                 return Err(AgentError::InvalidRequest(message.into()));

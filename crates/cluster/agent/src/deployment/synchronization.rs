@@ -11,12 +11,14 @@ use super::Deployment;
 use super::manifest::Manifest;
 use crate::message::{
     ApplyState, BRIEF_TIMEOUT, CheckDiskSize, ClassifySecrets, Close, CommitChange, FinishRotation,
-    GetState, GetStatus, MergeState, RestartAgent, StoreRotation,
+    GetState, GetStatus, IsRotating, MergeState, RestartAgent, StoreRotation,
 };
 use crate::{AgentError, ClusterState, MachineStatus, Request, SecretsRole, state_files};
 
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 const REPLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// An agent whose filesystem hangs answers reads, but stores no change.
+const ARBITER_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Deployment {
@@ -73,38 +75,52 @@ impl Deployment {
         &self,
         mut change: impl FnMut(&mut ClusterState) -> Result<T, AgentError>,
     ) -> Result<T, AgentError> {
-        let Some(arbiter) = self.select_arbiter()? else { return self.change_state(change) };
+        let mut arbiters = self.list_arbiters()?;
+        if arbiters.is_empty() {
+            return self.change_state(change);
+        }
         loop {
             let base = Box::new((*self.get_state()).clone());
             let mut changed = base.clone();
             let output = change(&mut changed)?;
-            match self.call_agent(arbiter, CommitChange { base, changed: changed.clone() })? {
-                Some(newer) => self.merge_state(&newer)?,
-                None => {
+            let request = CommitChange { base, changed: changed.clone() };
+            let reply = self.start_call(arbiters[0], request);
+            let result = match arbiters.len() {
+                1 => Some(reply.wait()),
+                _ => reply.wait_until(read_running_clock() + ARBITER_TIMEOUT),
+            };
+            match result {
+                Some(Ok(Some(newer))) => self.merge_state(&newer)?,
+                Some(Ok(None)) => {
                     self.merge_state(&changed)?;
                     self.call_briefly(MergeState { state: *changed });
                     self.cache_state();
                     return Ok(output);
                 }
+                Some(Err(error)) if arbiters.len() == 1 => return Err(error),
+                _ => _ = arbiters.remove(0),
             }
         }
     }
 
-    /// Refreshes the state. Returns `None` if every server machine answers that the cluster is down.
-    fn select_arbiter(&self) -> Result<Option<usize>, AgentError> {
+    /// Refreshes the state, and lists server machines that answer, in order. The list is empty if all
+    /// answer that the cluster is down.
+    fn list_arbiters(&self) -> Result<Vec<usize>, AgentError> {
         let (failed_agents, state) = (self.merge_agent_states()?, self.get_state());
-        let mut agents = self.list_agents();
-        agents.retain(|&agent| state.machines[agent].is_server());
-        if let Some(&agent) = agents.iter().find(|agent| !failed_agents.contains(agent)) {
-            return Ok(Some(agent));
+        let servers =
+            self.list_agents().into_iter().filter(|&agent| state.machines[agent].is_server());
+        let (silent, answered): (Vec<_>, Vec<_>) =
+            servers.partition(|agent| failed_agents.contains(agent));
+        if !answered.is_empty() {
+            return Ok(answered);
         }
         // They may only be slow.
         let request = GetState { known_digest: state.compute_digest() };
-        let replies = self.start_calls(agents.iter().map(|&agent| (agent, request.clone())));
-        let mut result = Ok(None);
-        for (agent, reply) in agents.into_iter().zip(replies) {
+        let replies = self.start_calls(silent.iter().map(|&agent| (agent, request.clone())));
+        let mut result = Ok(Vec::new());
+        for (agent, reply) in silent.into_iter().zip(replies) {
             match reply.wait() {
-                Ok(_) => return Ok(Some(agent)),
+                Ok(_) => return Ok(vec![agent]),
                 Err(AgentError::NotRunning) => {}
                 Err(error) => result = result.and(Err(error)),
             }
@@ -198,10 +214,8 @@ impl Deployment {
     }
 
     /// Whether an agent that answers has a rotation under way.
-    pub fn is_rotating(&self) -> Result<bool, AgentError> {
-        let roles = self.call_briefly(ClassifySecrets { secrets: self.directory.load_secrets()? });
-        let mut agents = self.list_secret_holders().into_iter();
-        Ok(agents.any(|agent| roles[&agent].as_ref().is_ok_and(|&role| role != SecretsRole::Sole)))
+    pub fn is_rotating(&self) -> bool {
+        self.call_briefly(IsRotating {}).values().any(|reply| *reply == Ok(true))
     }
 
     /// Returns what `secrets` are to each agent that has the cluster's secrets.

@@ -37,6 +37,9 @@ impl Agent {
             ControlRequest::ClassifySecrets(call) => {
                 call.answer_with(|call| self.classify_secrets(id, &call.secrets))
             }
+            ControlRequest::IsRotating(call) => call.answer_with(|_| {
+                Ok(ClusterDirectory::new(&self.config.directory).load_rotation()?.is_some())
+            }),
             ControlRequest::StoreRotation(call) => {
                 call.answer_with(|call| self.store_rotation(id, *call.rotation))
             }
