@@ -10,6 +10,9 @@ scarce, so checkpoints stopped and the log filled.
 lack of space. It keeps repeating its unanswered chunks, which make the follower format its disk, and starts again after a compaction. An
 unanswered transfer also starts again when the tree has shrunk by an eighth, because the follower decides by the stated size.
 
+With the replicas on one filesystem, the follower then stayed low on space, because the other disk files kept all that they had ever
+reserved. A store whose reservation exceeds its need by half now releases the excess, and it purges its deleted records while a peer is low on space.
+
 **Cost.** On a nearly full shard, a load that fills the log within one transfer postpones the rebuild. Letting the transfer
 continue would stop all mutations, removals too, for as long as it lasts.
 

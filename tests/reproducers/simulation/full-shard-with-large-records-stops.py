@@ -1,5 +1,4 @@
 # Bug: HANG-2
-# Expected failure: violation (unexplained-timeout|not-idle)
 # Race: a seed must fragment the free space
 # Seconds: 15
 # Cores: 1

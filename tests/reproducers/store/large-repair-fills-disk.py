@@ -1,5 +1,4 @@
 # Bug: HANG-3
-# Expected failure: \] create: .*ENOSPC|'is_low_on_space': True
 # Race: the repair must not fit, which depends on the progress of compaction
 # Seconds: 130
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: HANG-1
-# Expected failure: \] \d+ files fit after the removal of
 # Race: the snapshot must not fit, which depends on the progress of compaction
 # Seconds: 80
 # Cores: 1

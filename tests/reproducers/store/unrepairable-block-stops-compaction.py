@@ -1,5 +1,4 @@
 # Bug: HANG-4
-# Expected failure: a create succeeds: False|discard-damage exited with 4
 # Race: the damaged run must be large, which depends on the progress of compaction
 # Seconds: 130
 # Cores: 1

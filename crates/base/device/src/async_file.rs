@@ -75,6 +75,7 @@ impl AsyncFileDevice {
         let shared = Arc::new(Shared { device, completions: Mutex::default(), notifier });
         Ok(Self {
             read_pool: Pool::new("disk-read", MAX_READ_THREADS),
+            // A single thread keeps a release ahead of the writes that follow it.
             write_pool: Pool::new("disk-write", 1),
             flush_pool: Pool::new("disk-flush", 1),
             shared,
@@ -99,9 +100,9 @@ impl AsyncDevice for AsyncFileDevice {
         for request in requests.drain(..) {
             let pool = match request.command {
                 IoCommand::Read { .. } | IoCommand::DirectRead { .. } => &mut self.read_pool,
-                IoCommand::Write { fua: false, .. } | IoCommand::Reserve { .. } => {
-                    &mut self.write_pool
-                }
+                IoCommand::Write { fua: false, .. }
+                | IoCommand::Reserve { .. }
+                | IoCommand::Release { .. } => &mut self.write_pool,
                 IoCommand::Write { fua: true, .. } | IoCommand::Flush => &mut self.flush_pool,
             };
             pool.submit_request(request, &self.shared)?;

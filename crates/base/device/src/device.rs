@@ -59,6 +59,9 @@ pub enum IoCommand {
     Reserve { end_offset: u64 },
     /// A read that bypasses the host's page cache, so that it shows damage to the medium.
     DirectRead { offset: u64, length: u32 },
+    /// Returns a sparse device's space from `start_offset` on, whose content becomes undefined. It affects no
+    /// write without `fua` that is submitted later.
+    Release { start_offset: u64 },
 }
 
 impl IoCommand {
@@ -69,7 +72,7 @@ impl IoCommand {
                 (*offset, u64::from(*length))
             }
             Self::Write { offset, data, .. } => (*offset, data.len() as u64),
-            Self::Flush | Self::Reserve { .. } => return Ok(()),
+            Self::Flush | Self::Reserve { .. } | Self::Release { .. } => return Ok(()),
         };
         let reason = if !(1..=MAX_TRANSFER_BYTES).contains(&length) {
             format!("length must be between 1 and {MAX_TRANSFER_BYTES}")

@@ -105,6 +105,7 @@ impl FileDevice {
             }
             IoCommand::Flush => self.flush_file()?,
             IoCommand::Reserve { end_offset } => self.reserve_space(end_offset)?,
+            IoCommand::Release { start_offset } => self.release_space(start_offset)?,
         }
         Ok(Bytes::new())
     }
@@ -130,6 +131,17 @@ impl FileDevice {
             // Block devices need no reservation, and some filesystems offer none.
             Err(_) => {}
             Ok(()) => _ = self.reserved_offset.fetch_max(end_offset, Ordering::Relaxed),
+        }
+        Ok(())
+    }
+
+    fn release_space(&self, start_offset: u64) -> Result<(), IoError> {
+        self.reserved_offset.fetch_min(start_offset, Ordering::Relaxed);
+        if self.file.metadata()?.is_file() {
+            let flags = FallocateFlags::KEEP_SIZE | FallocateFlags::PUNCH_HOLE;
+            let length = self.capacity_bytes.saturating_sub(start_offset);
+            // Some filesystems cannot do this, and the file then keeps its space.
+            let _ = rustix::fs::fallocate(&self.file, flags, start_offset, length);
         }
         Ok(())
     }

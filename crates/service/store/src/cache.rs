@@ -265,9 +265,9 @@ impl BlockCache {
         start_round: Option<u64>,
         is_data: bool,
     ) -> IoId {
-        let start = extent.offset + u64::from(handles[0].offset);
-        let end = extent.offset + handles[handles.len() - 1].to_range().end as u64;
-        let id = io.submit_read(start..end, Purpose::BlockRead { is_scrub: start_round.is_none() });
+        let range = handles[0].offset.into()..handles[handles.len() - 1].to_range().end as u64;
+        let purpose = Purpose::BlockRead { is_scrub: start_round.is_none() };
+        let id = io.submit_extent_read(&extent, range, purpose);
         if start_round.is_some() {
             self.loading.extend(handles.iter().map(|handle| (BlockId::new(&extent, *handle), id)));
         }

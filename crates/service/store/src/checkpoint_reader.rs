@@ -7,7 +7,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flushline_device::{IoCommand, IoError};
+use flushline_device::{IoCommand, IoCompletion, IoError};
 use flushline_protocol::LogPosition;
 
 use crate::io::IoQueue;
@@ -68,7 +68,8 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
         let tables = run.find_tables(keys.start);
         let tables = &tables[..tables.len() - run.find_tables(keys.end).len()];
         let mut digest = BatchDigest::new(tables);
-        if digest.layout != expected.layout || !dropped_blocks.is_empty() {
+        let is_fragmented = tables.iter().any(|table| !table.extent.fragments.is_empty());
+        if digest.layout != expected.layout || is_fragmented || !dropped_blocks.is_empty() {
             return Ok(false);
         }
         for table in tables {
@@ -120,8 +121,13 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
             volume.cache.evict_blocks(0, u64::MAX);
             while let Some(output) = volume.io.poll_output() {
                 let StoreOutput::Io(request) = output else { continue };
-                let data = (self.execute_read)(request.command)?;
-                let reports = volume.cache.handle_completion(&mut volume.io, request.id, &data);
+                let completion =
+                    IoCompletion { id: request.id, result: (self.execute_read)(request.command) };
+                let Some(IoCompletion { id, result }) = volume.io.join_completion(completion)
+                else {
+                    continue;
+                };
+                let reports = volume.cache.handle_completion(&mut volume.io, id, &result?);
                 if let Some(report) =
                     reports.iter().find(|report| !skipped_blocks.contains(&report.id()))
                 {

@@ -3,8 +3,8 @@
 //! A compaction proceeds one output table at a time, and after each table the runs alone describe
 //! its progress (`Run::start_key`, `Run::input_count`). So it releases its inputs as it passes
 //! them, yields to checkpoints and smaller compactions, and resumes after a restart.
+//! If damage or a lack of space stops it, [`crate::pruning`] frees the space instead.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use crate::block::BlockBuilder;
 use crate::memtable::Memtable;
 use crate::merge::{Cursor, Merge, SEQUENTIAL_READ_AHEAD_COUNT, merge_cursors};
 use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
+use crate::pruning::{PruningPass, Rewrite, RewriteProgress, collect_damaged_extents};
 use crate::table::{Run, Table, TableBuilder};
 use crate::tree::Tree;
 use crate::volume::Volume;
@@ -62,10 +63,30 @@ enum JobState {
     Merging(MergeStep),
 }
 
-/// Runs one job at a time. Nothing else changes the tree's runs while a job exists.
+/// What happened since a compaction last wrote a table.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum SpaceShortage {
+    #[default]
+    None,
+    /// Its next table would take the reserve for pruning.
+    AwaitsPruning,
+    /// Nothing is left to prune, so it may take that reserve.
+    Pruned,
+    /// Even that did not suffice, so only the removals of a checkpoint can help.
+    AwaitsCheckpoint,
+}
+
+/// Runs one job or rewrite at a time. Nothing else changes the tree's runs meanwhile.
 #[derive(Default)]
 pub struct Compactor {
     job: Option<Job>,
+    rewrite: Option<Rewrite>,
+    pruning_pass: Option<PruningPass>,
+    /// Set from the start of a pass until a checkpoint or a repair makes further records obsolete.
+    is_pruned: bool,
+    /// The size of the runs after the last pass or compaction of all runs.
+    pruned_bytes: Option<u64>,
+    shortage: SpaceShortage,
     awaited_read: Option<ReadToken>,
     /// Set when no compaction is due, until the runs change.
     is_compacted: bool,
@@ -73,6 +94,8 @@ pub struct Compactor {
     needs_space: bool,
     /// Set until a compaction of all runs has started, which removes the deleted records.
     is_purge_due: bool,
+    /// See `Store::request_shrinking`.
+    pub is_shrinking_requested: bool,
     tick_write_count: usize,
     idle_tick_count: u64,
 }
@@ -84,7 +107,7 @@ impl Compactor {
 
     /// Returns true if a purge of deleted records becomes due; the caller must then rotate the
     /// memtable. If those records are 1/n of the tree, that takes n idle ticks.
-    pub fn handle_tick(&mut self, tree: &Tree) -> bool {
+    pub fn handle_tick(&mut self, tree: &Tree, volume: &Volume) -> bool {
         let is_idle = std::mem::take(&mut self.tick_write_count) <= MAX_IDLE_WRITES;
         self.idle_tick_count =
             if is_idle && !self.is_purge_due { self.idle_tick_count + 1 } else { 0 };
@@ -92,6 +115,10 @@ impl Compactor {
         let is_due = self.idle_tick_count >= MIN_IDLE_TICKS
             && deleted_bytes.saturating_mul(self.idle_tick_count)
                 > tree.runs.iter().map(|run| run.size_bytes()).sum();
+        let is_due = is_due
+            || std::mem::take(&mut self.is_shrinking_requested)
+                && !self.is_purge_due
+                && (deleted_bytes > 0 || volume.allocator.is_sparse());
         self.is_purge_due |= is_due;
         is_due
     }
@@ -101,18 +128,21 @@ impl Compactor {
     }
 
     pub fn handle_runs_changed(&mut self) {
-        self.is_compacted = false;
+        (self.is_compacted, self.is_pruned) = (false, false);
+        if self.shortage == SpaceShortage::AwaitsCheckpoint {
+            self.shortage = SpaceShortage::None;
+        }
     }
 
     /// Discards the table that a compaction is building. A later job builds it again.
     pub fn abort_compaction(&mut self) {
         self.job.take_if(|job| matches!(job.kind, JobKind::Compaction { .. }));
-        self.awaited_read = None;
+        (self.rewrite, self.awaited_read, self.is_pruned) = (None, None, false);
     }
 
     pub fn can_run_step(&self, volume: &Volume) -> bool {
         let is_waiting = self.awaited_read.is_some_and(|token| volume.cache.is_pending(token));
-        self.job.is_some() && !is_waiting && volume.can_write_table()
+        (self.job.is_some() || self.rewrite.is_some()) && !is_waiting && volume.can_write_table()
     }
 
     /// Starts the most urgent job, unless one is running.
@@ -123,7 +153,7 @@ impl Compactor {
         volume: &mut Volume,
         is_low_on_space: bool,
     ) {
-        if self.job.is_some() {
+        if self.job.is_some() || self.rewrite.is_some() {
             return;
         }
         let fitting_count = count_fitting_memtables(tree, volume);
@@ -132,14 +162,19 @@ impl Compactor {
         self.is_compacted &= std::mem::replace(&mut self.needs_space, needs_space) == needs_space;
         let prefers_checkpoint = fitting_count > 0 && tree.runs.len() < MAX_RUN_COUNT;
         let (kind, inputs) = if !prefers_checkpoint
+            && matches!(self.shortage, SpaceShortage::None | SpaceShortage::Pruned)
             && let Some(output_index) = self.select_compaction(config, tree, volume)
         {
             (JobKind::Compaction { output_index }, tree.get_input_range(output_index))
-        } else if fitting_count > 0
-            || is_checkpoint_blocked
-                && !tree.is_pinned()
-                && count_intact_runs(tree, volume) == tree.runs.len()
+        } else if !prefers_checkpoint && self.schedule_rewrite(config, tree, volume) {
+            return;
+        } else if self.shortage == SpaceShortage::AwaitsPruning
+            && !prefers_checkpoint
+            && !tree.is_pinned()
         {
+            self.shortage = SpaceShortage::Pruned;
+            return self.schedule_job(config, tree, volume, is_low_on_space);
+        } else if fitting_count > 0 || is_checkpoint_blocked && !tree.is_pinned() {
             // With nothing left to compact, only the removals in a memtable can free any space.
             let memtable_count = count_merged_memtables(tree, volume, fitting_count);
             (JobKind::Checkpoint { memtable_count }, 0..0)
@@ -157,6 +192,42 @@ impl Compactor {
         self.job = Some(Job { kind, state: JobState::Waiting(progress), tables: Vec::new() });
     }
 
+    /// Continues the pruning pass, after starting one if it is due. Returns whether it has started a rewrite.
+    fn schedule_rewrite(&mut self, config: &StoreConfig, tree: &mut Tree, volume: &Volume) -> bool {
+        let is_forced = self.shortage == SpaceShortage::AwaitsPruning;
+        if tree.is_pinned() && (is_forced || self.lacks_space(volume))
+            || self.is_pruned && self.pruning_pass.is_none() && !is_forced
+        {
+            return false;
+        }
+        if !is_forced && count_intact_runs(tree, volume) == tree.runs.len() {
+            (self.pruning_pass, self.pruned_bytes, self.is_pruned) = (None, None, true);
+            return false;
+        }
+        let tree_bytes: u64 = tree.runs.iter().map(|run| run.size_bytes()).sum();
+        if self.pruning_pass.is_none() {
+            let oldest_bytes = tree.runs.last().map_or(0, |run| run.size_bytes());
+            let pruned_bytes = self.pruned_bytes.unwrap_or(oldest_bytes);
+            let sizes = [tree_bytes.saturating_sub(pruned_bytes), pruned_bytes];
+            if !is_forced && !self.needs_space && !exceeds_space_limit(config, &sizes) {
+                return false;
+            }
+            self.is_pruned = true;
+        }
+        let pass = self.pruning_pass.get_or_insert_with(|| PruningPass::new(tree));
+        self.rewrite = pass.start_rewrite(tree, volume);
+        if self.rewrite.is_none() {
+            (self.pruning_pass, self.pruned_bytes) = (None, Some(tree_bytes));
+            tree.full_compaction_count += 1;
+            return !is_forced && self.schedule_rewrite(config, tree, volume);
+        }
+        true
+    }
+
+    fn lacks_space(&self, volume: &Volume) -> bool {
+        self.needs_space || volume.allocator.spare_bytes() == 0
+    }
+
     /// Returns the output run of the newest compaction, after starting one if it is due.
     fn select_compaction(
         &mut self,
@@ -165,10 +236,9 @@ impl Compactor {
         volume: &Volume,
     ) -> Option<usize> {
         // Inputs that a snapshot pins are not freed, so compacting them could fill the disk.
-        let is_low_on_space = || self.needs_space || volume.allocator.spare_bytes() == 0;
         let searched_runs = find_searched_runs(config, tree);
         self.is_compacted &= searched_runs.is_none();
-        if self.is_compacted || tree.is_pinned() && is_low_on_space() {
+        if self.is_compacted || tree.is_pinned() && self.lacks_space(volume) {
             return None;
         }
         let unfinished_index = tree.runs.iter().position(|run| run.input_count > 0);
@@ -238,9 +308,24 @@ impl Compactor {
     /// is dropped without any effect.
     pub fn finish_step(
         &mut self,
+        config: &StoreConfig,
         tree: &mut Tree,
         volume: &mut Volume,
     ) -> Result<Option<CrashPoint>, StoreError> {
+        if let Some(mut rewrite) = self.rewrite.take() {
+            match rewrite.run_step(config, tree, volume) {
+                RewriteProgress::Running => {}
+                RewriteProgress::Waiting(token) => self.awaited_read = Some(token),
+                RewriteProgress::Skipped => return Ok(None),
+                RewriteProgress::Replaced => {
+                    self.is_compacted = false;
+                    volume.io.mark_crash_point(CrashPoint::CompactionTablesWritten);
+                    return Ok(Some(CrashPoint::CompactionManifestWritten));
+                }
+            }
+            self.rewrite = Some(rewrite);
+            return Ok(None);
+        }
         let step = self.get_prepared_step().filter(|_| volume.can_write_table()).cloned();
         let Some((step, mut job)) = step.and_then(|step| Some((step, self.job.take()?))) else {
             return Ok(None);
@@ -248,11 +333,33 @@ impl Compactor {
         tree.search_count = 0;
         let StepOutput { mut progress, table, is_exhausted } = step.into_output()?;
         if let Some(table) = table {
+            let (is_compaction, allocator) =
+                (matches!(job.kind, JobKind::Compaction { .. }), &volume.allocator);
+            let may_use_reserve = is_compaction && self.shortage == SpaceShortage::Pruned;
+            let kept_bytes = if may_use_reserve { 0 } else { allocator.pruning_reserve_bytes() };
+            let required_bytes = table.padded_bytes() + kept_bytes;
+            let fits = required_bytes <= allocator.count_free_bytes();
+            self.shortage = match (is_compaction, fits) {
+                (true, true) => SpaceShortage::None,
+                // The commit frees the merged inputs.
+                (true, false) if !may_use_reserve => {
+                    self.shortage = SpaceShortage::AwaitsPruning;
+                    return Ok(Some(CrashPoint::CompactionManifestWritten));
+                }
+                (true, false) if !tree.immutable_memtables.is_empty() => {
+                    SpaceShortage::AwaitsCheckpoint
+                }
+                (false, true) => self.shortage,
+                (_, false) => SpaceShortage::None,
+            };
+            if !fits {
+                return Err(StoreError::NoSpace { required_bytes });
+            }
             job.tables.push(volume.write_table(&mut progress.builder, table)?);
         }
         match job.kind {
             JobKind::Checkpoint { memtable_count } if is_exhausted => {
-                self.is_compacted = false;
+                self.handle_runs_changed();
                 job.finish_checkpoint(tree, memtable_count);
                 volume.io.mark_crash_point(CrashPoint::CheckpointTablesWritten);
                 return Ok(Some(CrashPoint::CheckpointManifestWritten));
@@ -313,8 +420,7 @@ impl Job {
 
 /// Counts the newest runs that have no damaged block. Only those can be compacted.
 fn count_intact_runs(tree: &Tree, volume: &Volume) -> usize {
-    let damaged = volume.cache.bad_blocks.difference(&tree.dropped_blocks);
-    let extent_ids = BTreeSet::from_iter(damaged.map(|id| id.extent_id));
+    let extent_ids = collect_damaged_extents(tree, volume);
     let is_intact = |table: &Table| !extent_ids.contains(&table.extent.id);
     let intact_runs = tree
         .runs

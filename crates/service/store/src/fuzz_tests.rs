@@ -64,7 +64,7 @@ fn superblock_and_manifest_decoders_survive_mutations() {
     let manifest = Manifest { runs: vec![Default::default(); 3], ..Manifest::default() };
     fuzz_decoder(&postcard::to_stdvec(&manifest).unwrap(), |mut data| {
         append_checksum(&mut data, 0, 0);
-        Manifest::decode(&data, &Extent { id: 0, offset: 0, length: data.len() as u32 }).is_ok()
+        Manifest::decode(&data, &Extent { length: data.len() as u32, ..Extent::default() }).is_ok()
     });
 }
 

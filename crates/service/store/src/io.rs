@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flushline_device::{IoCommand, IoId, IoRequest};
+use flushline_device::{IoCommand, IoCompletion, IoError, IoId, IoRequest};
 use flushline_faults::CrashPoint;
 
 use crate::space::Extent;
@@ -50,6 +50,9 @@ pub struct IoQueue {
     writes: BTreeMap<IoId, IoCommand>,
     /// Those of `writes` that wait for that repetition.
     deferred_writes: Vec<IoId>,
+    /// The commands on several fragments, each with the results of its parts. The device receives only the
+    /// parts, whose ids follow that of the whole.
+    split_commands: BTreeMap<IoId, Vec<Option<Result<Bytes, IoError>>>>,
     next_id: IoId,
     /// While set, outputs are dropped.
     error: Option<StoreError>,
@@ -63,6 +66,7 @@ impl IoQueue {
             in_flight: BTreeMap::new(),
             writes: BTreeMap::new(),
             deferred_writes: Vec::new(),
+            split_commands: BTreeMap::new(),
             next_id: IoId(1),
             error: None,
         }
@@ -106,15 +110,84 @@ impl IoQueue {
 
     /// Reads the whole sectors that contain `range`.
     pub fn submit_read(&mut self, range: Range<u64>, purpose: Purpose) -> IoId {
+        self.submit_command(self.build_read(range, &purpose), purpose)
+    }
+
+    /// Like `submit_read`, for the bytes `range` of the content of `extent`.
+    pub fn submit_extent_read(
+        &mut self,
+        extent: &Extent,
+        range: Range<u64>,
+        purpose: Purpose,
+    ) -> IoId {
+        if extent.fragments.is_empty() {
+            return self
+                .submit_read(extent.offset + range.start..extent.offset + range.end, purpose);
+        }
+        let parts = extent.iter_disk_ranges(range).map(|range| self.build_read(range, &purpose));
+        self.submit_parts(parts.collect(), purpose)
+    }
+
+    /// Pads `data` with zeros to whole sectors.
+    pub fn submit_extent_write(&mut self, extent: Arc<Extent>, mut data: Vec<u8>) -> IoId {
+        if extent.fragments.is_empty() {
+            return self.submit_write(extent.offset, data, Purpose::ExtentWrite(extent));
+        }
+        data.resize(data.len().next_multiple_of(self.sector_bytes as usize), 0);
+        let (offset, data) = (extent.offset, Bytes::from(data));
+        let mut remaining = data.clone();
+        let parts = extent.iter_disk_ranges(0..data.len() as u64).map(|range| {
+            let data = remaining.split_to((range.end - range.start) as usize);
+            IoCommand::Write { offset: range.start, data, fua: false }
+        });
+        let id = self.submit_parts(parts.collect(), Purpose::ExtentWrite(extent));
+        if !self.has_failed() {
+            // Only `find_unwritten_data` uses this entry.
+            self.writes.insert(id, IoCommand::Write { offset, data, fua: false });
+        }
+        id
+    }
+
+    fn submit_parts(&mut self, parts: Vec<IoCommand>, purpose: Purpose) -> IoId {
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        if !self.has_failed() {
+            self.in_flight.insert(id, purpose);
+            self.split_commands.insert(id, vec![None; parts.len()]);
+        }
+        for part in parts {
+            self.emit_command(part);
+        }
+        id
+    }
+
+    /// Returns the completion of the whole command, or `None` while another of its parts is in flight.
+    pub fn join_completion(&mut self, completion: IoCompletion) -> Option<IoCompletion> {
+        let split = self.split_commands.range_mut(..completion.id).next_back();
+        let Some((&id, results)) =
+            split.filter(|(id, results)| completion.id.0 - id.0 <= results.len() as u64)
+        else {
+            return Some(completion);
+        };
+        self.writes.remove(&completion.id);
+        results[(completion.id.0 - id.0 - 1) as usize] = Some(completion.result);
+        if results.contains(&None) {
+            return None;
+        }
+        let parts: Result<Vec<Bytes>, _> =
+            self.split_commands.remove(&id)?.into_iter().flatten().collect();
+        Some(IoCompletion { id, result: parts.map(|parts| parts.concat().into()) })
+    }
+
+    fn build_read(&self, range: Range<u64>, purpose: &Purpose) -> IoCommand {
         let offset = self.round_down_to_sector(range.start);
         let length = (range.end - offset).next_multiple_of(self.sector_bytes) as u32;
-        let command = match purpose {
+        match purpose {
             Purpose::BlockRead { is_scrub: true } | Purpose::StructureRead => {
                 IoCommand::DirectRead { offset, length }
             }
             _ => IoCommand::Read { offset, length },
-        };
-        self.submit_command(command, purpose)
+        }
     }
 
     pub fn submit_recovery_read(&mut self, range: Range<u64>) {
@@ -140,15 +213,26 @@ impl IoQueue {
         self.submit_command(IoCommand::Reserve { end_offset }, Purpose::Reservation { end_offset });
     }
 
+    pub fn submit_release(&mut self, start_offset: u64) {
+        let purpose = Purpose::Reservation { end_offset: start_offset };
+        self.submit_command(IoCommand::Release { start_offset }, purpose);
+    }
+
     pub fn submit_flush(&mut self) {
         self.submit_command(IoCommand::Flush, Purpose::Flush);
     }
 
     fn submit_command(&mut self, command: IoCommand, purpose: Purpose) -> IoId {
+        if !self.has_failed() {
+            self.in_flight.insert(self.next_id, purpose);
+        }
+        self.emit_command(command)
+    }
+
+    fn emit_command(&mut self, command: IoCommand) -> IoId {
         let id = self.next_id;
         self.next_id.0 += 1;
         if !self.has_failed() {
-            self.in_flight.insert(id, purpose);
             if matches!(command, IoCommand::Write { .. }) {
                 self.writes.insert(id, command.clone());
             }

@@ -32,6 +32,7 @@ mod merge;
 mod merge_step;
 mod prefetch;
 mod probation;
+mod pruning;
 mod record_map;
 mod recovery;
 mod scan;

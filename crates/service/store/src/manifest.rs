@@ -3,6 +3,8 @@
 //! The superblock fits in the smallest sector, so overwriting it is atomic, and an invalid one is
 //! always corruption. A second copy would let recovery fall back silently to reused space.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use flushline_protocol::{Configuration, KeyRange, LogPosition};
@@ -18,8 +20,8 @@ use crate::table::Run;
 use crate::{DiskIdentity, HardState, StoreConfig, StoreError};
 
 const MAGIC: [u8; 8] = *b"FLSTORE\0";
-/// Version 3 lacks the watermark, and its log has no invalidations.
-const FORMAT_VERSION: u32 = 4;
+/// Version 4 has no fragmented tables. Version 3 lacks the watermark, and its log has no invalidations.
+const FORMAT_VERSION: u32 = 5;
 /// Only offline tools open a disk of this version. It lacks the identity and the configuration.
 const VERSION_WITHOUT_IDENTITY: u32 = 2;
 /// A manifest of an earlier version ends before the newer fields, which are decoded from these.
@@ -106,10 +108,19 @@ pub struct Manifest {
     pub suspect_ranges: Vec<KeyRange>,
 }
 
+/// Follows the manifest: `Extent::fragments` by extent id, for the tables that have any.
+type FragmentMap = BTreeMap<u64, Vec<Range<u64>>>;
+
 impl Manifest {
     /// Returns a new extent and the bytes to write to it.
     pub fn encode(&self, allocator: &mut Allocator) -> Result<(Arc<Extent>, Vec<u8>), StoreError> {
-        let mut data = postcard::to_stdvec(self).expect("writing to a vector cannot fail");
+        let extents = self.runs.iter().flat_map(|run| &run.tables).map(|table| &table.extent);
+        let fragments: FragmentMap = extents
+            .filter(|extent| !extent.fragments.is_empty())
+            .map(|extent| (extent.id, extent.fragments.clone()))
+            .collect();
+        let mut data =
+            postcard::to_stdvec(&(self, fragments)).expect("writing to a vector cannot fail");
         let id = allocator.generate_id();
         append_checksum(&mut data, 0, id);
         Ok((allocator.allocate_manifest(id, data.len())?, data))
@@ -119,12 +130,28 @@ impl Manifest {
         data.get(..extent.length as usize)
             .and_then(|data| verify_checksum(data, extent.id))
             .and_then(|content| {
-                postcard::from_bytes::<Self>(&[content, &ABSENT_FIELDS].concat()).ok()
+                postcard::from_bytes::<(Self, FragmentMap)>(&[content, &ABSENT_FIELDS].concat())
+                    .ok()
             })
+            .and_then(|(manifest, fragments)| manifest.attach_fragments(fragments))
             .filter(|manifest| {
                 let mut runs = manifest.runs.iter().rev().enumerate();
                 runs.all(|(older_count, run)| run.input_count <= older_count)
             })
             .ok_or(StoreError::Corrupt { structure: "manifest", offset: extent.offset })
+    }
+
+    /// Returns `None` if the fragments of a table do not add up to its length.
+    fn attach_fragments(mut self, mut fragment_map: FragmentMap) -> Option<Self> {
+        for table in self.runs.iter_mut().flat_map(|run| &mut Arc::make_mut(run).tables) {
+            if let Some(fragments) = fragment_map.remove(&table.extent.id) {
+                let size_bytes = fragments.iter().try_fold(0u64, |size_bytes, range| {
+                    size_bytes.checked_add(range.end.checked_sub(range.start)?)
+                });
+                size_bytes.filter(|size_bytes| *size_bytes == table.extent.padded_bytes())?;
+                Arc::make_mut(&mut table.extent).fragments = fragments;
+            }
+        }
+        Some(self)
     }
 }

@@ -227,7 +227,7 @@ impl Recovery {
 
     fn replay_log(&mut self, config: &StoreConfig, io: &mut IoQueue) -> Result<bool, StoreError> {
         while self.replay_frame(self.index.end_link())? {
-            if let Some(extent) = self.installed_manifest {
+            if let Some(extent) = self.installed_manifest.take() {
                 let manifest = Some(Arc::new(extent));
                 *self = Self::from_superblock(Superblock { manifest, ..self.superblock });
                 return Ok(!self.read_manifest(io));
@@ -321,11 +321,11 @@ impl Recovery {
         self.index.push_frame(&changes, frame.last.lsn, next_link);
         self.last = frame.last;
         self.flushed_offset = self.flushed_offset.max(frame.flushed_offset);
-        if let [LogChange::Install(extent)] = changes[..]
+        if let [LogChange::Install(extent)] = &changes[..]
             && link.offset >= self.manifest.log_start.min_end_offset
-            && self.superblock.manifest.as_deref() != Some(&extent)
+            && self.superblock.manifest.as_deref() != Some(extent)
         {
-            self.installed_manifest = Some(extent);
+            self.installed_manifest = Some(extent.clone());
         }
         for change in changes {
             // The first frames can hold entries that do not adjoin the base; a later frame

@@ -115,6 +115,7 @@ impl Store {
         if completion.result == Err(IoError::NoSpace) && self.volume.io.defer_write(completion.id) {
             return;
         }
+        let Some(completion) = self.volume.io.join_completion(completion) else { return };
         let Some(purpose) = self.volume.io.complete_command(completion.id) else { return };
         if matches!(self.phase, Phase::Draining { .. }) {
             self.format_if_idle();
@@ -180,7 +181,7 @@ impl Store {
             self.committer.superblock.manifest.as_ref().map_or(0, |extent| extent.length);
         let is_checkpoint_due = !self.compactor.has_writes_since_tick()
             && self.tree.memtable.size_bytes > manifest_bytes.into();
-        if self.compactor.handle_tick(&self.tree) || is_checkpoint_due {
+        if self.compactor.handle_tick(&self.tree, &self.volume) || is_checkpoint_due {
             self.rotate_memtable();
         }
     }
@@ -244,8 +245,8 @@ impl Store {
         self.abort_competing_install();
         let is_yielding = self.install.is_some() && !self.is_log_awaiting_checkpoint();
         if self.can_run_merge_step() {
-            let Self { tree, volume, compactor, committer, .. } = self;
-            match compactor.finish_step(tree, volume) {
+            let Self { config, tree, volume, compactor, committer, .. } = self;
+            match compactor.finish_step(config, tree, volume) {
                 Ok(None) => {}
                 Ok(crash_point) => {
                     committer.request_commit(crash_point);

@@ -66,6 +66,12 @@ pub struct EncodedTable {
     cached_blocks: Vec<(BlockHandle, Bytes)>,
 }
 
+impl EncodedTable {
+    pub fn padded_bytes(&self) -> u64 {
+        (self.data.len() as u64).next_multiple_of(ALIGNMENT_BYTES)
+    }
+}
+
 pub struct BuiltTable {
     pub table: Table,
     pub data: Vec<u8>,
@@ -208,7 +214,7 @@ impl TableBuilder {
         allocator: &mut Allocator,
         EncodedTable { data, index, filter, cached_blocks }: EncodedTable,
     ) -> Result<BuiltTable, StoreError> {
-        let extent = allocator.allocate_table(self.extent_id, data.len())?;
+        let extent = allocator.allocate_fragmented_table(self.extent_id, data.len())?;
         self.extent_id = allocator.generate_id();
         (self.size_bytes, self.max_bytes) = (0, allocator.find_largest_free_bytes());
         let last_key = Bytes::copy_from_slice(self.block.last_key()).into();

@@ -6,7 +6,7 @@ use crate::block::{BlockCursor, find_successor};
 use crate::cache::{BlockCache, BlockHandle, BlockId, BlockSet};
 use crate::encoding::read_varint;
 use crate::filter::{KeyHash, may_contain};
-use crate::io::{IoQueue, Purpose};
+use crate::io::IoQueue;
 use crate::space::Allocator;
 use crate::table::{BuiltTable, EncodedTable, Table, TableBuilder};
 use crate::{CacheMiss, MalformedData, ReadToken, StoreError};
@@ -37,8 +37,7 @@ impl Volume {
         for (handle, block) in cached_blocks {
             self.cache.insert_block(BlockId::new(&table.extent, handle), block);
         }
-        let purpose = Purpose::ExtentWrite(table.extent.clone());
-        self.io.submit_write(table.extent.offset, data, purpose);
+        self.io.submit_extent_write(table.extent.clone(), data);
         Ok(table)
     }
 

@@ -86,7 +86,7 @@ impl DiskModel {
                 })
             }
             // It has the effect of an empty read: none.
-            IoCommand::Reserve { .. } => {
+            IoCommand::Reserve { .. } | IoCommand::Release { .. } => {
                 let id = self.tracker.allocate_id();
                 self.reads_in_flight.insert(id, 0..0);
                 Ok(id)

@@ -397,7 +397,7 @@ impl Drive {
                 (CommandKind::Write, fua)
             }
             IoCommand::Flush => (CommandKind::Flush, true),
-            IoCommand::Reserve { .. } => (CommandKind::Reserve, false),
+            IoCommand::Reserve { .. } | IoCommand::Release { .. } => (CommandKind::Reserve, false),
         };
         let (schedule, latency) = if waits_for_medium {
             (&mut self.flushes, self.config.flush_latency)
@@ -412,6 +412,10 @@ impl Drive {
         let end_offset = match command {
             IoCommand::Write { offset, data, .. } => offset.saturating_add(data.len() as u64),
             IoCommand::Reserve { end_offset } => *end_offset,
+            IoCommand::Release { start_offset } => {
+                self.allocated_offset = self.allocated_offset.min(*start_offset);
+                0
+            }
             IoCommand::Read { .. } | IoCommand::DirectRead { .. } | IoCommand::Flush => 0,
         };
         if self.faults.is_host_full && end_offset > self.allocated_offset {

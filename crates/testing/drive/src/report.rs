@@ -16,7 +16,10 @@ pub fn describe_submission(
     command: &IoCommand,
 ) -> Option<DiskEvent> {
     match command {
-        IoCommand::Read { .. } | IoCommand::DirectRead { .. } | IoCommand::Reserve { .. } => None,
+        IoCommand::Read { .. }
+        | IoCommand::DirectRead { .. }
+        | IoCommand::Reserve { .. }
+        | IoCommand::Release { .. } => None,
         IoCommand::Write { offset, data, fua } => Some(DiskEvent::WriteSubmitted {
             id: id.0,
             sector: offset / unit.bytes(),

@@ -17,6 +17,10 @@ pub struct PeerFullness {
 
 impl PeerFullness {
     pub fn advance(&mut self, context: &mut Context) {
+        // The peer's disk may be on the same filesystem.
+        if !self.reports.is_empty() {
+            context.raft.store_mut().request_shrinking();
+        }
         let (now, store) = (context.now(), context.raft.store());
         self.reports.retain(|_, (_, expiry_time)| now < *expiry_time);
         if now >= self.report_deadline && store.is_low_on_space() {

@@ -172,10 +172,10 @@ fn transfer_that_awaits_a_format_does_not_block_the_checkpoint_of_a_repair() {
     cluster.run_for(millis(6000));
     // The follower has no space for two trees, and cannot format until both peers have answered.
     cluster.network.blocked_links.remove(&(leader, follower));
-    cluster.wait_until("the pinned tables block the leader's checkpoints", |cluster| {
-        cluster.get_node(leader).store().is_waiting_for_space()
+    cluster.wait_until("the leader needs to compact the pinned tables", |cluster| {
+        cluster.get_node(leader).store().needs_compaction()
+            && cluster.get_sent_count("snapshot-chunk") > 0
     });
-    assert!(cluster.get_sent_count("snapshot-chunk") > 0);
     let range = KeyRange {
         start: b"initial1000"[..].into(),
         end: KeyBound::Before(b"initial1001"[..].into()),

@@ -67,7 +67,7 @@ impl Recorder {
                 }
                 IoCommand::Write { data, .. } => counters.disk_written_bytes += data.len() as u64,
                 IoCommand::Flush => counters.flush_count += 1,
-                IoCommand::Reserve { .. } => {}
+                IoCommand::Reserve { .. } | IoCommand::Release { .. } => {}
             },
             Output::Event(ServerEvent::Frozen { .. }) => {
                 (self.is_frozen, self.is_relaying_recorded) = (true, false);

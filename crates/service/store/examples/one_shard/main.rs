@@ -64,7 +64,7 @@ impl<D: BlockDevice> BlockDevice for MeteredDevice<D> {
                 self.read_bytes += u64::from(*length)
             }
             IoCommand::Write { data, .. } => self.written_bytes += data.len() as u64,
-            IoCommand::Flush | IoCommand::Reserve { .. } => {}
+            IoCommand::Flush | IoCommand::Reserve { .. } | IoCommand::Release { .. } => {}
         }
         measure_into(&mut self.duration, || self.device.execute_command(command))
     }

@@ -158,7 +158,7 @@ impl Store {
         let (extent, data) = manifest.encode(&mut self.volume.allocator)?;
         let crash_points = self.committer.request.take().unwrap_or_default();
         let superblock = Superblock { manifest: Some(extent.clone()), ..self.committer.superblock };
-        let id = self.volume.io.submit_write(extent.offset, data, Purpose::ExtentWrite(extent));
+        let id = self.volume.io.submit_extent_write(extent, data);
         let skips_flush = Mutant::ManifestBeforeData.is_active()
             && !self.log_writer.is_resetting()
             && !self.watermark.is_in_flight;
@@ -182,7 +182,7 @@ impl Store {
         (commit.superblock.flushed_offset, commit.stage) =
             (flushed_offset, CommitStage::WritingSuperblock);
         let extent = commit.superblock.manifest.as_deref().expect("the commit has no manifest");
-        if !self.log_writer.handle_manifest_flushed(&mut self.volume.io, *extent) {
+        if !self.log_writer.handle_manifest_flushed(&mut self.volume.io, extent.clone()) {
             self.committer.commit = None;
             return;
         }

@@ -74,6 +74,8 @@ impl Store {
         let to_percent =
             |bytes: u64| 100 * bytes.saturating_sub(max_bytes) / allocator.reserved_bytes().max(1);
         self.fullness.used_reserve_percent = match manifest.runs.last() {
+            // Damage keeps the newer runs from being merged into it.
+            _ if self.is_repairing() => to_percent(tree_bytes - merged_bytes),
             Some(oldest) if oldest.start_key.is_empty() => to_percent(sum_padded_bytes(oldest)),
             _ => self.fullness.used_reserve_percent.min(to_percent(tree_bytes)),
         };

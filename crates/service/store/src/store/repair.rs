@@ -16,6 +16,8 @@
 //!
 //! Blocks with overlapping ranges are repaired and dropped together: dropping only a
 //! newer one could expose an outdated record if the older one became readable again.
+//! A long repair drops the blocks that it has passed at each of its checkpoints, older ones first, so
+//! that their space is free for the further corrections.
 
 mod damaged_range;
 mod discard;
@@ -26,7 +28,7 @@ use std::ops::ControlFlow;
 
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{KeyBound, KeyRange, Lsn, RangeContent, RangeRequest};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::damaged_range::{DamagedRange, decode_suspect_ranges, encode_suspect_ranges};
 pub use self::discard::DiscardProgress;
@@ -60,6 +62,8 @@ pub struct Repairs {
     unsaved_ranges: Vec<(DamagedRange, u64)>,
     /// The corrections since the last checkpoint that a repair requested.
     correction_bytes: u64,
+    /// Whether `awaited_checkpoint` covers all corrections, and no block was dropped since.
+    is_release_due: bool,
     /// Comparisons wait for this `Tree::checkpointed_count`, which bounds their memory.
     awaited_checkpoint: u64,
     /// The `Tree::checkpointed_count` of the manifest that is being committed.
@@ -336,7 +340,10 @@ impl Store {
         if self.has_repair_work() {
             let result = match self.repairs.unlocated.last().cloned() {
                 Some(block) => self.locate_block(block),
-                None => self.compare_page(),
+                None => {
+                    self.release_compared_blocks();
+                    self.compare_page()
+                }
             };
             self.repairs.awaited_read = result.err().map(|CacheMiss(token)| token);
         }
@@ -357,6 +364,7 @@ impl Store {
         self.repairs.unlocated.pop();
         match keys.filter(|keys| !keys.is_empty()) {
             Some(keys) => self.repairs.add_range(DamagedRange {
+                block_keys: [(block.id(), keys.clone())].into(),
                 keys,
                 blocks: vec![block],
                 ..Default::default()
@@ -396,6 +404,25 @@ impl Store {
     pub(super) fn collect_unreadable_blocks(&self) -> BlockSet {
         let damaged = self.repairs.ranges.iter().flat_map(|range| &range.blocks);
         damaged.map(BlockReport::id).chain(self.tree.dropped_blocks.iter().copied()).collect()
+    }
+
+    /// Requires that the runs hold `awaited_checkpoint`.
+    fn release_compared_blocks(&mut self) {
+        if !std::mem::take(&mut self.repairs.is_release_due) {
+            return;
+        }
+        let runs = self.tree.runs.iter().enumerate();
+        let run_indexes =
+            FxHashMap::from_iter(runs.flat_map(|(index, run)| {
+                run.tables.iter().map(move |table| (table.extent.id, index))
+            }));
+        let ranges = self.repairs.ranges.iter_mut().filter(|range| !range.is_discarded);
+        let blocks = Vec::from_iter(ranges.flat_map(|range| {
+            range.take_compared_blocks(|block| run_indexes.get(&block.extent.id).copied())
+        }));
+        if !blocks.is_empty() {
+            self.drop_blocks(&blocks);
+        }
     }
 
     /// Corrects a bounded number of records of the current page.
@@ -440,7 +467,9 @@ impl Store {
         page.awaits_checkpoint = awaits_checkpoint;
         self.repairs.correction_bytes += corrections.as_bytes().len() as u64;
         self.tree.apply_batch(self.applied_position(), &corrections.finish());
-        if awaits_checkpoint || self.repairs.correction_bytes >= self.config.log_bytes / 8 {
+        let max_bytes = (self.config.log_bytes / 8).min(self.reserved_bytes() / 4);
+        if awaits_checkpoint || self.repairs.correction_bytes >= max_bytes {
+            self.repairs.is_release_due = !awaits_checkpoint;
             self.repairs.awaited_checkpoint = self.checkpoint_corrections();
         }
         if is_compared && !awaits_checkpoint {

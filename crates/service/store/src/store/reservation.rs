@@ -2,10 +2,14 @@
 //!
 //! The reserved prefix of the disk holds the whole log and a headroom beyond the last extent. If it
 //! cannot grow, the store treats it as the capacity. The headroom then serves the checkpoints and
-//! compactions that removals need, while the leader refuses growth.
+//! compactions that removals need, while the leader refuses growth. A store whose tree has shrunk
+//! releases the excess, which another replica on the same filesystem may need.
 
 use super::Store;
 use crate::space::ALIGNMENT_BYTES;
+
+/// The reservation shrinks once it exceeds the required size by this fraction.
+const EXCESS_DIVISOR: u64 = 2;
 
 #[derive(Default)]
 pub struct Reservation {
@@ -48,10 +52,33 @@ impl Store {
         self.extend_reservation();
     }
 
+    /// Makes the next tick purge the deleted records and move the tables to the start of the disk, so that
+    /// the reservation can shrink.
+    pub fn request_shrinking(&mut self) {
+        self.compactor.is_shrinking_requested = true;
+    }
+
     /// The host may have space again.
     pub(super) fn retry_reservation(&mut self) {
         self.reservation.refused_offset = None;
+        self.release_excess_reservation();
         self.extend_reservation();
+    }
+
+    /// A store without tables keeps its space for the snapshot that it awaits.
+    fn release_excess_reservation(&mut self) {
+        let allocator = &self.volume.allocator;
+        let kept_offset = (allocator.compute_headroom_end() + 2 * allocator.table_bytes())
+            .next_multiple_of(ALIGNMENT_BYTES);
+        if self.reservation.reserved_offset > kept_offset + kept_offset / EXCESS_DIVISOR
+            && !self.reservation.is_in_flight
+            && !self.tree.runs.is_empty()
+            && self.install.is_none()
+        {
+            (self.reservation.reserved_offset, self.reservation.is_in_flight) = (kept_offset, true);
+            self.limit_capacity(None);
+            self.volume.io.submit_release(kept_offset);
+        }
     }
 
     fn limit_capacity(&mut self, end_offset: Option<u64>) {

@@ -112,7 +112,7 @@ impl Store {
                 self.read_structure(offset..offset + 1, StructureRead::IdentityCopy)
             }
             Some(Target::Manifest) => {
-                self.committer.superblock.manifest.as_deref().copied().map_or(0, |extent| {
+                self.committer.superblock.manifest.as_deref().cloned().map_or(0, |extent| {
                     let range = extent.offset..extent.offset + u64::from(extent.length);
                     self.read_structure(range, StructureRead::Manifest(extent))
                 })

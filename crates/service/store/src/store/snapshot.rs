@@ -226,7 +226,7 @@ impl Store {
         !self.log_writer.has_space() && !self.tree.immutable_memtables.is_empty()
     }
 
-    /// Two builders of tables could choose the same free range, unless the disk is mostly empty.
+    /// The checkpoint and the install could take each other's space, unless the disk is mostly empty.
     pub(super) fn abort_competing_install(&mut self) {
         if self.is_log_awaiting_checkpoint() && !self.volume.allocator.has_free_tail() {
             self.abort_install();
@@ -260,7 +260,7 @@ impl Store {
             }
         }
         // This ensures that `finish_install` can write the last table.
-        if install.builder.size_bytes() > self.volume.allocator.find_largest_free_bytes() {
+        if install.builder.size_bytes() > self.volume.allocator.count_free_bytes() {
             return self.reject_oversized_install();
         }
         install.chunk_count += 1;

@@ -9,4 +9,5 @@ mod lookups;
 mod model;
 mod repair;
 mod simulation;
+mod space;
 mod tombstones;

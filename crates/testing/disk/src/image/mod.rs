@@ -251,7 +251,7 @@ impl BlockDevice for Image {
                 self.read_at(offset, &mut buffer)?;
             }
             IoCommand::Write { offset, data, .. } => self.write_at(offset, &data),
-            IoCommand::Flush | IoCommand::Reserve { .. } => {}
+            IoCommand::Flush | IoCommand::Reserve { .. } | IoCommand::Release { .. } => {}
         }
         Ok(buffer.into())
     }

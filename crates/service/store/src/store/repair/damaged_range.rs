@@ -1,10 +1,10 @@
 //! What is known about one damaged key range, and how the manifest keeps that across a crash.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use flushline_protocol::{KeyBound, KeyRange};
 
-use crate::cache::BlockReport;
+use crate::cache::{BlockId, BlockReport};
 
 /// In `Manifest::suspect_ranges`, this empty range precedes those that only lack records.
 const SEPARATOR: KeyRange = KeyRange { start: Vec::new(), end: KeyBound::Before(Vec::new()) };
@@ -14,6 +14,8 @@ pub struct DamagedRange {
     pub keys: KeyRange,
     /// The reads that reach one of these wait.
     pub blocks: Vec<BlockReport>,
+    /// The keys for which the tree needs each of `blocks`.
+    pub block_keys: BTreeMap<BlockId, KeyRange>,
     /// Whether records may be absent although no block hides them. Scans then wait, and so do lookups
     /// that find nothing.
     pub lacks_records: bool,
@@ -57,8 +59,31 @@ impl DamagedRange {
         self.keys.start = other.keys.start.min(self.keys.start.clone());
         self.keys.end = other.keys.end.max(self.keys.end.clone());
         self.blocks.extend(other.blocks);
+        if other.block_keys.len() > self.block_keys.len() {
+            std::mem::swap(&mut self.block_keys, &mut other.block_keys);
+        }
+        self.block_keys.extend(other.block_keys);
         self.lacks_records |= other.lacks_records;
         self.is_discarded |= other.is_discarded;
+    }
+
+    /// Removes and returns the blocks whose keys are all compared, unless an older block with some of those keys
+    /// stays. `get_run_index` returns the index of a block's run.
+    pub fn take_compared_blocks(
+        &mut self,
+        get_run_index: impl Fn(&BlockReport) -> Option<usize>,
+    ) -> Vec<BlockReport> {
+        let Self { blocks, block_keys, pending, .. } = self;
+        blocks.sort_by_cached_key(|block| std::cmp::Reverse(get_run_index(block)));
+        let mut kept_keys: Vec<&KeyRange> = Vec::new();
+        let compared = blocks.extract_if(.., |block| {
+            let keys = &block_keys[&block.id()];
+            let is_kept =
+                pending.iter().chain(kept_keys.iter().copied()).any(|other| other.overlaps(keys));
+            kept_keys.extend(is_kept.then_some(keys));
+            !is_kept
+        });
+        compared.collect()
     }
 
     /// Removes `keys` from `wrong_parts`.
