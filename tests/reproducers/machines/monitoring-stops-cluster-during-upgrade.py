@@ -1,5 +1,4 @@
 # Bug: CRASH-6
-# Expected failure: upgrades, last exit code [1-9]
 # Race: a scrape must hold the lock when the new agent starts
 # Seconds: 10
 # Cores: 2
