@@ -2,6 +2,8 @@
 //! they were skipped.
 
 mod common;
+#[path = "mount/deleted_inodes.rs"]
+mod deleted_inodes;
 #[path = "mount/model.rs"]
 mod model;
 #[path = "mount/paths.rs"]
@@ -198,7 +200,7 @@ fn second_mount_sees_each_rename_at_once_and_lists_across_pages() {
         done
         mkdir a/removed
         cd b/removed
-        rmdir ../removed
+        rmdir ../../a/removed
         test $(stat -c %h .) = 0 -a .. -ef ../remote/..",
     );
     let options = "--interface mount --count 20 --outstanding 4 --mountpoint";
@@ -241,8 +243,9 @@ fn only_a_fatal_signal_ends_a_call_that_waits_for_a_shard() {
     assert_eq!(mounts.run_script("ls b"), "surviving\n");
 }
 
+/// WRONG-7.
 #[test]
-fn path_walk_passes_a_directory_whose_attributes_are_in_doubt() {
+fn stat_waits_for_a_directory_whose_attributes_are_in_doubt() {
     let Some(mounts) = Mounts::start("--shards 2 --replicas 1 --disk simulated", &[]) else {
         return;
     };
@@ -255,13 +258,17 @@ fn path_walk_passes_a_directory_whose_attributes_are_in_doubt() {
     client.send_json(json!({"op": "mkdir", "path": "/top/new", "shard": 1}));
     wait_until("the second mkdir is in doubt", is_in_doubt);
 
-    mounts.run_script("touch a/top/directory/file; env -C b/top stat directory/file");
-    // The count is 3 without the new directory and 4 with it, and 1 means that it is unknown.
-    let read_link_count = || mounts.path().join("a/top").metadata().unwrap().nlink();
-    assert_eq!(read_link_count(), 1);
-    mounts.cluster.run("fault resume-flush --shard 1 --replica all");
-    wait_until("the link count is known", || read_link_count() != 1);
-    assert_eq!(read_link_count(), 4);
+    std::thread::scope(|scope| {
+        // The count is 3 without the new directory and 4 with it.
+        let link_count = scope.spawn(|| mounts.path().join("a/top").metadata().unwrap().nlink());
+        let walk = scope.spawn(|| mounts.run_script("touch b/top/directory/file"));
+        assert_eq!(mounts.run_script("ls b"), "granted\ntop\n");
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        assert!(!link_count.is_finished());
+        mounts.cluster.run("fault resume-flush --shard 1 --replica all");
+        assert_eq!(link_count.join().unwrap(), 4);
+        walk.join().unwrap();
+    });
 }
 
 #[test]

@@ -45,8 +45,9 @@ impl Arguments {
             cache_timeout: self.cache_timeout.unwrap_or_default(),
             has_local_locks: self.local_locks,
         };
-        let session = mount_namespace(client, &self.mountpoint, options)
+        let path = self.mountpoint.canonicalize()?;
+        let session = mount_namespace(client, &path, options)
             .with_context(|| format!("cannot mount {mountpoint}"))?;
-        serve_session(session, &format!("mounted {mountpoint} as client {session_id}"))
+        serve_session(session, path, &format!("mounted {mountpoint} as client {session_id}"))
     }
 }

@@ -115,17 +115,8 @@ impl Call {
     }
 
     fn execute_on_paths(self, paths: Vec<PathBuf>) -> CallResult {
-        let execute_call = || execute_action(self.0, &paths[0], &paths[paths.len() - 1]);
-        let mut result = execute_call();
-        // Linux does not retry the lookup of these calls' new name, so docs/client.md leaves that to the caller.
-        if matches!(self.0, Mkdir | Mknod | Symlink | Link)
-            && result
-                .as_ref()
-                .is_err_and(|error| error.kind() == io::ErrorKind::StaleNetworkFileHandle)
-        {
-            result = execute_call();
-        }
-        result.map_err(|error| error.to_string())
+        execute_action(self.0, &paths[0], &paths[paths.len() - 1])
+            .map_err(|error| error.to_string())
     }
 }
 
@@ -219,19 +210,7 @@ fn race_calls(roots: &[PathBuf; 2], calls: [Call; 2], random: &mut Random) -> Ou
             scope.spawn(move || {
                 barrier.wait();
                 std::thread::sleep(delay);
-                let execute_call =
-                    || calls[index].execute_in_directory(&roots[index ^ first_mount]);
-                let result = execute_call();
-                // Linux does not retry the `fstat` in `opendir`, which fails on a removed directory.
-                let is_stale = result == Err(rustix::io::Errno::STALE.to_string());
-                match (calls[index], calls[1 - index]) {
-                    (Call(Readdir, [path]), Call(Rmdir | Rename(_), [.., removed]))
-                        if is_stale && path == removed =>
-                    {
-                        execute_call()
-                    }
-                    _ => result,
-                }
+                calls[index].execute_in_directory(&roots[index ^ first_mount])
             })
         });
         threads.map(|thread| thread.join().unwrap())

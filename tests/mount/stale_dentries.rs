@@ -1,7 +1,7 @@
 //! Compares calls on descriptors with a local tree, while the other mount moves and removes directories.
 //!
-//! No calls overlap, so each has one right result. Only a directory that mount `a` has replaced has
-//! two: it is stale if the other mount had moved it to that name.
+//! No calls overlap, so each has one right result. Only a removed directory has two: it may be stale
+//! if the other mount had moved it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -29,9 +29,7 @@ struct Trees {
     directories: Vec<[OwnedFd; 2]>,
     /// The mount's inode number for each local one.
     inode_numbers: BTreeMap<u64, u64>,
-    /// The local inode numbers of the directories that mount `b` has removed.
-    stale_directories: BTreeSet<u64>,
-    /// The same for those that it has moved.
+    /// The local inode numbers of the directories that mount `b` has moved.
     moved_directories: BTreeSet<u64>,
 }
 
@@ -45,7 +43,6 @@ impl Trees {
             remote_root,
             directories: Vec::new(),
             inode_numbers: BTreeMap::new(),
-            stale_directories: BTreeSet::new(),
             moved_directories: BTreeSet::new(),
         };
         trees.create_directory(PathBuf::new());
@@ -82,9 +79,6 @@ impl Trees {
 
     /// Renames `path`, or removes it if `new_path` is `None`.
     fn change_remotely(&mut self, path: PathBuf, new_path: Option<PathBuf>) {
-        let removed_path = self.local_root.join(new_path.as_ref().unwrap_or(&path));
-        let removed =
-            rustix::fs::stat(removed_path).ok().filter(|_| Some(&path) != new_path.as_ref());
         let [local, remote] = [&self.local_root, &self.remote_root].map(|root| match &new_path {
             Some(new_path) => rustix::fs::rename(root.join(&path), root.join(new_path)),
             None => rustix::fs::rmdir(root.join(&path)),
@@ -93,16 +87,21 @@ impl Trees {
         if local.is_ok() {
             let moved = new_path.map(|path| rustix::fs::stat(self.local_root.join(path)).unwrap());
             self.moved_directories.extend(moved.map(|stat| stat.st_ino));
-            self.stale_directories.extend(removed.map(|stat| stat.st_ino));
         }
-    }
-
-    fn is_stale(&self, inode_number: u64) -> bool {
-        self.stale_directories.contains(&inode_number)
     }
 
     fn may_be_stale(&self, local: &Stat) -> bool {
         local.st_nlink == 0 && self.moved_directories.contains(&local.st_ino)
+    }
+
+    /// Includes `directory` itself.
+    fn may_have_stale_ancestor(&self, directory: &OwnedFd) -> bool {
+        (0..)
+            .map(|depth| {
+                statat(directory, format!("./{}", "../".repeat(depth)), AtFlags::empty()).unwrap()
+            })
+            .take_while(|stat| stat.st_nlink == 0)
+            .any(|stat| self.may_be_stale(&stat))
     }
 
     fn compare_rename(&self, random: &mut Random) -> [Result<()>; 2] {
@@ -114,12 +113,17 @@ impl Trees {
             Err(Errno::STALE) => rename_side(side),
             result => result,
         });
-        let is_stale =
-            [from, to].iter().any(|pair| self.is_stale(fstat(&pair[LOCAL]).unwrap().st_ino));
-        let may_be_stale =
-            [from, to].iter().any(|pair| self.may_be_stale(&fstat(&pair[LOCAL]).unwrap()));
-        if is_stale || (may_be_stale && results[MOUNTED] == Err(Errno::STALE)) {
-            return [Err(Errno::STALE), results[MOUNTED]];
+        if results[MOUNTED] == Err(Errno::STALE)
+            && [from, to].iter().any(|pair| self.may_have_stale_ancestor(&pair[LOCAL]))
+        {
+            return [Err(Errno::STALE); 2];
+        }
+        // Both errors apply to the move of a directory into a removed one below it. The kernel
+        // prefers `ENOENT` only if it knows of the removal.
+        if results == [Err(Errno::NOENT), Err(Errno::INVAL)]
+            && fstat(&to[LOCAL]).unwrap().st_nlink == 0
+        {
+            return [Err(Errno::INVAL); 2];
         }
         results
     }
@@ -133,9 +137,7 @@ impl Trees {
             let stat_side = |side: usize| statat(&start[side], &path, AtFlags::empty());
             let local = stat_side(LOCAL).unwrap();
             let actual = || stat_side(MOUNTED).map(|stat| stat.st_ino);
-            if self.is_stale(local.st_ino)
-                || (self.may_be_stale(&local) && actual() == Err(Errno::STALE))
-            {
+            if self.may_be_stale(&local) && actual() == Err(Errno::STALE) {
                 return [Err(Errno::STALE), actual()];
             }
             if local.st_ino == root_number || random.sample_index(3) == 0 {
@@ -173,11 +175,9 @@ fn renames_and_parents_match_a_local_tree() {
 #[test]
 fn parent_of_a_directory_that_the_other_mount_removed_leaves_no_chroot() {
     let Some(mounts) = Mounts::start("--shards 2 --replicas 1", &[]) else { return };
-    let output = mounts.run_script(
-        "top=$PWD; mkdir -p a/root/parent/child a/outside; cd a/root/parent/child
-        mv $top/b/root/parent/child $top/b/root; mv $top/b/root/parent $top/b/outside
-        rmdir $top/b/root/child
-        stat -c %i ../.. 2>&1 | sed 's/.*: //' || :",
-    );
-    assert_eq!(output, "Stale file handle\n");
+    mounts.run_script("mkdir -p a/root/parent/child a/outside");
+    // No call may use the directory before its removal, because that would move its dentry.
+    let child = fs::File::open(mounts.path().join("a/root/parent/child")).unwrap();
+    mounts.run_script("cd b; mv root/parent/child root; mv root/parent outside; rmdir root/child");
+    assert_eq!(statat(&child, "../..", AtFlags::empty()).err(), Some(Errno::STALE));
 }

@@ -46,9 +46,10 @@ impl Arguments {
             return Err(reject_input(format!("mountpoint {mountpoint} is not a directory")));
         }
         let disk = self.create_disk().map_err(reject_input)?;
-        let session = mount_disk(disk, &self.mountpoint)
-            .with_context(|| format!("cannot mount {mountpoint}"))?;
-        serve_session(session, &format!("serving {mountpoint}/disk"))
+        let path = self.mountpoint.canonicalize()?;
+        let session =
+            mount_disk(disk, &path).with_context(|| format!("cannot mount {mountpoint}"))?;
+        serve_session(session, path, &format!("serving {mountpoint}/disk"))
     }
 
     fn create_disk(&self) -> anyhow::Result<ServedDisk> {

@@ -114,11 +114,14 @@ fn encode_unsaved_operation(unsaved: &UnsavedOperation) -> Value {
         | Operation::Link { parent, name, .. }
         | Operation::Unlink { parent, name }
         | Operation::Rmdir { parent, name }
+        | Operation::RmdirExpected { parent, name, .. }
+        | Operation::ReplaceExpected { parent, name, .. }
         | Operation::Rename { parent, name, .. } => {
             fields["parent"] = json!(parent);
             fields["name"] = encode_bytes(name.as_bytes());
         }
         Operation::Setattr { inode, .. }
+        | Operation::Ftruncate { inode, .. }
         | Operation::Setxattr { inode, .. }
         | Operation::Removexattr { inode, .. }
         | Operation::Open { inode, .. }

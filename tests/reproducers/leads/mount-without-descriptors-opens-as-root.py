@@ -1,5 +1,4 @@
 # Bug: SECURITY-6
-# Expected failure: with mode 600: 0;
 # Seconds: 30
 # Cores: 2
 """The server checks each mutation and open with the caller's credentials.

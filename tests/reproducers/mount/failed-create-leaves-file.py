@@ -1,7 +1,6 @@
 # Bug: WRONG-29
-# Expected failure: EAGAIN; [1-9]\d* of those files exist
 # Race: the kill must come between the create and the open
-# Seconds: 10
+# Seconds: 35
 # Cores: 2
 """open(O_CREAT | O_EXCL) on a mount fails with EAGAIN, the errno of "did not execute", and has created the file.
 

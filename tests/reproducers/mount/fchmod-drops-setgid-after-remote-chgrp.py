@@ -1,5 +1,4 @@
 # Bug: WRONG-13
-# Expected failure: succeeded; the stored mode is 0775
 # Seconds: 5
 # Cores: 1
 """fchmod succeeds but stores a mode without setgid, because it misses another client's completed chgrp.

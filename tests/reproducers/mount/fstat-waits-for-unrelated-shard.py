@@ -1,6 +1,5 @@
 # Bug: HANG-24
-# Expected failure: on shard 1: \[.*\d\d\.\d+\]
-# Seconds: 35
+# Seconds: 5
 # Cores: 0.5
 """While shard 0 is down, fstat and stat of a file on a healthy shard block for whole timeouts, one thread after
 another.

@@ -1,5 +1,4 @@
 # Bug: LOSS-15
-# Expected failure: ^[1-9]\d* of 100 acknowledged group changes were undone
 # Race: the chgrp must come between two steps of an ftruncate
 # Seconds: 10
 # Cores: 2

@@ -1,5 +1,4 @@
 # Bug: OTHER-9
-# Expected failure: returned [1-9]\d* removed names
 # Seconds: 10
 # Cores: 1
 """A getdents call returns entries that another client had removed before the call began. The mount causes it, not the

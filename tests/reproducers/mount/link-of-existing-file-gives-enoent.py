@@ -1,5 +1,4 @@
 # Bug: WRONG-9
-# Expected failure: results of link: .*ENOENT
 # Race: a link must overlap an unlink
 # Seconds: 15
 # Cores: 2

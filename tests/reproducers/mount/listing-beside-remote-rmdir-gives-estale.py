@@ -1,5 +1,4 @@
 # Bug: WRONG-17
-# Expected failure: results of the listings: .*ESTALE
 # Race: the rmdir must come between the open and the fstat of `opendir`
 # Seconds: 5
 # Cores: 2

@@ -1,5 +1,4 @@
 # Bug: CRASH-5
-# Expected failure: the mountpoint lists \[\]
 # Seconds: 5
 # Cores: 1
 """SIGTERM to a lazily unmounted `flushline mount` unmounts the new mount at the same path.

@@ -1,5 +1,4 @@
 # Bug: WRONG-15
-# Expected failure: 'ESTALE': \d+
 # Race: a stat must overlap the rmdir
 # Seconds: 10
 # Cores: 2

@@ -1,5 +1,4 @@
 # Bug: WRONG-24
-# Expected failure: errors of truncate and chgrp: .*EPERM
 # Seconds: 5
 # Cores: 1
 """On a mount, the owner of a file with file capabilities can neither truncate it nor change its group.

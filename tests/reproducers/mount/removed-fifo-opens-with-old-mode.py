@@ -1,5 +1,4 @@
 # Bug: SECURITY-5
-# Expected failure: with mode 600: opened
 # Seconds: 5
 # Cores: 1
 """A user opens root's FIFO after another client's chmod to 600, because the kernel checks the mode that it saw last.

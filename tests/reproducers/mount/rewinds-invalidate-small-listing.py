@@ -1,5 +1,4 @@
 # Bug: OTHER-9
-# Expected failure: saved position gives EINVAL
 # Seconds: 10
 # Cores: 2
 """A telldir position in a listing of 60 KiB becomes invalid after about 70 rewinds.

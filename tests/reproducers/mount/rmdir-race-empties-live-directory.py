@@ -1,7 +1,6 @@
 # Bug: WRONG-3
-# Expected failure: ls exits with 0 and prints \[\]
 # Race: the rotation must come between the lookup and the rmdir
-# Seconds: 15
+# Seconds: 125
 # Cores: 1
 """After an rmdir races with another client's rotation of that name, the mount shows a live directory as empty, and it
 stays so.

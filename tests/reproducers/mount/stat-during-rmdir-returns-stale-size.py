@@ -1,7 +1,6 @@
 # Bug: WRONG-8
-# Expected failure: ^[1-9]\d* of \d+ stats returned the size
 # Race: a stat must overlap the rmdir
-# Seconds: 5
+# Seconds: 45
 # Cores: 1
 """A mount sees a striped directory with one entry. Another client unlinks the entry, and later removes the directory.
 

@@ -1,5 +1,4 @@
 # Bug: WRONG-16
-# Expected failure: xattr: .*ESTALE
 # Race: a rename must come between the lookup and the call
 # Seconds: 20
 # Cores: 2

@@ -172,6 +172,30 @@ pub enum Operation {
         shard: ShardId,
         entries: Vec<crate::ImportedEntry>,
     },
+    /// Returns the last state of an inode or a stripe that the present leader has recently deleted.
+    GetDeleted {
+        inode: InodeId,
+    },
+    /// Like [`Self::Rmdir`], but fails with `ENOENT` unless `name` refers to `expected`.
+    RmdirExpected {
+        parent: InodeId,
+        name: Name,
+        expected: InodeId,
+    },
+    /// Like [`Self::Rename`], but fails with `ENOENT` unless `new_name` refers to `expected`.
+    ReplaceExpected {
+        parent: InodeId,
+        name: Name,
+        new_parent: InodeId,
+        new_name: Name,
+        expected: InodeId,
+    },
+    /// Like a [`Self::Setattr`] of the size, for a caller that has opened the file for writing. It
+    /// needs no permission.
+    Ftruncate {
+        inode: InodeId,
+        size: u64,
+    },
 }
 
 impl OperationKind {
@@ -180,11 +204,11 @@ impl OperationKind {
         use OperationKind::*;
         match self {
             Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
-            | Statfs | Watch | Unwatch | Fsync | GetPermissions | Traverse | TraverseParent => {
-                false
-            }
+            | Statfs | Watch | Unwatch | Fsync | GetPermissions | Traverse | TraverseParent
+            | GetDeleted => false,
             Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
-            | Removexattr | Open | Close | GrantIds | Import => true,
+            | Removexattr | Open | Close | GrantIds | Import | RmdirExpected | ReplaceExpected
+            | Ftruncate => true,
         }
     }
 
@@ -204,6 +228,17 @@ impl OperationKind {
                 | Setxattr
                 | Removexattr
                 | Import
+                | RmdirExpected
+                | ReplaceExpected
+                | Ftruncate
+        )
+    }
+
+    /// Whether only a mount sends it. No workload of the harness does.
+    pub fn is_mount_only(self) -> bool {
+        matches!(
+            self,
+            Self::GetDeleted | Self::RmdirExpected | Self::ReplaceExpected | Self::Ftruncate
         )
     }
 }
@@ -252,6 +287,8 @@ impl Operation {
             | Self::Link { parent, name, .. }
             | Self::Unlink { parent, name }
             | Self::Rmdir { parent, name }
+            | Self::RmdirExpected { parent, name, .. }
+            | Self::ReplaceExpected { parent, name, .. }
             | Self::Rename { parent, name, .. } => parent.find_stripe(name).shard(),
             Self::LookupParent { directory }
             | Self::TraverseParent { directory, .. }
@@ -260,10 +297,12 @@ impl Operation {
             | Self::Unwatch { directory } => directory.shard(),
             Self::Getattr { inode }
             | Self::GetPermissions { inode }
+            | Self::GetDeleted { inode }
             | Self::Readlink { inode }
             | Self::Getxattr { inode, .. }
             | Self::Listxattr { inode }
             | Self::Setattr { inode, .. }
+            | Self::Ftruncate { inode, .. }
             | Self::Setxattr { inode, .. }
             | Self::Removexattr { inode, .. }
             | Self::Open { inode, .. }
@@ -361,4 +400,14 @@ pub enum Success {
         /// The directories that were created, in the order of their entries.
         directories: Vec<InodeId>,
     },
+    Deleted(Box<DeletedInode>),
+}
+
+/// An inode as its deletion left it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DeletedInode {
+    /// It has no links and no handles.
+    pub inode: crate::Inode,
+    /// The directory from which a directory was removed.
+    pub parent: Option<InodeId>,
 }

@@ -1,27 +1,27 @@
 //! Attributes and extended attributes, also of inodes that the service has deleted.
 //!
-//! The kernel still refers to such an inode if it is a working directory, an open directory or
-//! FIFO, or was deleted after its lookup. As on a local filesystem, it keeps its attributes, has
-//! no links, and can be changed. A directory that another client has removed is stale instead.
+//! As on a local filesystem, such an inode keeps its attributes, has no links, and can be changed.
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use flushline_client::{
-    AttributeChanges, Attributes, Client, Credentials, Errno, Error, TimeChange, XattrMode,
-    to_file_time,
+    AttributeChanges, Attributes, Client, Credentials, Errno, Error, Operation, Success,
+    TimeChange, XattrMode, to_file_time,
 };
 use fuser::INodeNo;
 
-use crate::convert::{to_inode, to_saved_attributes};
+use crate::convert::to_inode;
 use crate::state::{MountState, ignore_missing};
+
+const CAPABILITY_XATTR: &str = "security.capability";
 
 impl MountState {
     pub async fn fetch_attributes(&self, node: INodeNo) -> Result<Attributes, Error> {
         match ignore_missing(self.get_root_client().getattr(to_inode(node)).await)? {
-            Some(attributes) => Ok(self.record_attributes(attributes)),
-            None => self.update_deleted_inode(node, |_| {}),
+            Some(attributes) => Ok(attributes),
+            None => self.update_deleted_inode(node, |deleted| deleted.inode.attributes).await,
         }
     }
 
@@ -38,22 +38,43 @@ impl MountState {
         is_open: bool,
     ) -> Result<Attributes, Error> {
         let inode = to_inode(node);
-        let result = match client.setattr(inode, changes).await {
-            Err(Error::Errno(Errno::EACCES)) if is_open && changes.size.is_some() => {
-                // Setting the gid clears setuid and setgid, as a truncation by the caller would.
-                let changes =
-                    AttributeChanges { gid: Some(client.getattr(inode).await?.gid), ..changes };
-                client.with_caller(Credentials::default()).setattr(inode, changes).await
-            }
-            result => result,
+        if changes.mode.is_some_and(|mode| u32::from(mode) & libc::S_ISGID == 0) {
+            self.check_kernel_group(client.caller(), node).await?;
+        }
+        let operation = match changes.size {
+            // The kernel adds no other change to a truncation than that of the mtime.
+            Some(size) if is_open => Operation::Ftruncate { inode, size },
+            _ => Operation::Setattr { inode, changes },
         };
+        let kind = operation.kind();
+        let result = client.execute(operation).await.map(|response| response.success);
         match result {
             // A cached name may have been replaced long ago, so its path must be resolved again.
             Err(Error::Errno(Errno::ENOENT)) if is_open || !self.is_caching() => {
-                self.update_deleted_inode(node, |attributes| apply_changes(attributes, changes))
+                let attributes = self.update_deleted_inode(node, |deleted| {
+                    apply_changes(client.caller(), &mut deleted.inode.attributes, changes)
+                });
+                Ok(self.record_attributes(attributes.await??))
             }
-            result => Ok(self.record_attributes(to_saved_attributes(result?).value)),
+            Ok(Success::Attributes(attributes)) => Ok(self.record_attributes(attributes)),
+            Ok(_) => Err(Error::UnexpectedReply(kind)),
+            Err(error) => Err(error),
         }
+    }
+
+    /// The kernel removes setgid from a new mode unless `caller` is in the group that it last saw.
+    /// Fails with `ENOENT`, which becomes `ESTALE`, if the present group would have kept that bit.
+    async fn check_kernel_group(&self, caller: &Credentials, node: INodeNo) -> Result<(), Error> {
+        let is_member = |gid| caller.uid == 0 || caller.gid == gid || caller.groups.contains(&gid);
+        if is_member(self.update_node(node, |node| node.last_attributes.gid)?) {
+            return Ok(());
+        }
+        let permissions = self.get_root_client().get_permissions(to_inode(node)).await;
+        if ignore_missing(permissions)?.is_none_or(|permissions| !is_member(permissions.gid)) {
+            return Ok(());
+        }
+        self.force_kernel_refresh(node).await;
+        Err(Errno::ENOENT.into())
     }
 
     pub async fn get_xattr(&self, node: INodeNo, name: Bytes) -> Result<Bytes, Error> {
@@ -61,11 +82,13 @@ impl MountState {
         self.fall_back_to_local_xattrs(result, node, |xattrs| {
             xattrs.get(&name).cloned().ok_or(Errno::ENODATA)
         })
+        .await
     }
 
     pub async fn list_xattrs(&self, node: INodeNo) -> Result<Vec<Bytes>, Error> {
         let result = self.get_root_client().listxattr(to_inode(node)).await;
         self.fall_back_to_local_xattrs(result, node, |xattrs| Ok(xattrs.keys().cloned().collect()))
+            .await
     }
 
     pub async fn set_xattr(
@@ -85,6 +108,7 @@ impl MountState {
             };
             Ok(())
         })
+        .await
     }
 
     pub async fn remove_xattr(
@@ -93,13 +117,17 @@ impl MountState {
         node: INodeNo,
         name: Bytes,
     ) -> Result<(), Error> {
+        // The kernel removes it before a truncation or a chown, whoever the caller is. It sends a
+        // caller's own removal only if that caller has `CAP_SETFCAP`.
+        let client = if name == CAPABILITY_XATTR { &self.get_root_client() } else { client };
         let result = client.removexattr(to_inode(node), name.clone()).await;
         self.fall_back_to_local_xattrs(result.map(drop), node, |xattrs| {
             xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
         })
+        .await
     }
 
-    fn fall_back_to_local_xattrs<T>(
+    async fn fall_back_to_local_xattrs<T>(
         &self,
         result: Result<T, Error>,
         node: INodeNo,
@@ -108,29 +136,31 @@ impl MountState {
         if let Some(value) = ignore_missing(result)? {
             return Ok(value);
         }
-        let result = self.update_node(node, |node| node.local_xattrs.as_mut().map(operation))?;
-        Ok(result.ok_or(Errno::ENOENT)??)
+        // A cached name may have been replaced long ago, so its path must be resolved again.
+        if self.is_caching() && self.update_node(node, |node| node.deleted.is_none())? {
+            return Err(Errno::ENOENT.into());
+        }
+        Ok(self
+            .update_deleted_inode(node, |deleted| operation(&mut deleted.inode.xattrs))
+            .await??)
     }
 
     pub fn record_attributes(&self, attributes: Attributes) -> Attributes {
         self.lock_tables().nodes.record_attributes(attributes);
         attributes
     }
-
-    fn update_deleted_inode(
-        &self,
-        node: INodeNo,
-        update: impl FnOnce(&mut Attributes),
-    ) -> Result<Attributes, Error> {
-        self.update_node(node, |node| {
-            update(&mut node.last_attributes);
-            Attributes { link_count: 0, ..node.last_attributes }
-        })
-    }
 }
 
-/// The kernel has checked that the caller may make `changes`.
-fn apply_changes(attributes: &mut Attributes, changes: AttributeChanges) {
+/// The kernel has checked that `caller` may make `changes`, but perhaps against an earlier owner.
+fn apply_changes(
+    caller: &Credentials,
+    attributes: &mut Attributes,
+    changes: AttributeChanges,
+) -> Result<Attributes, Errno> {
+    let needs_owner = changes.mode.is_some() || changes.uid.or(changes.gid).is_some();
+    if needs_owner && ![0, attributes.uid].contains(&caller.uid) {
+        return Err(Errno::EPERM);
+    }
     let now = to_file_time(SystemTime::now());
     let to_time = |change| match change {
         TimeChange::Now => now,
@@ -147,4 +177,5 @@ fn apply_changes(attributes: &mut Attributes, changes: AttributeChanges) {
         ctime: now,
         ..*attributes
     };
+    Ok(*attributes)
 }

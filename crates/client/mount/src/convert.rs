@@ -6,19 +6,16 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use flushline_client::{
-    AttributeChanges, Attributes, ChangedInode, Credentials, Errno, FileKind, FileTime, InodeId,
-    Mutation, Name, TimeChange, to_file_time,
+    AttributeChanges, Attributes, ChangedInode, Errno, FileKind, FileTime, InodeId, Mutation, Name,
+    TimeChange, to_file_time,
 };
-use fuser::{FileAttr, FileType, Generation, INodeNo, Request, SetAttr, TimeOrNow};
+use fuser::{FileAttr, FileType, Generation, INodeNo, SetAttr, TimeOrNow};
 
 use crate::nodes::Location;
-use crate::threads::{ThreadId, ThreadStatus};
 
 pub(crate) const BLOCK_BYTES: u32 = 4096;
 /// Inode ids are never reused.
 pub(crate) const GENERATION: Generation = Generation(0);
-/// Linux's uid and gid for an identity that has no mapping.
-const OVERFLOW_ID: u32 = 65_534;
 
 const FILE_TYPES: [(FileKind, FileType); 7] = [
     (FileKind::File, FileType::RegularFile),
@@ -87,28 +84,6 @@ pub(crate) fn to_changes(changes: &SetAttr) -> AttributeChanges {
         atime: changes.atime.map(convert_time),
         mtime: changes.mtime.map(convert_time),
     }
-}
-
-/// FUSE does not pass supplementary groups, so they come from the status of the calling thread.
-pub(crate) fn read_credentials(request: &Request) -> Credentials {
-    read_caller(request).0
-}
-
-/// The service knows no capabilities. It treats the open of a caller that may have one to override
-/// permissions as root's, so that the kernel's check decides.
-pub(crate) fn read_open_credentials(request: &Request, access_mask: u8) -> Credentials {
-    let (credentials, status) = read_caller(request);
-    let may_override = status
-        .has_permission_override(access_mask == libc::R_OK as u8)
-        .is_none_or(|has_override| has_override && ThreadId::from(request).has_uid_map_of_mount());
-    if may_override { Credentials::default() } else { credentials }
-}
-
-fn read_caller(request: &Request) -> (Credentials, ThreadStatus) {
-    let (uid, gid) = (request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID));
-    let status =
-        if uid == 0 { ThreadStatus::default() } else { ThreadId::from(request).read_status() };
-    (Credentials { uid, gid, groups: status.list_groups() }, status)
 }
 
 fn to_system_time(time: FileTime) -> SystemTime {

@@ -3,6 +3,7 @@
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_client::{
@@ -11,7 +12,7 @@ use flushline_client::{
 use flushline_protocol::MAX_PAGE_ENTRIES;
 use fuser::{FileHandle, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
 use futures_util::future::try_join_all;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 use crate::convert::{GENERATION, to_file_attr, to_file_type, to_location, to_node};
 use crate::name_log::NameLog;
@@ -19,6 +20,8 @@ use crate::state::{MountState, ignore_missing};
 
 /// The size of an entry of a readdirplus reply, without its name and the padding to 8 bytes.
 const ENTRY_HEADER_BYTES: usize = 152;
+/// The size of the shortest entry of a readdir reply.
+const MIN_NAME_ENTRY_BYTES: usize = 32;
 /// Offset 0 is the start, and 1 and 2 follow `.` and `..`.
 const FIRST_NAME_OFFSET: u64 = 3;
 
@@ -28,33 +31,32 @@ pub(crate) struct DirectoryStream {
     directory: InodeId,
     parent: InodeId,
     names: NameLog,
+    /// The entries for the current request. No later request uses them, because they may be stale.
     page: Vec<DirectoryEntry>,
-    /// The offset after each entry of `page`, in ascending order.
+    /// The offset after each entry of `page`.
     offsets: Vec<u64>,
-    is_last_page: bool,
 }
 
 impl DirectoryStream {
-    pub fn new(directory: InodeId) -> Self {
+    pub fn new(directory: InodeId, file_permits: Arc<Semaphore>) -> Self {
         Self {
             directory,
             parent: directory,
-            names: NameLog::new(FIRST_NAME_OFFSET),
+            names: NameLog::new(FIRST_NAME_OFFSET, file_permits),
             page: Vec::new(),
             offsets: Vec::new(),
-            is_last_page: false,
         }
     }
 
-    /// Fetches the entries after `offset`, unless the current page has them.
-    async fn seek_to_offset(&mut self, client: &Client, offset: u64) -> Result<(), Error> {
-        let index = self.find_next_index(offset);
-        if index.is_some_and(|index| index < self.page.len() || self.is_last_page) {
-            return Ok(());
-        }
+    /// Fetches up to `entry_count` entries after `offset`.
+    async fn seek_to_offset(
+        &mut self,
+        client: &Client,
+        offset: u64,
+        entry_count: usize,
+    ) -> Result<(), Error> {
         if offset == 0 {
             // POSIX lets `rewinddir` invalidate offsets. This bounds the log of a polling reader.
-            self.offsets.clear();
             self.names.discard_if_large();
         }
         let after = if offset < FIRST_NAME_OFFSET {
@@ -63,11 +65,12 @@ impl DirectoryStream {
         } else {
             Some(self.names.read_name(offset).map_err(report_log_error)?.ok_or(Errno::EINVAL)?)
         };
-        let page = client.readdir(self.directory, after.clone(), MAX_PAGE_ENTRIES).await?;
+        let limit = entry_count.clamp(1, MAX_PAGE_ENTRIES as usize) as u32;
+        let page = client.readdir(self.directory, after.clone(), limit).await?;
         let previous = after.as_ref().map(|name| (offset, name));
         let names = page.entries.iter().map(|entry| &entry.name);
         self.offsets = self.names.insert_names(previous, names).map_err(report_log_error)?;
-        (self.page, self.is_last_page) = (page.entries, page.is_last);
+        self.page = page.entries;
         Ok(())
     }
 
@@ -86,14 +89,9 @@ impl DirectoryStream {
             (offset, OsStr::new(name), Child { id, kind: FileKind::Directory })
         });
         let entries = self.page.iter().zip(&self.offsets);
-        let entries = entries.skip(self.find_next_index(offset).unwrap_or(0));
         dots.into_iter().filter(move |dot| offset < dot.0).chain(entries.map(|(entry, offset)| {
             (*offset, OsStr::from_bytes(entry.name.as_bytes()), entry.child)
         }))
-    }
-
-    fn find_next_index(&self, offset: u64) -> Option<usize> {
-        self.offsets.binary_search(&offset).ok().map(|index| index + 1)
     }
 }
 
@@ -105,18 +103,29 @@ pub(crate) struct ListedEntry {
 }
 
 impl MountState {
-    pub async fn seek_directory(
+    /// Fetches at least the entries after `offset` that fit in `capacity` bytes.
+    pub async fn list_names(
         &self,
         handle: FileHandle,
         offset: u64,
+        capacity: usize,
+    ) -> Result<OwnedMutexGuard<DirectoryStream>, Error> {
+        self.seek_directory(handle, offset, capacity / MIN_NAME_ENTRY_BYTES).await
+    }
+
+    async fn seek_directory(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        entry_count: usize,
     ) -> Result<OwnedMutexGuard<DirectoryStream>, Error> {
         let mut stream = self.get_directory(handle)?.lock_owned().await;
-        stream.seek_to_offset(&self.get_root_client(), offset).await?;
+        stream.seek_to_offset(&self.get_root_client(), offset, entry_count).await?;
         Ok(stream)
     }
 
-    /// Returns the entries after `offset` that fit in `capacity` bytes. The page may be old, so the names
-    /// are looked up again, in parallel. Only files on the shard of their entry get attributes, so a
+    /// Returns the entries after `offset` that fit in `capacity` bytes. The names
+    /// are looked up in parallel. Only files on the shard of their entry get attributes, so a
     /// listing waits for no other shard.
     pub async fn list_with_attributes(
         &self,
@@ -124,7 +133,7 @@ impl MountState {
         offset: u64,
         mut capacity: usize,
     ) -> Result<Vec<ListedEntry>, Error> {
-        let stream = self.seek_directory(handle, offset).await?;
+        let stream = self.seek_directory(handle, offset, capacity / ENTRY_HEADER_BYTES).await?;
         let (client, directory) = (&self.get_root_client(), stream.directory);
         let entries = Vec::from_iter(stream.iterate_entries(offset).map_while(
             |(next_offset, name, child)| {

@@ -6,25 +6,28 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_client::{Attributes, Client, Error, InodeId, Mutation, Name, Operation, XattrMode};
+use flushline_client::{Attributes, Client, Error, InodeId, Mutation, Name, XattrMode};
 use fuser::{
-    FileHandle, FileType, FopenFlags, INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode,
-    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs,
-    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
-    XattrFlags,
+    FileHandle, FileType, FopenFlags, INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner,
+    LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek,
+    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr,
+    Whence, WriteFlags, XattrFlags,
 };
 use tokio::runtime::{self, Runtime};
 
 use crate::MountOptions;
+use crate::callers::{read_credentials, read_open_credentials};
 use crate::convert::{
-    BLOCK_BYTES, GENERATION, read_credentials, read_open_credentials, to_bytes, to_changes,
-    to_file_attr, to_file_kind, to_inode, to_location, to_saved_attributes,
+    BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
+    to_location, to_saved_attributes,
 };
 use crate::open::to_access_mask;
+use crate::placeholders::is_placeholder;
 use crate::requests::Target;
 use crate::state::MountState;
 
@@ -43,7 +46,7 @@ pub struct Filesystem {
 impl Filesystem {
     pub(crate) fn new(
         client: Client,
-        mountpoint: PathBuf,
+        mountpoint: &Path,
         options: MountOptions,
         thread_count: usize,
     ) -> io::Result<Self> {
@@ -56,18 +59,21 @@ impl Filesystem {
         Ok(Self { state, options, runtime })
     }
 
-    fn get_client(&self, request: &Request) -> Client {
-        self.state.get_client(read_credentials(request))
+    fn get_client(&self, request: &Request) -> Result<Client, Error> {
+        Ok(self.state.get_client(read_credentials(request)?))
+    }
+
+    fn get_open_client(&self, request: &Request, access_mask: u8) -> Result<Client, Error> {
+        Ok(self.state.get_client(read_open_credentials(request, access_mask)?))
     }
 
     fn spawn_empty<T: Send + 'static>(
         &self,
         request: &Request,
-        target: Target,
         reply: ReplyEmpty,
         operation: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) {
-        self.state.spawn_request(request, target, reply, operation, |reply, _| reply.ok());
+        self.state.spawn_request(request, Target::Inode, reply, operation, |reply, _| reply.ok());
     }
 
     fn spawn_entry(
@@ -79,7 +85,9 @@ impl Filesystem {
         let timeout = self.options.cache_timeout;
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, entry| {
             let Some(attributes) = entry else { return reply.error(fuser::Errno::ESTALE) };
-            reply.entry(&timeout, &to_file_attr(&attributes), GENERATION);
+            let attributes = to_file_attr(&attributes);
+            let timeout = if is_placeholder(attributes.ino) { Duration::ZERO } else { timeout };
+            reply.entry(&timeout, &attributes, GENERATION);
         });
     }
 
@@ -98,25 +106,20 @@ impl Filesystem {
         let location = to_location(parent, name);
         self.spawn_entry(request, reply, async move {
             let location = location?;
-            let added = add_name(client, to_inode(parent), location.name.clone()).await?;
+            let added = add_name(client?, to_inode(parent), location.name.clone()).await?;
             Ok(Some(state.add_entry(location, added.value)))
         });
     }
 
+    /// `operation` returns false if the kernel must resolve the path again.
     fn spawn_removal(
         &self,
         request: &Request,
-        parent: INodeNo,
-        name: &OsStr,
         reply: ReplyEmpty,
-        build_operation: fn(InodeId, Name) -> Operation,
+        operation: impl Future<Output = Result<bool, Error>> + Send + 'static,
     ) {
-        let (state, client) = (self.state.clone(), self.get_client(request));
-        let location = to_location(parent, name);
-        self.spawn_empty(request, Target::Name, reply, async move {
-            let location = location?;
-            let operation = build_operation(to_inode(parent), location.name.clone());
-            state.run_removal(&location, client.execute(operation)).await
+        self.state.spawn_request(request, Target::Name, reply, operation, |reply, is_done| {
+            if is_done { reply.ok() } else { reply.error(fuser::Errno::ESTALE) }
         });
     }
 
@@ -215,7 +218,7 @@ impl fuser::Filesystem for Filesystem {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let changes = to_changes(&changes);
         self.spawn_attributes(request, reply, async move {
-            state.set_attributes(&client, node, changes, handle.is_some()).await.map(Some)
+            state.set_attributes(&client?, node, changes, handle.is_some()).await.map(Some)
         });
     }
 
@@ -277,17 +280,17 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.spawn_removal(request, parent, name, reply, |parent, name| Operation::Unlink {
-            parent,
-            name,
-        });
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (thread, location) = (request.into(), to_location(parent, name));
+        let operation = async move { state.unlink_entry(&client?, thread, location?).await };
+        self.spawn_removal(request, reply, operation);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.spawn_removal(request, parent, name, reply, |parent, name| Operation::Rmdir {
-            parent,
-            name,
-        });
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (thread, location) = (request.into(), to_location(parent, name));
+        let operation = async move { state.remove_directory(&client?, thread, location?).await };
+        self.spawn_removal(request, reply, operation);
     }
 
     fn symlink(
@@ -328,8 +331,8 @@ impl fuser::Filesystem for Filesystem {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let thread = request.into();
         let (from, to) = (to_location(parent, name), to_location(new_parent, new_name));
-        self.spawn_empty(request, Target::Name, reply, async move {
-            state.rename_entry(&client, thread, from?, to?, no_replace).await
+        self.spawn_removal(request, reply, async move {
+            state.rename_entry(&client?, thread, from?, to?, no_replace).await
         });
     }
 
@@ -370,7 +373,7 @@ impl fuser::Filesystem for Filesystem {
         let (thread, location) = (request.into(), to_location(parent, name));
         let timeout = self.options.cache_timeout;
         let operation =
-            async move { state.create_file(&client, thread, location?, mode.bits(), flags).await };
+            async move { state.create_file(&client?, thread, location?, mode.bits(), flags).await };
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, file| {
             let Some((attributes, handle)) = file else { return reply.error(fuser::Errno::ESTALE) };
             let attributes = to_file_attr(&attributes);
@@ -380,8 +383,8 @@ impl fuser::Filesystem for Filesystem {
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let (state, thread) = (self.state.clone(), request.into());
-        let client = state.get_client(read_open_credentials(request, to_access_mask(flags)));
-        let operation = async move { state.open_file(&client, thread, node, flags).await };
+        let client = self.get_open_client(request, to_access_mask(flags));
+        let operation = async move { state.open_file(&client?, thread, node, flags).await };
         self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
             let Some(handle) = handle else { return reply.error(fuser::Errno::ESTALE) };
             reply.opened(handle, OPEN_FLAGS);
@@ -465,8 +468,8 @@ impl fuser::Filesystem for Filesystem {
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let state = self.state.clone();
-        let client = state.get_client(read_open_credentials(request, libc::R_OK as u8));
-        let operation = async move { state.open_directory(&client, node).await };
+        let client = self.get_open_client(request, libc::R_OK as u8);
+        let operation = async move { state.open_directory(&client?, node).await };
         self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
             reply.opened(handle, FopenFlags::empty());
         });
@@ -480,8 +483,8 @@ impl fuser::Filesystem for Filesystem {
         offset: u64,
         reply: ReplyDirectory,
     ) {
-        let state = self.state.clone();
-        let operation = async move { state.seek_directory(handle, offset).await };
+        let (state, capacity) = (self.state.clone(), reply.remaining_capacity());
+        let operation = async move { state.list_names(handle, offset, capacity).await };
         self.state.spawn_request(
             request,
             Target::Name,
@@ -570,8 +573,8 @@ impl fuser::Filesystem for Filesystem {
         };
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (name, value) = (to_bytes(name), Bytes::copy_from_slice(value));
-        self.spawn_empty(request, Target::Inode, reply, async move {
-            state.set_xattr(&client, node, name, value, mode).await
+        self.spawn_empty(request, reply, async move {
+            state.set_xattr(&client?, node, name, value, mode).await
         });
     }
 
@@ -600,9 +603,26 @@ impl fuser::Filesystem for Filesystem {
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let name = to_bytes(name);
-        self.spawn_empty(request, Target::Inode, reply, async move {
-            state.remove_xattr(&client, node, name).await
-        });
+        self.spawn_empty(
+            request,
+            reply,
+            async move { state.remove_xattr(&client?, node, name).await },
+        );
+    }
+
+    /// The default implementation logs each call, so any user could fill the log.
+    fn ioctl(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: IoctlFlags,
+        _: u32,
+        _: &[u8],
+        _: u32,
+        reply: ReplyIoctl,
+    ) {
+        reply.error(fuser::Errno::ENOTTY);
     }
 
     fn getlk(

@@ -49,7 +49,7 @@ impl MountState {
                 let id = ThreadId::get_current();
                 let thread = InternalThread { purpose, last_reply_time: Some(Instant::now()) };
                 state.lock_tables().internal_threads.insert(id, thread);
-                let result = call(state.get_mountpoint());
+                let result = state.verify_mountpoint().and_then(call);
                 state.lock_tables().internal_threads.remove(&id);
                 result
             };

@@ -7,17 +7,47 @@
 //! A request that finds a change therefore waits until the mount has made two `fstat` calls on the
 //! inode. After the first, the kernel discards the replies to all earlier requests. It then applies
 //! the reply to the second, or one to a request that began after the first.
+//!
+//! The kernel also decrements its link count after an unlink, and refuses a `link` at 0. It must not
+//! apply a reply before that whose count already lacks the removed link.
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use flushline_client::{Attributes, FileKind};
 use fuser::INodeNo;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
+use crate::convert::to_node;
 use crate::internal_calls::{Purpose, open_node};
 use crate::state::MountState;
 use crate::threads::ThreadId;
+
+/// The kernel does not report that it has applied the reply to an unlink. This covers the time for
+/// which the caller may wait for a core.
+const UNLINK_APPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An unlink or a replacing rename that the kernel may not have counted yet. It holds the inode's lock
+/// until then, so there is at most one.
+#[derive(Clone, Copy)]
+struct PendingUnlink {
+    thread: ThreadId,
+    reply_time: Option<Instant>,
+}
+
+/// Its drop stands for the reply to the unlink.
+pub(crate) struct UnlinkGuard(MountState, INodeNo);
+
+impl Drop for UnlinkGuard {
+    fn drop(&mut self) {
+        _ = self.0.update_node(self.1, |node| {
+            if let Some(unlink) = &mut node.kernel_attributes.pending_unlink {
+                unlink.reply_time = Some(Instant::now());
+            }
+        });
+    }
+}
 
 /// The threads that have requested an inode's attributes. The replies to one thread cannot race.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -34,6 +64,7 @@ pub(crate) struct KernelAttributes {
     /// Whether replies have differed since the last refresh began.
     needs_refresh: bool,
     refresh_lock: Arc<Mutex<()>>,
+    pending_unlink: Option<PendingUnlink>,
 }
 
 impl KernelAttributes {
@@ -46,6 +77,15 @@ impl KernelAttributes {
         }
     }
 
+    /// Whether the kernel may decrement the link count after it has applied a reply to `thread`.
+    fn has_pending_unlink(&mut self, thread: ThreadId) -> bool {
+        self.pending_unlink.take_if(|unlink| {
+            (unlink.thread == thread && thread != ThreadId::UNKNOWN)
+                || unlink.reply_time.is_some_and(|time| time.elapsed() > UNLINK_APPLY_TIMEOUT)
+        });
+        self.pending_unlink.is_some()
+    }
+
     pub fn record_change(&mut self, old: &Attributes, new: &Attributes) {
         self.needs_refresh |= (old.mode, old.uid, old.gid) != (new.mode, new.uid, new.gid)
             || (new.kind == FileKind::File && old.size != new.size);
@@ -53,23 +93,91 @@ impl KernelAttributes {
 }
 
 impl MountState {
-    /// Must precede a reply to `thread` with the recorded attributes of `node`.
-    pub async fn refresh_kernel_attributes(&self, thread: ThreadId, node: INodeNo) {
-        let purpose = Purpose::RefreshAttributes(node);
-        if self.is_caching() || !self.can_open_nodes() || self.get_purpose(thread) == Some(purpose)
-        {
-            return;
+    /// Returns what a reply to `thread` must contain for the recorded `attributes`. `is_visible` says
+    /// whether `stat` can return that reply.
+    pub async fn prepare_reply(
+        &self,
+        thread: ThreadId,
+        attributes: Attributes,
+        is_visible: bool,
+    ) -> Attributes {
+        let node = to_node(attributes.id);
+        let is_internal = self.get_purpose(thread) == Some(Purpose::RefreshAttributes(node));
+        // The lock keeps `expire_attributes` from discarding the replies of a refresh.
+        let _guard =
+            if is_internal { None } else { self.refresh_kernel_attributes(thread, node).await };
+        let Ok((has_pending_unlink, has_changed)) = self.update_node(node, |node| {
+            let kernel = &mut node.kernel_attributes;
+            let has_changed = kernel.needs_refresh;
+            kernel.needs_refresh &= self.can_refresh();
+            (kernel.has_pending_unlink(thread), has_changed)
+        }) else {
+            return attributes;
+        };
+        if !has_pending_unlink || attributes.link_count == 0 {
+            return attributes;
         }
-        let Ok(lock) = self.update_node(node, |node| {
+        if is_internal || !is_visible {
+            return Attributes { link_count: attributes.link_count + 1, ..attributes };
+        }
+        // The caller still gets a reply that the kernel discards, but a permission check does not.
+        if !has_changed {
+            self.expire_attributes(node);
+        }
+        attributes
+    }
+
+    /// Must precede the request that removes a link of the non-directory `node` for `thread`.
+    pub fn begin_unlink(&self, thread: ThreadId, node: INodeNo) -> UnlinkGuard {
+        _ = self.update_node(node, |node| {
+            node.kernel_attributes.pending_unlink =
+                Some(PendingUnlink { thread, reply_time: None });
+        });
+        UnlinkGuard(self.clone(), node)
+    }
+
+    /// Updates the kernel's copy of `node` without a reply, if the mount is able to.
+    pub async fn force_kernel_refresh(&self, node: INodeNo) {
+        if self.can_refresh() {
+            self.replace_needs_refresh(node, true);
+            self.refresh_kernel_attributes(ThreadId::UNKNOWN, node).await;
+        } else {
+            self.expire_attributes(node);
+        }
+    }
+
+    /// Returns the recorded attributes of the root if `thread` only opens the mountpoint to refresh
+    /// another inode, which must not wait for the shards of the root.
+    pub fn get_root_for_refresh(&self, thread: ThreadId) -> Option<Attributes> {
+        let Purpose::RefreshAttributes(node) = self.get_purpose(thread)? else { return None };
+        let nodes = &mut self.lock_tables().nodes;
+        let root = nodes.get_node(INodeNo::ROOT).filter(|_| node != INodeNo::ROOT)?;
+        root.kernel_attributes.add_reader(thread);
+        Some(root.last_attributes)
+    }
+
+    fn can_refresh(&self) -> bool {
+        !self.is_caching() && self.can_open_nodes()
+    }
+
+    /// Returns a lock that prevents another refresh.
+    async fn refresh_kernel_attributes(
+        &self,
+        thread: ThreadId,
+        node: INodeNo,
+    ) -> Option<OwnedMutexGuard<()>> {
+        if !self.can_refresh() {
+            return None;
+        }
+        let lock = self.update_node(node, |node| {
             node.kernel_attributes.add_reader(thread);
             Arc::clone(&node.kernel_attributes.refresh_lock)
-        }) else {
-            return;
-        };
-        let guard = lock.lock_owned().await;
+        });
+        let guard = lock.ok()?.lock_owned().await;
         if !self.replace_needs_refresh(node, false) {
-            return;
+            return Some(guard);
         }
+        let purpose = Purpose::RefreshAttributes(node);
         // A task of its own keeps the lock if the request is aborted.
         let state = self.clone();
         let task = self.get_runtime().spawn(async move {
@@ -81,9 +189,9 @@ impl MountState {
                 tracing::debug!(inode = node.0, %error, "cannot refresh the kernel's attributes");
                 state.replace_needs_refresh(node, true);
             }
-            drop(guard);
+            guard
         });
-        _ = task.await;
+        task.await.ok()
     }
 
     fn replace_needs_refresh(&self, node: INodeNo, value: bool) -> bool {

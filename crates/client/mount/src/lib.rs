@@ -4,15 +4,19 @@
 //! replies on the client's I/O thread, so a request that waits for a failover holds no thread.
 
 mod attributes;
+mod callers;
 mod convert;
+mod deleted_inodes;
 mod directory;
 mod filesystem;
 mod internal_calls;
 mod kernel_attributes;
 mod lookup;
+mod mountpoint;
 mod name_log;
 mod nodes;
 mod open;
+mod placeholders;
 mod relocation;
 mod removal;
 mod repeated_walks;
@@ -29,6 +33,7 @@ use flushline_client::Client;
 use fuser::{MountOption, Session, SessionACL};
 
 pub use self::filesystem::Filesystem;
+pub use self::mountpoint::Mountpoint;
 
 const MIN_THREAD_COUNT: usize = 4;
 const MAX_THREAD_COUNT: usize = 16;
@@ -69,9 +74,10 @@ pub fn mount_namespace(
     ];
     let client = client.with_durability(flushline_client::Durability::Sync);
     client.prefetch_ids();
-    let filesystem = Filesystem::new(client, mountpoint.canonicalize()?, options, thread_count)?;
+    let mountpoint = mountpoint.canonicalize()?;
+    let filesystem = Filesystem::new(client, &mountpoint, options, thread_count)?;
     let state = filesystem.state.clone();
-    let session = Session::new(filesystem, mountpoint, &config)?;
-    state.set_notifier(session.notifier());
+    let session = Session::new(filesystem, &mountpoint, &config)?;
+    state.attach_session(session.notifier(), Mountpoint::read_current(mountpoint)?);
     Ok(session)
 }

@@ -8,7 +8,7 @@
 //! A path walk checks each directory's permissions before it looks up a name there. Without
 //! caching, a lookup of another name with no getattr before it is therefore that of a rename target.
 
-use flushline_client::{Attributes, Client, Errno, Error, FileKind, InodeId};
+use flushline_client::{Attributes, Child, Client, Errno, Error, FileKind, InodeId};
 use fuser::INodeNo;
 
 use crate::convert::{to_inode, to_node};
@@ -46,8 +46,14 @@ impl MountState {
         location: Location,
     ) -> Result<Option<Attributes>, Error> {
         let result = self.resolve_entry(thread, location.clone()).await;
+        let tables = &mut *self.lock_tables();
         if matches!(result, Err(Error::Errno(Errno::ENOENT))) {
-            self.lock_tables().nodes.record_absence(&location);
+            tables.nodes.record_absence(&location);
+        }
+        if thread != ThreadId::UNKNOWN && !self.is_caching() {
+            let attributes = result.as_ref().ok().copied().flatten();
+            let child = attributes.map(|Attributes { id, kind, .. }| Child { id, kind });
+            tables.last_lookups.insert(thread, (location, child));
         }
         result
     }
@@ -91,11 +97,21 @@ impl MountState {
         {
             return Err(Errno::ENOENT.into());
         }
+        let may_need_move = {
+            let nodes = &self.lock_tables().nodes;
+            nodes.get_parent(node).is_some() && !nodes.is_child_of(node, parent)
+        };
+        if may_need_move
+            && let Some(placeholder) = self.create_placeholder(thread, attributes).await
+        {
+            self.lock_tables().relocate_before_retry(thread, node, parent);
+            return Ok(Some(placeholder));
+        }
         if has_moved && self.is_caching() {
             self.expire_attributes(parent);
         }
         self.record_attributes(attributes);
-        self.refresh_kernel_attributes(thread, node).await;
+        let reply = self.prepare_reply(thread, attributes, self.is_caching()).await;
 
         let tables = &mut *self.lock_tables();
         if attributes.kind == FileKind::Directory {
@@ -119,9 +135,10 @@ impl MountState {
         let node = tables.nodes.add_lookup(location, attributes);
         node.kernel_attributes.add_reader(thread);
         node.symlink_target = symlink_target.or(node.symlink_target.take());
-        Ok(Some(attributes))
+        Ok(Some(reply))
     }
 
+    /// Returns false if the kernel must resolve the paths again.
     pub async fn rename_entry(
         &self,
         client: &Client,
@@ -129,19 +146,19 @@ impl MountState {
         from: Location,
         to: Location,
         no_replace: bool,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         self.lock_tables().skipped_relocations.remove(&thread);
-        let [parent, new_parent] = [from.parent, to.parent].map(to_inode);
-        let rename =
-            client.rename(parent, from.name.clone(), new_parent, to.name.clone(), no_replace);
-        let moved_inode = self.run_removal(&to, rename).await?.value;
+        let Some(moved_inode) = self.move_entry(client, thread, &from, &to, no_replace).await?
+        else {
+            return Ok(false);
+        };
         // The kernel moves the dentry that it looked up, even if the name has since been replaced.
         let tables = &mut *self.lock_tables();
         let source = tables.rename_sources.remove(&thread).filter(|source| source.location == from);
         let inode = source.map_or(moved_inode, |source| source.inode);
         tables.nodes.set_location(to_node(inode), to);
         tables.yield_rename_lock(thread);
-        Ok(())
+        Ok(true)
     }
 
     /// Returns the source of the rename, if `location` is the target of one.
@@ -179,14 +196,21 @@ impl MountState {
                 .collect()
         };
         for node in directories {
-            let parent = self.get_root_client().lookup_parent(to_inode(node)).await;
-            if let Some(parent) = ignore_missing(parent)?.map(to_node)
+            if let Some(parent) = ignore_missing(self.fetch_parent(node).await)?.map(to_node)
                 && self.lock_tables().nodes.get_parent(node) != Some(parent)
             {
                 return Ok(Some((node, parent)));
             }
         }
         Ok(None)
+    }
+
+    /// Returns the last parent of a removed directory.
+    async fn fetch_parent(&self, node: INodeNo) -> Result<InodeId, Error> {
+        match ignore_missing(self.get_root_client().lookup_parent(to_inode(node)).await)? {
+            Some(parent) => Ok(parent),
+            None => self.fetch_last_parent(node).await,
+        }
     }
 
     async fn is_current(&self, source: &RenameSource) -> Result<bool, Error> {

@@ -1,34 +1,61 @@
 //! The names that an open directory has returned, so that an offset can stand for one of them.
 
+use std::hash::BuildHasher;
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::Path;
+use std::sync::Arc;
 
 use flushline_client::Name;
 use flushline_protocol::MAX_NAME_BYTES;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustix::process::{Resource, getrlimit};
 use tempfile::SpooledTempFile;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A longer log moves to a temporary file.
 const MAX_MEMORY_BYTES: usize = 4 << 20;
+
+/// Returns a permit for each temporary file that the logs of the mount at `mountpoint` may have. They
+/// get half of its descriptors, so that no user can take those for `/proc` and for connections.
+pub(crate) fn create_file_permits(mountpoint: &Path) -> Arc<Semaphore> {
+    // The mount would wait for its own reply.
+    if std::env::temp_dir().canonicalize().is_ok_and(|path| path.starts_with(mountpoint)) {
+        tracing::warn!(
+            "TMPDIR is on the mount, so listings above {MAX_MEMORY_BYTES} bytes will fail"
+        );
+        return Arc::new(Semaphore::new(0));
+    }
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(u32::MAX.into());
+    Arc::new(Semaphore::new(limit as usize / 2))
+}
 
 /// Each name is stored between `/` and NUL, which no name contains. Its offset is that of the `/`.
 pub(crate) struct NameLog {
     file: SpooledTempFile,
     start_offset: u64,
     end_offset: u64,
+    /// The offset of each record by its hash, while the log is in memory.
+    index: FxHashMap<u64, u64>,
+    file_permits: Arc<Semaphore>,
+    file_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl NameLog {
-    pub fn new(start_offset: u64) -> Self {
+    pub fn new(start_offset: u64, file_permits: Arc<Semaphore>) -> Self {
         Self {
             file: SpooledTempFile::new(MAX_MEMORY_BYTES),
             start_offset,
             end_offset: start_offset,
+            index: FxHashMap::default(),
+            file_permits,
+            file_permit: None,
         }
     }
 
     /// Forgets all names if they no longer fit in memory. Their offsets are not used again.
     pub fn discard_if_large(&mut self) {
         if self.file.is_rolled() {
-            *self = Self::new(self.end_offset);
+            *self = Self::new(self.end_offset, Arc::clone(&self.file_permits));
         }
     }
 
@@ -38,8 +65,8 @@ impl NameLog {
         Ok(name.and_then(|name| Name::new(name).ok()))
     }
 
-    /// Returns ascending offsets for `names`, which follow `previous` in the directory or else
-    /// begin it. Names that already follow it in the log keep their offsets.
+    /// Returns offsets for `names`, which follow `previous` in the directory or else
+    /// begin it. A name keeps its offset if the log is in memory, or has it after `previous`.
     pub fn insert_names<'a>(
         &mut self,
         previous: Option<(u64, &Name)>,
@@ -55,14 +82,41 @@ impl NameLog {
             offsets.push(offset);
             (logged, offset) = (rest, offset + record.len() as u64);
         }
-        let new_records = &records[offsets.len()..];
-        self.file.seek(SeekFrom::Start(self.end_offset - self.start_offset))?;
-        self.file.write_all(&new_records.concat())?;
-        for record in new_records {
-            offsets.push(self.end_offset);
-            self.end_offset += record.len() as u64;
+        let (mut new_bytes, mut new_offsets) = (Vec::new(), Vec::new());
+        for record in &records[offsets.len()..] {
+            let hash = FxBuildHasher.hash_one(record);
+            match self.index.get(&hash).copied() {
+                Some(offset) if self.read_bytes(offset, record.len())? == *record => {
+                    offsets.push(offset)
+                }
+                _ => {
+                    let offset = self.end_offset + new_bytes.len() as u64;
+                    offsets.push(offset);
+                    new_offsets.push((hash, offset));
+                    new_bytes.extend(record);
+                }
+            }
+        }
+        self.append_bytes(&new_bytes)?;
+        if self.file.is_rolled() {
+            self.index = FxHashMap::default();
+        } else {
+            self.index.extend(new_offsets);
         }
         Ok(offsets)
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let length = self.end_offset - self.start_offset;
+        if length + bytes.len() as u64 > MAX_MEMORY_BYTES as u64 && self.file_permit.is_none() {
+            let permit = Arc::clone(&self.file_permits).try_acquire_owned();
+            self.file_permit =
+                Some(permit.map_err(|_| io::Error::other("too many large listings are open"))?);
+        }
+        self.file.seek(SeekFrom::Start(length))?;
+        self.file.write_all(bytes)?;
+        self.end_offset += bytes.len() as u64;
+        Ok(())
     }
 
     fn read_bytes(&mut self, offset: u64, max_length: usize) -> io::Result<Vec<u8>> {
@@ -88,7 +142,7 @@ mod tests {
     fn offsets_are_stable_in_a_temporary_file_and_are_never_reused() {
         let names: Vec<_> =
             (0..20_000).map(|index| Name::new(format!("{index:0255}")).unwrap()).collect();
-        let mut log = NameLog::new(3);
+        let mut log = NameLog::new(3, Arc::new(Semaphore::new(1)));
         let offsets = log.insert_names(None, names.iter()).unwrap();
         for index in [0, 10_000, 19_999] {
             assert_eq!(log.read_name(offsets[index]).unwrap().as_ref(), Some(&names[index]));
@@ -103,5 +157,18 @@ mod tests {
         log.discard_if_large();
         assert!(log.insert_names(None, names[..1].iter()).unwrap()[0] > repeated[1]);
         assert_eq!(log.read_name(offsets[0]).unwrap(), None);
+    }
+
+    /// SECURITY-6.
+    #[test]
+    fn temporary_file_needs_a_permit() {
+        let names =
+            Vec::from_iter((0..20_000).map(|index| Name::new(format!("{index:0255}")).unwrap()));
+        let permits = Arc::new(Semaphore::new(1));
+        let [mut first, mut second] = [(); 2].map(|()| NameLog::new(3, Arc::clone(&permits)));
+        first.insert_names(None, names.iter()).unwrap();
+        second.insert_names(None, names.iter()).unwrap_err();
+        drop(first);
+        second.insert_names(None, names.iter()).unwrap();
     }
 }

@@ -2,17 +2,15 @@
 //!
 //! A FUSE node id is the inode id, so the kernel has one dentry for each directory.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use bytes::Bytes;
 use flushline_client::{Attributes, FileKind, Name};
+use flushline_protocol::DeletedInode;
 use fuser::INodeNo;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::convert::to_node;
 use crate::kernel_attributes::KernelAttributes;
+use crate::threads::ThreadId;
 
 /// A name in a directory node: a dentry of the kernel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -27,13 +25,14 @@ pub(crate) struct Node {
     location: Option<Location>,
     /// Whether the kernel may have refused to move the directory's dentry to `location`.
     pub is_location_uncertain: bool,
-    /// Locked while this mount removes the directory. If that has succeeded, `location` was its last one.
-    pub is_location_final: Option<Arc<Mutex<bool>>>,
+    /// What the kernel was last told. They may be older than a call.
     pub last_attributes: Attributes,
     pub kernel_attributes: KernelAttributes,
     pub symlink_target: Option<Bytes>,
-    /// Present if the service deleted the file between this mount's create and open.
-    pub local_xattrs: Option<BTreeMap<Bytes, Bytes>>,
+    /// Present once the service has deleted the inode. Later changes apply to this copy.
+    pub deleted: Option<Box<DeletedInode>>,
+    /// The thread that has created the file, until the permission check of that `open`.
+    pub creator: Option<ThreadId>,
 }
 
 impl Node {
@@ -42,11 +41,11 @@ impl Node {
             lookup_count: 0,
             location: None,
             is_location_uncertain: false,
-            is_location_final: None,
             last_attributes: attributes,
             kernel_attributes: KernelAttributes::default(),
             symlink_target: None,
-            local_xattrs: None,
+            deleted: None,
+            creator: None,
         }
     }
 
@@ -136,7 +135,7 @@ impl NodeTable {
         self.clear_location(id);
         match self.nodes.get_mut(&id) {
             Some(node) if node.last_attributes.kind == FileKind::Directory => {
-                (node.location, node.is_location_final) = (Some(location.clone()), None);
+                node.location = Some(location.clone());
                 self.directories.insert(location, id)
             }
             _ => self.directories.remove(&location),
@@ -146,12 +145,6 @@ impl NodeTable {
     /// Records that the kernel was shown no entry at `location`.
     pub fn record_absence(&mut self, location: &Location) {
         self.directories.remove(location);
-    }
-
-    /// Locks `is_location_final` of the directory at `location`, if there is one.
-    pub fn begin_removal(&mut self, location: &Location) -> Option<OwnedMutexGuard<bool>> {
-        let node = self.get_node(self.find_directory(location)?)?;
-        Arc::clone(node.is_location_final.insert(Arc::default())).try_lock_owned().ok()
     }
 
     fn clear_location(&mut self, id: INodeNo) {

@@ -5,6 +5,7 @@
 //! in this mount alone.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use flushline_client::{AttributeChanges, Attributes, Client, Errno, Error, FileKind, OpenFile};
 use fuser::{FileHandle, INodeNo, OpenFlags};
@@ -18,6 +19,8 @@ use crate::threads::ThreadId;
 /// The kernel's `__FMODE_EXEC`, which marks the open of `execve`.
 const EXECUTE_FLAG: i32 = 0x20;
 
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
 impl MountState {
     /// Returns `None` if the kernel must resolve the path again.
     pub async fn open_file(
@@ -28,9 +31,14 @@ impl MountState {
         flags: OpenFlags,
     ) -> Result<Option<FileHandle>, Error> {
         let file = ignore_missing(client.open(to_inode(node), to_access_mask(flags)).await)?;
-        // A replacement is preferable, because the deleted file's extended attributes are gone.
-        if file.is_none() && self.begin_retry(thread) {
-            return Ok(None);
+        if file.is_none() {
+            // A replacement is preferable, because other clients can reach it.
+            if self.begin_retry(thread) {
+                return Ok(None);
+            }
+            if ignore_missing(self.update_deleted_inode(node, |_| {}).await)?.is_none() {
+                return Ok(None);
+            }
         }
         Ok(Some(self.finish_open(thread, file.map(|file| file.value))))
     }
@@ -44,7 +52,7 @@ impl MountState {
         if client.caller().uid != 0 {
             ignore_missing(client.readdir(to_inode(node), None, 1).await)?;
         }
-        let stream = DirectoryStream::new(to_inode(node));
+        let stream = DirectoryStream::new(to_inode(node), self.get_file_permits());
         Ok(self.insert_handle(Handle::Directory(Arc::new(stream.into()))))
     }
 
@@ -63,15 +71,19 @@ impl MountState {
             match client.create(parent, name.clone(), mode).await {
                 Ok(created) => {
                     // A creator may open a file of any mode.
-                    let file = ignore_missing(client.open(created.value.id, 0).await)?;
-                    let (attributes, file) =
-                        (self.add_entry(location, created.value), file.map(|file| file.value));
-                    if file.is_none() {
-                        self.update_node(to_node(attributes.id), |node| {
-                            node.local_xattrs = Some([].into())
-                        })?;
+                    let file = client.open(created.value.id, 0).await;
+                    let attributes = self.add_entry(location, created.value);
+                    let node = to_node(attributes.id);
+                    self.update_node(node, |node| node.creator = Some(thread))?;
+                    let handle = self.finish_open(thread, None);
+                    match file {
+                        Ok(file) => self.attach_file(handle, file.value),
+                        // The create is saved, so the call must succeed.
+                        Err(error) => {
+                            self.get_runtime().spawn(self.clone().retry_open(node, handle, error));
+                        }
                     }
-                    return Ok(Some((attributes, self.finish_open(thread, file))));
+                    return Ok(Some((attributes, handle)));
                 }
                 Err(Error::Errno(Errno::EEXIST)) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
@@ -95,6 +107,22 @@ impl MountState {
             let handle = self.finish_open(thread, Some(file.value));
             return Ok(Some((self.add_entry(location, attributes), handle)));
         }
+    }
+
+    /// Repeats the open of the new file `node`, which failed with `error`, until `handle` is released.
+    async fn retry_open(self, node: INodeNo, handle: FileHandle, mut error: Error) {
+        while !matches!(error, Error::Errno(Errno::ENOENT)) {
+            self.handle_error(&error);
+            tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+            if !self.has_handle(handle) {
+                return;
+            }
+            match self.get_root_client().open(to_inode(node), 0).await {
+                Ok(file) => return self.attach_file(handle, file.value),
+                Err(next_error) => error = next_error,
+            }
+        }
+        self.prefetch_deleted_inode(node);
     }
 
     /// Returns false if `thread` may have used up the kernel's single retry after `ESTALE`.

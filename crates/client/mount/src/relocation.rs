@@ -255,9 +255,6 @@ fn walk_path(mountpoint: &Path, names: &[Name]) -> io::Result<Option<[INodeNo; 2
     };
     let mut directory = open_directory(CWD, mountpoint.as_os_str())?;
     let mut parent = directory.try_clone()?;
-    if directory.metadata()?.ino() != INodeNo::ROOT.0 {
-        return Err(io::Error::other("the mountpoint no longer leads to this mount"));
-    }
     for name in names {
         match open_directory(directory.as_fd(), OsStr::from_bytes(name.as_bytes())) {
             Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(None),

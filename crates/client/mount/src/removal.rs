@@ -1,35 +1,120 @@
-//! Tells the directories that this mount has removed from those that another client has.
+//! Removes names without misleading the kernel about the inode that lost its link.
 //!
-//! The service keeps no parent of a removed directory. Another client may have moved it first, so
-//! the kernel's `..` could be stale and lead out of a chroot. Only the mount's own removal shows that
-//! it is not.
+//! The kernel applies a successful removal to the inode that it looked up, and a directory then stays
+//! dead for as long as it is in memory. Another client may have moved that directory since the lookup,
+//! so the service removes its name only if the name still refers to it.
 
-use flushline_client::Error;
-use fuser::INodeNo;
+use flushline_client::{Child, Client, Errno, Error, FileKind, InodeId, Operation, Success};
+use flushline_protocol::OperationKind;
 
+use crate::convert::{to_inode, to_node};
 use crate::nodes::Location;
-use crate::state::MountState;
+use crate::state::{MountState, ignore_missing};
+use crate::threads::ThreadId;
 
 impl MountState {
-    /// Runs `mutation`, which removes or replaces the entry at `location`.
-    pub async fn run_removal<T>(
+    /// Returns false if the kernel must resolve the path again.
+    pub async fn unlink_entry(
         &self,
-        location: &Location,
-        mutation: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
-        let guard = self.lock_tables().nodes.begin_removal(location);
-        let result = mutation.await;
-        if let Some(mut is_location_final) = guard {
-            *is_location_final = result.is_ok();
-        }
-        result
+        client: &Client,
+        thread: ThreadId,
+        location: Location,
+    ) -> Result<bool, Error> {
+        let expected = self.find_kernel_child(thread, &location);
+        let _guard = expected.map(|child| self.begin_unlink(thread, to_node(child.id)));
+        let removed = client.unlink(to_inode(location.parent), location.name).await?.value;
+        let node = to_node(expected.map_or(removed, |child| child.id));
+        drop(self.begin_unlink(thread, node));
+        self.prefetch_deleted_inode(node);
+        Ok(true)
     }
 
-    /// Waits for a removal of `node` that this mount has sent.
-    pub async fn is_location_final(&self, node: INodeNo) -> Result<bool, Error> {
-        let Some(lock) = self.update_node(node, |node| node.is_location_final.clone())? else {
-            return Ok(false);
+    /// Returns false if the kernel must resolve the path again.
+    pub async fn remove_directory(
+        &self,
+        client: &Client,
+        thread: ThreadId,
+        location: Location,
+    ) -> Result<bool, Error> {
+        let (parent, name) = (to_inode(location.parent), location.name.clone());
+        if let Some(Child { id: expected, .. }) = self.find_kernel_child(thread, &location) {
+            let rmdir = Operation::RmdirExpected { parent, name: name.clone(), expected };
+            if ignore_missing(client.execute(rmdir).await)?.is_some() {
+                self.prefetch_deleted_inode(to_node(expected));
+                return Ok(true);
+            }
+            // Its move left the name absent at some instant of this call, unless the lookup was cached.
+            if self.is_live_directory(expected).await? {
+                return if self.is_caching() { Ok(false) } else { Err(Errno::ENOENT.into()) };
+            }
+        }
+        client.rmdir(parent, name).await?;
+        Ok(true)
+    }
+
+    /// Returns the moved inode, or `None` if the kernel must resolve the paths again.
+    pub async fn move_entry(
+        &self,
+        client: &Client,
+        thread: ThreadId,
+        from: &Location,
+        to: &Location,
+        no_replace: bool,
+    ) -> Result<Option<InodeId>, Error> {
+        let (parent, name) = (to_inode(from.parent), from.name.clone());
+        let (new_parent, new_name) = (to_inode(to.parent), to.name.clone());
+        let target = self.find_kernel_child(thread, to).filter(|_| !no_replace);
+        let _guard = target
+            .filter(|child| child.kind != FileKind::Directory)
+            .map(|child| self.begin_unlink(thread, to_node(child.id)));
+        if let Some(Child { id: expected, kind: FileKind::Directory }) = target {
+            let replace = Operation::ReplaceExpected {
+                parent,
+                name: name.clone(),
+                new_parent,
+                new_name: new_name.clone(),
+                expected,
+            };
+            if let Some(response) = ignore_missing(client.execute(replace).await)? {
+                return self.finish_move(response.success);
+            }
+            if self.is_live_directory(expected).await? {
+                self.get_root_client().lookup(parent, name).await?;
+                return Ok(None);
+            }
+        }
+        let rename = Operation::Rename { parent, name, new_parent, new_name, no_replace };
+        self.finish_move(client.execute(rename).await?.success)
+    }
+
+    fn finish_move(&self, success: Success) -> Result<Option<InodeId>, Error> {
+        let Success::Renamed { moved, replaced } = success else {
+            return Err(Error::UnexpectedReply(OperationKind::Rename));
         };
-        Ok(*lock.lock().await)
+        if let Some(replaced) = replaced {
+            self.prefetch_deleted_inode(to_node(replaced));
+        }
+        Ok(Some(moved))
+    }
+
+    /// Returns the inode that the kernel has locked at `location` for the request of `thread`. Of a
+    /// cached or anonymous lookup, the mount knows only a directory.
+    fn find_kernel_child(&self, thread: ThreadId, location: &Location) -> Option<Child> {
+        let tables = &mut *self.lock_tables();
+        let lookup = tables.last_lookups.remove(&thread).filter(|lookup| lookup.0 == *location);
+        let find_directory = || {
+            let id = to_inode(tables.nodes.find_directory(location)?);
+            Some(Child { id, kind: FileKind::Directory })
+        };
+        let child = lookup.map_or_else(find_directory, |lookup| lookup.1)?;
+        // The request proves that the kernel has moved the dentry here.
+        if tables.nodes.get_location(to_node(child.id)) == Some(location) {
+            tables.nodes.get_node(to_node(child.id))?.is_location_uncertain = false;
+        }
+        Some(child)
+    }
+
+    async fn is_live_directory(&self, id: InodeId) -> Result<bool, Error> {
+        Ok(ignore_missing(self.get_root_client().lookup_parent(id).await)?.is_some())
     }
 }

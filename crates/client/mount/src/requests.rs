@@ -42,7 +42,7 @@ pub(crate) struct PendingRequest {
 #[derive(Clone, Copy)]
 pub(crate) enum Target {
     Name,
-    /// Another client removed the inode after its lookup. `ESTALE` makes the kernel resolve the
+    /// The inode's state is unknown or not what the kernel assumed. `ESTALE` makes the kernel resolve the
     /// path again, so that a name that a rename replaced never appears to be missing.
     Inode,
 }
@@ -133,7 +133,7 @@ impl MountState {
     pub async fn abort_on_fatal_signal(self, id: RequestId) {
         let get_request = || self.lock_tables().requests.get(&id).cloned();
         while let Some(PendingRequest { thread, task }) = get_request() {
-            if thread.read_status().has_fatal_signal() {
+            if thread.read_status().is_ok_and(|status| status.has_fatal_signal()) {
                 return task.abort();
             }
             tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;

@@ -1,18 +1,22 @@
 //! What the requests of a mount share: its session, nodes and open handles.
 
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_client::{Attributes, Client, Credentials, Errno, Error, Failure, OpenFile};
+use flushline_client::{Attributes, Child, Client, Credentials, Errno, Error, Failure, OpenFile};
 use fuser::{FileHandle, INodeNo, Notifier, RequestId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::runtime;
+use tokio::sync::Semaphore;
 
 use crate::directory::DirectoryStream;
 use crate::internal_calls::InternalThread;
 use crate::lookup::RenameSource;
+use crate::mountpoint::Mountpoint;
+use crate::name_log::create_file_permits;
 use crate::nodes::{Location, Node, NodeTable};
 use crate::relocation::Relocation;
 use crate::repeated_walks::RepeatedWalk;
@@ -20,7 +24,7 @@ use crate::requests::PendingRequest;
 use crate::threads::{ThreadId, ThreadMap, ThreadStatus};
 
 pub(crate) enum Handle {
-    /// `None` if the service deleted the file before it was opened.
+    /// `None` if the service deleted the file before it was opened, or has not opened it yet.
     File(#[expect(dead_code, reason = "dropping it closes the file")] Option<OpenFile>),
     Directory(Arc<tokio::sync::Mutex<DirectoryStream>>),
 }
@@ -29,10 +33,11 @@ pub(crate) enum Handle {
 pub(crate) struct MountState(Arc<Shared>);
 
 struct Shared {
-    mountpoint: PathBuf,
     cache_timeout: Duration,
     runtime: runtime::Handle,
-    notifier: OnceLock<Notifier>,
+    session: OnceLock<(Notifier, Mountpoint)>,
+    /// One for each temporary file that the listings may have.
+    file_permits: Arc<Semaphore>,
     can_open_nodes: bool,
     client: Mutex<Client>,
     tables: Mutex<Tables>,
@@ -45,7 +50,9 @@ pub(crate) struct Tables {
     pub nodes: NodeTable,
     pub requests: FxHashMap<RequestId, PendingRequest>,
     pub internal_threads: FxHashMap<ThreadId, InternalThread>,
-    pub in_doubt_directories: FxHashSet<INodeNo>,
+    /// What the latest lookup of each thread showed the kernel.
+    pub last_lookups: ThreadMap<(Location, Option<Child>)>,
+    pub placeholder_count: u64,
     pub deferred_checks: ThreadMap<Vec<Relocation>>,
     /// A directory whose dentry the mount is still trying to move, and its new parent.
     pub refused_move: Option<(INodeNo, INodeNo)>,
@@ -60,24 +67,29 @@ pub(crate) struct Tables {
 impl MountState {
     pub fn new(
         client: Client,
-        mountpoint: PathBuf,
+        mountpoint: &Path,
         cache_timeout: Duration,
         runtime: runtime::Handle,
     ) -> Self {
         let (client, tables) = (Mutex::new(client), Mutex::default());
         Self(Arc::new(Shared {
-            mountpoint,
             cache_timeout,
             runtime,
-            notifier: OnceLock::new(),
+            session: OnceLock::new(),
+            file_permits: create_file_permits(mountpoint),
             can_open_nodes: ThreadStatus::read_own().can_open_by_handle(),
             client,
             tables,
         }))
     }
 
-    pub fn get_mountpoint(&self) -> &Path {
-        &self.0.mountpoint
+    /// Fails if the mountpoint no longer leads to this mount.
+    pub fn verify_mountpoint(&self) -> io::Result<&Path> {
+        self.0.session.get().expect("requests follow the start of the session").1.verify_path()
+    }
+
+    pub fn get_file_permits(&self) -> Arc<Semaphore> {
+        Arc::clone(&self.0.file_permits)
     }
 
     pub fn is_caching(&self) -> bool {
@@ -98,14 +110,14 @@ impl MountState {
         tokio::time::sleep(duration)
     }
 
-    pub fn set_notifier(&self, notifier: Notifier) {
-        assert!(self.0.notifier.set(notifier).is_ok(), "a mount has one FUSE session");
+    pub fn attach_session(&self, notifier: Notifier, mountpoint: Mountpoint) {
+        assert!(self.0.session.set((notifier, mountpoint)).is_ok(), "a mount has one FUSE session");
     }
 
-    /// Makes a caching kernel send a getattr at its next permission check of `node`.
+    /// Makes the kernel discard the attributes of `node`, also those in replies to pending requests.
     pub fn expire_attributes(&self, node: INodeNo) {
         // It fails only if the kernel no longer has the node. A negative offset keeps the pages.
-        _ = self.0.notifier.get().map(|notifier| notifier.inval_inode(node, -1, 0));
+        _ = self.0.session.get().map(|(notifier, _)| notifier.inval_inode(node, -1, 0));
     }
 
     pub fn get_client(&self, caller: Credentials) -> Client {
@@ -116,14 +128,15 @@ impl MountState {
         self.get_client(Credentials::default())
     }
 
-    /// Logs a failure, replaces an evicted session, and returns the errno for the kernel.
+    /// Logs a failure, replaces an evicted or stopped session, and returns the errno for the kernel.
     pub fn handle_error(&self, error: &Error) -> fuser::Errno {
         if !matches!(error, Error::Errno(_)) {
             tracing::warn!(%error, "a filesystem operation failed");
         }
-        if matches!(error, Error::Failed(Failure::Evicted)) {
+        if matches!(error, Error::Failed(Failure::Evicted) | Error::Stopped(_)) {
             let mut client = lock_mutex(&self.0.client);
             *client = client.open_session();
+            tracing::warn!(client = %client.session_id(), "the mount continues in a new session");
         }
         fuser::Errno::from_i32(error.to_posix().1)
     }
@@ -156,6 +169,18 @@ impl MountState {
         tables.last_handle += 1;
         tables.handles.insert(tables.last_handle, handle);
         FileHandle(tables.last_handle)
+    }
+
+    pub fn has_handle(&self, handle: FileHandle) -> bool {
+        self.lock_tables().handles.contains_key(&handle.0)
+    }
+
+    /// Closes `file` if the kernel has already released `handle`.
+    pub fn attach_file(&self, handle: FileHandle, file: OpenFile) {
+        let mut file = Handle::File(Some(file));
+        if let Some(slot) = self.lock_tables().handles.get_mut(&handle.0) {
+            std::mem::swap(slot, &mut file);
+        }
     }
 
     pub fn get_directory(

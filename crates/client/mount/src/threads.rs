@@ -1,7 +1,7 @@
 //! The threads that call into the mount.
 
 use std::fs::{self, File};
-use std::io::{Read, read_to_string};
+use std::io::{self, ErrorKind, Read};
 use std::sync::LazyLock;
 
 use flushline_client_core::RecentMap;
@@ -48,20 +48,46 @@ impl ThreadId {
     }
 
     /// The status of an unknown thread has no fields.
-    pub fn read_status(self) -> ThreadStatus {
-        let mut text = Vec::with_capacity(TYPICAL_STATUS_BYTES);
-        _ = self.open_proc_file("status").map(|mut file| file.read_to_end(&mut text));
-        ThreadStatus(String::from_utf8_lossy(&text).into_owned())
+    pub fn read_status(self) -> io::Result<ThreadStatus> {
+        Ok(ThreadStatus(self.read_proc_file("status")?.unwrap_or_default()))
     }
 
     /// Any user has all capabilities in a user namespace of its own, but only over the ids that it maps.
-    pub fn has_uid_map_of_mount(self) -> bool {
-        let uid_map = self.open_proc_file("uid_map").and_then(|file| read_to_string(file).ok());
-        uid_map == fs::read_to_string("/proc/self/uid_map").ok()
+    pub fn has_uid_map_of_mount(self) -> io::Result<bool> {
+        Ok(self.read_proc_file("uid_map")? == read_visible_file("/proc/self/uid_map")?)
     }
 
-    fn open_proc_file(self, file_name: &str) -> Option<File> {
-        IS_PROC_USABLE.then(|| File::open(format!("/proc/{}/{file_name}", self.0)))?.ok()
+    /// Returns `None` if the mount may not inspect the thread.
+    pub fn read_system_call(self) -> Option<SystemCall> {
+        match self.read_proc_file("syscall").ok()??.split_whitespace().next()? {
+            "running" => Some(SystemCall::Running),
+            number => number.parse().ok().map(SystemCall::Number),
+        }
+    }
+
+    fn read_proc_file(self, file_name: &str) -> io::Result<Option<String>> {
+        if !*IS_PROC_USABLE || self == Self::UNKNOWN {
+            return Ok(None);
+        }
+        read_visible_file(&format!("/proc/{}/{file_name}", self.0))
+    }
+}
+
+pub(crate) enum SystemCall {
+    /// The kernel names the call only of a thread that sleeps.
+    Running,
+    Number(libc::c_long),
+}
+
+/// Returns `None` if `/proc` hides or lacks the file at `path`.
+fn read_visible_file(path: &str) -> io::Result<Option<String>> {
+    let mut text = Vec::with_capacity(TYPICAL_STATUS_BYTES);
+    match File::open(path).and_then(|mut file| file.read_to_end(&mut text)) {
+        Ok(_) => Ok(Some(String::from_utf8_lossy(&text).into_owned())),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
     }
 }
 
@@ -92,10 +118,10 @@ impl ThreadStatus {
         pending & !handled & !nonfatal != 0
     }
 
-    /// Whether a capability of the thread overrides permissions, or `None` for an unknown thread.
-    pub fn has_permission_override(&self, is_read_only: bool) -> Option<bool> {
+    /// Whether a capability of the thread overrides permissions. An unknown thread has none.
+    pub fn has_permission_override(&self, is_read_only: bool) -> bool {
         let mask = CAP_DAC_OVERRIDE | if is_read_only { CAP_DAC_READ_SEARCH } else { 0 };
-        Some(self.get_mask("CapEff:")? & mask != 0)
+        self.get_mask("CapEff:").is_some_and(|capabilities| capabilities & mask != 0)
     }
 
     pub fn can_open_by_handle(&self) -> bool {

@@ -1,33 +1,28 @@
 //! The attributes in the replies to a path walk.
 //!
-//! A directory's size, link count and times are in doubt while a transaction in it waits for a
-//! stopped shard. A walk needs only the permissions, but the kernel sends the same getattr for a
-//! permission check as for `stat`. After a timeout the mount reports those attributes as unknown, so
-//! that one stopped shard does not block every path through the directory.
+//! The kernel sends the same getattr for the permission check of a walk as for `stat`. Both therefore
+//! wait while a directory's size, link count and times depend on a stopped shard.
 
 use std::pin::pin;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use flushline_client::{
-    Attributes, Error, Failure, FileKind, InodeId, Permissions, spawn_detached, to_file_time,
-};
+use flushline_client::{Attributes, Error, Failure, Permissions};
 use fuser::INodeNo;
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 
 use crate::convert::{to_inode, to_node};
 use crate::nodes::Location;
+use crate::placeholders::is_placeholder;
 use crate::state::{MountState, ignore_missing};
 use crate::threads::ThreadId;
 
-/// Longer than a failover, after which the attributes are known again.
-const IN_DOUBT_TIMEOUT: Duration = Duration::from_secs(3);
-/// What `find` and `fts` take to mean that a directory's subdirectories are not counted.
-const UNKNOWN_LINK_COUNT: u32 = 1;
+/// Longer than a failover.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl MountState {
-    /// Returns the attributes for the reply to a lookup. Of a directory, only the permissions are
-    /// current unless the kernel caches the reply.
+    /// Returns the attributes for the reply to a lookup. Of a directory that the kernel already has,
+    /// only the permissions are current unless it caches the reply. A `stat` sends a getattr next.
     pub async fn lookup_attributes(&self, location: &Location) -> Result<Attributes, Error> {
         let (client, parent) = (self.get_root_client(), to_inode(location.parent));
         if self.is_caching() {
@@ -41,12 +36,17 @@ impl MountState {
             (_, Some(attributes)) => return Ok(attributes),
             (child, None) => child,
         };
-        let to_attributes = |permissions| self.fill_attributes(permissions);
-        let result = match child.kind {
-            _ if expected == Some(child.id) => {
-                permissions.await.expect("the directory was expected").map(to_attributes)
+        let last_attributes = self.update_node(to_node(child.id), |node| node.last_attributes);
+        let result = match last_attributes {
+            Ok(last_attributes) if expected == Some(child.id) => {
+                let permissions = permissions.await.expect("the directory was expected");
+                permissions.map(|Permissions { mode, uid, gid, .. }| Attributes {
+                    mode,
+                    uid,
+                    gid,
+                    ..last_attributes
+                })
             }
-            FileKind::Directory => client.get_permissions(child.id).await.map(to_attributes),
             _ => client.getattr(child.id).await,
         };
         match ignore_missing(result)? {
@@ -62,6 +62,38 @@ impl MountState {
         thread: ThreadId,
         node: INodeNo,
     ) -> Result<Option<Attributes>, Error> {
+        if is_placeholder(node) {
+            return Ok(None);
+        }
+        if node == INodeNo::ROOT
+            && let Some(attributes) = self.get_root_for_refresh(thread)
+        {
+            return Ok(Some(attributes));
+        }
+        let creator =
+            self.update_node(node, |node| node.creator.take_if(|creator| *creator == thread));
+        let attributes = match self.resolve_attributes(thread, node).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(attributes)) => self.record_attributes(attributes),
+            // This is the permission check of an `open` that has created the file, so it must not fail.
+            Err(error) if matches!(creator, Ok(Some(_))) => {
+                self.handle_error(&error);
+                if self.is_caching() || thread == ThreadId::UNKNOWN {
+                    // It may also be a later call, which must not get the attributes of the create.
+                    return Err(Failure::TimedOut.into());
+                }
+                self.update_node(node, |node| node.last_attributes)?
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(Some(self.prepare_reply(thread, attributes, true).await))
+    }
+
+    async fn resolve_attributes(
+        &self,
+        thread: ThreadId,
+        node: INodeNo,
+    ) -> Result<Option<Attributes>, Error> {
         let is_rename_source = self.lock_tables().record_getattr(thread, node);
         if self.lock_tables().skipped_relocations.remove(&thread).is_some() {
             return Ok(None);
@@ -71,81 +103,31 @@ impl MountState {
             // A listing waits for entries that are in doubt, which the walk may not need.
             tokio::select! {
                 _ = self.relocate_children(node) => {}
-                () = self.sleep_for(IN_DOUBT_TIMEOUT) => {}
+                () = self.sleep_for(LISTING_TIMEOUT) => {}
             }
         }
         let is_directory =
             node == INodeNo::ROOT || self.lock_tables().nodes.get_location(node).is_some();
-        let attributes = if is_directory {
-            let fetch = pin!(self.fetch_attributes(node));
-            let is_in_doubt = self.lock_tables().in_doubt_directories.contains(&node);
-            let fetch = (!is_in_doubt).then(|| start_future(fetch));
+        let fetch = pin!(self.fetch_attributes(node));
+        let fetch = start_future(fetch);
+        if is_directory {
             let parent = self.get_root_client().lookup_parent(to_inode(node)).await;
             let has_right_parent = match ignore_missing(parent)? {
                 Some(parent) => {
                     self.update_parent(thread, node, to_node(parent), is_rename_source).await
                 }
-                None => self.is_location_final(node).await?,
+                // No lookup can move the dentry of a removed directory, and a stale `..` could leave a chroot.
+                None => {
+                    let parent = to_node(self.fetch_last_parent(node).await?);
+                    self.lock_tables().nodes.is_child_of(node, parent)
+                }
             };
             if !has_right_parent {
                 return Ok(None);
             }
-            self.wait_for_directory_attributes(node, fetch).await?
-        } else {
-            self.fetch_attributes(node).await?
-        };
-        self.refresh_kernel_attributes(thread, node).await;
-        Ok(Some(attributes))
-    }
-
-    /// The shard of `node` has just answered another request, so a slow `fetch` waits for other shards.
-    async fn wait_for_directory_attributes(
-        &self,
-        node: INodeNo,
-        fetch: Option<impl Future<Output = Result<Attributes, Error>>>,
-    ) -> Result<Attributes, Error> {
-        if let Some(fetch) = fetch {
-            tokio::select! {
-                biased;
-                result = fetch => if !is_timeout(&result) { return result },
-                () = self.sleep_for(IN_DOUBT_TIMEOUT) => {}
-            }
-            if self.lock_tables().in_doubt_directories.insert(node) {
-                spawn_detached(self.clone().wait_until_resolved(to_inode(node)));
-            }
         }
-        let permissions = self.get_root_client().get_permissions(to_inode(node)).await;
-        match ignore_missing(permissions)? {
-            Some(permissions) if self.lock_tables().in_doubt_directories.contains(&node) => {
-                Ok(self.record_attributes(to_unknown_attributes(permissions)))
-            }
-            _ => self.fetch_attributes(node).await,
-        }
+        fetch.await.map(Some)
     }
-
-    async fn wait_until_resolved(self, directory: InodeId) {
-        tracing::warn!(%directory, "a directory's size, link count and times wait for a stopped shard");
-        while is_timeout(&self.get_root_client().getattr(directory).await) {}
-        self.lock_tables().in_doubt_directories.remove(&to_node(directory));
-    }
-
-    /// Completes `permissions` with the last known attributes.
-    fn fill_attributes(&self, permissions: Permissions) -> Attributes {
-        let Permissions { id, mode, uid, gid, .. } = permissions;
-        self.update_node(to_node(id), |node| Attributes { mode, uid, gid, ..node.last_attributes })
-            .unwrap_or_else(|_| to_unknown_attributes(permissions))
-    }
-}
-
-fn is_timeout<T>(result: &Result<T, Error>) -> bool {
-    matches!(result, Err(Error::Failed(Failure::TimedOut | Failure::Unavailable)))
-}
-
-/// The times are the present, so that no program takes the directory for unchanged.
-fn to_unknown_attributes(Permissions { id, kind, mode, uid, gid }: Permissions) -> Attributes {
-    let [atime, mtime, ctime] = [to_file_time(SystemTime::now()); 3];
-    let link_count = UNKNOWN_LINK_COUNT;
-    Attributes { id, kind, mode, uid, gid, link_count, size: 0, device: 0, atime, mtime, ctime }
 }
 
 /// Polls `future` once, so that it sends its request now.

@@ -27,6 +27,20 @@ impl<V: View> Context<'_, V> {
             if is_time_change { self.touch_first_stripe(whole) } else { self.touch_inode(whole) };
         Ok(Success::Attributes(attributes))
     }
+
+    pub fn execute_ftruncate(&mut self, id: InodeId, size: u64) -> StepResult<Success, V> {
+        let mut inode = self.read_inode(id, LockMode::Exclusive)?;
+        check_size(&inode.attributes, size)?;
+        let changes = AttributeChanges { size: Some(size), ..AttributeChanges::default() };
+        apply_changes(self.caller, &mut inode.attributes, &changes, self.time);
+        Ok(Success::Attributes(self.touch_inode(inode.into())))
+    }
+}
+
+fn check_size(attributes: &Attributes, size: u64) -> Result<(), Errno> {
+    require(attributes.kind != FileKind::Directory, Errno::EISDIR)?;
+    require(attributes.kind == FileKind::File, Errno::EINVAL)?;
+    require(size <= MAX_FILE_BYTES, Errno::EFBIG)
 }
 
 fn check_changes(
@@ -36,9 +50,7 @@ fn check_changes(
 ) -> Result<(), Errno> {
     let is_owner = caller.is_owner_or_root(attributes);
     if let Some(size) = changes.size {
-        require(attributes.kind != FileKind::Directory, Errno::EISDIR)?;
-        require(attributes.kind == FileKind::File, Errno::EINVAL)?;
-        require(size <= MAX_FILE_BYTES, Errno::EFBIG)?;
+        check_size(attributes, size)?;
         caller.check_access(attributes, WRITE)?;
     }
     if let Some(uid) = changes.uid {

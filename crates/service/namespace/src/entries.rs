@@ -152,6 +152,17 @@ impl<V: View> Context<'_, V> {
         Ok(Success::Removed(child.id))
     }
 
+    /// Fails with `ENOENT` unless `name` refers to `expected`.
+    pub fn check_child(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        expected: InodeId,
+    ) -> StepResult<(), V> {
+        let child = self.search_directory(parent, name, Exclusive)?.1;
+        Ok(require(child.is_some_and(|child| child.id == expected), Errno::ENOENT)?)
+    }
+
     fn check_absent(&mut self, parent: InodeId, name: &Name) -> StepResult<Attributes, V> {
         let (directory, child) = self.search_directory(parent, name, Exclusive)?;
         require(child.is_none(), Errno::EEXIST)?;

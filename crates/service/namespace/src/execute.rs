@@ -25,11 +25,11 @@ impl Execution {
     /// Returns what a provisional reply says about a success of `operation`, which is exactly what
     /// its replay must reproduce. Other clients may change an existing inode before the replay.
     pub fn to_provisional(&self, operation: &Operation) -> Option<Success> {
-        use OperationKind::{Link, Removexattr, Setattr, Setxattr};
+        use OperationKind::{Ftruncate, Link, Removexattr, Setattr, Setxattr};
         Some(match (self.result.as_ref().ok()?, operation.kind()) {
             (
                 &Success::Attributes(Attributes { id, kind, .. }),
-                Setattr | Link | Setxattr | Removexattr,
+                Setattr | Ftruncate | Link | Setxattr | Removexattr,
             ) => Success::Changed(Child { id, kind }),
             (Success::Imported { .. }, _) => return None,
             (success, _) => success.clone(),
@@ -74,7 +74,8 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
                 || inodes.any(|inode| inode.attributes.id.has_stripe_on(shard))
         }
         Operation::Mkdir { id, .. } => operation.origin_shard() == shard || id.has_stripe_on(shard),
-        Operation::Rename { new_parent, new_name, .. } => {
+        Operation::Rename { new_parent, new_name, .. }
+        | Operation::ReplaceExpected { new_parent, new_name, .. } => {
             new_parent.find_stripe(new_name).shard() == shard && operation.origin_shard() != shard
         }
         _ => false,
@@ -84,8 +85,11 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
 /// Whether `operation` can enlarge the records of `shard` at all, if only by a few bytes.
 pub fn can_grow_shard(operation: &Operation, shard: ShardId) -> bool {
     match operation {
-        Operation::Open { .. } | Operation::Setattr { .. } => operation.origin_shard() == shard,
-        Operation::Rename { new_parent, new_name, .. } => {
+        Operation::Open { .. } | Operation::Setattr { .. } | Operation::Ftruncate { .. } => {
+            operation.origin_shard() == shard
+        }
+        Operation::Rename { new_parent, new_name, .. }
+        | Operation::ReplaceExpected { new_parent, new_name, .. } => {
             new_parent.find_stripe(new_name).shard() == shard
         }
         _ => needs_space(operation, shard),
@@ -98,7 +102,8 @@ pub fn list_named_objects(operation: &Operation) -> Vec<Object> {
     match operation {
         Operation::Import { shard, entries } => list_remote_objects(*shard, entries),
         Operation::Mkdir { id, .. } => vec![Object::NextNumber(id.shard()), Object::Inode(*id)],
-        Operation::Rename { new_parent, new_name, .. } => {
+        Operation::Rename { new_parent, new_name, .. }
+        | Operation::ReplaceExpected { new_parent, new_name, .. } => {
             let stripe = new_parent.find_stripe(new_name);
             vec![Object::Inode(stripe), Object::Entry(stripe, new_name.clone())]
         }
@@ -169,6 +174,21 @@ impl<V: View> Context<'_, V> {
             }
             Operation::Import { shard, entries } => self.execute_import(*shard, entries),
             Operation::GrantIds { shard, count } => self.execute_grant(*shard, *count),
+            // A leader that remembers the inode replaces `ENOENT` by its last state.
+            Operation::GetDeleted { inode } => {
+                require(self.caller.0.uid == 0, Errno::EPERM)?;
+                let value = self.read_object(Object::Inode(*inode), Shared)?;
+                Err(if value.is_some() { Errno::EEXIST } else { Errno::ENOENT }.into())
+            }
+            Operation::Ftruncate { inode, size } => self.execute_ftruncate(*inode, *size),
+            Operation::RmdirExpected { parent, name, expected } => {
+                self.check_child(*parent, name, *expected)?;
+                self.execute_remove(*parent, name, true)
+            }
+            Operation::ReplaceExpected { parent, name, new_parent, new_name, expected } => {
+                self.check_child(*new_parent, new_name, *expected)?;
+                self.execute_rename((*parent, name), (*new_parent, new_name), false)
+            }
         }
     }
 

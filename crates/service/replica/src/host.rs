@@ -76,7 +76,12 @@ impl Host {
     /// Whether a session must not take another reply slot for `operation`. A removal frees more.
     pub fn lacks_reply_space(&self, operation: &Operation) -> bool {
         self.node.used_reserve_percent() >= MAX_REPLY_RESERVE_PERCENT
-            && !matches!(operation, Operation::Unlink { .. } | Operation::Rmdir { .. })
+            && !matches!(
+                operation,
+                Operation::Unlink { .. }
+                    | Operation::Rmdir { .. }
+                    | Operation::RmdirExpected { .. }
+            )
     }
 
     pub fn leader_hint(&self) -> LeaderHint {

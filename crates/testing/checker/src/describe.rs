@@ -25,6 +25,7 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         Lookup { parent, name }
         | Traverse { parent, name, .. }
         | Unlink { parent, name }
+        | RmdirExpected { parent, name, .. }
         | Rmdir { parent, name } => describe_entry(*parent, name),
         Create { parent, name, id, .. }
         | Mkdir { parent, name, id, .. }
@@ -32,7 +33,8 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Link { parent, name, inode: id } => {
             format!("{} = {}", describe_entry(*parent, name), describe_inode(*id))
         }
-        Rename { parent, name, new_parent, new_name, .. } => {
+        Rename { parent, name, new_parent, new_name, .. }
+        | ReplaceExpected { parent, name, new_parent, new_name, .. } => {
             format!(
                 "{} to {}",
                 describe_entry(*parent, name),
@@ -49,9 +51,11 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Unwatch { directory: inode }
         | Getattr { inode }
         | GetPermissions { inode }
+        | GetDeleted { inode }
         | Readlink { inode }
         | Listxattr { inode }
         | Setattr { inode, .. }
+        | Ftruncate { inode, .. }
         | Open { inode, .. }
         | Close { inode, .. } => describe_inode(*inode),
         Import { shard, entries } => format!("of {} entries on s{shard}", entries.len()),

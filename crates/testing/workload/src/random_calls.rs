@@ -55,7 +55,10 @@ impl RandomCalls {
             (kind, weight * random.sample_choice(&[0.25, 1.0, 1.0, 3.0]))
         };
         Self {
-            weights: OperationKind::iter().map(sample_weight).collect(),
+            weights: OperationKind::iter()
+                .filter(|kind| !kind.is_mount_only())
+                .map(sample_weight)
+                .collect(),
             directories: [InodeId::ROOT].into(),
             inodes: [InodeId::ROOT].into(),
             granted_id: None,
@@ -184,6 +187,9 @@ impl Generator {
                 true => self.sample_large_import(parent),
                 false => self.sample_import(parent),
             },
+            Kind::GetDeleted | Kind::RmdirExpected | Kind::ReplaceExpected | Kind::Ftruncate => {
+                unreachable!("{kind} has no weight")
+            }
             Kind::GrantIds => {
                 GrantIds { shard, count: sample_count(random, MAX_GRANT_IDS as usize) as u32 }
             }

@@ -3,7 +3,7 @@
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
-use flushline_protocol::{Operation, Refusal, ReplyMode, Request, Success};
+use flushline_protocol::{Errno, Operation, Refusal, ReplyMode, Request, Success};
 
 use super::requests::RequestTask;
 use super::scheduler::Scheduler;
@@ -69,6 +69,10 @@ pub fn run_read(
             state.path_versions.is_unchanged(&call.operation, traversal, position);
     }
     match call.operation {
+        Operation::GetDeleted { inode } if result == Err(Errno::ENOENT) => {
+            let deleted = state.deleted_inodes.find_inode(inode).ok_or(Errno::ENOENT);
+            result = deleted.map(|deleted| Success::Deleted(deleted.into()));
+        }
         _ if result.is_err() => {}
         Operation::Statfs { .. } => {
             position = *host.node.executed_position();

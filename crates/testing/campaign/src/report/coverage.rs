@@ -148,7 +148,10 @@ impl CoverageGroup {
         }
         match self {
             Self::CrashPoints => list_names::<CrashPoint>(),
-            Self::Operations => list_names::<OperationKind>(),
+            Self::Operations => OperationKind::iter()
+                .filter(|kind| !kind.is_mount_only())
+                .map(|kind| kind.to_string())
+                .collect(),
             Self::Errors => {
                 [list_names::<Errno>(), CLIENT_FAILURES.map(String::from).into()].concat()
             }

@@ -133,7 +133,7 @@ pub(super) fn compare_replies(request: &Request, expected: &Completion) -> Resul
 }
 
 pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
-    use OperationKind::{Create, Link, Open, Setattr, Setxattr, Symlink};
+    use OperationKind::{Create, Ftruncate, Link, Open, Setattr, Setxattr, Symlink};
     let is_origin = operation.origin_shard() == shard;
     match operation {
         Operation::Mkdir { id, .. } => is_origin || id.has_stripe_on(shard),
@@ -144,12 +144,16 @@ pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
                     .filter_map(|entry| entry.inode.as_new())
                     .any(|inode| inode.attributes.id.has_stripe_on(shard))
         }
-        Operation::Rename { new_parent, new_name, .. } => {
+        Operation::Rename { new_parent, new_name, .. }
+        | Operation::ReplaceExpected { new_parent, new_name, .. } => {
             new_parent.find_stripe(new_name).shard() == shard
         }
         _ => {
             is_origin
-                && matches!(operation.kind(), Create | Symlink | Link | Setxattr | Setattr | Open)
+                && matches!(
+                    operation.kind(),
+                    Create | Symlink | Link | Setxattr | Setattr | Ftruncate | Open
+                )
         }
     }
 }

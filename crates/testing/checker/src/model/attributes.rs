@@ -27,9 +27,19 @@ pub(super) fn count_xattr_bytes(inode: &Inode) -> usize {
 
 impl Evaluation<'_> {
     pub fn setattr(&mut self, id: InodeId, changes: &AttributeChanges) -> Checked {
-        let mut inode = self.read_inode(id)?;
+        let inode = self.read_inode(id)?;
+        self.check_changes(&inode.attributes, changes)?;
+        self.apply_changes(inode, changes)
+    }
+
+    pub fn ftruncate(&mut self, id: InodeId, size: u64) -> Checked {
+        let inode = self.read_inode(id)?;
+        check_size(&inode.attributes, size)?;
+        self.apply_changes(inode, &AttributeChanges { size: Some(size), ..Default::default() })
+    }
+
+    fn apply_changes(&mut self, mut inode: Inode, changes: &AttributeChanges) -> Checked {
         let attributes = &mut inode.attributes;
-        self.check_changes(attributes, changes)?;
         self.merge_stripes(attributes)?;
 
         let changes_owner = changes.uid.is_some() || changes.gid.is_some();
@@ -64,9 +74,7 @@ impl Evaluation<'_> {
     fn check_changes(&self, attributes: &Attributes, changes: &AttributeChanges) -> Checked<()> {
         let is_owner = self.is_root() || self.caller.uid == attributes.uid;
         if let Some(size) = changes.size {
-            require_condition(attributes.kind != FileKind::Directory, EISDIR)?;
-            require_condition(attributes.kind == FileKind::File, EINVAL)?;
-            require_condition(size <= MAX_FILE_BYTES, EFBIG)?;
+            check_size(attributes, size)?;
             self.check_access(attributes, WRITE)?;
         }
         if let Some(uid) = changes.uid {
@@ -144,4 +152,10 @@ impl Evaluation<'_> {
             EPERM,
         )
     }
+}
+
+fn check_size(attributes: &Attributes, size: u64) -> Checked<()> {
+    require_condition(attributes.kind != FileKind::Directory, EISDIR)?;
+    require_condition(attributes.kind == FileKind::File, EINVAL)?;
+    require_condition(size <= MAX_FILE_BYTES, EFBIG)
 }

@@ -128,7 +128,28 @@ impl<'a> Evaluation<'a> {
             Close { inode, handle } => self.close(*inode, *handle),
             Import { shard, entries } => self.import(*shard, entries),
             GrantIds { shard, count } => self.grant_ids(*shard, *count),
+            // The model keeps no deleted inodes, and no workload asks for them.
+            GetDeleted { inode } => {
+                require_condition(self.is_root(), Errno::EPERM)?;
+                self.read_stripe(*inode)?;
+                Err(Errno::EEXIST.into())
+            }
+            Ftruncate { inode, size } => self.ftruncate(*inode, *size),
+            RmdirExpected { parent, name, expected } => {
+                self.check_child(*parent, name, *expected)?;
+                self.rmdir(*parent, name)
+            }
+            ReplaceExpected { parent, name, new_parent, new_name, expected } => {
+                self.check_child(*new_parent, new_name, *expected)?;
+                self.rename((*parent, name), (*new_parent, new_name), false)
+            }
         }
+    }
+
+    fn check_child(&mut self, parent: InodeId, name: &Name, expected: InodeId) -> Checked<()> {
+        self.search_directory(parent, name)?;
+        let child = self.read_entry(parent, name)?;
+        require_condition(child.is_some_and(|child| child.id == expected), ENOENT)
     }
 
     fn traverse(&mut self, directory: InodeId, name: Option<&Name>) -> Checked {

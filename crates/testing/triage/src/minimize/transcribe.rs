@@ -177,6 +177,7 @@ impl Transcriber {
             // Scenarios lack these, so another read of the same inode stands for them.
             LookupParent { directory }
             | GetPermissions { inode: directory }
+            | GetDeleted { inode: directory }
             | TraverseParent { directory, .. }
             | Unwatch { directory } => {
                 vec![to_word("getattr"), Inode(directory)]
@@ -208,6 +209,19 @@ impl Transcriber {
                             }
                         }
                     }
+                })
+            }
+            Ftruncate { inode, .. } => {
+                self.translate_operation(Setattr { inode, changes: Default::default() })
+            }
+            RmdirExpected { parent, name, .. } => self.translate_operation(Rmdir { parent, name }),
+            ReplaceExpected { parent, name, new_parent, new_name, .. } => {
+                self.translate_operation(Rename {
+                    parent,
+                    name,
+                    new_parent,
+                    new_name,
+                    no_replace: false,
                 })
             }
             Fsync { .. } => vec![command],

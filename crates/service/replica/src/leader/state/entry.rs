@@ -14,6 +14,7 @@ use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
 
 use super::ExecutedState;
+use super::deleted_inodes::DeletedRecord;
 use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use super::path_versions::changes_version;
 use crate::host::Host;
@@ -37,6 +38,7 @@ pub struct DraftEntry {
     changed_objects: ObjectHashes,
     versioned_objects: ObjectHashes,
     watched_changes: Vec<(InodeId, EntryChange)>,
+    deleted_records: Vec<DeletedRecord>,
 }
 
 impl DraftEntry {
@@ -83,6 +85,7 @@ impl ExecutedState {
             changed_objects: ObjectHashes::new(),
             versioned_objects: ObjectHashes::new(),
             watched_changes: Vec::new(),
+            deleted_records: Vec::new(),
         };
         let (shard, store) = (host.config.shard, host.node.store_mut());
         let mut inode_count_change = 0;
@@ -97,6 +100,12 @@ impl ExecutedState {
                 let (position, name) = (draft.position, name.clone());
                 draft.watched_changes.push((*parent, EntryChange { position, name, child: *child }))
             }
+            draft.deleted_records.extend(DeletedRecord::read_before(
+                effect,
+                effects,
+                &self.overlay,
+                store,
+            ));
             draft.write_effect(&self.overlay, store, effect)?;
             inode_count_change += count_created_inodes(effect);
             if changes_version(effect, &self.overlay, store)? {
@@ -136,6 +145,9 @@ impl ExecutedState {
         | EntryLabel::Resolved { is_executed: true, .. } = label
         {
             self.first_mutation.get_or_insert(position.lsn);
+        }
+        for record in draft.deleted_records {
+            self.deleted_inodes.insert_record(record);
         }
         self.path_versions.record_changes(position.lsn, draft.versioned_objects);
         self.overlay.push_entry(position.lsn, batch, draft.changed_objects, draft.replaying_client);

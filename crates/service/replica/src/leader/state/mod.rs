@@ -1,5 +1,6 @@
 //! The executed state of a shard, and the evaluation of a call on it and on facts about others.
 
+pub mod deleted_inodes;
 pub mod entry;
 mod indexed_queue;
 pub mod overlay;
@@ -16,6 +17,7 @@ use flushline_protocol::{
 };
 use flushline_store::Store;
 
+use self::deleted_inodes::DeletedInodes;
 use self::overlay::Overlay;
 use self::path_versions::PathVersions;
 use super::rollback::RollbackDetector;
@@ -41,6 +43,7 @@ pub struct Evaluation {
 #[derive(Default)]
 pub struct ExecutedState {
     pub access_counts: AccessCounts,
+    pub deleted_inodes: DeletedInodes,
     pub overlay: Overlay,
     pub path_versions: PathVersions,
     pub sessions: Sessions,

@@ -32,11 +32,14 @@ impl AccessCounts {
             | Operation::Link { parent, ref name, .. }
             | Operation::Unlink { parent, ref name }
             | Operation::Rmdir { parent, ref name }
+            | Operation::RmdirExpected { parent, ref name, .. }
+            | Operation::ReplaceExpected { parent, ref name, .. }
             | Operation::Rename { parent, ref name, .. } => {
                 Object::Entry(parent.find_stripe(name), name.clone())
             }
             Operation::Getattr { inode }
             | Operation::Setattr { inode, .. }
+            | Operation::Ftruncate { inode, .. }
             | Operation::Readdir { directory: inode, .. } => Object::Inode(inode),
             _ => return,
         });

@@ -1,0 +1,43 @@
+//! The credentials with which the service checks a request.
+
+use std::io;
+
+use flushline_client::{Credentials, Error, Failure};
+use fuser::Request;
+
+use crate::threads::{ThreadId, ThreadStatus};
+
+/// Linux's uid and gid for an identity that has no mapping.
+const OVERFLOW_ID: u32 = 65_534;
+
+/// FUSE does not pass supplementary groups, so they come from the status of the calling thread.
+pub(crate) fn read_credentials(request: &Request) -> Result<Credentials, Error> {
+    Ok(read_caller(request)?.0)
+}
+
+/// The service knows no capabilities. It treats the open of a caller that has one to override
+/// permissions as root's, so that the kernel's check decides.
+pub(crate) fn read_open_credentials(
+    request: &Request,
+    access_mask: u8,
+) -> Result<Credentials, Error> {
+    let (credentials, status) = read_caller(request)?;
+    let has_override = status.has_permission_override(access_mask == libc::R_OK as u8)
+        && ThreadId::from(request).has_uid_map_of_mount().map_err(report_proc_error)?;
+    Ok(if has_override { Credentials::default() } else { credentials })
+}
+
+fn read_caller(request: &Request) -> Result<(Credentials, ThreadStatus), Error> {
+    let (uid, gid) = (request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID));
+    let status = match uid {
+        0 => ThreadStatus::default(),
+        _ => ThreadId::from(request).read_status().map_err(report_proc_error)?,
+    };
+    Ok((Credentials { uid, gid, groups: status.list_groups() }, status))
+}
+
+/// The request has not been sent, so it fails with `EAGAIN`.
+fn report_proc_error(error: io::Error) -> Error {
+    tracing::warn!(%error, "cannot read the credentials of a caller from /proc");
+    Failure::Unavailable.into()
+}

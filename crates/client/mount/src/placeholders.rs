@@ -1,0 +1,64 @@
+//! Lets `mkdir`, `mknod`, `symlink` and `link` find that a directory has moved to their new name.
+//!
+//! The kernel fails a lookup with `ESTALE` if it cannot move the directory's dentry at once, and it does
+//! not retry the lookup of a name that these calls create. They only need to know that the name exists,
+//! so they get a placeholder directory, which needs no move. If the name is not their last component,
+//! the placeholder's permission check fails with `ESTALE`, which the kernel does retry.
+
+use std::time::Duration;
+
+use flushline_client::{Attributes, InodeId};
+use fuser::INodeNo;
+
+use crate::convert::to_inode;
+use crate::state::MountState;
+use crate::threads::{SystemCall, ThreadId};
+
+const CREATING_CALLS: &[libc::c_long] = &[
+    libc::SYS_mkdirat,
+    libc::SYS_mknodat,
+    libc::SYS_symlinkat,
+    libc::SYS_linkat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_mkdir,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_mknod,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_symlink,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_link,
+];
+/// A caller can be preempted between its request and its sleep.
+const SLEEP_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_SLEEP_POLL_COUNT: usize = 1000;
+
+/// No shard grants the number 0.
+pub(crate) fn is_placeholder(node: INodeNo) -> bool {
+    to_inode(node).number() == 0
+}
+
+impl MountState {
+    /// Returns what stands for the moved `directory`, if `thread` is in a call that creates a name.
+    pub async fn create_placeholder(
+        &self,
+        thread: ThreadId,
+        directory: Attributes,
+    ) -> Option<Attributes> {
+        for _ in 0..MAX_SLEEP_POLL_COUNT {
+            match thread.read_system_call()? {
+                SystemCall::Running => self.sleep_for(SLEEP_POLL_INTERVAL).await,
+                SystemCall::Number(number) if CREATING_CALLS.contains(&number) => {
+                    let count = &mut self.lock_tables().placeholder_count;
+                    // The kernel would have to move the dentry of a placeholder that is used twice.
+                    *count = *count % (u64::MAX >> InodeId::NUMBER_BITS) + 1;
+                    return Some(Attributes {
+                        id: InodeId(*count << InodeId::NUMBER_BITS),
+                        ..directory
+                    });
+                }
+                SystemCall::Number(_) => break,
+            }
+        }
+        None
+    }
+}

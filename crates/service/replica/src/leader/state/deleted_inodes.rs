@@ -1,0 +1,93 @@
+//! The last state of the inodes that this leader has deleted most recently.
+//!
+//! A kernel can still refer to a deleted inode, and a mount must not answer from what it saw earlier.
+//! A deleted inode never changes, so this needs neither replication nor invalidation.
+
+use std::collections::VecDeque;
+
+use flushline_namespace::key::Key;
+use flushline_namespace::value::decode_inode;
+use flushline_protocol::{DeletedInode, Effect, Inode, InodeId};
+use flushline_store::Store;
+use rustc_hash::FxHashMap;
+
+use super::overlay::Overlay;
+
+const MAX_BYTES: usize = 4 << 20;
+/// An estimate of what the containers and the allocator add to each record.
+const RECORD_OVERHEAD_BYTES: usize = 96;
+
+pub struct DeletedRecord {
+    id: InodeId,
+    value: Box<[u8]>,
+    parent: Option<InodeId>,
+}
+
+impl DeletedRecord {
+    /// Reads the inode that `effect` is about to delete. A record that is damaged or not in memory
+    /// gives `None`, so that it never delays the deletion.
+    pub fn read_before(
+        effect: &Effect,
+        effects: &[Effect],
+        overlay: &Overlay,
+        store: &mut Store,
+    ) -> Option<Self> {
+        let &Effect::DeleteInode(id) = effect else { return None };
+        let value = overlay.get(store, &Key::for_inode(id)).ok()??.into();
+        let parent = match effects.contains(&Effect::SetParent { directory: id, parent: None }) {
+            true => overlay.read_record(store, &Key::for_parent(id)).ok()?,
+            false => None,
+        };
+        Some(Self { id, value, parent })
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.value.len() + RECORD_OVERHEAD_BYTES
+    }
+}
+
+#[derive(Default)]
+pub struct DeletedInodes {
+    records: FxHashMap<InodeId, DeletedRecord>,
+    /// The id and size of each record, the oldest first.
+    order: VecDeque<(InodeId, usize)>,
+    byte_count: usize,
+}
+
+impl DeletedInodes {
+    pub fn insert_record(&mut self, record: DeletedRecord) {
+        self.byte_count += record.count_bytes();
+        self.order.push_back((record.id, record.count_bytes()));
+        self.records.insert(record.id, record);
+        while self.byte_count > MAX_BYTES
+            && let Some((id, byte_count)) = self.order.pop_front()
+        {
+            self.byte_count -= byte_count;
+            self.records.remove(&id);
+        }
+    }
+
+    pub fn find_inode(&self, id: InodeId) -> Option<DeletedInode> {
+        let record = self.records.get(&id)?;
+        let mut inode = Inode { open_count: 0, ..decode_inode(id, &record.value).ok()? };
+        inode.attributes.link_count = 0;
+        Some(DeletedInode { inode, parent: record.parent })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_records_are_dropped_at_the_byte_limit() {
+        let mut inodes = DeletedInodes::default();
+        for number in 0..100 {
+            let value = vec![0; MAX_BYTES / 8 - RECORD_OVERHEAD_BYTES].into();
+            inodes.insert_record(DeletedRecord { id: InodeId(number), value, parent: None });
+        }
+        let mut numbers = Vec::from_iter(inodes.records.keys().map(|id| id.0));
+        numbers.sort_unstable();
+        assert_eq!(numbers, Vec::from_iter(92..100));
+    }
+}
