@@ -241,8 +241,14 @@ impl ManagedServer {
     pub(super) fn erase_disk(&self) -> anyhow::Result<()> {
         let path = resolve_links(self.disk_path())?;
         let capacity_bytes = self.context.get_state().settings.capacity_bytes;
+        // The target of a link is among the user's own files.
+        let temporary_path = match path == self.disk_path() {
+            true => path.with_extension("new"),
+            false => path.with_added_extension("flushline-new"),
+        };
         if is_absent(&path) {
-            return create_disk_file(&path, capacity_bytes, |_| Ok(()));
+            let rename = |source: &Path| rename_exclusively(source, &path);
+            return install_disk_file(&path, &temporary_path, capacity_bytes, |_| Ok(()), rename);
         }
         let file_type = path.metadata()?.file_type();
         anyhow::ensure!(
@@ -264,6 +270,7 @@ impl ManagedServer {
         let is_foreign = read_identity(&path).is_some_and(|found| !own.may_use(found));
         install_disk_file(
             &path,
+            &temporary_path,
             capacity_bytes,
             |_| Ok(()),
             |source| {
@@ -333,7 +340,7 @@ pub fn create_disk_file(
     capacity_bytes: u64,
     write_content: impl FnOnce(&mut FileDevice) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    install_disk_file(path, capacity_bytes, write_content, |source| {
+    install_disk_file(path, &path.with_extension("new"), capacity_bytes, write_content, |source| {
         rename_exclusively(source, path)
     })
 }
@@ -350,22 +357,18 @@ pub(super) fn rename_exclusively(source: &Path, target: &Path) -> anyhow::Result
 /// `rename` moves the finished temporary file to `path`.
 fn install_disk_file(
     path: &Path,
+    temporary_path: &Path,
     capacity_bytes: u64,
     write_content: impl FnOnce(&mut FileDevice) -> anyhow::Result<()>,
     rename: impl FnOnce(&Path) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let create_file = || {
         fs::create_dir_all(path.parent().expect("a disk path has a directory"))?;
-        let temporary_path = match path.extension() {
-            Some(extension) if extension == "disk" => path.with_extension("new"),
-            // The target of a link is among the user's own files.
-            _ => path.with_added_extension("flushline-new"),
-        };
         if temporary_path.exists() {
-            fs::remove_file(&temporary_path)?;
+            fs::remove_file(temporary_path)?;
         }
-        write_content(&mut FileDevice::create(&temporary_path, capacity_bytes)?)?;
-        rename(&temporary_path)?;
+        write_content(&mut FileDevice::create(temporary_path, capacity_bytes)?)?;
+        rename(temporary_path)?;
         sync_parent_directory(path)
     };
     create_file().with_context(|| format!("cannot create {}", path.display()))
