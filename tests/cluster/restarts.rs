@@ -200,3 +200,36 @@ fn up_succeeds_although_it_overtakes_the_disconnection_of_a_killed_one() {
     assert!(second.wait().unwrap().success());
     clusters[1].run("fs mkdir /a");
 }
+
+/// WRONG-32
+#[test]
+fn down_fails_if_an_agent_would_resume_the_cluster() {
+    let agents = TestAgents::start(1);
+    let cluster = agents.start_cluster("--shards 1 --replicas 1");
+    let path = agents.agent_path(0).join("resume.toml");
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    cluster.assert_fails("cluster down", 4, "cannot remove resume.toml");
+}
+
+/// HANG-39
+#[test]
+fn commands_find_a_private_agent_whose_command_was_killed() {
+    use super::common::{
+        BackgroundProcess, build_command, list_processes, send_signal, wait_until,
+    };
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let server_pid = cluster.get_replica_status(0, 0)["pid"].as_u64().unwrap();
+    let agent_pid = list_processes(cluster.path()).into_iter().find(|&pid| pid != server_pid);
+    send_signal(agent_pid.unwrap(), rustix::process::Signal::KILL);
+    wait_until("the agent has released its directory and its server has ended", || {
+        File::open(cluster.path()).unwrap().try_lock().is_ok()
+            && list_processes(cluster.path()).is_empty()
+    });
+    // This is the first step of `cluster up`.
+    let mut command = build_command("agent --private --listen 127.0.0.1:0 --directory");
+    let agent = BackgroundProcess::spawn(command.arg(cluster.path()));
+    agent.read_line(std::time::Duration::from_secs(120)).expect("the agent did not start");
+    cluster.run("cluster up");
+    cluster.run("fs mkdir /a");
+    cluster.run("cluster down");
+}

@@ -51,8 +51,9 @@ impl Agent {
                 Ok(())
             }),
             ControlRequest::RestartAgent(call) => call.answer_with(|_| self.request_restart(id)),
-            ControlRequest::Close(call) => call
-                .answer_with(|_| self.get_deployment(id).map(drop).map(|()| self.end_deployment())),
+            ControlRequest::Close(call) => call.answer_with(|_| {
+                self.get_deployment(id).map(drop).and_then(|()| self.close_deployment())
+            }),
             ControlRequest::Detach(call) => call.answer_with(|_| {
                 let active = self.get_deployment(id)?;
                 active.subscriber = active.owner.take();

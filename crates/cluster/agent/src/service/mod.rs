@@ -392,12 +392,20 @@ impl Agent {
     }
 
     fn end_deployment(&mut self) {
-        let Some(active) = self.deployment.take() else { return };
-        (self.has_ended_deployment, self.lacks_resume_file) = (true, false);
-        match self.remove_resume_file().and(active.machine.end_processes()) {
-            Ok(()) => tracing::info!("deployment ended"),
-            Err(error) => tracing::error!("cannot end the deployment's processes: {error:#}"),
+        if let Err(error) = self.close_deployment() {
+            tracing::error!("cannot end the deployment: {error:#}");
         }
+    }
+
+    /// The agent is idle afterwards, even on an error.
+    fn close_deployment(&mut self) -> anyhow::Result<()> {
+        let Some(active) = self.deployment.take() else { return Ok(()) };
+        (self.has_ended_deployment, self.lacks_resume_file) = (true, false);
+        let removal = self.remove_resume_file().with_context(|| {
+            let address = self.address();
+            format!("{address} cannot remove resume.toml, so its next start resumes the cluster")
+        });
+        removal.and(active.machine.end_processes()).inspect(|()| tracing::info!("deployment ended"))
     }
 
     fn send_reply(

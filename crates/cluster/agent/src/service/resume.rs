@@ -64,7 +64,7 @@ impl Agent {
     }
 
     pub(super) fn remove_resume_file(&self) -> anyhow::Result<()> {
-        if self.get_resume_path().exists() {
+        if self.get_resume_path().try_exists()? {
             fs::remove_file(self.get_resume_path())?;
             self.directory_lock.sync_all()?;
         }
@@ -87,7 +87,14 @@ impl Agent {
             return Ok(());
         }
         let state = state_files::load_state(&self.get_deployment_directory(id))?;
-        let state = state.context("the deployment has no placement.toml")?;
+        let mut state = state.context("the deployment has no placement.toml")?;
+        // The command that started this agent may end before it has recorded the new port.
+        if let Some(own) = state.machines.get_mut(machine_index)
+            && self.config.is_private
+            && own.agent.address != self.address()
+        {
+            (own.agent.address, own.version) = (self.address(), own.version + 1);
+        }
         let machine = self.open_machine(id, config, machine_index, state)?;
         // Each monitor starts its server, and retries with a delay if that fails. The reconciliation
         // starts those that are left out.
