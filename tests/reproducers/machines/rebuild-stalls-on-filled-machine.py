@@ -1,5 +1,4 @@
 # Bug: HANG-5
-# Expected failure: the rebuild is complete: False
 # Race: the filesystem must fill before the snapshot ends
 # Seconds: 100
 # Cores: 1

@@ -207,6 +207,8 @@ pub struct FollowerStatus {
     /// The time since its last response, or since the election if there has been none.
     pub silence_ms: u64,
     pub acknowledged: Lsn,
+    /// The time since it first ended a snapshot transfer, if it has acknowledged nothing since. Otherwise 0.
+    pub failed_snapshot_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ const MANIFEST_AREA_DIVISOR: u64 = 16;
 /// The headroom beyond the last extent grows by this fraction of the space before that.
 const HEADROOM_DIVISOR: u64 = 4;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     /// Random, so that it differs from that of all earlier content of the range. Seeds the
     /// checksums of the content.
@@ -41,6 +41,15 @@ pub struct Extent {
     /// The manifest stores them separately.
     #[serde(skip)]
     pub fragments: Vec<Range<u64>>,
+}
+
+/// Has only the stored fields, whose meaning the golden files pin by this form.
+impl std::fmt::Debug for Extent {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { id, offset, length, .. } = self;
+        let mut output = formatter.debug_struct("Extent");
+        output.field("id", id).field("offset", offset).field("length", length).finish()
+    }
 }
 
 impl Extent {

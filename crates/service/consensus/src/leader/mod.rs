@@ -153,6 +153,8 @@ impl Leader {
             index: peer.index,
             silence_ms: (context.now() - peer.last_response_time).as_millis() as u64,
             acknowledged: context.raft.get_acknowledged_lsn(peer.index),
+            failed_snapshot_ms: (peer.snapshot_end_time)
+                .map_or(0, |time| (context.now() - time).as_millis() as u64),
         };
         self.peers.iter().map(describe_peer).collect()
     }
@@ -209,6 +211,7 @@ impl Leader {
         match message {
             ConsensusMessage::AppendResponse { nonce, flushed, read_round, .. } => {
                 context.raft.handle_acknowledgement(from, flushed);
+                peer.snapshot_end_time.take_if(|_| flushed > Lsn(0));
                 if nonce == context.nonce && flushed <= context.raft.last_position().lsn {
                     peer.counted = peer.counted.max(flushed);
                     context.processes.record_response(from, nonce);
@@ -232,7 +235,10 @@ impl Leader {
                     next_index,
                 ) {
                     (Some(sender), Some(index)) => sender.release_chunks_below(index),
-                    (Some(_), None) => peer.end_snapshot(context),
+                    (Some(_), None) => {
+                        peer.snapshot_end_time.get_or_insert(context.now());
+                        peer.end_snapshot(context)
+                    }
                     (None, _) => return,
                 }
             }

@@ -25,6 +25,8 @@ pub struct Peer {
     /// The peer has requested a snapshot, but the log might continue its state instead.
     pub may_match_log: bool,
     pub snapshot: Option<SnapshotSender>,
+    /// See `FollowerStatus::failed_snapshot_ms`.
+    pub snapshot_end_time: Option<Timestamp>,
 }
 
 impl Peer {
@@ -40,6 +42,7 @@ impl Peer {
             has_requested_snapshot: false,
             may_match_log: false,
             snapshot: None,
+            snapshot_end_time: None,
         }
     }
 

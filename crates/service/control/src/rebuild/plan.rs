@@ -124,9 +124,13 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
                         ) < MAX_CANCELLATIONS_PER_MACHINE
                 })
         };
+        // A learner whose filesystem has filled keeps answering, but cannot install its snapshot.
+        let status = log.followers.iter().find(|follower| follower.index == learner);
+        let failure_duration =
+            Duration::from_millis(status.map_or(0, |status| status.failed_snapshot_ms));
         let is_obsolete = is_leaving(learner)
             || is_unmapped(learner)
-            || if get_silence(learner) >= timeout {
+            || if get_silence(learner).max(failure_duration) >= timeout {
                 !is_placed
                     || replaced.is_none_or(|member| has_returned(member) || has_alternative(member))
             } else {
@@ -292,6 +296,26 @@ mod tests {
         assert_eq!(plan_for_silences(&state, &[0, 0, 0]), cancel);
         state.machines[2].status = MachineStatus::Draining;
         assert_eq!(plan_for_silences(&state, &[0, 0, 0]), None);
+    }
+
+    /// HANG-5
+    #[test]
+    fn rebuild_is_cancelled_when_its_learner_cannot_install_a_snapshot() {
+        let mut state = create_state("abcde");
+        let [replaced, learner] = [2, 3].map(ReplicaIndex);
+        state.machines[3].replicas.insert(get_replica(3));
+        state.topology.map.set_address(get_replica(3), state.machines[3].agent.address);
+        let plan_after = |failed_snapshot_ms| {
+            let mut log = LogStatus { membership: Membership::new(3), ..Default::default() };
+            log.membership.learners.insert(learner, Some(replaced));
+            log.followers = vec![
+                FollowerStatus { index: replaced, silence_ms: 900_000, ..Default::default() },
+                FollowerStatus { index: learner, failed_snapshot_ms, ..Default::default() },
+            ];
+            plan_step(&state, SHARD, &log)
+        };
+        assert_eq!(plan_after(299_000), None);
+        assert_eq!(plan_after(300_000), Some(RebuildStep::Cancel { learner }));
     }
 
     /// LOSS-18: the map has replaced member 0 by member 4, after a cancelled member 3.

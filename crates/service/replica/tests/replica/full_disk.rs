@@ -186,6 +186,25 @@ fn reply_records_on_a_full_shard_are_throttled_and_deleted_once_acknowledged() {
     assert_eq!(client.cluster.call(build_request(2, 500, create)), [Err(Refusal::Acknowledged)]);
 }
 
+/// HANG-25
+#[test]
+fn reply_records_of_many_clients_leave_space_for_removals() {
+    let (mut client, parent, names) = start_full_shard(1);
+    let create = build_create(parent, "f", 11);
+    let is_refused = |first_id: &u64| {
+        for id in *first_id..first_id + 64 {
+            client.cluster.send_request(build_request(id, 1, create.clone()));
+        }
+        client.cluster.run_for(Duration::from_millis(10)).contains(&Err(Refusal::Overloaded))
+    };
+    let refusal_count = (2..60_000).step_by(64).filter(is_refused).count();
+    assert!(refusal_count > 0);
+    for name in names.into_iter().take(150) {
+        client.run_operation(Operation::Unlink { parent, name }).unwrap();
+    }
+    assert_eq!(client.send_request(build_request(70_000, 1, create)), Ok(()));
+}
+
 #[test]
 fn full_shard_limits_its_prepares_for_each_deciding_shard() {
     let (mut client, parent, names) = start_full_shard(3);

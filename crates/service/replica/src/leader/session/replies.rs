@@ -29,6 +29,8 @@ const MAX_DELETED_SLOTS_PER_ENTRY: Limit<usize> = Limit::new(LimitName::DeletedS
 /// A mutation may itself keep its client from acknowledging a predecessor, so it cannot wait for
 /// a free slot forever.
 const MAX_SLOT_DELAY_MS: u64 = 5000;
+/// Leaves the store room for the checkpoints of removals, and of the release of silent clients' records.
+const MAX_SLOT_RESERVE_PERCENT: u64 = 70;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReplyRecord {
@@ -117,8 +119,16 @@ impl Session {
 
     /// Whether `request` may take a reply record. The oldest mutation always may, because the
     /// client can acknowledge nothing until it has that result. A shard that is out of space gives
-    /// the others a new slot only after a delay, in which most find an acknowledged one.
+    /// the others a new slot only after a delay, in which most find an acknowledged one. One whose
+    /// reserve is nearly used up gives new slots only to removals and replays.
     pub fn has_capacity_for(&self, host: &Host, request: &Request) -> bool {
+        if self.free_slots.is_empty()
+            && host.lacks_reply_space(&request.call.operation)
+            && host.node.used_reserve_percent() >= MAX_SLOT_RESERVE_PERCENT
+            && !matches!(request.mode, ReplyMode::Replay { .. })
+        {
+            return false;
+        }
         let has_slot = !self.free_slots.is_empty()
             || !host.lacks_reply_space(&request.call.operation)
             || matches!(request.mode, ReplyMode::Replay { .. } | ReplyMode::Cancel)
