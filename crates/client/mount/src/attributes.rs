@@ -10,7 +10,7 @@ use flushline_client::{
     AttributeChanges, Attributes, Client, Credentials, Errno, Error, Operation, Success,
     TimeChange, XattrMode, to_file_time,
 };
-use fuser::INodeNo;
+use fuser::{INodeNo, RequestId};
 
 use crate::convert::to_inode;
 use crate::state::{MountState, ignore_missing};
@@ -33,6 +33,7 @@ impl MountState {
     pub async fn set_attributes(
         &self,
         client: &Client,
+        request: RequestId,
         node: INodeNo,
         changes: AttributeChanges,
         is_open: bool,
@@ -41,6 +42,7 @@ impl MountState {
         if changes.mode.is_some_and(|mode| u32::from(mode) & libc::S_ISGID == 0) {
             self.check_kernel_group(client.caller(), node).await?;
         }
+        self.begin_forced_reply(request, node);
         let operation = match changes.size {
             // The kernel adds no other change to a truncation than that of the mtime.
             Some(size) if is_open => Operation::Ftruncate { inode, size },

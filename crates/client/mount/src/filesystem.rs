@@ -216,9 +216,9 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyAttr,
     ) {
         let (state, client) = (self.state.clone(), self.get_client(request));
-        let changes = to_changes(&changes);
+        let (id, changes) = (request.request_id(), to_changes(&changes));
         self.spawn_attributes(request, reply, async move {
-            state.set_attributes(&client?, node, changes, handle.is_some()).await.map(Some)
+            state.set_attributes(&client?, id, node, changes, handle.is_some()).await.map(Some)
         });
     }
 
@@ -344,13 +344,14 @@ impl fuser::Filesystem for Filesystem {
         name: &OsStr,
         reply: ReplyEntry,
     ) {
-        let inode = to_inode(node);
+        let (state, id, inode) = (self.state.clone(), request.request_id(), to_inode(node));
         self.spawn_new_entry(
             request,
             parent,
             name,
             reply,
             move |client, parent, name| async move {
+                state.begin_forced_reply(id, node);
                 client.link(parent, name, inode).await.map(to_saved_attributes)
             },
         );

@@ -181,6 +181,7 @@ impl MountState {
         // A task of its own keeps the lock if the request is aborted.
         let state = self.clone();
         let task = self.get_runtime().spawn(async move {
+            state.wait_for_forced_reply(node).await;
             let stat_twice = move |mountpoint: &Path| {
                 let file = open_node(mountpoint, node)?;
                 file.metadata().and_then(|_| file.metadata())

@@ -9,6 +9,7 @@ mod convert;
 mod deleted_inodes;
 mod directory;
 mod filesystem;
+mod forced_replies;
 mod internal_calls;
 mod kernel_attributes;
 mod lookup;

@@ -9,6 +9,7 @@ use fuser::INodeNo;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::convert::to_node;
+use crate::forced_replies::ForcedReply;
 use crate::kernel_attributes::KernelAttributes;
 use crate::threads::ThreadId;
 
@@ -28,6 +29,7 @@ pub(crate) struct Node {
     /// What the kernel was last told. They may be older than a call.
     pub last_attributes: Attributes,
     pub kernel_attributes: KernelAttributes,
+    pub forced_reply: Option<ForcedReply>,
     pub symlink_target: Option<Bytes>,
     /// Present once the service has deleted the inode. Later changes apply to this copy.
     pub deleted: Option<Box<DeletedInode>>,
@@ -43,6 +45,7 @@ impl Node {
             is_location_uncertain: false,
             last_attributes: attributes,
             kernel_attributes: KernelAttributes::default(),
+            forced_reply: None,
             symlink_target: None,
             deleted: None,
             creator: None,

@@ -4,6 +4,7 @@
 //! `EINTR` would tell a surviving caller that a call failed which may yet take effect.
 
 use std::cell::Cell;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use flushline_client::{Errno, Error, spawn_detached};
@@ -34,7 +35,9 @@ fn is_receiving_thread() -> bool {
 
 #[derive(Clone)]
 pub(crate) struct PendingRequest {
-    thread: ThreadId,
+    pub thread: ThreadId,
+    /// Its strong reference is dropped after the reply.
+    pub reply_token: Weak<()>,
     task: AbortHandle,
 }
 
@@ -105,20 +108,26 @@ impl MountState {
         let (state, id) = (self.clone(), request.request_id());
         // Each wrapper would otherwise copy several kilobytes, and the task would hold them twice.
         let (operation, task) = abortable(Box::pin(operation));
-        self.lock_tables().insert_request(id, PendingRequest { thread: request.into(), task });
+        let token = Arc::new(());
+        let reply_token = Arc::downgrade(&token);
+        self.lock_tables()
+            .insert_request(id, PendingRequest { thread: request.into(), reply_token, task });
         IS_RECEIVING_THREAD.set(true);
         spawn_detached(async move {
             let result = operation.await;
             let pending_count = state.lock_tables().remove_request(id);
             let send_reply = {
                 let state = state.clone();
-                move || match (result, target) {
-                    (Ok(Ok(value)), _) => send_value(reply, value),
-                    (Ok(Err(Error::Errno(Errno::ENOENT))), Target::Inode) => {
-                        reply.send_error(fuser::Errno::ESTALE)
+                move || {
+                    match (result, target) {
+                        (Ok(Ok(value)), _) => send_value(reply, value),
+                        (Ok(Err(Error::Errno(Errno::ENOENT))), Target::Inode) => {
+                            reply.send_error(fuser::Errno::ESTALE)
+                        }
+                        (Ok(Err(error)), _) => reply.send_error(state.handle_error(&error)),
+                        (Err(Aborted), _) => reply.send_error(fuser::Errno::EINTR),
                     }
-                    (Ok(Err(error)), _) => reply.send_error(state.handle_error(&error)),
-                    (Err(Aborted), _) => reply.send_error(fuser::Errno::EINTR),
+                    drop(token);
                 }
             };
             if pending_count <= MAX_PENDING_FOR_INLINE_REPLY || is_receiving_thread() {
@@ -132,7 +141,7 @@ impl MountState {
     /// Waits until the request `id` ends, or aborts it once its caller has a fatal signal.
     pub async fn abort_on_fatal_signal(self, id: RequestId) {
         let get_request = || self.lock_tables().requests.get(&id).cloned();
-        while let Some(PendingRequest { thread, task }) = get_request() {
+        while let Some(PendingRequest { thread, task, .. }) = get_request() {
             if thread.read_status().is_ok_and(|status| status.has_fatal_signal()) {
                 return task.abort();
             }

@@ -65,6 +65,15 @@ impl ThreadId {
         }
     }
 
+    /// Returns the thread's CPU time in clock ticks, or `None` if it sleeps or is unknown.
+    pub fn read_ticks_if_runnable(self) -> Option<u64> {
+        let text = self.read_proc_file(&format!("task/{}/stat", self.0)).ok()??;
+        // These are fields 3, 14 and 15 in proc_pid_stat(5). The name before them may contain anything.
+        let mut fields = text.rsplit_once(')')?.1.split_whitespace();
+        fields.next().filter(|state| *state == "R")?;
+        fields.skip(10).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum()
+    }
+
     fn read_proc_file(self, file_name: &str) -> io::Result<Option<String>> {
         if !*IS_PROC_USABLE || self == Self::UNKNOWN {
             return Ok(None);
