@@ -7,8 +7,9 @@
 `do_mkdirat` and its like do not retry that lookup.
 
 **Fix.** A removed directory stays usable if the kernel has its last parent (WRONG-8). Those four calls get a placeholder
-directory, which needs no move and gives `EEXIST`. The mount recognizes them by the number in `/proc/PID/syscall`. The other
-rows of the manual's table remain:
+directory, which needs no move and gives `EEXIST`. The mount recognizes them by the number in `/proc/PID/syscall`. A `stat`
+holds no lock, so a move on its path now waits seconds instead of 250 ms for one; its test had failed once on an overloaded
+machine. The other rows of the manual's table remain:
 
 | Case | Why the mount cannot decide it |
 |---|---|

@@ -5,14 +5,12 @@
 //! so they get a placeholder directory, which needs no move. If the name is not their last component,
 //! the placeholder's permission check fails with `ESTALE`, which the kernel does retry.
 
-use std::time::Duration;
-
 use flushline_client::{Attributes, InodeId};
 use fuser::INodeNo;
 
 use crate::convert::to_inode;
 use crate::state::MountState;
-use crate::threads::{SystemCall, ThreadId};
+use crate::threads::ThreadId;
 
 const CREATING_CALLS: &[libc::c_long] = &[
     libc::SYS_mkdirat,
@@ -28,9 +26,6 @@ const CREATING_CALLS: &[libc::c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_link,
 ];
-/// A caller can be preempted between its request and its sleep.
-const SLEEP_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_SLEEP_POLL_COUNT: usize = 1000;
 
 /// No shard grants the number 0.
 pub(crate) fn is_placeholder(node: INodeNo) -> bool {
@@ -44,21 +39,11 @@ impl MountState {
         thread: ThreadId,
         directory: Attributes,
     ) -> Option<Attributes> {
-        for _ in 0..MAX_SLEEP_POLL_COUNT {
-            match thread.read_system_call()? {
-                SystemCall::Running => self.sleep_for(SLEEP_POLL_INTERVAL).await,
-                SystemCall::Number(number) if CREATING_CALLS.contains(&number) => {
-                    let count = &mut self.lock_tables().placeholder_count;
-                    // The kernel would have to move the dentry of a placeholder that is used twice.
-                    *count = *count % (u64::MAX >> InodeId::NUMBER_BITS) + 1;
-                    return Some(Attributes {
-                        id: InodeId(*count << InodeId::NUMBER_BITS),
-                        ..directory
-                    });
-                }
-                SystemCall::Number(_) => break,
-            }
-        }
-        None
+        thread.is_in_system_call(CREATING_CALLS, self).await.then(|| {
+            let count = &mut self.lock_tables().placeholder_count;
+            // The kernel would have to move the dentry of a placeholder that is used twice.
+            *count = *count % (u64::MAX >> InodeId::NUMBER_BITS) + 1;
+            Attributes { id: InodeId(*count << InodeId::NUMBER_BITS), ..directory }
+        })
     }
 }

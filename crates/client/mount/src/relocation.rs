@@ -30,6 +30,16 @@ use crate::threads::ThreadId;
 const LOCK_TIMEOUT: Duration = Duration::from_millis(250);
 /// For the first request of a repeated system call, which has released its locks.
 const RETRY_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// These hold no lock while they wait for a getattr.
+const STAT_CALLS: &[libc::c_long] = &[
+    libc::SYS_statx,
+    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+    libc::SYS_newfstatat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_stat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_lstat,
+];
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_DEFERRED_CHECKS: usize = 4;
 
@@ -133,7 +143,7 @@ impl MountState {
             self.lock_tables().skipped_relocations.insert(thread, ());
             return true;
         }
-        let Err(error) = self.relocate_during_request(node, parent).await else {
+        let Err(error) = self.relocate_during_request(thread, node, parent).await else {
             return true;
         };
         tracing::debug!(directory = node.0, %error, "cannot move the dentry of a directory");
@@ -147,9 +157,16 @@ impl MountState {
         false
     }
 
-    pub async fn relocate_during_request(&self, node: INodeNo, parent: INodeNo) -> io::Result<()> {
+    pub async fn relocate_during_request(
+        &self,
+        thread: ThreadId,
+        node: INodeNo,
+        parent: INodeNo,
+    ) -> io::Result<()> {
         let relocation = Relocation { node, parent, destination: Destination::Current };
-        self.relocate_directory(relocation, LOCK_TIMEOUT).await
+        let holds_no_lock = thread.is_in_system_call(STAT_CALLS, self).await;
+        let timeout = if holds_no_lock { RETRY_LOCK_TIMEOUT } else { LOCK_TIMEOUT };
+        self.relocate_directory(relocation, timeout).await
     }
 
     /// Fails with `ResourceBusy` if locks or further moves prevent it for `lock_timeout`.

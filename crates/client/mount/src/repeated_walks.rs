@@ -49,7 +49,7 @@ impl Tables {
 }
 
 impl MountState {
-    pub async fn relocate_children(&self, parent: INodeNo) -> Result<(), Error> {
+    pub async fn relocate_children(&self, thread: ThreadId, parent: INodeNo) -> Result<(), Error> {
         let mut listing = self.get_root_client().list_directory(to_inode(parent));
         while let Some(entries) = listing.read_page().await? {
             let directories =
@@ -57,7 +57,7 @@ impl MountState {
             for node in Vec::from_iter(directories.map(|entry| to_node(entry.child.id))) {
                 if self.lock_tables().nodes.get_parent(node).is_some_and(|old| old != parent) {
                     // If the walk needs this directory, its own lookup tries again.
-                    _ = self.relocate_during_request(node, parent).await;
+                    _ = self.relocate_during_request(thread, node, parent).await;
                 }
             }
         }

@@ -3,13 +3,19 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use flushline_client_core::RecentMap;
 use fuser::Request;
 
+use crate::state::MountState;
+
 /// A [`ThreadMap`] keeps an entry until at least this many other threads have got one.
 const MIN_RETAINED_THREADS: usize = 16_384;
 const TYPICAL_STATUS_BYTES: usize = 2048;
+/// A caller can be preempted between its request and its sleep.
+const SLEEP_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_SLEEP_POLL_COUNT: usize = 1000;
 const CAP_DAC_OVERRIDE: u64 = 1 << 1;
 const CAP_DAC_READ_SEARCH: u64 = 1 << 2;
 /// The signals whose default action does not end a process.
@@ -57,12 +63,18 @@ impl ThreadId {
         Ok(self.read_proc_file("uid_map")? == read_visible_file("/proc/self/uid_map")?)
     }
 
-    /// Returns `None` if the mount may not inspect the thread.
-    pub fn read_system_call(self) -> Option<SystemCall> {
-        match self.read_proc_file("syscall").ok()??.split_whitespace().next()? {
-            "running" => Some(SystemCall::Running),
-            number => number.parse().ok().map(SystemCall::Number),
+    /// Whether the number of the thread's system call is in `numbers`. Returns false if the mount may
+    /// not inspect the thread.
+    pub async fn is_in_system_call(self, numbers: &[libc::c_long], state: &MountState) -> bool {
+        for _ in 0..MAX_SLEEP_POLL_COUNT {
+            let Ok(Some(text)) = self.read_proc_file("syscall") else { break };
+            // The kernel names the call only of a thread that sleeps.
+            match text.split_whitespace().next().unwrap_or_default() {
+                "running" => state.sleep_for(SLEEP_POLL_INTERVAL).await,
+                number => return number.parse().is_ok_and(|number| numbers.contains(&number)),
+            }
         }
+        false
     }
 
     /// Returns the thread's CPU time in clock ticks, or `None` if it sleeps or is unknown.
@@ -80,12 +92,6 @@ impl ThreadId {
         }
         read_visible_file(&format!("/proc/{}/{file_name}", self.0))
     }
-}
-
-pub(crate) enum SystemCall {
-    /// The kernel names the call only of a thread that sleeps.
-    Running,
-    Number(libc::c_long),
 }
 
 /// Returns `None` if `/proc` hides or lacks the file at `path`.

@@ -102,7 +102,7 @@ impl MountState {
         if self.lock_tables().advance_repeated_walk(thread, node, moved_directory) {
             // A listing waits for entries that are in doubt, which the walk may not need.
             tokio::select! {
-                _ = self.relocate_children(node) => {}
+                _ = self.relocate_children(thread, node) => {}
                 () = self.sleep_for(LISTING_TIMEOUT) => {}
             }
         }
