@@ -250,7 +250,12 @@ fn resumed_server_keeps_its_address_while_its_port_is_taken() {
     let cluster = agents.start_cluster("--shards 1 --replicas 1");
     let address = cluster.get_replica_status(0, 0)["address"].take();
     agents.kill_agent(0);
-    let listener = std::net::TcpListener::bind(address.as_str().unwrap()).unwrap();
+    // An exiting process loses its command line before it closes its sockets.
+    let mut listener = None;
+    wait_until("the server's port is free", || {
+        listener = std::net::TcpListener::bind(address.as_str().unwrap()).ok();
+        listener.is_some()
+    });
     agents.restart_agent(0);
     wait_until("the start fails", || cluster.run("cluster status").contains("cannot listen"));
     drop(listener);
