@@ -1,6 +1,6 @@
 # HANG-25: nothing bounded the use of a full shard's reserve
 
-**Found.** A review of the journal, by argument. It has three parts, of which one is reproduced and fixed.
+**Found.** A review of the journal, by argument. It has three parts, of which one is reproduced and partly fixed.
 
 **Reply records.** In the simulator, 30,000 clients sent creates and `setattr` to a full 4 MiB shard. After about 19,000 calls every mutation timed out.
 Each client's first mutation got a reply record even if it failed, so the records used up the reserve, and the log filled.
@@ -11,9 +11,10 @@ The store [keeps a part of the reserve](HANG-2-full-shard-with-large-records.md)
 **Cost.** Such a mutation can end in a timeout instead of `ENOSPC`, until removals or the release of silent clients' records have freed space. The simulated
 run above therefore still violates liveness with its creates, but the shard no longer stops.
 
-**Test.** `reply_records_of_many_clients_leave_space_for_removals` in the replica crate.
+**Test.** `reply_records_of_many_clients_leave_space_for_removals` in the replica crate. The remaining timeouts are the expected failure
+`simulation/many-clients-time-out-on-full-shard.py`.
 
-**Still open, and not reproduced.**
+**Still open, and not tried.**
 
 - Removals that fail still take a reply record each, if they come from new clients. Refusing them would stop a shard whose own data fills the reserve.
   Nothing bounds the decisions that peers cannot resolve either.

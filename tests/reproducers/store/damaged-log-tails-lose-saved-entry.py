@@ -27,7 +27,8 @@ def main():
     with start_cluster("--shards 1 --replicas 5 --capacity-gib 1 --allow-faults") as cluster:
         cluster.run_command("cluster transfer-leader --shard 0 --replica 0")
         session = Session(cluster)
-        require(session.execute_request("create", path="/early")["ok"], "the first create failed")
+        reply = session.execute_request("create", path="/early")
+        require(reply["ok"], f"the first create failed: {reply}")
         for index in (3, 4):
             cluster.inject_fault("kill", index)
         require(session.execute_request("create", path=f"/{NAME}").get("saved"), "the second create failed")

@@ -323,17 +323,16 @@ fn transfer_to_a_follower_without_space_does_not_stop_the_leader() {
 fn empty_replica_catches_up_once_its_host_has_space_again() {
     let mut cluster = Cluster::new(11, 3, RECORD_COUNT);
     cluster.wait_for_leader();
-    cluster.power_off(2);
-    cluster.apply_disk_fault(2, DriveFault::Erase);
-    cluster.network.blocked_links.extend([(0, 2), (1, 2)]);
-    cluster.start_all();
+    cluster.network.blocked_links.extend((0..3).map(|index| (index, 3)));
+    cluster.wait_until("the leader adds a learner", |cluster| cluster.add_learner(None).is_ok());
     cluster.run_for(millis(500));
-    cluster.apply_disk_fault(2, DriveFault::FillHost);
+    cluster.apply_disk_fault(3, DriveFault::FillHost);
     cluster.network.blocked_links.clear();
-    cluster.wait_until("the snapshot does not fit", |cluster| {
-        get_integrity(cluster, 2).is_low_on_space
-    });
-    cluster.apply_disk_fault(2, DriveFault::SetFull(false));
+    cluster.run_for(millis(3000));
+    assert!(!cluster.get_node(3).has_data(), "the snapshot has fit");
+    assert!(get_integrity(&mut cluster, 3).is_low_on_space);
+    cluster.apply_disk_fault(3, DriveFault::SetFull(false));
+    cluster.wait_until("the learner has data", |cluster| cluster.get_node(3).has_data());
     cluster.check_convergence();
 }
 

@@ -43,6 +43,13 @@ impl Scrubber {
     pub fn is_reading_superblock(&self) -> bool {
         matches!(self.pending_read, Some(StructureRead::Superblock))
     }
+
+    /// Call before a write of the superblock, because a concurrent read may return a mixture.
+    pub fn ignore_superblock_read(&mut self) {
+        if self.is_reading_superblock() {
+            self.pending_read = Some(StructureRead::Overwritten);
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -59,6 +66,8 @@ enum Target {
 
 enum StructureRead {
     Superblock,
+    /// The superblock, which a write has replaced meanwhile.
+    Overwritten,
     IdentityCopy,
     Manifest(Extent),
     /// The log offsets of the frames, and of the end of the last.
@@ -175,7 +184,7 @@ impl Store {
     pub(super) fn verify_structure(&mut self, data: &[u8]) {
         let superblock = &self.committer.superblock;
         let min_log_start = match self.scrubber.pending_read.take() {
-            None => None,
+            None | Some(StructureRead::Overwritten) => None,
             Some(StructureRead::Superblock) => Superblock::decode(data).is_err().then_some(0),
             Some(StructureRead::IdentityCopy) => {
                 if DiskIdentity::decode_copy(data) != superblock.identity {

@@ -104,24 +104,21 @@ impl Store {
         if is_required {
             self.watermark.is_fua_due = flushed_offset > reported_prefix.end_offset;
         }
-        // A required watermark must not wait for the table writes of a commit.
-        let is_delayed_by_commit = if is_required {
+        // A required watermark must not wait for the table writes of a commit, nor for a blocked read.
+        let is_delayed = if is_required {
             self.committer.is_writing_superblock()
         } else {
-            self.committer.is_committing()
+            self.committer.is_committing() || self.scrubber.is_reading_superblock()
         };
         let fua = self.watermark.is_fua_due;
         let max_offset = self.committer.superblock.flushed_offset + self.watermark.max_lag_bytes;
-        if !fua && flushed_offset <= max_offset
-            || self.watermark.is_in_flight
-            || is_delayed_by_commit
-            || self.scrubber.is_reading_superblock()
-        {
+        if !fua && flushed_offset <= max_offset || self.watermark.is_in_flight || is_delayed {
             return;
         }
         if std::mem::take(&mut self.watermark.is_fua_due) {
             self.watermark.durable_offset = flushed_offset;
         }
+        self.scrubber.ignore_superblock_read();
         self.watermark.is_in_flight = true;
         self.committer.superblock.flushed_offset = self.advance_watermark();
         let data = self.committer.superblock.encode();

@@ -47,6 +47,20 @@ fn loss_of_any_reported_frame_is_detected_with_a_durable_watermark() {
     }
 }
 
+#[test]
+fn blocked_scrub_of_the_superblock_delays_no_required_watermark() {
+    let mut store = BlockingStore::new(load_image(1), build_config());
+    store.store.require_durable_watermark();
+    store.run_until_idle().unwrap();
+    store.store.start_scrub();
+    store.store.run_scrub_step();
+    let Some(StoreOutput::Io(read)) = store.store.poll_output() else { panic!("no read") };
+    assert!(matches!(read.command, IoCommand::DirectRead { offset: 0, .. }));
+    put_record(&mut store.store, 1);
+    store.run_until_idle().unwrap();
+    assert_eq!(store.store.flushed_state().last, store.store.log().last_position());
+}
+
 struct DeviceWithBadSector {
     image: Image,
     bad_offset: u64,
