@@ -3,9 +3,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use flushline_agent::Deployment;
 use flushline_client::to_file_time;
-use flushline_operator::fsck::{
-    ClusterError, Problem, RepairEnvironment, check_cluster, repair_cluster,
-};
+use flushline_operator::fsck::{RepairEnvironment, check_cluster, repair_cluster};
 use flushline_protocol::{Credentials, FileTime, InodeId};
 use flushline_transport::{ClusterDirectory, Identity};
 
@@ -42,13 +40,7 @@ impl Arguments {
         } else {
             check_cluster(&topology, &connector, self.options.timeout)
         };
-        let report = match result {
-            Err(error @ ClusterError::Changing(_)) => {
-                writeln!(stdout(), "inconclusive: {error}")?;
-                return Ok(Exit::Inconclusive);
-            }
-            result => result?,
-        };
+        let report = result?;
         write!(stdout(), "{report}")?;
         if !report.problems.is_empty() {
             let next_step = if self.repair {
@@ -59,7 +51,7 @@ impl Arguments {
             };
             eprintln!("{next_step}");
         }
-        Ok(match (report.is_clean(), report.is_every_replica_verified()) {
+        Ok(match (report.is_clean(), report.is_conclusive()) {
             (false, _) => Exit::Failure,
             (true, false) => Exit::Inconclusive,
             (true, true) => Exit::Success,
@@ -87,7 +79,7 @@ impl RepairEnvironment for Console<'_> {
         Ok(id)
     }
 
-    fn report_correction(&mut self, problem: &Problem) {
+    fn report_correction(&mut self, problem: &dyn std::fmt::Display) {
         println!("corrected: {problem}");
     }
 }

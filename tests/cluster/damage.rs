@@ -203,6 +203,30 @@ fn lost_directories_are_recreated_with_their_entries() {
     assert_eq!(cluster.start_batch_client().call(stat)["ok"], true);
 }
 
+/// OTHER-14
+#[test]
+fn recreated_stripe_does_not_move_the_ctime_into_the_future() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1 --capacity-gib 1");
+    let paths = Vec::from_iter((0..20).map(|index| format!("/s/{index}"))).join(" ");
+    cluster.run("fs mkdir --shard 0 --stripes 2 /s");
+    cluster.run(&format!("fs create {paths}"));
+    cluster.run(&format!("fs setxattr user.a {MARKER} {paths}"));
+    // Stripe 0 now stores the negated change count of stripe 1.
+    cluster.run("fs touch /s");
+    let disk_path = cluster.path().join("disks/s1r0.disk");
+    wait_until("a table holds the marker", || !find_markers(&disk_path, MARKER).is_empty());
+    cluster.run("fsck");
+    cluster.run("cluster down");
+    damage_markers(&disk_path, MARKER);
+    cluster.build_command("cluster up --timeout 5").output().unwrap();
+    cluster.run("cluster discard-damage --shard 1 --accept-data-loss");
+    let output = cluster.run("fsck --repair");
+    assert!(output.contains("is a stripe of directory"), "{output}");
+    let stat = cluster.start_batch_client().call(json!({"op": "stat", "path": "/s"}));
+    let now_ns = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos();
+    assert!(u128::from(stat["ctime_ns"].as_u64().unwrap()) <= now_ns, "{stat}");
+}
+
 #[test]
 fn files_whose_names_are_lost_get_new_ones() {
     let cluster = start_populated_cluster(3);

@@ -1,5 +1,4 @@
 # Bug: OTHER-19
-# Expected failure: fsck --timeout 2  \[exit code 4
 # Seconds: 10
 # Cores: 0.5
 """`fsck` exits with 4, and names no unverified replica, if two of three replicas are down. Expected: 3.

@@ -1,5 +1,4 @@
 # Bug: WRONG-10
-# Expected failure: the ctime is unchanged: True
 # Seconds: 5
 # Cores: 1
 """A create in a striped directory changes neither its ctime nor its mtime, if client clocks differ.

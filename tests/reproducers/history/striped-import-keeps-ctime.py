@@ -1,5 +1,4 @@
 # Bug: WRONG-10
-# Expected failure: the ctime is unchanged: True
 # Seconds: 5
 # Cores: 1
 """Entries that an import adds to a striped directory do not change its ctime.

@@ -1,5 +1,4 @@
 # Bug: LOSS-25
-# Expected failure: statfs counts \d+ inodes, and \d+ exist
 # Seconds: 10
 # Cores: 0.5
 """After `discard-damage` and `fsck --repair`, `statfs` still counts the inodes that were given up.

@@ -1,5 +1,4 @@
 # Bug: WRONG-10
-# Expected failure: the ctime is unchanged: True
 # Seconds: 5
 # Cores: 1
 """Every change of a directory's entries gives it a different ctime, whatever the clocks are.

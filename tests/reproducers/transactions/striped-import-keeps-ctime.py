@@ -1,5 +1,4 @@
 # Bug: WRONG-10
-# Expected failure: ^[1-9]\d* of \d+ observed changes kept the ctime
 # Race: a stat must come between two calls of the import
 # Seconds: 10
 # Cores: 2

@@ -99,6 +99,8 @@ pub enum ClientEvent {
     SentLate(RequestId),
     /// Replaces `SessionOpened` if a setattr of a striped directory's times writes only stripe 0.
     SessionStarted(ClientId),
+    /// Replaces `SessionStarted` if stripes count imports, and their ctimes never decrease.
+    SessionCreated(ClientId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

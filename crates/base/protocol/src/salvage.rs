@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Child, FileTime, InodeId, KeyRange, LogPosition, Lsn, Name, ReplicaIndex};
+use crate::{Child, FileTime, InodeId, KeyRange, LogPosition, Lsn, Name, ReplicaIndex, ShardId};
 
 /// A store key and its value.
 pub type StoredRecord = (Vec<u8>, Vec<u8>);
@@ -82,6 +82,8 @@ pub enum Correction {
         name: Name,
         child: Option<Child>,
     },
+    /// Sets the count that `statfs` reports.
+    SetInodeCount(ShardId, u64),
 }
 
 impl Correction {
@@ -93,6 +95,7 @@ impl Correction {
             | Self::SetParent(id, _)
             | Self::PutDirectory(id, _)
             | Self::SetEntry { parent: id, .. } => id,
+            Self::SetInodeCount(shard, _) => InodeId::new(shard, 0),
         }
     }
 }

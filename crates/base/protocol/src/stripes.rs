@@ -205,6 +205,7 @@ pub struct StripeContents {
     /// `None` if the stripe does not exist.
     pub attributes: Option<Attributes>,
     pub pages: Vec<Vec<DirectoryEntry>>,
+    pub import_count: i64,
 }
 
 #[cfg(test)]

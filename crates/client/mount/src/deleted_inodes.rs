@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use flushline_client::{Attributes, Errno, Error, InodeId, Operation, Success};
-use flushline_namespace::merge_attributes;
+use flushline_namespace::{get_import_count, merge_attributes};
 use flushline_protocol::{DeletedInode, OperationKind};
 use fuser::INodeNo;
 use futures_util::future::try_join_all;
@@ -61,8 +61,10 @@ impl MountState {
         .await?;
         if id.is_striped() {
             let attributes = Vec::from_iter(stripes.iter().map(|stripe| stripe.inode.attributes));
+            let import_counts = stripes.iter().map(|stripe| get_import_count(&stripe.inode));
+            let import_count = import_counts.fold(0, i64::wrapping_add);
             stripes[0].inode.attributes =
-                Attributes { link_count: 0, ..merge_attributes(&attributes) };
+                Attributes { link_count: 0, ..merge_attributes(&attributes, import_count) };
         }
         Ok(stripes.swap_remove(0))
     }

@@ -7,7 +7,7 @@ use flushline_protocol::{
 };
 
 use crate::permissions::{Caller, EXECUTE, require};
-use crate::stripes::{WholeInode, count_change};
+use crate::stripes::{WholeInode, record_change};
 use crate::value::{self, MalformedRecord};
 
 /// A ctime that is further ahead of a call shows that one of the two clocks was wrong.
@@ -211,9 +211,8 @@ pub fn update_contents(
 ) {
     directory.size = directory.size.saturating_add_signed(size_change.into());
     directory.link_count = directory.link_count.saturating_add_signed(link_change.into());
-    directory.ctime = compute_change_time(directory.ctime, time);
+    record_change(directory, time);
     directory.mtime = directory.ctime;
-    count_change(directory);
 }
 
 /// Returns the ctime after a change at `call_time`. It always differs from `ctime`, and is earlier

@@ -31,7 +31,7 @@ pub fn encode_effect<'a, E: From<MalformedRecord>>(
         Effect::AddEntries { directory, time, entry_count, subdirectory_count } => {
             let Some(value) = read_value()? else { return Ok(false) };
             let mut inode = decode_inode(*directory, value)?;
-            add_entries(&mut inode.attributes, *time, *entry_count, *subdirectory_count);
+            add_entries(&mut inode, *time, *entry_count, *subdirectory_count);
             encode_inode(&inode, buffer);
         }
         Effect::SetParent { parent: Some(parent), .. } => codec::encode_into(parent, buffer),

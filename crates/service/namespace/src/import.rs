@@ -10,9 +10,10 @@ use flushline_protocol::{
     InodeId, MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, Object, ShardId, Success,
 };
 
-use crate::context::{Context, StepResult, View, check_directory, compute_change_time};
+use crate::context::{Context, StepResult, View, check_directory};
 use crate::entries::{add_link, check_target};
 use crate::permissions::require;
+use crate::stripes::{advance_ctime, count_import};
 use crate::value::decode_child;
 
 /// What an import has collected from its entries so far.
@@ -38,6 +39,10 @@ impl Batch {
             || Mutant::ImportCountsInodeTwice.is_active()
         {
             self.variable_bytes += inode.count_variable_bytes();
+            if inode.attributes.kind == FileKind::Directory {
+                // This is the import count of a stripe.
+                self.variable_bytes -= inode.symlink_target.len();
+            }
         }
         require(self.variable_bytes <= MAX_IMPORT_BYTES, Errno::E2BIG)
     }
@@ -193,16 +198,13 @@ pub fn list_remote_objects(shard: ShardId, entries: &[ImportedEntry]) -> Vec<Obj
     objects
 }
 
-/// Applies an [`Effect::AddEntries`] to the attributes of its directory.
-pub fn add_entries(
-    directory: &mut Attributes,
-    time: FileTime,
-    entry_count: u32,
-    subdirectory_count: u32,
-) {
+/// Applies an [`Effect::AddEntries`] to the `inode` of its directory.
+pub fn add_entries(inode: &mut Inode, time: FileTime, entry_count: u32, subdirectory_count: u32) {
+    count_import(inode);
+    let directory = &mut inode.attributes;
     directory.size = directory.size.saturating_add(entry_count.into());
     directory.link_count = directory.link_count.saturating_add(subdirectory_count);
-    directory.ctime = compute_change_time(directory.ctime, time);
+    advance_ctime(directory, time);
     if Mutant::ImportChangesMtime.is_active() {
         directory.mtime = directory.ctime;
     }

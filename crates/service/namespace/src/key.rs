@@ -26,6 +26,7 @@ pub enum Table {
     PeerCheck = 22,
     GrantEra = 23,
     EvictionCount = 24,
+    DiscardWatermark = 25,
 }
 
 /// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in

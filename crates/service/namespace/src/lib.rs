@@ -20,4 +20,4 @@ mod xattrs;
 
 pub use context::View;
 pub use execute::{Execution, can_grow_shard, execute_call, list_named_objects, needs_space};
-pub use stripes::{check_listable, merge_attributes, merge_pages};
+pub use stripes::{check_listable, get_import_count, merge_attributes, merge_pages, record_change};

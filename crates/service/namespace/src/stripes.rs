@@ -1,6 +1,7 @@
 //! A striped directory as a whole: its attributes and pages, merged from those of its stripes.
 //!
-//! The `device` field of a stripe is its change count. `docs/stripes.md` gives the stored form.
+//! The `device` field of a stripe is its change count, and `symlink_target` its import count.
+//! `docs/stripes.md` gives the stored form.
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
@@ -16,6 +17,8 @@ pub struct WholeInode {
     pub inode: Inode,
     /// The stored attributes of each stripe that exists. Empty unless it is a live striped directory.
     stripes: Vec<Attributes>,
+    /// The sum over `stripes`.
+    import_count: i64,
 }
 
 impl WholeInode {
@@ -27,28 +30,32 @@ impl WholeInode {
 
 impl From<Inode> for WholeInode {
     fn from(inode: Inode) -> Self {
-        Self { inode, stripes: Vec::new() }
+        Self { inode, stripes: Vec::new(), import_count: 0 }
     }
 }
 
 impl<V: View> Context<'_, V> {
     /// Reads the hidden stripes of the live directory whose stripe 0 is `inode`.
     pub fn read_stripes(&mut self, mut inode: Inode, mode: LockMode) -> StepResult<WholeInode, V> {
-        let mut stripes = vec![inode.attributes];
+        let (mut stripes, mut import_count) = (vec![inode.attributes], get_import_count(&inode));
         for stripe in inode.attributes.id.iter_stripes().skip(1) {
             self.view.lock_object(Object::Contents(stripe), LockMode::Shared);
             // A shard that was restored from an older copy may lack its stripe.
-            stripes.extend(self.read_stored_inode(stripe, mode)?.map(|stripe| stripe.attributes));
+            if let Some(stripe) = self.read_stored_inode(stripe, mode)? {
+                stripes.push(stripe.attributes);
+                import_count = import_count.wrapping_add(get_import_count(&stripe));
+            }
         }
-        inode.attributes = merge_attributes(&stripes);
-        Ok(WholeInode { inode, stripes })
+        inode.attributes = merge_attributes(&stripes, import_count);
+        Ok(WholeInode { inode, stripes, import_count })
     }
 
     /// Like [`Self::write_inode`], and copies the attributes of a striped directory to its stripes.
     pub fn write_whole_inode(&mut self, whole: WholeInode) -> Attributes {
-        let WholeInode { mut inode, stripes } = whole;
+        let WholeInode { mut inode, stripes, .. } = whole;
         let directory = inode.attributes;
         if let Some((first, hidden)) = stripes.split_first() {
+            inode.symlink_target.clear();
             let update_stripe = |&Attributes { id, size, link_count, .. }: &Attributes| {
                 Attributes { id, size, link_count, ..directory }
             };
@@ -72,8 +79,9 @@ impl<V: View> Context<'_, V> {
             return self.touch_inode(whole);
         };
         let ctime = compute_change_time(whole.inode.attributes.ctime, self.time);
+        let stored_ctime = FileTime(ctime.0.wrapping_sub(whole.import_count));
         // Only a write removes the ctime of a clock that was far ahead.
-        if hidden.iter().any(|stripe| stripe.ctime > ctime) {
+        if hidden.iter().any(|stripe| stripe.ctime > stored_ctime) {
             for stripe in first.id.iter_stripes() {
                 self.view.lock_object(Object::Inode(stripe), LockMode::Exclusive);
             }
@@ -84,8 +92,13 @@ impl<V: View> Context<'_, V> {
             false => sum_change_counts(hidden).wrapping_neg(),
         };
         let directory = Attributes { ctime, ..whole.inode.attributes };
-        whole.inode.attributes =
-            Attributes { size: first.size, link_count: first.link_count, device, ..directory };
+        whole.inode.attributes = Attributes {
+            size: first.size,
+            link_count: first.link_count,
+            device,
+            ctime: stored_ctime,
+            ..directory
+        };
         self.write_inode(whole.inode);
         directory
     }
@@ -97,11 +110,37 @@ impl<V: View> Context<'_, V> {
     }
 }
 
-/// Counts an update of the entries of `stripe`, if it belongs to a striped directory.
-pub(crate) fn count_change(stripe: &mut Attributes) {
-    if stripe.id.number() >= InodeId::GRANTED_NUMBER_LIMIT {
-        stripe.device = stripe.device % u32::MAX + 1;
+fn is_stripe(id: InodeId) -> bool {
+    id.number() >= InodeId::GRANTED_NUMBER_LIMIT
+}
+
+/// Gives a single record its next ctime. That of a stripe never decreases: the stripe does not know the
+/// others, so a lower maximum could cancel the increment of its count.
+pub(crate) fn advance_ctime(record: &mut Attributes, time: FileTime) {
+    record.ctime = match is_stripe(record.id) {
+        true => time.max(FileTime(record.ctime.0.saturating_add(1))),
+        false => compute_change_time(record.ctime, time),
+    };
+}
+
+/// Advances the ctime of a single record, and the change count if it is a stripe.
+pub fn record_change(record: &mut Attributes, time: FileTime) {
+    advance_ctime(record, time);
+    if is_stripe(record.id) {
+        record.device = record.device % u32::MAX + 1;
     }
+}
+
+/// Counts an import into `directory`, if it is a stripe. Unlike the change count, this keeps the mtime.
+pub(crate) fn count_import(directory: &mut Inode) {
+    if is_stripe(directory.attributes.id) {
+        let count = get_import_count(directory).wrapping_add(1);
+        directory.symlink_target = count.to_le_bytes().to_vec().into();
+    }
+}
+
+pub fn get_import_count(stripe: &Inode) -> i64 {
+    stripe.symlink_target[..].try_into().map_or(0, i64::from_le_bytes)
 }
 
 fn sum_change_counts(stripes: &[Attributes]) -> u32 {
@@ -109,7 +148,8 @@ fn sum_change_counts(stripes: &[Attributes]) -> u32 {
 }
 
 /// Returns the attributes of the live directory that consists of `stripes`, with stripe 0 first.
-pub fn merge_attributes(stripes: &[Attributes]) -> Attributes {
+/// `import_count` is the sum of their import counts.
+pub fn merge_attributes(stripes: &[Attributes], import_count: i64) -> Attributes {
     let mut directory = Attributes { size: 0, link_count: 2, device: 0, ..stripes[0] };
     let change_count = i64::from(sum_change_counts(stripes));
     for stripe in stripes {
@@ -119,8 +159,9 @@ pub fn merge_attributes(stripes: &[Attributes]) -> Attributes {
         directory.ctime = directory.ctime.max(stripe.ctime);
     }
     // The latest ctime alone would hide a change whose time is behind that of another stripe.
+    let ctime_ns = directory.ctime.0.wrapping_add(change_count).wrapping_add(import_count);
+    directory.ctime = FileTime(ctime_ns);
     if change_count > 0 {
-        directory.ctime = FileTime(directory.ctime.0.saturating_add(change_count));
         directory.mtime = directory.ctime;
     }
     directory

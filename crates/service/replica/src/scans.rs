@@ -8,10 +8,12 @@ use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, count_internal_record};
 use flushline_namespace::value::decode_record;
 use flushline_protocol::{
-    AdminReply, ConnectionId, InternalRecordCounts, KeyRange, MAX_SCAN_RECORDS, RecordKey,
-    SalvageReply, SalvageRequest, StateDigest, Verification,
+    AdminReply, ConnectionId, EntryLabel, InternalRecordCounts, KeyRange, MAX_SCAN_RECORDS,
+    RecordKey, SalvageReply, SalvageRequest, StateDigest, Verification, codec,
 };
-use flushline_store::{CacheMiss, DiscardProgress, ReadToken, RecordDigest, Snapshot, Store};
+use flushline_store::{
+    CacheMiss, DiscardProgress, ReadToken, RecordDigest, Snapshot, Store, WriteBatchBuilder,
+};
 
 use crate::host::Host;
 
@@ -169,6 +171,7 @@ fn run_salvage_step(node: &mut Node, request: &SalvageRequest) -> Result<AdminRe
             Ok(AdminReply::Salvage(SalvageReply::NotLost))
         }
         SalvageRequest::Invalidate(invalidation) => {
+            raise_discard_watermark(node, &invalidation.keys);
             Ok(match node.propose_invalidation(invalidation) {
                 Some(position) => AdminReply::Salvage(SalvageReply::Appended(position)),
                 None => refuse("this replica does not lead, or its log is full"),
@@ -195,6 +198,16 @@ fn run_salvage_step(node: &mut Node, request: &SalvageRequest) -> Result<AdminRe
     match result {
         Err(CacheMiss(ReadToken::REPAIR)) => Ok(refuse("this replica has found further damage")),
         result => result,
+    }
+}
+
+/// If `keys` may include records that prevent a second execution, makes sessions refuse every mutation
+/// that was sent before now and has no reply record. The leader's tasks may be waiting for `keys`.
+fn raise_discard_watermark(node: &mut Node, keys: &KeyRange) {
+    if keys.end.is_above(&Key::new(Table::Session)) && node.is_serving() && node.has_capacity() {
+        let mut batch = WriteBatchBuilder::default();
+        batch.put(&Key::new(Table::DiscardWatermark), &codec::encode(&node.next_position().lsn));
+        node.propose(&codec::encode(&EntryLabel::Internal), &batch);
     }
 }
 

@@ -15,7 +15,9 @@ pub(crate) enum HistoryVersion {
     First,
     /// They have `SessionOpened`. Every setattr of a striped directory writes all stripes.
     Second,
-    /// They have `SessionStarted`.
+    /// They have `SessionStarted`. Stripes count no imports, and their ctimes can decrease.
+    Third,
+    /// They have `SessionCreated`.
     Current,
 }
 

@@ -7,9 +7,12 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
+use flushline_namespace::key::{Key, Table};
+use flushline_namespace::value::decode_counter;
 use flushline_protocol::{
-    AdminReply, AdminRequest, Attributes, Correction, CorrectionBatch, FileTime, InodeId,
-    MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaId, ReplicaStatus, ShardId,
+    AdminReply, AdminRequest, Attributes, Correction, CorrectionBatch, FileTime, InodeId, KeyRange,
+    MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaId, ReplicaStatus, SalvageReply,
+    SalvageRequest, ShardId,
 };
 use flushline_transport::{BlockingConnection, CallError, Connector, Topology, read_running_clock};
 use rayon::prelude::*;
@@ -66,7 +69,12 @@ pub(super) fn run_on_verified_cluster(
     if report.has_unrepaired_replica() {
         return Ok(report);
     }
-    Ok(Report { replicas: report.replicas, ..check(topology)? })
+    match check(topology) {
+        Ok(checked) => Ok(Report { replicas: report.replicas, ..checked }),
+        Err(ClusterError::Call(error)) if is_rejection(&error) => Err(error.into()),
+        Err(error @ ClusterError::Io(_)) => Err(error),
+        Err(error) => Ok(Report { scan_error: Some(error), ..report }),
+    }
 }
 
 /// Repeats `run` with the current leaders until it succeeds, or until `timeout`.
@@ -190,6 +198,18 @@ impl Leaders {
             [NamespaceRecord::Inode(inode)] if inode.attributes.id == id => Some(inode.attributes),
             _ => None,
         })
+    }
+
+    /// Returns the counter that `statfs` reports, or `None` if it is absent or malformed.
+    pub fn read_inode_count(&self, shard: ShardId) -> Result<Option<u64>, ClusterError> {
+        let keys = KeyRange::for_key(&Key::new(Table::InodeCount));
+        let request = AdminRequest::Salvage(SalvageRequest::ReadSurvivors(keys));
+        match self.0[usize::from(shard.0)].call(&request)? {
+            AdminReply::Salvage(SalvageReply::Survivors(page)) => {
+                Ok(decode_counter(page.records.first().map(|(_, value)| &value[..])).ok())
+            }
+            reply => Err(ClusterError::Refused { shard, reply }),
+        }
     }
 
     /// Returns once the corrections are saved. A shard refuses its own if it has changed since the scans.

@@ -46,7 +46,9 @@ fn find_problems<S: RecordSource>(source: &S, max_count: usize) -> Result<Report
     let balances = Balances::new();
     let scan_shard = |shard| {
         let (mut report, mut parent_pointers) = (Report::default(), Vec::new());
+        let mut inode_count = 0;
         source.scan_shard(shard, &mut |record| {
+            inode_count += u64::from(matches!(record, NamespaceRecord::Inode(_)));
             balances.add_record(shard, record);
             match record {
                 NamespaceRecord::Entry { .. } => report.entry_count += 1,
@@ -60,13 +62,16 @@ fn find_problems<S: RecordSource>(source: &S, max_count: usize) -> Result<Report
                 }
             }
         })?;
-        Ok((report, parent_pointers))
+        Ok((report, parent_pointers, inode_count))
     };
     let (mut report, mut parent_pointers) = (Report::default(), Vec::new());
-    for (counts, pointers) in shards.clone().map(scan_shard).collect::<Result<Vec<_>, _>>()? {
+    for (counts, pointers, inode_count) in
+        shards.clone().map(scan_shard).collect::<Result<Vec<_>, _>>()?
+    {
         report.entry_count += counts.entry_count;
         report.directory_count += counts.directory_count;
         report.file_count += counts.file_count;
+        report.inode_counts.push(inode_count);
         parent_pointers.extend(pointers);
     }
     report.problems = ancestry::find_cycles(parent_pointers);

@@ -4,6 +4,7 @@
 //! repeat until nothing that can be corrected remains.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::io;
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ pub trait RepairEnvironment {
     /// Creates the empty, unstriped directory in which the orphans get names.
     fn create_orphan_directory(&mut self) -> io::Result<InodeId>;
 
-    fn report_correction(&mut self, problem: &Problem);
+    fn report_correction(&mut self, problem: &dyn Display);
 }
 
 /// Like [`super::check_cluster`], but the report lists only the problems that it cannot correct.
@@ -62,29 +63,61 @@ impl Repair<'_> {
         let report = find_problems(leaders, MAX_PROBLEMS_PER_PASS)?;
         let mut planned = Vec::new();
         for problem in &report.problems {
-            planned.extend(
-                self.plan_correction(leaders, problem)?.map(|correction| (correction, problem)),
-            );
+            let Some(correction) = self.plan_correction(leaders, problem)? else { continue };
+            if let Correction::PutDirectory(stripe, shared) = correction
+                && matches!(problem.defect, Defect::MissingStripe { .. })
+            {
+                // This resets the change count of stripe 0.
+                planned.push((Correction::PutDirectory(stripe.to_directory(), shared), None));
+            }
+            planned.push((correction, Some(problem)));
         }
         let lacks_orphan_directory = self.orphan_directory.is_none()
             && report.problems.iter().any(|problem| matches!(problem.defect, Defect::Orphan(_)));
         if planned.is_empty() && !lacks_orphan_directory {
-            planned = plan_entry_removals(leaders, &report.problems)?;
+            let removals = plan_entry_removals(leaders, &report.problems)?;
+            planned.extend(removals.into_iter().map(|(removal, problem)| (removal, Some(problem))));
         }
         // The expected counts are those from before the changes of entries.
         planned.sort_by_key(|(correction, _)| matches!(correction, Correction::SetEntry { .. }));
         let (corrections, problems): (Vec<_>, Vec<_>) = planned.into_iter().unzip();
         if !corrections.is_empty() && corrections != self.corrected {
             leaders.apply_corrections(&corrections, self.environment.get_time(), |index| {
-                self.environment.report_correction(problems[index])
+                if let Some(problem) = problems[index] {
+                    self.environment.report_correction(problem)
+                }
             })?;
             self.corrected = corrections;
         } else if lacks_orphan_directory {
             self.orphan_directory = Some(self.environment.create_orphan_directory()?);
         } else {
+            self.correct_inode_counts(leaders, &report.inode_counts)?;
             return Ok(Some(report));
         }
         Ok(None)
+    }
+
+    /// The counter of a shard includes the inodes that `discard-damage` gave up.
+    fn correct_inode_counts(
+        &mut self,
+        leaders: &Leaders,
+        scanned_counts: &[u64],
+    ) -> Result<(), ClusterError> {
+        let (mut corrections, mut descriptions) = (Vec::new(), Vec::new());
+        for (shard, &count) in (0..).map(ShardId).zip(scanned_counts) {
+            if leaders.read_inode_count(shard)? != Some(count) {
+                corrections.push(Correction::SetInodeCount(shard, count));
+                descriptions
+                    .push(format!("shard {shard} has {count} inodes, but counts another number"));
+            }
+        }
+        if corrections.is_empty() {
+            return Ok(());
+        }
+        leaders.check_unchanged()?;
+        leaders.apply_corrections(&corrections, self.environment.get_time(), |index| {
+            self.environment.report_correction(&descriptions[index])
+        })
     }
 
     fn plan_correction(

@@ -5,6 +5,8 @@ use flushline_protocol::{FileKind, InodeId, Name, ReplicaId, ShardId};
 
 use crate::verification::{VerificationError, Verifications, VerifiedReplica};
 
+use super::ClusterError;
+
 /// A report lists at most this many problems.
 pub const MAX_PROBLEMS: usize = 100;
 
@@ -14,7 +16,11 @@ pub struct Report {
     /// Inodes of every other kind.
     pub file_count: u64,
     pub entry_count: u64,
+    /// The inode records of each shard, with hidden stripes.
+    pub inode_counts: Vec<u64>,
     pub problems: Vec<Problem>,
+    /// Why the namespace could not be scanned.
+    pub scan_error: Option<ClusterError>,
     /// Whether more problems exist.
     pub is_truncated: bool,
     pub replicas: Verifications,
@@ -80,7 +86,11 @@ impl Report {
             && self.list_differing_replicas().is_empty()
     }
 
-    pub fn is_every_replica_verified(&self) -> bool {
+    pub fn is_conclusive(&self) -> bool {
+        self.scan_error.is_none() && self.is_every_replica_verified()
+    }
+
+    fn is_every_replica_verified(&self) -> bool {
         self.replicas.values().all(Result::is_ok)
     }
 
@@ -137,11 +147,14 @@ impl fmt::Display for Report {
             writeln!(formatter, "only the first {MAX_PROBLEMS} problems are listed")?;
         }
         let Self { directory_count, file_count, entry_count, .. } = self;
-        let verdict = match (self.is_clean(), self.is_every_replica_verified()) {
+        let verdict = match (self.is_clean(), self.is_conclusive()) {
             (false, _) => "damaged",
             (true, false) => "inconclusive",
             (true, true) => "clean",
         };
+        if let Some(error) = &self.scan_error {
+            return writeln!(formatter, "{verdict}: {error}");
+        }
         writeln!(
             formatter,
             "{verdict}: {directory_count} directories, {file_count} files, {entry_count} entries"

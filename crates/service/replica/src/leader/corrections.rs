@@ -3,7 +3,8 @@
 //! They take no locks. The scan that found them saw no transaction in doubt, and they are refused as
 //! soon as any other entry follows that scan.
 
-use flushline_namespace::key::Key;
+use flushline_namespace::key::{Key, Table};
+use flushline_namespace::record_change;
 use flushline_namespace::value::{decode_child, decode_inode};
 use flushline_protocol::{
     Attributes, Child, ConnectionId, Correction, CorrectionBatch, Effect, EntryLabel, FileKind,
@@ -33,7 +34,10 @@ impl ExecutedState {
                 host.gate.interrupt_admin_request(connection);
                 return Ok(());
             };
-            let draft = self.draft_entry(host, &effects)?;
+            let mut draft = self.draft_entry(host, &effects)?;
+            if let Correction::SetInodeCount(_, inode_count) = correction {
+                draft.put(&Key::new(Table::InodeCount), inode_count);
+            }
             batch.scanned = self.append_entry(host, &EntryLabel::Internal, draft).lsn;
             tracing::warn!(?correction, "corrected the namespace");
             batch.corrections.remove(0);
@@ -59,10 +63,12 @@ impl ExecutedState {
         let stored = stored.map(|value| decode_inode(id, value)).transpose()?;
         let update_inode = |mut inode: Inode, edit: &dyn Fn(&mut Attributes)| {
             edit(&mut inode.attributes);
+            record_change(&mut inode.attributes, time);
             vec![Effect::UpdateInode(inode)]
         };
         Ok(Some(match (correction, stored) {
             _ if id.shard() != host.config.shard => return Ok(None),
+            (Correction::SetInodeCount(..), _) => Vec::new(),
             (&Correction::SetParent(_, parent), _) => {
                 vec![Effect::SetParent { directory: id, parent }]
             }
@@ -72,7 +78,12 @@ impl ExecutedState {
             (_, None) => return Ok(None),
             (&Correction::PutDirectory(_, (mode, uid, gid)), Some(inode)) => {
                 update_inode(inode, &|attributes| {
-                    (attributes.mode, attributes.uid, attributes.gid) = (mode & MODE_MASK, uid, gid)
+                    (attributes.mode, attributes.uid, attributes.gid) =
+                        (mode & MODE_MASK, uid, gid);
+                    // The change count of stripe 0 may cancel that of a stripe that is lost.
+                    if id.is_striped() {
+                        attributes.device = 0;
+                    }
                 })
             }
             (&Correction::SetLinkCount(_, link_count), Some(inode)) => {

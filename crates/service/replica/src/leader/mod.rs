@@ -212,6 +212,9 @@ impl Leader {
         if host.now >= self.cleanup_deadline {
             self.cleanup_deadline = host.now + CLEANUP_INTERVAL;
             self.state.access_counts.halve_counts();
+            for task_id in self.scheduler.rename_queues.replace_stalled(host.now) {
+                self.scheduler.wake_task(task_id);
+            }
             if self.is_loaded {
                 self.as_participant(host).retire_decisions();
                 self.state.sessions.drop_idle(host.now);
@@ -383,6 +386,12 @@ impl Leader {
                 self.scheduler.parked_requests.remove(&task.request.id);
                 self.exchanges.end_exchange(Exchange::Request(task.request.id));
                 self.scheduler.wake_waiters(Wait::Completion(task_id));
+                let operation = &task.request.call.operation;
+                if let Some(next) =
+                    self.scheduler.rename_queues.remove_task(task_id, operation, host.now)
+                {
+                    self.scheduler.wake_task(next);
+                }
             }
             Task::Participate(proposal, _) => {
                 self.scheduler.finish_proposal(host, task_id, proposal)

@@ -166,22 +166,34 @@ impl Cluster {
         self.run_for(Duration::from_secs(1));
     }
 
-    /// Restarts `shard` without the record of `key`, as a discard of damage leaves it.
+    /// Restarts `shard` with a damaged record of `key`, and discards that like `discard-damage`.
     pub fn remove_record(&mut self, shard: u16, key: &[u8]) {
+        use SalvageRequest::{Discard, Invalidate, MarkLost, WatchWrites};
         self.call_admin(shard, AdminRequest::Checkpoint);
-        let config = self.shards[usize::from(shard)].config.node.store;
-        let mut disk = BlockingStore::open(self.copy_disk(shard), config).unwrap();
-        disk.store.report_wrong_records(KeyRange::for_key(key));
-        let watch_start = disk.store.watch_writes(vec![KeyRange::for_key(key)]);
-        while disk.store.is_repairing() {
-            disk.retry_read(|store| {
-                store.run_discard_step(&KeyRange::for_key(key), &[], watch_start)
-            })
-            .unwrap();
-            disk.run_until_idle().unwrap();
-        }
+        let (config, keys) = (self.shards[usize::from(shard)].config, KeyRange::for_key(key));
+        let mut disk = BlockingStore::open(self.copy_disk(shard), config.node.store).unwrap();
+        disk.store.report_wrong_records(keys.clone());
+        disk.run_until_idle().unwrap();
         self.restore_disk(shard, disk.device);
         self.run_for(Duration::from_secs(1));
+        let mut call_until_accepted = |request: SalvageRequest| {
+            let call = |_| self.call_admin(shard, AdminRequest::Salvage(request.clone()));
+            (0..100)
+                .filter_map(call)
+                .find(|reply| !matches!(reply, AdminReply::Refused(_)))
+                .unwrap()
+        };
+        let reply = call_until_accepted(WatchWrites(vec![keys.clone()]));
+        let AdminReply::Salvage(SalvageReply::WatchStarted(watch_start)) = reply else {
+            panic!("expected a watch: {reply:?}")
+        };
+        call_until_accepted(MarkLost(keys.clone()));
+        call_until_accepted(Invalidate(Invalidation {
+            keys: keys.clone(),
+            members: vec![ReplicaIndex(0)],
+        }));
+        let reply = call_until_accepted(Discard { keys, replacements: Vec::new(), watch_start });
+        assert_eq!(reply, AdminReply::Done);
     }
 
     pub fn stall_flushes(&mut self, shard: u16) {

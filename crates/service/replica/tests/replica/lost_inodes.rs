@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flushline_namespace::key::Key;
+use flushline_namespace::key::{Key, Table};
 use flushline_protocol::*;
 
 use crate::fixture::{Cluster, build_request};
@@ -58,4 +58,45 @@ fn handles_of_a_lost_inode_are_closed_and_reclaimed() {
         cluster.run_for(SESSION_TIMEOUT + Duration::from_secs(5));
         assert_eq!(cluster.count_records(0).handle_count, 0);
     }
+}
+
+fn build_slot_key(client: u64, slot: u64) -> Key {
+    Key::new(Table::Session).with_integer(client).with_integer(slot)
+}
+
+fn build_unlink(name: &str) -> Operation {
+    Operation::Unlink { parent: DIRECTORY, name: build_name(name) }
+}
+
+/// LOSS-25
+#[test]
+fn retry_whose_reply_record_is_lost_does_not_execute_again() {
+    let mut cluster = start_cluster();
+    assert_succeeded(&cluster.call(build_request(1, 2, build_create(DIRECTORY, "a", 11))));
+    let unlink = cluster.build_recent_request(2, 1, build_unlink("a"));
+    assert_succeeded(&cluster.call(unlink.clone()));
+    assert_succeeded(&cluster.call(build_request(1, 3, build_create(DIRECTORY, "a", 12))));
+    cluster.remove_record(0, &build_slot_key(2, 0));
+    let answers = cluster.call(unlink);
+    assert!(matches!(answers[..], [Err(Refusal::Expired(_))]), "{answers:?}");
+    assert_succeeded(&cluster.call(cluster.build_recent_request(3, 1, build_unlink("a"))));
+}
+
+/// LOSS-25
+#[test]
+fn reply_record_after_a_lost_slot_is_not_overwritten() {
+    let mut cluster = start_cluster();
+    let build_call = |cluster: &Cluster, number: u64| {
+        cluster.build_recent_request(
+            2,
+            number,
+            build_create(DIRECTORY, &number.to_string(), 10 + number),
+        )
+    };
+    let requests = [1, 2].map(|number| build_call(&cluster, number));
+    requests.iter().for_each(|request| assert_succeeded(&cluster.call(request.clone())));
+    cluster.remove_record(0, &build_slot_key(2, 0));
+    assert_succeeded(&cluster.call(build_call(&cluster, 3)));
+    cluster.restart_shard(0);
+    assert_succeeded(&cluster.call(requests[1].clone()));
 }

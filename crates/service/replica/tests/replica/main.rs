@@ -2,9 +2,11 @@
 
 mod admission;
 mod announcements;
+mod contention;
 mod fixture;
 mod full_disk;
 mod imports;
+mod invalid_ids;
 mod lost_inodes;
 mod malformed_records;
 mod outages;
@@ -12,6 +14,7 @@ mod prepare_sizes;
 mod rollback;
 mod scans;
 mod sessions;
+mod stripe_times;
 mod stripes;
 mod transactions;
 mod waiters;

@@ -191,6 +191,10 @@ impl ClientInput {
                 return None;
             }
             ClientEvent::SessionStarted(_) => {
+                *version = HistoryVersion::Third;
+                return None;
+            }
+            ClientEvent::SessionCreated(_) => {
                 *version = HistoryVersion::Current;
                 return None;
             }

@@ -87,7 +87,7 @@ fn compute_weight(request: &Request, stripe: InodeId, effect: &Effect) -> Option
     Some(match (&request.call.operation, effect) {
         (Operation::Open { .. } | Operation::Close { .. }, _) => return None,
         (Operation::Setattr { changes, .. }, _)
-            if changes.sets_only_times() && request.version == HistoryVersion::Current =>
+            if changes.sets_only_times() && request.version >= HistoryVersion::Third =>
         {
             0
         }
@@ -137,7 +137,7 @@ impl SnapshotAudit {
         let ready = self.snapshots.extract_if(..(end, RequestId::default()), is_complete);
         for (_, Snapshot { request, parts }) in Vec::from_iter(ready) {
             let (lsns, parts): (Vec<_>, Vec<_>) = parts.into_values().unzip();
-            let expected = merge_stripe_results(&request.call.operation, parts);
+            let expected = merge_stripe_results(&request.call.operation, parts, request.version);
             let result =
                 self.check_cut(&request, &lsns).and_then(|()| compare_replies(&request, &expected));
             verdicts.report_mismatch(result.err());

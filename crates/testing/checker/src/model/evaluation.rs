@@ -292,9 +292,9 @@ impl<'a> Evaluation<'a> {
     }
 
     fn getattr(&mut self, id: InodeId) -> Checked {
-        let attributes = self.read_stripe(self.find_local_stripe(id)?)?.attributes;
-        self.read_contents(&attributes);
-        Ok(Success::Attributes(attributes))
+        let inode = self.read_stripe(self.find_local_stripe(id)?)?;
+        self.read_contents(&inode.attributes);
+        Ok(super::stripes::build_getattr_part(&inode))
     }
 
     fn readdir(&mut self, directory: InodeId, after: Option<&Name>, limit: u32) -> Checked {

@@ -35,7 +35,9 @@ struct Batch {
 impl Batch {
     fn count_inode(&mut self, inode: &Inode) -> Checked<()> {
         if self.counted_inodes.insert(inode.attributes.id) {
-            self.variable_bytes += count_variable_bytes(inode);
+            let is_directory = inode.attributes.kind == FileKind::Directory;
+            let import_count_bytes = if is_directory { inode.symlink_target.len() } else { 0 };
+            self.variable_bytes += count_variable_bytes(inode) - import_count_bytes;
         }
         require_condition(self.variable_bytes <= MAX_IMPORT_BYTES, E2BIG)
     }

@@ -130,6 +130,12 @@ impl Effect {
         }
     }
 
+    /// Whether this `UpdateContents` also adds 1 to the import count of a stripe.
+    fn is_counted_import(&self) -> bool {
+        matches!(*self, Self::UpdateContents { directory, time, keeps_mtime: true, .. }
+            if is_stripe(directory) && time.1 == crate::request::HistoryVersion::Current)
+    }
+
     /// Applies an `UpdateContents` to the `attributes` of its directory.
     fn update_contents(&self, attributes: &mut Attributes) {
         let Self::UpdateContents { directory, time, size_change, link_change, keeps_mtime } = *self
@@ -141,7 +147,11 @@ impl Effect {
         if is_stripe(directory) && !keeps_mtime {
             attributes.device = attributes.device.checked_add(1).unwrap_or(1);
         }
-        if let Some(time) = time.compute_next_ctime(attributes.ctime) {
+        let ctime = match is_stripe(directory) {
+            true => time.compute_next_stripe_ctime(attributes.ctime),
+            false => time.compute_next_ctime(attributes.ctime),
+        };
+        if let Some(time) = ctime {
             attributes.mtime = if keeps_mtime { attributes.mtime } else { time };
             attributes.ctime = time;
         }

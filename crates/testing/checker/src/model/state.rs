@@ -259,6 +259,11 @@ impl ShardState {
                     slot.or_insert_with(|| get_spilled_inode(directory).map(CompactInode::from))
                 {
                     effect.update_contents(inode.attributes_mut());
+                    if effect.is_counted_import() {
+                        let mut stripe = inode.to_inode();
+                        super::stripes::increment_import_count(&mut stripe);
+                        *inode = stripe.into();
+                    }
                 }
             }
             Effect::SetParent { directory, parent } => {

@@ -1,7 +1,7 @@
 //! Striped directories, as `docs/stripes.md` specifies them.
 
 use flushline_history::Completion;
-use flushline_protocol::{Attributes, FileTime, Inode, InodeId, Operation, Success};
+use flushline_protocol::{Attributes, FileTime, Inode, InodeId, Operation, Success, codec};
 
 use super::CallTime;
 use super::evaluation::{Checked, Evaluation};
@@ -16,11 +16,33 @@ fn has_hidden_stripes(attributes: &Attributes) -> bool {
     attributes.id.is_striped() && attributes.link_count > 0
 }
 
-fn merge_attributes(stripes: &[Attributes]) -> Attributes {
+fn get_import_count(stripe: &Inode) -> i64 {
+    <[u8; 8]>::try_from(&*stripe.symlink_target).map(i64::from_le_bytes).unwrap_or_default()
+}
+
+pub(super) fn increment_import_count(stripe: &mut Inode) {
+    stripe.symlink_target = Vec::from((get_import_count(stripe) + 1).to_le_bytes()).into();
+}
+
+/// Returns the outcome of a getattr on one shard. That of a stripe with an import count is its encoded
+/// inode, which only [`merge_stripe_results`] reads.
+pub(super) fn build_getattr_part(inode: &Inode) -> Success {
+    match is_stripe(inode.attributes.id) && get_import_count(inode) != 0 {
+        true => Success::Bytes(codec::encode(inode).into()),
+        false => Success::Attributes(inode.attributes),
+    }
+}
+
+fn merge_attributes(inodes: &[Inode], version: HistoryVersion) -> Attributes {
+    let stripes = Vec::from_iter(inodes.iter().map(|inode| inode.attributes));
     let change_count =
         stripes.iter().map(|stripe| i64::from(stripe.device)).sum::<i64>() % (1 << 32);
     let latest = stripes.iter().map(|stripe| stripe.ctime).fold(stripes[0].ctime, Ord::max);
-    let ctime = FileTime(latest.0.saturating_add(change_count));
+    let increment = change_count + inodes.iter().map(get_import_count).sum::<i64>();
+    let ctime = FileTime(match version {
+        HistoryVersion::Current => latest.0.wrapping_add(increment),
+        _ => latest.0.saturating_add(increment),
+    });
     let subdirectory_counts = stripes.iter().map(|stripe| stripe.link_count.saturating_sub(2));
     Attributes {
         size: stripes.iter().map(|stripe| stripe.size).sum(),
@@ -33,12 +55,19 @@ fn merge_attributes(stripes: &[Attributes]) -> Attributes {
 }
 
 /// Returns the outcome of a getattr or readdir whose outcomes on the stripes are `parts`.
-pub(crate) fn merge_stripe_results(operation: &Operation, parts: Vec<Completion>) -> Completion {
+pub(crate) fn merge_stripe_results(
+    operation: &Operation,
+    parts: Vec<Completion>,
+    version: HistoryVersion,
+) -> Completion {
     let (mut stripes, mut entries, mut is_last) = (Vec::new(), Vec::new(), true);
     for part in parts {
         match part {
             Completion::Finished { result: Ok(Success::Attributes(stripe)), .. } => {
-                stripes.push(stripe)
+                stripes.push(stripe.into())
+            }
+            Completion::Finished { result: Ok(Success::Bytes(stripe)), .. } => {
+                stripes.push(codec::decode(&stripe).expect("build_getattr_part encoded the stripe"))
             }
             Completion::Finished {
                 result: Ok(Success::Page { entries: page, is_last: is_end }),
@@ -56,7 +85,7 @@ pub(crate) fn merge_stripe_results(operation: &Operation, parts: Vec<Completion>
         entries.truncate(limit as usize);
         Success::Page { entries, is_last }
     } else {
-        Success::Attributes(merge_attributes(&stripes))
+        Success::Attributes(merge_attributes(&stripes, version))
     };
     Completion::from_success(Default::default(), &success)
 }
@@ -71,9 +100,8 @@ impl Evaluation<'_> {
     /// Replaces the attributes of stripe 0 by those of its directory.
     pub fn merge_stripes(&mut self, attributes: &mut Attributes) -> Checked<()> {
         if has_hidden_stripes(attributes) {
-            let stripes =
-                attributes.id.iter_stripes().map(|id| Ok(self.read_stripe(id)?.attributes));
-            *attributes = merge_attributes(&stripes.collect::<Checked<Vec<_>>>()?);
+            let stripes = attributes.id.iter_stripes().map(|id| self.read_stripe(id));
+            *attributes = merge_attributes(&stripes.collect::<Checked<Vec<_>>>()?, self.version);
         }
         Ok(())
     }
@@ -94,16 +122,20 @@ impl Evaluation<'_> {
     /// Like [`Self::touch_inode`], for a setattr of the times alone.
     pub fn touch_times(&mut self, inode: Inode) -> Checked {
         let mut merged = inode.attributes;
-        if !has_hidden_stripes(&merged) || self.version < HistoryVersion::Current {
+        if !has_hidden_stripes(&merged) || self.version < HistoryVersion::Third {
             return self.touch_inode(inode);
         }
         let ctime = CallTime(self.time, self.version).compute_next_ctime(merged.ctime);
         merged.ctime = ctime.unwrap_or(merged.ctime);
         let Attributes { size, link_count, .. } = self.read_stripe(merged.id)?.attributes;
         let mut attributes = Attributes { size, link_count, ..merged };
+        for id in merged.id.iter_stripes() {
+            let import_count = get_import_count(&self.read_stripe(id)?);
+            attributes.ctime.0 = attributes.ctime.0.wrapping_sub(import_count);
+        }
         for id in merged.id.iter_stripes().skip(1) {
             let hidden = self.read_stripe(id)?.attributes;
-            if hidden.ctime > merged.ctime {
+            if hidden.ctime > attributes.ctime {
                 return self.touch_inode(inode);
             }
             self.read_contents(&hidden);
@@ -119,7 +151,7 @@ impl Evaluation<'_> {
         let merged = directory.attributes;
         let previous = self.get_state(merged.id.shard())?.get_inode(merged.id);
         let was_removed = previous.is_some_and(|inode| !has_hidden_stripes(&inode.attributes));
-        let mut directory = Some(directory);
+        let mut directory = Some(Inode { symlink_target: Default::default(), ..directory });
         for id in merged.id.iter_stripes().take(if was_removed { 1 } else { usize::MAX }) {
             let own =
                 self.get_state(id.shard())?.get_inode(id).map_or(merged, |inode| inode.attributes);

@@ -12,6 +12,15 @@ const MAX_CLOCK_SKEW_NS: i64 = 300_000_000_000;
 pub(crate) struct CallTime(pub FileTime, pub HistoryVersion);
 
 impl CallTime {
+    /// Like [`Self::compute_next_ctime`], for an update of the entries of a stripe.
+    pub fn compute_next_stripe_ctime(self, ctime: FileTime) -> Option<FileTime> {
+        let Self(time, version) = self;
+        if version < HistoryVersion::Current {
+            return self.compute_next_ctime(ctime);
+        }
+        Some(if time > ctime { time } else { FileTime(ctime.0.saturating_add(1)) })
+    }
+
     /// Returns `None` if the times stay as they are.
     pub fn compute_next_ctime(self, ctime: FileTime) -> Option<FileTime> {
         let Self(time, version) = self;

@@ -92,6 +92,9 @@ impl<'a> Overlay<'a> {
                 let slot = self.inodes.entry(directory);
                 if let Some(inode) = slot.or_insert_with(|| self.state.get_inode(directory)) {
                     effect.update_contents(&mut inode.attributes);
+                    if effect.is_counted_import() {
+                        super::stripes::increment_import_count(inode);
+                    }
                 }
             }
             Effect::SetParent { directory, parent } => _ = self.parents.insert(directory, parent),

@@ -17,6 +17,7 @@ use self::tasks::{NANOS_PER_MILLI, Stop, Task, TaskId, TaskResult, Wait};
 use super::requests::RequestTask;
 use super::stripes::DELAYED_AGE_MS;
 use super::transaction::records::{ProposalKey, get_transaction_id};
+use super::transaction::rename_queues::RenameQueues;
 use crate::MAX_WAITERS;
 use crate::host::Host;
 
@@ -34,6 +35,7 @@ pub struct Scheduler {
     parked_votes: FxHashMap<TransactionId, TaskId>,
     /// The proposals that are parked or prepared here, and when their last copy arrived.
     pub active_proposals: FxHashMap<ProposalKey, Timestamp>,
+    pub rename_queues: RenameQueues,
     pub is_reclaiming: bool,
     pub is_releasing: bool,
     id_count: u64,

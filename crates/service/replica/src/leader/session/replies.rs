@@ -166,13 +166,14 @@ struct SessionLoad {
     session: Session,
     cursor: Key,
     last_lsn: Option<Lsn>,
+    next_slot: u64,
 }
 
 impl SessionLoad {
     fn start(host: &mut Host, overlay: &Overlay, client: ClientId) -> TaskResult<Self> {
         let release_watermark = read_release_watermark(host, overlay)?;
         let session = Session { active_at: host.now, release_watermark, ..Session::default() };
-        Ok(Self { session, cursor: build_session_key(client), last_lsn: None })
+        Ok(Self { session, cursor: build_session_key(client), last_lsn: None, next_slot: 0 })
     }
 
     fn read_records(
@@ -181,7 +182,8 @@ impl SessionLoad {
         overlay: &mut Overlay,
         client: ClientId,
     ) -> TaskResult {
-        let (Self { session, cursor, last_lsn }, prefix) = (self, build_session_key(client));
+        let (Self { session, cursor, last_lsn, next_slot }, prefix) =
+            (self, build_session_key(client));
         overlay.scan(host.node.store_mut(), &prefix, &cursor.clone(), |key, value| {
             if key == &*prefix {
                 session.is_evicted = true;
@@ -194,12 +196,21 @@ impl SessionLoad {
                 (record, session.release_watermark) = codec::decode_extended(value)?;
                 *last_lsn = (*last_lsn).max(Some(record.position.lsn));
                 let acknowledged_below = record.acknowledged_below;
-                session.insert_reply(decode_integer(key, 1)?, record);
+                let slot = decode_integer(key, 1)?;
+                // A discard of damage leaves gaps, and the next slot is derived from their count.
+                session.free_slots.extend(std::mem::replace(next_slot, slot + 1)..slot);
+                session.insert_reply(slot, record);
                 session.acknowledge_below(acknowledged_below);
             }
             *cursor = Key::from(key).into_successor();
             Ok(ControlFlow::Continue(()))
-        })
+        })?;
+        // A discard may have removed the record of any mutation that was sent before it.
+        let key = Key::new(Table::DiscardWatermark);
+        let discard_watermark =
+            overlay.read_record(host.node.store_mut(), &key)?.unwrap_or_default();
+        session.release_watermark = session.release_watermark.max(discard_watermark);
+        Ok(())
     }
 }
 

@@ -210,7 +210,13 @@ fn read_contents(
         entry_count += limit;
     }
     let pages = std::mem::take(pages);
-    Ok(StripeContents { position, attributes: inode.map(|inode| inode.attributes), pages })
+    let import_count = inode.as_ref().map_or(0, flushline_namespace::get_import_count);
+    Ok(StripeContents {
+        position,
+        attributes: inode.map(|inode| inode.attributes),
+        pages,
+        import_count,
+    })
 }
 
 fn send_response(host: &mut Host, coordinator: ReplicaId, response: StripeResponse) {

@@ -132,7 +132,8 @@ fn compute_outcome(
         }
         None => {
             let attributes = Vec::from_iter(stripes.iter().filter_map(|stripe| stripe.attributes));
-            Some(Success::Attributes(merge_attributes(&attributes)))
+            let import_count = stripes.iter().map(|it| it.import_count).fold(0, i64::wrapping_add);
+            Some(Success::Attributes(merge_attributes(&attributes, import_count)))
         }
     };
     let positions = stripes.iter().map(|stripe| stripe.position).collect();

@@ -72,6 +72,10 @@ impl RequestExecutor<'_> {
         evaluation: Evaluation,
         predecessor: Dependency,
     ) -> TaskResult {
+        let (queues, operation) = (&mut self.scheduler.rename_queues, &task.request.call.operation);
+        if !queues.admit_task(task_id, operation, self.host.now) {
+            return Err(Stop::Wait(Wait::Message));
+        }
         let Evaluation { mut locks, execution, .. } = evaluation;
         let position = self.state.overlay.find_read_position(self.host.node.frontier(), &locks);
         let dependency =
