@@ -283,10 +283,28 @@ async fn rust_client_recovers_from_a_restart_and_an_eviction() -> Result<(), Err
 
     cluster.run(&format!("cluster evict --client {}", client.session_id()));
     assert!(matches!(client.create_file("/f", 0o644).await, Err(Error::Failed(Failure::Evicted))));
-    let file = client.open_session().create_file("/f", 0o644).await?.value;
+    let client = client.open_session();
+    client.create_file("/hidden", 0o644).await?;
+    // SECURITY-4.
+    assert_eq!(watcher.receive_event().await?, WatchEvent::Ended(Failure::Evicted));
+    let mut watcher = client.watch(InodeId::ROOT).await?;
+    let file = client.create_file("/f", 0o644).await?.value;
     let event = watcher.receive_event().await?;
     assert!(matches!(event, WatchEvent::Changed(notice) if notice.child.unwrap().id == file.id));
     Ok(())
+}
+
+/// HANG-35.
+#[tokio::test]
+async fn new_session_of_a_stopped_client_reads_the_token_again() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let token_path = cluster.path().join("client.token");
+    let token = std::fs::read(&token_path).unwrap();
+    std::fs::write(&token_path, "0".repeat(64)).unwrap();
+    let client = Client::connect(cluster.path()).unwrap();
+    assert!(matches!(client.getattr(InodeId::ROOT).await, Err(Error::Stopped(_))));
+    std::fs::write(&token_path, token).unwrap();
+    client.open_session().create_file("/f", 0o644).await.unwrap();
 }
 
 #[test]

@@ -159,7 +159,9 @@ impl Handles {
                 json!({"events": collect_events(watcher, timeout).await?})
             }
             Request::Close { handle } => match self.files.remove(&handle) {
-                Some(file) => encode_mutation(file.close().await?),
+                Some(file) => {
+                    encode_mutation(file.with_durability(client.durability()).close().await?)
+                }
                 None => self.watchers.remove(&handle).map(|_| json!({})).ok_or(Errno::EBADF)?,
             },
             request => execute_path_request(client, request).await?,

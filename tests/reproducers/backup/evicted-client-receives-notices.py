@@ -1,5 +1,4 @@
 # Bug: SECURITY-4
-# Expected failure: 'name': 'after-eviction'
 # Seconds: 10
 # Cores: 0.5
 """A client watches a directory, and the operator evicts it.

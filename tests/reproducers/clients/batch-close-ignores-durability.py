@@ -1,5 +1,4 @@
 # Bug: OTHER-18
-# Expected failure: 'saved': False
 # Seconds: 5
 # Cores: 1
 """`fs batch` ignores the durability of a close: after an async open, a sync close returns before it is saved.

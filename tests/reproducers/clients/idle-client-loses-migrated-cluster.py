@@ -1,5 +1,4 @@
 # Bug: HANG-20
-# Expected failure: next creates: .*'EAGAIN'
 # Race: the client must not have reconnected before the moves
 # Seconds: 70
 # Cores: 0.5

@@ -1,5 +1,4 @@
 # Bug: WRONG-11
-# Expected failure: statfs: capacity \d+, expected|expected 0 to 0
 # Race: the reply must overtake the new map
 # Seconds: 25
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: SECURITY-7
-# Expected failure: ^Ok\(\(\)\)
 # Seconds: 5
 # Cores: 1
 """An eviction by an operator is permanent, and an evicted session is unusable.

@@ -1,5 +1,4 @@
 # Bug: HANG-21
-# Expected failure: this address belongs to
 # Race: both rejections must arrive before the third member's map
 # Seconds: 20
 # Cores: 0.5

@@ -1,5 +1,4 @@
 # Bug: HANG-35
-# Expected failure: a listing gives (EIO|ESHUTDOWN)
 # Seconds: 10
 # Cores: 0.5
 """An idle mount whose new token arrives after `rotate-secrets --finish` fails for good, and does not exit.

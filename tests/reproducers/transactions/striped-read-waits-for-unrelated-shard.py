@@ -1,5 +1,4 @@
 # Bug: HANG-33
-# Expected failure: ^readdir /data after ([5-9]|\d\d)\.\d+ s
 # Seconds: 15
 # Cores: 0.5
 """A session has a provisional create on shard 2, which then loses power. The session reads a directory on shards 0 and

@@ -63,6 +63,10 @@ pub enum AdminRequest {
     Correct(crate::CorrectionBatch),
     /// Exempts the running replica from the restart rule once. `Done` does not wait for a leader.
     ForceStart(ForcedStart),
+    /// For the serving leader. Reads a page of the clients from `start` on that an operator has evicted.
+    ListEvictions {
+        start: ClientId,
+    },
 }
 
 /// The parameters that all replicas of one resumption share.
@@ -107,6 +111,14 @@ pub enum AdminReply {
     Backup(crate::BackupReply),
     ClusterMap(Box<ClusterMap>),
     Salvage(crate::SalvageReply),
+    Evictions(EvictionPage),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EvictionPage {
+    pub clients: Vec<ClientId>,
+    /// `None` on the last page.
+    pub next_start: Option<ClientId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

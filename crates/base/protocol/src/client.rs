@@ -75,6 +75,9 @@ pub enum ReplyMode {
     Replay { expected: Box<Success> },
     /// Records a mutation as lost, because one on which it depends is.
     Cancel,
+    /// Like `Sync`, for a read whose result goes to these clients. It is refused if the shard has
+    /// evicted one of them, and such an eviction ends a subscription that it starts.
+    OnBehalfOf(Box<[ClientId]>),
 }
 
 /// When a mutation returns to the application.
@@ -180,6 +183,8 @@ pub enum Refusal {
     /// Not executed: the mutation is so old that the shard may have released its reply record. The
     /// position is the shard's durable frontier.
     Expired(LogPosition),
+    /// Not executed: the shard has evicted this client of [`ReplyMode::OnBehalfOf`].
+    OwnerEvicted(ClientId),
 }
 
 /// What a replica knows of its shard's leader.

@@ -89,6 +89,17 @@ impl<T> ClientCore<T> {
         self.group_members.insert((group, client));
     }
 
+    /// Opens a session that only reads, and that ends when a shard has evicted `owner`.
+    pub fn open_owned_session(
+        &mut self,
+        client: ClientId,
+        group: ConnectionGroup,
+        owner: ClientId,
+    ) {
+        self.open_session(client, group);
+        self.sessions.get_mut(&client).expect("the session was just opened").owner = Some(owner);
+    }
+
     /// Drops the session and its operations without output.
     pub fn abandon_session(&mut self, client: ClientId) {
         if let Some(session) = self.sessions.remove(&client) {
@@ -274,6 +285,11 @@ impl<T> ClientCore<T> {
         }
     }
 
+    /// Asks `replica` to announce changes of its shard. An idle core would not do so after a disconnect.
+    pub fn subscribe_to_replica(&mut self, replica: ReplicaId) {
+        self.shared.send_query(replica, ClientMessage::FindLeader);
+    }
+
     /// The connection broke or could not be opened.
     pub fn handle_disconnect(&mut self, now: Timestamp, route: Route) {
         self.shared.advance_clock(now);
@@ -361,6 +377,11 @@ impl<T> ClientCore<T> {
     /// Unresolved operations, provisional and internal ones included.
     pub fn pending_count(&self) -> usize {
         self.shared.pending_count
+    }
+
+    /// Whether an application waits for a result or a notice. It takes time for each session.
+    pub fn has_waiting_caller(&self) -> bool {
+        self.sessions.values().any(Session::has_waiting_caller)
     }
 
     fn run_relay_actions(&mut self) {

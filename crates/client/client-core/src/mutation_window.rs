@@ -12,6 +12,8 @@ pub(crate) struct MutationWindow {
     entries: VecDeque<Entry>,
     /// The unresolved provisional mutations, in the order of their first execution.
     pub(crate) replay_order: BTreeSet<(LogPosition, Sequence)>,
+    /// Reads of a directory with a stripe on this shard, each waiting for `replay_order` up to the key.
+    pub(crate) stripe_readers: VecDeque<((LogPosition, Sequence), Sequence)>,
     /// The mutations that are being cancelled. Nothing else is sent meanwhile: a replay that skipped
     /// a lost mutation would let a delayed attempt of a cancelled one execute after it.
     pub(crate) cancelled_count: usize,
@@ -32,6 +34,12 @@ impl MutationWindow {
     /// Appends a mutation, pinned by itself.
     pub(crate) fn push_mutation(&mut self, sequence: Sequence) {
         self.entries.push_back(Entry { sequence, pin_count: 1 });
+    }
+
+    /// Returns a read that no longer waits for a provisional mutation on this shard.
+    pub(crate) fn pop_stripe_reader(&mut self) -> Option<Sequence> {
+        let first = self.replay_order.first();
+        Some(self.stripe_readers.pop_front_if(|(last, _)| first.is_none_or(|key| key > last))?.1)
     }
 
     /// Whether the shard has room for the reply record of `sequence`. Sending beyond the limit

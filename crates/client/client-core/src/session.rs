@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A mutation is not sent while a provisional mutation that returned before its invocation is
 //!   unsaved on another shard, even after that one's timeout. On the same shard, `after` makes the
-//!   server keep that order. The same holds for a read of all stripes of a directory.
+//!   server keep that order. A read of all stripes of a directory waits only for their shards.
 //! - A mutation is lost with the provisional ones that returned before its invocation, and no others.
 //! - Only a server can declare a sent mutation lost; one that was never sent fails locally.
 //! - All operations have the same timeout, which a [`CallScope`] can only shorten. So an fsync never
@@ -48,6 +48,8 @@ use crate::{ConnectionGroup, Failure, Output, Response, is_placeholder};
 pub(crate) struct Session<T> {
     client: ClientId,
     group: ConnectionGroup,
+    /// The session on whose behalf this one reads.
+    pub(crate) owner: Option<ClientId>,
     next_sequence: Sequence,
     operations: OperationTable<PendingOperation<T>>,
     /// Has each operation with a `retry_time`, for that time or an earlier one, and outdated entries.
@@ -93,6 +95,8 @@ struct PendingOperation<T> {
     sent_after: Option<Lsn>,
     /// A mutation depends on the provisional mutations with a lower ordinal, a read on none.
     dependency_limit: u64,
+    /// For a read of all stripes, the hidden ones whose shard has an earlier provisional mutation.
+    awaited_stripe_count: u16,
     is_cancelled: bool,
     /// Set once the call has returned a timeout, if fsync covers it.
     timeout_ordinal: Option<u64>,
@@ -138,11 +142,6 @@ enum Resolution {
     Failed(Failure),
 }
 
-/// Whether `operation` must follow its session's provisional mutations outside its origin shard.
-fn depends_on_other_shards(operation: &Operation) -> bool {
-    operation.is_mutation() || needs_all_stripes(operation)
-}
-
 /// Whether the arguments of `operation` show that it needs all stripes of a directory at one instant.
 fn needs_all_stripes(operation: &Operation) -> bool {
     match *operation {
@@ -170,6 +169,11 @@ impl<T> PendingOperation<T> {
         self.context.is_some() && self.call.operation.kind().changes_namespace()
     }
 
+    /// An application learns the number of open shards from the first statfs that fails.
+    fn needs_open_shard(&self) -> bool {
+        matches!(self.call.operation, Operation::Statfs { .. }) && !self.is_internal()
+    }
+
     /// Whether the core issued it by itself.
     fn is_internal(&self) -> bool {
         self.context.is_none() && self.provisional.is_none()
@@ -195,6 +199,7 @@ impl<T> Session<T> {
         Self {
             client,
             group,
+            owner: None,
             next_sequence: Sequence(1),
             operations: OperationTable::new(),
             retransmissions: Vec::new(),
@@ -222,6 +227,12 @@ impl<T> Session<T> {
 
     pub(crate) fn is_evicted(&self) -> bool {
         self.is_evicted
+    }
+
+    pub(crate) fn has_waiting_caller(&self) -> bool {
+        self.fsyncs.pending_count() > 0
+            || self.leases.has_subscription()
+            || !self.find_operations(|pending| pending.context.is_some()).is_empty()
     }
 
     pub(crate) fn submit_call(
@@ -261,6 +272,7 @@ impl<T> Session<T> {
             submission_time: shared.clock.driver_time(),
             sent_after: None,
             dependency_limit: if is_mutation { dependency_limit } else { 0 },
+            awaited_stripe_count: 0,
             is_cancelled: false,
             timeout_ordinal: None,
             after: None,
@@ -336,8 +348,8 @@ impl<T> Session<T> {
         shard: ShardId,
     ) {
         let Some(operation) = self.operations.get(&sequence) else { return };
-        let is_new_host = operation.shard != shard;
-        if shared.is_open(shard) || shared.has_shard(shard) && !is_new_host {
+        let needs_open_shard = operation.shard != shard || operation.needs_open_shard();
+        if shared.is_open(shard) || shared.has_shard(shard) && !needs_open_shard {
             self.start_operation(shared, sequence);
         } else {
             self.resolve_operation(shared, sequence, Resolution::Failed(Failure::NoSuchShard));
@@ -496,7 +508,9 @@ impl<T> Session<T> {
     fn start_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
         let Some(operation) = self.operations.get_mut(&sequence) else { return };
         let id = RequestId { client: self.client, sequence };
-        if !shared.has_shard(operation.shard) {
+        if !shared.has_shard(operation.shard)
+            || operation.needs_open_shard() && !shared.is_open(operation.shard)
+        {
             return shared.wait_for_shard(id, operation.shard);
         }
         for inode in operation.call.operation.iter_new_ids_mut().filter(|id| is_placeholder(**id)) {
@@ -518,10 +532,24 @@ impl<T> Session<T> {
         {
             return self.extend_to_stripes(shared, sequence, directory);
         }
+        if let Operation::Getattr { inode } | Operation::Readdir { directory: inode, .. } =
+            operation.call.operation
+        {
+            for stripe in inode.iter_stripes().skip(1) {
+                if let Some(window) = self.windows.get_mut(&stripe.shard())
+                    && let Some(&last) = window.replay_order.last()
+                {
+                    window.stripe_readers.push_back((last, sequence));
+                    operation.awaited_stripe_count += 1;
+                }
+            }
+        }
         let count_own_shard =
             || self.windows.get(&operation.shard).map_or(0, |window| window.replay_order.len());
-        if !self.unsaved_ordinals.is_empty()
-            && depends_on_other_shards(&operation.call.operation)
+        if operation.awaited_stripe_count > 0 {
+            operation.stage = Stage::AwaitingOtherShards;
+        } else if !self.unsaved_ordinals.is_empty()
+            && operation.call.operation.is_mutation()
             && self.unsaved_ordinals.len() > count_own_shard()
         {
             operation.stage = Stage::AwaitingOtherShards;

@@ -14,9 +14,9 @@ use rustix::process::{getegid, geteuid, getgroups};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::executor::spawn_inline;
-use crate::io_thread::{Command, IoThread, LazyScope};
+use crate::io_thread::{Command, IoThread, LazyScope, WatchSession};
 use crate::resolution::PathState;
-use crate::{Cluster, ConnectError, Driver, Error, Result, generate_client_id};
+use crate::{Cluster, ConnectError, Error, Result, generate_client_id};
 
 /// A session with a cluster. Clones are cheap and share the session.
 ///
@@ -41,10 +41,10 @@ impl Session {
     fn open(
         io_thread: Arc<IoThread>,
         path_state: Arc<PathState>,
-        watch_events: Option<broadcast::Sender<WatchEvent>>,
+        watch: Option<WatchSession>,
     ) -> Arc<Self> {
         let id = generate_client_id();
-        io_thread.send_command(id, Command::OpenSession { watch_events });
+        io_thread.send_command(id, Command::OpenSession(watch));
         Arc::new(Self { id, io_thread, path_state })
     }
 }
@@ -68,8 +68,8 @@ impl Client {
         let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
         let caller = Credentials { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups };
         let path_state = Arc::new(PathState::new(&config));
-        let driver = Driver::new(Config { is_recording: false, ..config }, cluster)?;
-        let session = Session::open(IoThread::spawn(driver)?, path_state, None);
+        let io_thread = IoThread::spawn(Config { is_recording: false, ..config }, cluster)?;
+        let session = Session::open(io_thread, path_state, None);
         Ok(Self { session, caller, durability: Durability::Sync, scope: None })
     }
 
@@ -94,8 +94,11 @@ impl Client {
     }
 
     /// Returns a handle of a new session on the same connections, for example after an eviction.
+    /// After [`Error::Stopped`], it also starts a new I/O thread.
     pub fn open_session(&self) -> Self {
-        self.open_session_with_events(None)
+        let io_thread = self.session.io_thread.restart_if_stopped();
+        let session = Session::open(io_thread, Arc::clone(&self.session.path_state), None);
+        Self { session, ..self.leave_scope() }
     }
 
     /// The id that `flushline cluster evict` takes.
@@ -170,13 +173,11 @@ impl Client {
         spawn_inline(call(self.with_call_scope()))
     }
 
-    pub(crate) fn open_session_with_events(
-        &self,
-        watch_events: Option<broadcast::Sender<WatchEvent>>,
-    ) -> Self {
+    pub(crate) fn open_watch_session(&self, events: broadcast::Sender<WatchEvent>) -> Self {
+        let watch = Some(WatchSession { owner: self.session.id, events });
         let io_thread = Arc::clone(&self.session.io_thread);
         let path_state = Arc::clone(&self.session.path_state);
-        Self { session: Session::open(io_thread, path_state, watch_events), ..self.leave_scope() }
+        Self { session: Session::open(io_thread, path_state, watch), ..self.leave_scope() }
     }
 
     pub(crate) fn path_state(&self) -> &PathState {

@@ -1,13 +1,13 @@
 //! Server state that is released on drop: open files and subscriptions.
 
 use flushline_client_core::WatchEvent;
-use flushline_protocol::{Errno, InodeId, Operation, Sequence, Success};
+use flushline_protocol::{Durability, InodeId, Operation, Sequence, Success};
 use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::executor::spawn_inline;
 use crate::operations::execute_typed;
-use crate::{Client, Error, Mutation, Result, spawn_detached};
+use crate::{Client, Mutation, Result, spawn_detached};
 
 /// A watcher that falls further behind gets [`WatchEvent::Gap`] instead of the oldest events.
 pub const MAX_QUEUED_WATCH_EVENTS: usize = 16_384;
@@ -44,19 +44,15 @@ impl Client {
     }
 
     /// Subscribes to `directory`. Each change after the return gives an event or is part of a gap.
+    /// An eviction of this session ends the watcher.
     pub async fn watch(&self, directory: InodeId) -> Result<Watcher> {
+        // Only a request of this session waits for its provisional mutations, such as the mkdir.
+        self.get_permissions(directory).await?;
         let (sender, events) = broadcast::channel(MAX_QUEUED_WATCH_EVENTS);
         // A session has one subscription per directory, so each watcher gets its own.
-        let client = self.open_session_with_events(Some(sender));
+        let client = self.open_watch_session(sender);
         let watcher = Watcher { client, directory, events };
-        match watcher.client.execute(Operation::Watch { directory }).await {
-            // Only a request of this session waits for the replay of its provisional mkdir.
-            Err(Error::Errno(Errno::ENOENT)) => {
-                self.get_permissions(directory).await?;
-                watcher.client.execute(Operation::Watch { directory }).await?
-            }
-            result => result?,
-        };
+        watcher.client.execute(Operation::Watch { directory }).await?;
         Ok(watcher)
     }
 }
@@ -64,6 +60,12 @@ impl Client {
 impl OpenFile {
     pub fn inode(&self) -> InodeId {
         self.inode
+    }
+
+    /// Sets the `durability` of the close, which is otherwise that of the open.
+    pub fn with_durability(mut self, durability: Durability) -> Self {
+        self.client = self.client.as_ref().map(|client| client.with_durability(durability));
+        self
     }
 
     /// After an error the client closes the file in the background, as soon as its shard is available.

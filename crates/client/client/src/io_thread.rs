@@ -8,14 +8,15 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use flushline_client_core::{
-    CallScope, ClientCore, ConnectionGroup, Failure, Output, Response, UnsavedOperation, WatchEvent,
+    CallScope, ClientCore, Config, ConnectionGroup, Failure, Output, Response, UnsavedOperation,
+    WatchEvent,
 };
 use flushline_protocol::{Call, ClientId, Durability};
 use flushline_transport::{Waker, read_clock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{broadcast, oneshot};
 
-use crate::{Driver, DriverError, Error, Result};
+use crate::{Cluster, Driver, DriverError, Error, Result, generate_client_id};
 
 type ResultSender = oneshot::Sender<Result<Response, Failure>>;
 type FsyncSender = oneshot::Sender<Result<()>>;
@@ -26,10 +27,14 @@ pub(crate) struct LazyScope {
     pub(crate) scope: OnceLock<CallScope>,
 }
 
+/// The session of one watcher.
+pub(crate) struct WatchSession {
+    pub(crate) owner: ClientId,
+    pub(crate) events: broadcast::Sender<WatchEvent>,
+}
+
 pub(crate) enum Command {
-    OpenSession {
-        watch_events: Option<broadcast::Sender<WatchEvent>>,
-    },
+    OpenSession(Option<WatchSession>),
     /// Takes effect once the session's provisional mutations are settled.
     CloseSession,
     PrefetchIds,
@@ -50,21 +55,35 @@ pub(crate) struct IoThread {
     /// False while the thread is certain to read the queue again before it blocks.
     needs_wakeup: AtomicBool,
     shard_count: AtomicU16,
-    error: OnceLock<Arc<DriverError>>,
+    config: Config,
+    /// The error that ended the thread, and what its driver knew of the cluster then.
+    stop_state: OnceLock<(Arc<DriverError>, Cluster)>,
 }
 
 impl IoThread {
-    pub(crate) fn spawn(driver: Driver<Context>) -> io::Result<Arc<Self>> {
+    pub(crate) fn spawn(config: Config, cluster: Cluster) -> io::Result<Arc<Self>> {
+        let driver = Driver::new(config.clone(), cluster)?;
         let (commands, receiver) = mpsc::channel();
         let (waker, needs_wakeup) = (driver.waker(), AtomicBool::new(true));
         let shard_count = driver.core().cluster_map().open_shard_count().into();
+        let stop_state = OnceLock::new();
         let handle =
-            Arc::new(Self { commands, shard_count, waker, needs_wakeup, error: OnceLock::new() });
+            Arc::new(Self { commands, shard_count, waker, needs_wakeup, config, stop_state });
         let thread_handle = Arc::clone(&handle);
         std::thread::Builder::new()
             .name("flushline-client".to_owned())
             .spawn(move || thread_handle.run_loop(driver, &receiver))?;
         Ok(handle)
+    }
+
+    /// Returns a new thread if this one has ended with an error and another can start, and else `self`.
+    pub(crate) fn restart_if_stopped(self: &Arc<Self>) -> Arc<Self> {
+        let Some((_, cluster)) = self.stop_state.get() else { return Arc::clone(self) };
+        let config = Config { grant_client: generate_client_id(), ..self.config.clone() };
+        Self::spawn(config, cluster.clone()).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot restart the I/O thread of the client");
+            Arc::clone(self)
+        })
     }
 
     pub(crate) fn shard_count(&self) -> u16 {
@@ -85,7 +104,7 @@ impl IoThread {
     }
 
     pub(crate) fn get_stop_error(&self) -> Error {
-        Error::Stopped(Arc::clone(self.error.get().expect("the I/O thread panicked")))
+        Error::Stopped(Arc::clone(&self.stop_state.get().expect("the I/O thread panicked").0))
     }
 
     fn publish_shard_count(&self, core: &ClientCore<Context>) {
@@ -119,7 +138,7 @@ impl IoThread {
             });
             self.publish_shard_count(driver.core());
             if let Err(error) = result {
-                self.error.get_or_init(|| Arc::new(error));
+                self.stop_state.get_or_init(|| (Arc::new(error), driver.cluster().clone()));
                 return;
             }
         }
@@ -142,9 +161,13 @@ impl Sessions {
     ) {
         let now = read_clock();
         match command {
-            Command::OpenSession { watch_events } => {
+            Command::OpenSession(None) => {
                 core.open_session(client, ConnectionGroup::default());
-                self.0.insert(client, watch_events);
+                self.0.insert(client, None);
+            }
+            Command::OpenSession(Some(WatchSession { owner, events })) => {
+                core.open_owned_session(client, ConnectionGroup::default(), owner);
+                self.0.insert(client, Some(events));
             }
             Command::CloseSession => _ = core.submit_fsync(now, client, Context::CloseSession),
             Command::PrefetchIds => core.prefetch_ids(now),

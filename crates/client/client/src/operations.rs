@@ -8,7 +8,7 @@ use flushline_protocol::{
 };
 use futures_util::future::try_join_all;
 
-use crate::{Client, Error, Layout, Result};
+use crate::{Client, Error, Failure, Layout, Result};
 
 /// The result of a successful mutation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,12 +133,15 @@ impl Client {
 
     /// Asks each shard separately, so the sum is not atomic.
     pub async fn statfs(&self) -> Result<Usage> {
-        let mut usages = Vec::new();
-        // A client that was idle learns of added shards only with these requests.
-        while let shards = (usages.len() as u16..self.shard_count())
-            && !shards.is_empty()
-        {
-            usages.extend(try_join_all(shards.map(|shard| self.read_usage(ShardId(shard)))).await?);
+        let (client, mut usages) = (self.with_call_scope(), Vec::new());
+        loop {
+            let shards = (usages.len() as u16..client.shard_count()).map(ShardId);
+            usages.extend(try_join_all(shards.map(|shard| client.read_usage(shard))).await?);
+            // The client's map may be old. The core fails this only after it has fetched a new one.
+            match client.read_usage(ShardId(usages.len() as u16)).await {
+                Err(Error::Failed(Failure::NoSuchShard)) => break,
+                usage => usages.push(usage?),
+            }
         }
         Ok(usages.into_iter().fold(Usage::default(), |total, usage| Usage {
             inode_count: total.inode_count + usage.inode_count,

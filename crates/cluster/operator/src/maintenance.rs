@@ -115,12 +115,20 @@ impl Operator<'_> {
 
     /// Returns once every shard has saved the eviction.
     pub fn evict_client(&self, client: ClientId) -> Result<(), AgentError> {
-        self.deployment.get_state().topology.config().list_shards().try_for_each(|shard| {
-            self.wait_until(shard, "the eviction to be saved", |statuses| {
-                let leader = find_leader(statuses, shard)?;
-                self.try_request(leader, &AdminRequest::EvictClient(client)).then_some(())
-            })
-        })
+        let mut finished_count = 0;
+        // A concurrent `add-shards` may have copied the evictions before this one was saved.
+        while let shards = (finished_count..self.deployment.refresh_state()?.topology.shard_count())
+            && !shards.is_empty()
+        {
+            finished_count = shards.end;
+            for shard in shards.map(ShardId) {
+                self.wait_until(shard, "the eviction to be saved", |statuses| {
+                    let leader = find_leader(statuses, shard)?;
+                    self.try_request(leader, &AdminRequest::EvictClient(client)).then_some(())
+                })?;
+            }
+        }
+        Ok(())
     }
 
     fn restart_replica(&self, replica: ReplicaId, mode: RestartMode) -> Result<(), AgentError> {

@@ -24,6 +24,8 @@ const INTERVAL: Duration = Duration::from_millis(25);
 const MAX_AGE: Duration = Duration::from_secs(2);
 /// Of the reads that wait for the interval's end or for an answer, and of the recent keys.
 const MAX_READ_COUNT: usize = 1 << 16;
+/// A request names its members, and must fit in a frame.
+const MAX_BATCH_MEMBERS: usize = 1 << 13;
 
 type ReadKey = (ReplicaId, Credentials, Operation);
 
@@ -121,7 +123,9 @@ impl ReadCombiner {
             }
         };
         self.member_count += 1;
-        if let Some(index) = *batch_index {
+        if let Some(index) = *batch_index
+            && self.waiting[index].1.members.len() < MAX_BATCH_MEMBERS
+        {
             let (_, batch) = &mut self.waiting[index];
             batch.request.age_ms = batch.request.age_ms.max(request.age_ms);
             batch.members.push(member);
@@ -151,7 +155,10 @@ impl ReadCombiner {
         let build_read = |(server, batch): (ReplicaId, Batch)| {
             self.last_id.sequence.0 += 1;
             let id = self.last_id;
-            let request = Request { id, acknowledged_below: id.sequence, ..batch.request.clone() };
+            let mode =
+                ReplyMode::OnBehalfOf(batch.members.iter().map(|(_, id)| id.client).collect());
+            let request =
+                Request { id, acknowledged_below: id.sequence, mode, ..batch.request.clone() };
             self.sent.insert(id.sequence, batch);
             CombinedRead { server, request }
         };
@@ -167,7 +174,17 @@ impl ReadCombiner {
         let is_final = !matches!(message, ServerMessage::Refusal { reason: Refusal::Parked, .. });
         let Some(&mut id) = get_id_mut(&mut message) else { return };
         let Some(batch) = self.sent.get(&id.sequence) else { return };
+        let evicted_client = match message {
+            ServerMessage::Refusal { reason: Refusal::OwnerEvicted(client), .. } => Some(client),
+            _ => None,
+        };
         for &(connection, member_id) in &batch.members {
+            if let Some(client) = evicted_client
+                && let ServerMessage::Refusal { reason, .. } = &mut message
+            {
+                let is_evicted = member_id.client == client;
+                *reason = if is_evicted { Refusal::Evicted } else { Refusal::Interrupted };
+            }
             *get_id_mut(&mut message).expect("the message is an answer") = member_id;
             send_copy(connection, &message);
         }
@@ -232,6 +249,23 @@ mod tests {
             clients.push(connection.0);
         });
         clients
+    }
+
+    /// SECURITY-4.
+    #[test]
+    fn combined_read_names_its_members_and_only_the_evicted_one_is_told_so() {
+        let combiner = &mut ReadCombiner::new(ClientId(99));
+        (1..=3).for_each(|client| _ = hold_read(combiner, Timestamp(0), build_read(client, 0)));
+        let now = combiner.next_deadline().unwrap();
+        let [CombinedRead { request, .. }] = &combiner.take_due_reads(now)[..] else { panic!() };
+        assert_eq!(request.mode, ReplyMode::OnBehalfOf([2, 3].map(ClientId).into()));
+        let (reason, mut reasons) = (Refusal::OwnerEvicted(ClientId(2)), Vec::new());
+        let refusal = ServerMessage::Refusal { id: request.id, reason, grant: Default::default() };
+        combiner.copy_answer(refusal, |_, copy| {
+            let ServerMessage::Refusal { reason, .. } = copy else { panic!("{copy:?}") };
+            reasons.push(*reason);
+        });
+        assert_eq!(reasons, [Refusal::Evicted, Refusal::Interrupted]);
     }
 
     #[test]

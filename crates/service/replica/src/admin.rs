@@ -95,6 +95,12 @@ impl Replica {
                 }
                 _ => refuse("this replica is not the leader"),
             },
+            AdminRequest::ListEvictions { start } => match &mut self.leader {
+                Some(leader) if is_serving => {
+                    return leader.list_evictions(host, connection, start);
+                }
+                _ => refuse("this replica is not the serving leader"),
+            },
             AdminRequest::EvictClient(client) => match &mut self.leader {
                 Some(leader) if is_serving => {
                     return leader.handle_eviction_request(host, connection, client);

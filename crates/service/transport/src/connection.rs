@@ -34,6 +34,20 @@ pub enum CloseReason {
     OutputOverflow,
 }
 
+impl CloseReason {
+    /// Whether another connection to the same listener with the same credentials would fail too.
+    pub fn is_permanent(&self) -> bool {
+        use rustls::Error::{AlertReceived, DecryptError};
+        match self {
+            // A record was damaged on its way.
+            Self::Tls(DecryptError | AlertReceived(rustls::AlertDescription::BadRecordMac)) => {
+                false
+            }
+            _ => matches!(self, Self::Rejected(_) | Self::Tls(_)),
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
     Outgoing,

@@ -4,10 +4,10 @@ use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use flushline_protocol::codec::{self, get_wire_versions};
-use flushline_protocol::{ClusterId, ReplicaId};
+use flushline_protocol::{ClusterId, ReplicaId, ReplicaIndex, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Secrets, TlsError, Token, Topology, frame, tls};
+use crate::{CloseReason, Secrets, TlsError, Token, Topology, frame, tls};
 
 /// A connection that has not authenticated by then is closed.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,6 +24,8 @@ pub enum Identity {
     Monitor,
 }
 
+const WRONG_DESTINATION_PREFIX: &str = "this address belongs to ";
+
 /// The server that the opener of a connection expects. Clusters can share their secrets, and an
 /// address can pass to another server, so neither identifies it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,19 @@ impl std::fmt::Display for Destination {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{}", self.replica)?;
         self.cluster.map_or(Ok(()), |cluster| write!(formatter, " of cluster {cluster}"))
+    }
+}
+
+impl CloseReason {
+    /// If the connection was rejected by another server of the cluster of `topology`, returns that.
+    pub fn find_actual_replica(&self, topology: &Topology) -> Option<ReplicaId> {
+        let Self::Rejected(text) = self else { return None };
+        let (actual, _) = text.strip_prefix(WRONG_DESTINATION_PREFIX)?.split_once(',')?;
+        let (shard, index) = actual.split(' ').next()?.strip_prefix('s')?.split_once('r')?;
+        let (shard, index) = (ShardId(shard.parse().ok()?), ReplicaIndex(index.parse().ok()?));
+        let replica = ReplicaId { shard, index };
+        let expected = Destination { cluster: topology.cluster_id, replica }.to_string();
+        (actual == expected || topology.cluster_id.is_none()).then_some(replica)
     }
 }
 
@@ -106,7 +121,7 @@ pub(crate) enum HandshakeError {
     UnsupportedVersion { version: u16 },
     #[error("the token is not valid for role {0:?}")]
     InvalidToken(Identity),
-    #[error("this address belongs to {actual}, not to {expected}")]
+    #[error("{WRONG_DESTINATION_PREFIX}{actual}, not to {expected}")]
     WrongDestination { expected: Destination, actual: Destination },
 }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_protocol::{ClientMessage, ClusterMap, ReplicaId, RequestId, ShardId};
+use flushline_protocol::{ClientMessage, ClusterMap, ReplicaId, RequestId, ShardId, Timestamp};
 
 use super::ClientCore;
 use crate::shared::{Shared, Timer};
@@ -23,24 +23,31 @@ pub(crate) struct MapQueries {
     announced_shard_count: u16,
     /// For each operation, the shard that it needs and the number of queries that preceded it.
     waiters: BTreeMap<RequestId, (ShardId, u64)>,
-    is_timer_queued: bool,
+    /// Whether the latest query has no answer yet.
+    is_unanswered: bool,
+    timer: Option<Timestamp>,
 }
 
 impl<T> Shared<T> {
     pub(crate) fn wait_for_shard(&mut self, id: RequestId, shard: ShardId) {
         self.map_queries.waiters.insert(id, (shard, self.map_queries.sent_count));
-        if !std::mem::replace(&mut self.map_queries.is_timer_queued, true) {
-            self.schedule_timer(Timer::MapQuery, None, self.now);
+        if !self.map_queries.is_unanswered {
+            self.schedule_map_query(self.now);
         }
+    }
+
+    fn schedule_map_query(&mut self, time: Timestamp) {
+        let queued_time = self.map_queries.timer;
+        self.map_queries.timer = Some(self.schedule_timer(Timer::MapQuery, queued_time, time));
     }
 
     fn query_cluster_map(&mut self, replica: ReplicaId) {
         self.map_queries.sent_count += 1;
-        self.map_queries.is_timer_queued = true;
+        self.map_queries.is_unanswered = true;
         let query_number = self.map_queries.sent_count;
         self.send_query(replica, ClientMessage::GetClusterMap { query_number });
         let time = self.now + QUERY_TIMEOUT + self.config.relay_delay;
-        self.schedule_timer(Timer::MapQuery, None, time);
+        self.schedule_map_query(time);
     }
 }
 
@@ -57,7 +64,7 @@ impl<T> ClientCore<T> {
     pub(super) fn handle_shard_count(&mut self, sender: ReplicaId, shard_count: u16) {
         let queries = &mut self.shared.map_queries;
         queries.announced_shard_count = queries.announced_shard_count.max(shard_count);
-        if shard_count > self.shared.config.shard_count && !queries.is_timer_queued {
+        if shard_count > self.shared.config.shard_count && queries.timer.is_none() {
             self.shared.query_cluster_map(sender);
         }
     }
@@ -65,6 +72,8 @@ impl<T> ClientCore<T> {
     pub(super) fn handle_cluster_map(&mut self, query_number: u64, map: &ClusterMap) {
         self.merge_added_shards(map);
         let open_count = self.shared.config.shard_count;
+        let queries = &mut self.shared.map_queries;
+        queries.is_unanswered &= query_number < queries.sent_count;
         let MapQueries { waiters, announced_shard_count, .. } = &mut self.shared.map_queries;
         let answered = waiters.extract_if(.., |_, &mut (shard, earlier_query_count)| {
             shard.0 < open_count
@@ -75,11 +84,16 @@ impl<T> ClientCore<T> {
                 session.handle_shard_answer(&mut self.shared, id.sequence, shard);
             }
         }
+        let MapQueries { waiters, sent_count, is_unanswered, .. } = &self.shared.map_queries;
+        if !is_unanswered && waiters.values().any(|(_, earlier_count)| earlier_count == sent_count)
+        {
+            self.shared.schedule_map_query(self.shared.now);
+        }
     }
 
     pub(super) fn handle_map_query_timer(&mut self) {
         let Shared { map_queries: queries, cluster_map: map, random, .. } = &mut self.shared;
-        queries.is_timer_queued = false;
+        (queries.timer, queries.is_unanswered) = (None, false);
         queries.waiters.retain(|id, _| {
             self.sessions.get(&id.client).is_some_and(|session| session.is_pending(id.sequence))
         });

@@ -33,6 +33,10 @@ impl Leases {
         }
     }
 
+    pub(super) fn has_subscription(&self) -> bool {
+        !self.subscriptions.is_empty()
+    }
+
     fn start_renewal(&mut self, stripe: InodeId, caller: &Credentials) {
         let entry = self.subscriptions.entry(stripe);
         entry.or_insert_with(|| Subscription::new(caller.clone())).is_renewing = true;

@@ -6,6 +6,7 @@ use flushline_protocol::{
 };
 
 use super::{PendingOperation, Resolution, Session, Stage, allocate_ordinal};
+use crate::mutation_window::MutationWindow;
 use crate::shared::{GrantEvent, Shared};
 use crate::{Failure, Output, Response, UnsavedOperation};
 
@@ -90,6 +91,15 @@ impl<T> Session<T> {
             self.settle_operation(shared, sequence, *operation, resolution);
         } else {
             self.report_late_result(shared, sequence, &operation, resolution);
+        }
+        while let Some(reader) =
+            self.windows.get_mut(&shard).and_then(MutationWindow::pop_stripe_reader)
+        {
+            let Some(read) = self.operations.get_mut(&reader) else { continue };
+            read.awaited_stripe_count -= 1;
+            if read.awaited_stripe_count == 0 {
+                self.release_operation(shared, reader);
+            }
         }
         if let Some(pinned) = pinned {
             self.remove_pin(shared, shard, pinned);

@@ -151,6 +151,9 @@ impl<T> Session<T> {
         let mode = match (&operation.provisional, operation.durability) {
             _ if operation.is_sent_as_cancellation() => ReplyMode::Cancel,
             (Some(reply), _) => ReplyMode::Replay { expected: Box::new(reply.success.clone()) },
+            _ if self.owner.is_some() && !operation.call.operation.is_mutation() => {
+                ReplyMode::OnBehalfOf(Vec::from_iter(self.owner).into())
+            }
             // A traverse that follows no provisional mutation has no provisional result.
             _ if operation.after.is_none() && !operation.call.operation.is_mutation() => {
                 ReplyMode::Sync
@@ -314,7 +317,7 @@ impl<T> Session<T> {
                 };
                 self.resolve_operation(shared, sequence, resolution);
             }
-            Refusal::Evicted => {
+            Refusal::Evicted | Refusal::OwnerEvicted(_) => {
                 shared.leader_mut(operation.shard).discard_saved_lsn();
                 self.handles.remove_shard(operation.shard);
                 self.evict_session(shared, sequence);

@@ -2,7 +2,7 @@
 
 use flushline_client_core::Failure;
 use flushline_protocol::{
-    ClusterConfig, ClusterMap, MemberRecord, Outcome, Refusal, ReplicaId, ReplicaIndex,
+    ClusterConfig, ClusterMap, MemberRecord, Operation, Outcome, Refusal, ReplicaId, ReplicaIndex,
     ServerMessage, ShardId,
 };
 
@@ -32,7 +32,7 @@ fn shard_whose_members_were_all_replaced_is_found_through_another_shard() {
 }
 
 /// Returns the map of a cluster that has grown from one shard to `shard_count`.
-fn build_map_answer(query_number: u64, shard_count: u16) -> ServerMessage {
+pub fn build_map_answer(query_number: u64, shard_count: u16) -> ServerMessage {
     let mut map = ClusterMap::without_addresses(ClusterConfig { shards: 1, replicas: 3 });
     map.add_shards(shard_count, |_| ([1; 4], 1).into());
     map.open_shards(shard_count);
@@ -63,4 +63,17 @@ fn refusal_of_a_server_with_a_stale_map_is_retried() {
     let [request] = fixture.take_requests();
     fixture.send_refusal(&request, Refusal::UnknownShard(ShardId(2)));
     assert_eq!(fixture.take_observed(), [Observed::Failed(sequence, Failure::NoSuchShard)]);
+}
+
+/// WRONG-11: that failure tells `Client::statfs` that it has asked every shard.
+#[test]
+fn each_statfs_of_an_unknown_shard_fails_only_after_a_new_map() {
+    let mut fixture = Fixture::new();
+    for query_number in 1..=3 {
+        let sequence = fixture.submit_sync(Operation::Statfs { shard: ShardId(2) });
+        fixture.send_message(ShardId(0), build_map_answer(query_number - 1, 2));
+        assert_eq!(fixture.take_observed(), []);
+        fixture.send_message(ShardId(0), build_map_answer(query_number, 2));
+        assert_eq!(fixture.take_observed(), [Observed::Failed(sequence, Failure::NoSuchShard)]);
+    }
 }

@@ -1,9 +1,10 @@
 //! Operations on all stripes of a directory.
 
 use flushline_client_core::WatchEvent::Gap;
-use flushline_protocol::{Errno, InodeId, LogPosition, Operation, Outcome, Success};
+use flushline_protocol::{Errno, InodeId, LogPosition, Operation, Outcome, ShardId, Success};
 
 use crate::fixture::*;
+use crate::members::build_map_answer;
 
 fn build_striped_directory() -> InodeId {
     InodeId(4096).to_striped(2).unwrap()
@@ -53,4 +54,15 @@ fn read_of_all_stripes_goes_ahead_of_older_requests_only_after_a_failover() {
     assert!(fixture.take_requests::<4>().iter().all(|request| request.id.sequence < sequence));
     fixture.fail_over(0);
     assert_eq!(fixture.take_all_requests()[0].id.sequence, sequence);
+}
+
+/// HANG-33.
+#[test]
+fn read_of_all_stripes_ignores_a_provisional_mutation_on_a_shard_without_a_stripe() {
+    let mut fixture = Fixture::new();
+    fixture.send_message(ShardId(0), build_map_answer(0, 3));
+    fixture.execute_provisional(0);
+    let inode = InodeId::new(ShardId(1), 4096).to_striped(2).unwrap();
+    let sequence = fixture.submit_sync(Operation::Getattr { inode });
+    assert_eq!(fixture.take_requests().map(|request| request.id.sequence), [sequence]);
 }

@@ -92,6 +92,8 @@ pub struct Driver<T, C = ClientCore<T>> {
     map_cache: Option<map_cache::MapCache>,
     /// The servers whose last answer was to reject a connection.
     rejecting_replicas: BTreeSet<ReplicaId>,
+    /// The connections that only fetch the map, each with the replica whose old address it uses.
+    map_queries: FxHashMap<ConnectionId, ReplicaId>,
 }
 
 /// Readable while [`Driver::poll`] has input.
@@ -131,6 +133,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             map_cache: map_cache::MapCache::new(&cluster),
             applied_map: Arc::clone(core.core_mut().cluster_map()),
             rejecting_replicas: BTreeSet::new(),
+            map_queries: FxHashMap::default(),
             context: PhantomData,
             process_id,
             core,
@@ -152,6 +155,10 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         &mut self.core
     }
 
+    pub(crate) fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
     /// Ends a blocked [`poll`](Self::poll) from another thread.
     pub fn waker(&self) -> Waker {
         self.endpoint.waker()
@@ -169,10 +176,15 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
     ) -> Result<(), DriverError> {
         // A timer that falls due after this time waits for the next batch of input.
         let start_time = read_clock();
-        let has_results = self.dispatch_outputs(&mut handler);
         while let Some(route) = self.standby.pop_due(start_time) {
-            self.connect_route(route);
+            if self.cluster.topology.get_address(route.replica).is_some() {
+                self.core.core_mut().subscribe_to_replica(route.replica);
+            }
+            if self.holds_datagram_session(route) {
+                self.connect_route(route);
+            }
         }
+        let has_results = self.dispatch_outputs(&mut handler);
         let [core_timeout, standby_timeout] =
             [self.core.core_mut().next_deadline(), self.standby.next_deadline()]
                 .map(|deadline| deadline.map(|time| time - start_time));
@@ -238,13 +250,28 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         }
         while let Some(event) = self.endpoint.next_event() {
             match event {
+                Event::Frame { connection, payload, .. }
+                    if self.map_queries.contains_key(&connection) =>
+                {
+                    if let Ok(ServerMessage::ClusterMap { map, .. }) = codec::decode(payload) {
+                        self.core.core_mut().merge_added_shards(&map);
+                        self.core.core_mut().merge_member_records(now, map.list_records());
+                        self.map_queries.remove(&connection);
+                        self.endpoint.close(connection);
+                    }
+                }
+                Event::Closed { connection, .. } if self.map_queries.contains_key(&connection) => {
+                    self.map_queries.remove(&connection);
+                }
                 Event::Frame { connection, payload, .. } => {
                     let route @ Route { replica, .. } = self.routes[&connection];
                     self.rejecting_replicas.remove(&replica);
                     let message = decode_message(route, payload)?;
                     record_input(&mut self.endpoint, route, &message);
-                    if let ServerMessage::Datagrams(offer) = message {
+                    if matches!(message, ServerMessage::Datagrams(_) | ServerMessage::Leader(_)) {
                         self.standby.cancel_attempts(route);
+                    }
+                    if let ServerMessage::Datagrams(offer) = message {
                         // Datagrams must not bypass a proxy or a tunnel.
                         let address = self.cluster.topology.get_address(replica);
                         if address.is_some_and(|address| address.port() == offer.tcp_port) {
@@ -264,9 +291,12 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                         self.core.core_mut().handle_disconnect(now, route);
                     }
                     tracing::debug!(replica = %route.replica, %reason, "connection closed");
-                    if matches!(reason, CloseReason::Rejected(_) | CloseReason::Tls(_)) {
+                    if let Some(actual) = reason.find_actual_replica(&self.cluster.topology) {
+                        self.query_moved_server(route.replica, actual);
+                    } else if reason.is_permanent() {
                         self.handle_rejection(now, route.replica, reason)?;
-                    } else if self.holds_datagram_session(route) {
+                    }
+                    if route.group == ConnectionGroup::default() {
                         self.standby.schedule_attempt(now, route);
                     }
                 }
@@ -288,16 +318,30 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         self.cluster.topology.map.merge(&self.applied_map);
         let map = &self.cluster.topology.map.clone();
         self.is_grouped |= self.endpoint.adapt_pacing(map.open_shard_count());
-        self.close_routes(|route| {
-            map.get_address(route.replica) != previous.get_address(route.replica)
-        });
+        let has_moved = |replica| map.get_address(replica) != previous.get_address(replica);
+        self.close_routes(|route| has_moved(route.replica));
+        self.rejecting_replicas.retain(|&replica| !has_moved(replica));
         if let Some(cache) = &mut self.map_cache {
             cache.queue_merge(map);
         }
     }
 
-    /// One rejection may come from an address that now belongs to another server. Those of a
-    /// shard's majority are final, unless the directory has newer credentials.
+    /// The address of `expected` now belongs to `actual`, which is asked for the current map.
+    fn query_moved_server(&mut self, expected: ReplicaId, actual: ReplicaId) {
+        let Cluster { topology, connector, .. } = &self.cluster;
+        if let Some(address) = topology.get_address(expected)
+            && !self.map_queries.values().any(|replica| *replica == expected)
+        {
+            let connector = connector.with_destination(topology, actual);
+            let connection = self.endpoint.connect(address, &connector);
+            self.endpoint.send(connection, &ClientMessage::GetClusterMap { query_number: 0 });
+            self.map_queries.insert(connection, expected);
+        }
+    }
+
+    /// One rejection may come from an address that now belongs to another cluster. Those of a shard's
+    /// majority are final, unless the directory has newer credentials, or may get them before any
+    /// operation needs them.
     fn handle_rejection(
         &mut self,
         now: Timestamp,
@@ -319,7 +363,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         let members = self.cluster.topology.list_members(replica.shard);
         let rejection_count =
             members.clone().filter(|id| self.rejecting_replicas.contains(id)).count();
-        if 2 * rejection_count > members.count() {
+        if 2 * rejection_count > members.count() && self.core.core_mut().has_waiting_caller() {
             return Err(DriverError::Rejected { replica, reason });
         }
         Ok(())

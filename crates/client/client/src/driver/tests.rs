@@ -1,7 +1,8 @@
 //! A driver against a scripted leader on real sockets.
 
 use flushline_protocol::{
-    Call, ClusterConfig, Durability, Errno, InodeId, LeaderHint, Operation, Outcome, Reply, Term,
+    Call, ClusterConfig, Durability, Errno, InodeId, LeaderHint, MemberRecord, Operation, Outcome,
+    Reply, Term,
 };
 use flushline_transport::{
     DatagramEvent, DatagramListener, Secrets, TlsIdentity, get_channel_parent,
@@ -23,6 +24,9 @@ struct Fixture {
     /// The connection or channel of each request that has arrived.
     request_paths: Vec<ConnectionId>,
     closed_channels: Vec<ConnectionId>,
+    probe_count: usize,
+    /// What the leader answers to a query.
+    map: ClusterMap,
 }
 
 impl Fixture {
@@ -30,10 +34,11 @@ impl Fixture {
         let secrets = Secrets::generate(Some(TlsIdentity::generate().unwrap()));
         let mut server = Endpoint::new().unwrap();
         let acceptor = secrets.create_acceptor().unwrap();
+        let acceptor = acceptor.with_destination(&Topology::default(), ReplicaId::default());
         let address = server.listen(([127, 0, 0, 1], 0).into(), acceptor).unwrap();
         let map = ClusterMap::new(ClusterConfig { shards: 1, replicas: 1 }, |_| address);
         let cluster = Cluster {
-            topology: Topology { cluster_id: None, map },
+            topology: Topology { cluster_id: None, map: map.clone() },
             connector: secrets.create_connector(Identity::Client).unwrap(),
             directory: None,
         };
@@ -46,6 +51,8 @@ impl Fixture {
             lost_datagram_count,
             request_paths: Vec::new(),
             closed_channels: Vec::new(),
+            probe_count: 0,
+            map,
         }
     }
 
@@ -87,11 +94,15 @@ impl Fixture {
                 ServerMessage::Datagrams(self.listener.open_session(&mut self.server, id).unwrap())
             }
             ClientMessage::FindLeader => {
+                self.probe_count += 1;
                 self.server.send(id, &ServerMessage::InitialCredits(1024));
                 ServerMessage::Leader(LeaderHint {
                     term: Term(1),
                     leader: Some(Default::default()),
                 })
+            }
+            ClientMessage::GetClusterMap { query_number } => {
+                ServerMessage::ClusterMap { query_number, map: self.map.clone().into() }
             }
             ClientMessage::Request(request) => {
                 self.request_paths.push(id);
@@ -192,6 +203,16 @@ fn an_idle_client_reopens_a_broken_connection() {
     assert!((0..10).any(|_| is_channel(fixture.call(GETATTR, 1))));
 }
 
+/// HANG-20: only a probe makes a server announce the changes of its shard's members.
+#[test]
+fn an_idle_client_subscribes_a_reopened_connection() {
+    let mut fixture = Fixture::with_channel();
+    fixture.server.close(fixture.server.list_connections()[0]);
+    fixture.run_until(|fixture, _| fixture.driver.connections.is_empty());
+    fixture.probe_count = 0;
+    fixture.run_until(|fixture, _| fixture.probe_count > 0);
+}
+
 #[test]
 fn a_reopened_connection_uses_datagrams_without_a_ping() {
     let mut fixture = Fixture::with_channel();
@@ -201,4 +222,22 @@ fn a_reopened_connection_uses_datagrams_without_a_ping() {
     fixture.lost_datagram_count = 1;
     fixture.call(GETATTR, 1);
     assert!(is_channel(fixture.call(GETATTR, 1)));
+}
+
+/// HANG-21: no server has the address that the client's map gives it.
+#[test]
+fn a_server_at_the_old_address_of_another_supplies_the_map() {
+    let mut fixture = Fixture::new(0);
+    let (leader, mut cluster) = (ReplicaId::default(), fixture.driver.cluster.clone());
+    let address = fixture.map.get_address(leader).unwrap();
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_address = silent_listener.local_addr().unwrap();
+    let get_old_address = |replica| if replica == leader { silent_address } else { address };
+    let config = ClusterConfig { shards: 1, replicas: 3 };
+    cluster.topology.map = ClusterMap::new(config, get_old_address);
+    fixture.map = cluster.topology.map.clone();
+    fixture.map.merge_record(leader, MemberRecord { is_removed: false, version: 1, address });
+    fixture.driver = Driver::new(cluster.create_config(), cluster).unwrap();
+    fixture.driver.core_mut().open_session(CLIENT, GROUP);
+    fixture.call(GETATTR, 1);
 }

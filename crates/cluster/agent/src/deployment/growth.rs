@@ -96,6 +96,7 @@ impl Deployment {
                 shards
                     .clone()
                     .try_for_each(|shard| self.wait_until_serving(ShardId(shard), timeout))?;
+                self.copy_evictions(shards.clone(), timeout)?;
             }
             GrowthStep::Open { .. } => unreachable!("the caller opens the shards"),
         }

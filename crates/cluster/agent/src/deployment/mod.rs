@@ -2,6 +2,7 @@
 
 mod addresses;
 mod disk_upgrade;
+mod evictions;
 mod growth;
 mod lifecycle;
 mod links;

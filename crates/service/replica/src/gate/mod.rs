@@ -16,9 +16,9 @@ use flushline_consensus::{NodeError, SavedPosition};
 use flushline_device::IoRequest;
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{
-    AdminReply, BackupReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, LeaderHint,
-    LogPosition, Lsn, NoticeBatch, Outcome, PeerMessage, ProcessList, ReadRound, Refusal,
-    ReplicaId, Reply, RequestId, ServerEvent, ServerMessage, ShardId, Success, Timestamp,
+    AdminReply, BackupReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, EvictionPage,
+    LeaderHint, LogPosition, Lsn, NoticeBatch, Outcome, PeerMessage, ProcessList, ReadRound,
+    Refusal, ReplicaId, Reply, RequestId, ServerEvent, ServerMessage, ShardId, Success, Timestamp,
     TransactionMessage,
 };
 use rustc_hash::FxHashSet;
@@ -45,6 +45,7 @@ pub enum Message {
     Notices(ConnectionId, NoticeBatch),
     Transaction(ReplicaId, Box<TransactionMessage>),
     AdminDone(ConnectionId),
+    Evictions(ConnectionId, EvictionPage),
     BackupCut(ConnectionId, LogPosition),
     CrashPoint(CrashPoint, CrashScope),
 }
@@ -55,6 +56,7 @@ impl Message {
             Self::Reply { to, .. } | Self::Refusal(to, _) => Some(to.connection),
             Self::Notices(connection, _)
             | Self::AdminDone(connection)
+            | Self::Evictions(connection, _)
             | Self::BackupCut(connection, _) => Some(*connection),
             Self::Transaction(..) | Self::CrashPoint(..) => None,
         }
@@ -152,6 +154,9 @@ impl Gate {
                 Output::Peer { to, message: PeerMessage::Transaction(message) }
             }
             Message::AdminDone(connection) => Output::Admin { connection, reply: AdminReply::Done },
+            Message::Evictions(connection, page) => {
+                Output::Admin { connection, reply: AdminReply::Evictions(page) }
+            }
             Message::BackupCut(connection, cut) => {
                 Output::Admin { connection, reply: AdminReply::Backup(BackupReply::Cut(cut)) }
             }
@@ -208,9 +213,9 @@ impl Gate {
                 Message::Reply { to, .. } | Message::Refusal(to, _) => {
                     self.send_refusal(to, Refusal::Interrupted)
                 }
-                Message::AdminDone(connection) | Message::BackupCut(connection, _) => {
-                    self.interrupt_admin_request(connection)
-                }
+                Message::AdminDone(connection)
+                | Message::Evictions(connection, _)
+                | Message::BackupCut(connection, _) => self.interrupt_admin_request(connection),
                 // Subscribers detect the gap, and transaction messages are repeated.
                 Message::Notices(..) | Message::Transaction(..) | Message::CrashPoint(..) => {}
             }

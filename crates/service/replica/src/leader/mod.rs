@@ -110,11 +110,21 @@ impl Leader {
         self.extra_task_count += 1;
     }
 
-    pub fn handle_request(&mut self, host: &mut Host, connection: ConnectionId, request: Request) {
+    pub fn handle_request(
+        &mut self,
+        host: &mut Host,
+        connection: ConnectionId,
+        mut request: Request,
+    ) {
         let requester = Requester { connection, id: request.id };
         let deadline = host.now + WAITER_TIMEOUT;
-        if request.mode == ReplyMode::Cancel {
-            self.stop_attempts(host, request.id);
+        match request.mode {
+            ReplyMode::Cancel => self.stop_attempts(host, request.id),
+            // A prepare would store the mode.
+            ReplyMode::OnBehalfOf(_) if request.call.operation.is_mutation() => {
+                request.mode = ReplyMode::Sync
+            }
+            _ => {}
         }
         if request.call.operation.origin_shard() != host.config.shard {
             host.gate.send_refusal(requester, Refusal::WrongShard);
@@ -165,6 +175,11 @@ impl Leader {
         client: ClientId,
     ) {
         self.scheduler.spawn_task(Task::Evict(connection, client));
+        self.run_spawned_tasks(host);
+    }
+
+    pub fn list_evictions(&mut self, host: &mut Host, connection: ConnectionId, start: ClientId) {
+        self.scheduler.spawn_task(Task::ListEvictions(connection, start));
         self.run_spawned_tasks(host);
     }
 
@@ -313,6 +328,9 @@ impl Leader {
             Task::Evict(connection, client) => {
                 Evictor { host, state, scheduler }.run_eviction(*connection, *client)
             }
+            Task::ListEvictions(connection, start) => {
+                Evictor { host, state, scheduler }.list_evictions(*connection, *start)
+            }
             Task::Correct(connection, batch) => state.apply_corrections(host, *connection, batch),
             Task::ReclaimHandles { cursor } => {
                 Evictor { host, state, scheduler }.reclaim_handles(task_id, cursor)
@@ -452,6 +470,7 @@ fn interrupt_task(gate: &mut Gate, task: &Task) {
     match task {
         Task::Request(task) => gate.send_refusal(task.requester(), Refusal::Interrupted),
         Task::Evict(connection, _)
+        | Task::ListEvictions(connection, _)
         | Task::Correct(connection, _)
         | Task::AcceptRollback(Some(connection)) => gate.interrupt_admin_request(*connection),
         _ => {}

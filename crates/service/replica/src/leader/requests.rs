@@ -3,8 +3,8 @@
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_namespace::Execution;
 use flushline_protocol::{
-    ConnectionId, EntryLabel, Lock, LockMode, LogPosition, Object, Operation, Outcome, Refusal,
-    ReplyMode, Request, RequestId, ServerEvent, Success, Timestamp,
+    ClientId, ConnectionId, EntryLabel, Lock, LockMode, LogPosition, Object, Operation, Outcome,
+    Refusal, ReplyMode, Request, RequestId, ServerEvent, Success, Timestamp,
 };
 
 use super::exchanges::Exchanges;
@@ -54,6 +54,14 @@ pub fn is_for_other_term(host: &Host, request: &Request) -> bool {
     matches!(request.mode, ReplyMode::Provisional { term } if term != host.node.term())
 }
 
+/// Returns the clients besides its sender to which the result of `request` goes.
+fn list_owners(request: &Request) -> &[ClientId] {
+    match &request.mode {
+        ReplyMode::OnBehalfOf(owners) => owners,
+        _ => &[],
+    }
+}
+
 /// Whether `request` is a replay whose provisional reply `execution` contradicts.
 pub fn has_conflict(request: &Request, execution: &Execution) -> bool {
     matches!(&request.mode, ReplyMode::Replay { expected }
@@ -81,6 +89,15 @@ impl RequestExecutor<'_> {
         let Request { id, acknowledged_below, after, ref call, .. } = task.request;
         if self.state.rollback_detector.find_rollback().is_some() {
             return task.refuse(self.host, Refusal::Interrupted);
+        }
+        for &owner in list_owners(&task.request) {
+            let session = self.state.load_session(self.host, owner)?;
+            session.active_at = self.host.now;
+            if session.is_evicted {
+                let reason = Refusal::OwnerEvicted(owner);
+                self.host.send_when_all_saved(Message::Refusal(task.requester(), reason));
+                return Ok(());
+            }
         }
         let session = self.state.load_session(self.host, id.client)?;
         session.active_at = self.host.now;
@@ -135,6 +152,12 @@ impl RequestExecutor<'_> {
             (Operation::Fsync { .. }, Some(position)) => {
                 let reply = task.build_reply(position, Outcome::Succeeded(Success::Done));
                 self.host.gate.send_once_when_saved(dependency, reply);
+                Ok(())
+            }
+            (&Operation::Watch { directory }, _) => {
+                run_read(self.host, self.state, self.scheduler, task_id, task)?;
+                let owner = list_owners(&task.request).first().copied();
+                self.state.watches.set_owner(directory, id.client, owner);
                 Ok(())
             }
             _ if !is_mutation => run_read(self.host, self.state, self.scheduler, task_id, task),

@@ -25,6 +25,8 @@ const MAX_BATCH_CHANGES: usize = 256;
 
 struct Subscription {
     connection: ConnectionId,
+    /// The client to which the notices go, if the subscriber watches on its behalf.
+    owner: Option<ClientId>,
     since: LogPosition,
     notice_count: u64,
 }
@@ -64,17 +66,30 @@ impl Watches {
         match self.subscriptions.get(&key) {
             Some(subscription) if subscription.connection == connection => {}
             None if self.subscriptions.len() >= MAX_SUBSCRIPTIONS.get() => return None,
-            _ => drop(
-                self.subscriptions
-                    .insert(key, Subscription { connection, since: executed, notice_count: 0 }),
-            ),
+            _ => drop(self.subscriptions.insert(
+                key,
+                Subscription { connection, owner: None, since: executed, notice_count: 0 },
+            )),
         }
         let Subscription { since, notice_count, .. } = self.subscriptions[&key];
         Some(Success::Watching { since, notice_count })
     }
 
+    pub fn set_owner(&mut self, directory: InodeId, client: ClientId, owner: Option<ClientId>) {
+        if let Some(subscription) = self.subscriptions.get_mut(&(directory, client)) {
+            subscription.owner = owner;
+        }
+    }
+
     pub fn unsubscribe(&mut self, directory: InodeId, client: ClientId) {
         self.subscriptions.remove(&(directory, client));
+    }
+
+    /// Ends the subscriptions whose notices go to `client`.
+    pub fn remove_client(&mut self, client: ClientId) {
+        self.subscriptions.retain(|&(_, subscriber), subscription| {
+            subscriber != client && subscription.owner != Some(client)
+        });
     }
 
     pub fn remove_closed(&mut self, is_closed: impl Fn(ConnectionId) -> bool) {
@@ -143,7 +158,7 @@ impl Watches {
             for (&(_, client), subscription) in
                 self.subscriptions.range_mut(get_key_range(directory))
             {
-                let Subscription { connection, since, ref mut notice_count } = *subscription;
+                let Subscription { connection, since, ref mut notice_count, .. } = *subscription;
                 for changes in changes.chunks(MAX_BATCH_CHANGES) {
                     let mut changes = changes.to_vec();
                     changes.retain(|change| since < change.position);

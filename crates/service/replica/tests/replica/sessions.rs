@@ -208,3 +208,50 @@ fn a_cancellation_stops_a_transaction_that_waits_for_another_shard() {
         assert_eq!((status.lock_count, status.in_doubt_count, status.waiter_count), (0, 0, 0));
     }
 }
+
+/// SECURITY-4.
+#[test]
+fn an_evicted_client_gets_no_notice_and_no_result_of_a_read_on_its_behalf() {
+    let mut cluster = Cluster::start(1);
+    let mode = ReplyMode::OnBehalfOf([ClientId(1)].into());
+    let build_watch = |client| build_request(client, 1, Operation::Watch { directory: ROOT });
+    let owned_watch = Request { mode, ..build_watch(2) };
+    for watch in [build_watch(1), owned_watch.clone(), build_watch(3)] {
+        assert_succeeded(&cluster.call(watch));
+    }
+    let reply = cluster.call_admin(0, AdminRequest::EvictClient(ClientId(1)));
+    assert_eq!(reply, Some(AdminReply::Done));
+    assert_eq!(cluster.call(owned_watch), [Err(Refusal::OwnerEvicted(ClientId(1)))]);
+    assert_succeeded(&cluster.call(build_request(4, 1, build_create(ROOT, "f", 10))));
+    let subscribers = cluster.client_messages.iter().filter_map(|message| match message {
+        ServerMessage::Notices(batch) => Some(batch.client),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(subscribers), [ClientId(3)]);
+}
+
+/// SECURITY-7.
+#[test]
+fn pages_of_evictions_have_exactly_the_clients_that_an_operator_evicted() {
+    let (mut cluster, inode) = (Cluster::start(1), InodeId(10));
+    assert_succeeded(&cluster.call(build_request(1, 1, build_create(ROOT, "f", 10))));
+    assert_succeeded(&cluster.call(build_request(1, 2, Operation::Open { inode, access: 4 })));
+    cluster.run_for(SESSION_TIMEOUT + Duration::from_secs(2));
+    (2..600).for_each(|client| cluster.send_request(build_request(client, 1, build_unlink("g"))));
+    cluster.run_for(Duration::from_secs(1));
+    let expected = [7, 500, u64::MAX].map(ClientId);
+    for client in expected {
+        assert_eq!(
+            cluster.call_admin(0, AdminRequest::EvictClient(client)),
+            Some(AdminReply::Done)
+        );
+    }
+    let (mut clients, mut next_start) = (Vec::new(), Some(ClientId(0)));
+    while let Some(start) = next_start {
+        let reply = cluster.call_admin(0, AdminRequest::ListEvictions { start });
+        let Some(AdminReply::Evictions(page)) = reply else { panic!("{reply:?}") };
+        clients.extend(page.clients);
+        next_start = page.next_start;
+    }
+    assert_eq!(clients, expected);
+}

@@ -54,6 +54,7 @@ pub enum Task {
     /// Ends a prepare. Without a decision that applies to it, the prepare aborts.
     Resolve(TransactionId, Option<Decision>),
     Evict(ConnectionId, ClientId),
+    ListEvictions(ConnectionId, ClientId),
     Correct(ConnectionId, flushline_protocol::CorrectionBatch),
     /// Looks for the open handles of absent clients, from `cursor` on.
     ReclaimHandles {

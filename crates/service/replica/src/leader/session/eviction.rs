@@ -57,6 +57,7 @@ impl Evictor<'_> {
         let mut draft = self.state.draft_entry(self.host, &[])?;
         self.state.sessions.record_eviction(&mut draft, client, eviction_number);
         self.state.append_entry(self.host, &label, draft);
+        self.state.watches.remove_client(client);
         tracing::info!(%client, ?cause, "evicted a client");
         Ok(())
     }

@@ -1,0 +1,69 @@
+//! Gives added shards the permanent evictions of the others.
+//!
+//! An eviction that overlaps the copy is not lost: its command reads the shard count again at its end.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use flushline_protocol::{AdminReply, AdminRequest, ClientId, ShardId};
+use flushline_transport::read_running_clock;
+
+use super::Deployment;
+use crate::AgentError;
+use crate::message::BRIEF_TIMEOUT;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Deployment {
+    /// Repeats on `added_shards` the evictions of any one earlier shard. `timeout` limits each request.
+    pub(super) fn copy_evictions(
+        &self,
+        added_shards: Range<u16>,
+        timeout: Duration,
+    ) -> Result<(), AgentError> {
+        let mut next_start = (!added_shards.is_empty()).then_some(ClientId(0));
+        while let Some(start) = next_start {
+            let request = AdminRequest::ListEvictions { start };
+            let AdminReply::Evictions(page) =
+                self.call_any_leader(0..added_shards.start, &request, timeout)?
+            else {
+                return Err(AgentError::Failed(format!("{request:?} got a reply of another kind")));
+            };
+            for client in page.clients {
+                for shard in added_shards.clone() {
+                    let request = AdminRequest::EvictClient(client);
+                    self.call_any_leader(shard..shard + 1, &request, timeout)?;
+                }
+            }
+            next_start = page.next_start;
+        }
+        Ok(())
+    }
+
+    /// Returns the first reply from a replica of `shards` that is no refusal.
+    fn call_any_leader(
+        &self,
+        shards: Range<u16>,
+        request: &AdminRequest,
+        timeout: Duration,
+    ) -> Result<AdminReply, AgentError> {
+        let (deadline, state) = (read_running_clock() + timeout, self.get_state());
+        loop {
+            for shard in shards.clone().map(ShardId) {
+                let members = state.topology.list_members(shard);
+                let mut replies = self.call_servers(members, request, BRIEF_TIMEOUT)?.into_values();
+                if let Some(reply) = replies.find(|reply| !matches!(reply, AdminReply::Refused(_)))
+                {
+                    return Ok(reply);
+                }
+            }
+            if read_running_clock() >= deadline {
+                return Err(AgentError::Failed(format!(
+                    "no leader of the shards {shards:?} answered {request:?} within {timeout:?}, so the \
+                     added shards lack the evictions of clients and stay closed; repeat the command"
+                )));
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+    }
+}
