@@ -294,6 +294,16 @@ async fn rust_client_recovers_from_a_restart_and_an_eviction() -> Result<(), Err
     Ok(())
 }
 
+/// OTHER-20.
+#[test]
+fn started_call_executes_after_its_future_and_its_session_are_dropped() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let client = Client::connect(cluster.path()).unwrap();
+    let name = flushline_client::Name::new("f").unwrap();
+    futures_util::FutureExt::now_or_never(client.open_session().create(InodeId::ROOT, name, 0o644));
+    common::wait_until("the file exists", || cluster.list_names("/") == json!(["f"]));
+}
+
 /// HANG-35.
 #[tokio::test]
 async fn new_session_of_a_stopped_client_reads_the_token_again() {

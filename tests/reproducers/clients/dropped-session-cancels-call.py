@@ -1,5 +1,4 @@
 # Bug: OTHER-20
-# Expected failure: ^\d of 10 files exist
 # Race: the session must be dropped before its request is sent
 # Seconds: 5
 # Cores: 1

@@ -14,7 +14,7 @@ use rustix::process::{getegid, geteuid, getgroups};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::executor::spawn_inline;
-use crate::io_thread::{Command, IoThread, LazyScope, WatchSession};
+use crate::io_thread::{Command, IoThread, LazyScope, ResultSender, WatchSession};
 use crate::resolution::PathState;
 use crate::{Cluster, ConnectError, Error, Result, generate_client_id};
 
@@ -31,7 +31,7 @@ pub struct Client {
     scope: Option<Arc<LazyScope>>,
 }
 
-struct Session {
+pub(crate) struct Session {
     id: ClientId,
     io_thread: Arc<IoThread>,
     path_state: Arc<PathState>,
@@ -132,8 +132,10 @@ impl Client {
         truncate_arguments(&mut call);
         let path_mutation =
             PathCache::is_affected_by(&call.operation).then(|| Box::new(call.operation.clone()));
-        let build_command =
-            |sender| Command::Submit(call, self.durability, self.scope.clone(), sender);
+        let build_command = |sender| {
+            let sender = ResultSender { sender, _session: Arc::clone(&self.session) };
+            Command::Submit(call, self.durability, self.scope.clone(), sender)
+        };
         let response = self.call_io_thread(build_command).await??;
         if let Some(operation) = path_mutation {
             self.path_state().lock_cache().apply_mutation(*operation, &response);

@@ -16,9 +16,15 @@ use flushline_transport::{Waker, read_clock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{broadcast, oneshot};
 
+use crate::client::Session;
 use crate::{Cluster, Driver, DriverError, Error, Result, generate_client_id};
 
-type ResultSender = oneshot::Sender<Result<Response, Failure>>;
+pub(crate) struct ResultSender {
+    pub(crate) sender: oneshot::Sender<Result<Response, Failure>>,
+    /// Keeps the session open until the operation returns, even if its future and handles are dropped.
+    pub(crate) _session: Arc<Session>,
+}
+
 type FsyncSender = oneshot::Sender<Result<()>>;
 
 /// The scope of a compound call, which the I/O thread starts with the call's first operation.
@@ -188,8 +194,8 @@ impl Sessions {
     /// A failed send means that the application dropped the future.
     fn handle_output(&mut self, core: &mut ClientCore<Context>, output: Output<Context>) {
         match output {
-            Output::Returned { context: Context::Operation(sender), result, .. } => {
-                _ = sender.send(result);
+            Output::Returned { context: Context::Operation(caller), result, .. } => {
+                _ = caller.sender.send(result);
             }
             Output::Settled { .. } | Output::Resolved { .. } => {}
             Output::FsyncReturned { id, context: Context::Fsync(sender), unsaved } => {
