@@ -6,6 +6,8 @@
 Each client's first mutation got a reply record even if it failed, so the records used up the reserve, and the log filled.
 
 From 70% of the reserve on, a mutation that needs a new reply slot is now refused as overloaded, unless it is a removal or a replay.
+That applies only with a session for each 256 bytes of the reserve. Without this condition, six clients timed out on a shard whose files filled
+the reserve (seed 114 of `simulation-full-disks.toml`).
 The store [keeps a part of the reserve](HANG-2-full-shard-with-large-records.md) for freeing space.
 
 **Cost.** Such a mutation can end in a timeout instead of `ENOSPC`, until removals or the release of silent clients' records have freed space. The simulated

@@ -4,5 +4,5 @@ Open, and not reproduced. A developer saw `wrong-scan` once, in `reduced_fsync_f
 history was not kept, and 28 repetitions passed ([scale failures](scale-failures.md)). Two flaws of the harness that would
 explain it have been fixed since, so the cause may be gone.
 
-The test ran 12 more times on two cores that other clusters shared, and passed each time. It stays in CI, where the same
+The test ran 18 more times on two cores that other clusters shared, and passed each time. It stays in CI, where the same
 rule would report a recurrence.

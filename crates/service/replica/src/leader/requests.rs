@@ -99,6 +99,7 @@ impl RequestExecutor<'_> {
                 return Ok(());
             }
         }
+        let session_count = self.state.sessions.cached_count();
         let session = self.state.load_session(self.host, id.client)?;
         session.active_at = self.host.now;
         session.acknowledge_below(acknowledged_below);
@@ -126,7 +127,7 @@ impl RequestExecutor<'_> {
                 let reason = Refusal::Expired(*self.host.node.frontier());
                 self.host.send_when_all_saved(Message::Refusal(task.requester(), reason));
                 return Ok(());
-            } else if !session.has_capacity_for(self.host, &task.request)
+            } else if !session.has_capacity_for(self.host, &task.request, session_count)
                 && !task.prediction.is_proposed()
             {
                 return task.refuse(self.host, Refusal::Overloaded);

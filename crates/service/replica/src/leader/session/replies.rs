@@ -31,6 +31,8 @@ const MAX_DELETED_SLOTS_PER_ENTRY: Limit<usize> = Limit::new(LimitName::DeletedS
 const MAX_SLOT_DELAY_MS: u64 = 5000;
 /// Leaves the store room for the checkpoints of removals, and of the release of silent clients' records.
 const MAX_SLOT_RESERVE_PERCENT: u64 = 70;
+/// With more reserve per session than this, other records fill it, and a refusal would never end.
+const RESERVE_BYTES_PER_SESSION: u64 = 256;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReplyRecord {
@@ -120,9 +122,11 @@ impl Session {
     /// Whether `request` may take a reply record. The oldest mutation always may, because the
     /// client can acknowledge nothing until it has that result. A shard that is out of space gives
     /// the others a new slot only after a delay, in which most find an acknowledged one. One whose
-    /// reserve is nearly used up gives new slots only to removals and replays.
-    pub fn has_capacity_for(&self, host: &Host, request: &Request) -> bool {
+    /// reserve is nearly used up by many sessions gives new slots only to removals and replays.
+    pub fn has_capacity_for(&self, host: &Host, request: &Request, session_count: usize) -> bool {
         if self.free_slots.is_empty()
+            && session_count as u64 * RESERVE_BYTES_PER_SESSION
+                >= host.node.store().reserved_bytes()
             && host.lacks_reply_space(&request.call.operation)
             && host.node.used_reserve_percent() >= MAX_SLOT_RESERVE_PERCENT
             && !matches!(request.mode, ReplyMode::Replay { .. })
