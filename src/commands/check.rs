@@ -4,15 +4,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flushline_campaign::{Campaign, Verdict, dismiss_starved_violations};
+use flushline_campaign::{Campaign, Report, Verdict, dismiss_starved_violations};
 use flushline_checker::{CheckReport, Checker, SpillConfig};
 use flushline_dataset::Dataset;
 use flushline_history::{Event, HarnessEvent, RunDirectory, Source, StreamError, StreamReader};
 use flushline_testbed::RemoteRun;
 
 use super::explain::RecordedReport;
-use super::report_file::read_optional_report;
+use super::report_file::{read_optional_report, read_report};
 use crate::exit::{Exit, reject_input};
+
+const MISSING_REPORT_GAP: &str =
+    "the run has no report.json, so its requirements, errors and streams are unknown";
 
 /// Check the recorded history of a run again
 #[derive(clap::Args)]
@@ -32,8 +35,8 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
 
-    /// Leave out what only report.json records: missed requirements, server exits, failed
-    /// recoveries and the expectations of a scenario
+    /// Leave out what only report.json records: errors, missed requirements, and the violations
+    /// that the harness observed, such as server exits and the expectations of a scenario
     #[arg(long)]
     history_only: bool,
 }
@@ -44,11 +47,18 @@ impl Arguments {
         let thread_count = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
         let directory = RunDirectory::new(self.directory);
         let mut check = check_directory(&directory, thread_count.get())?;
-        if let Some(report) = read_optional_report::<RecordedReport>(&directory)? {
-            if !self.history_only {
-                report.add_harness_findings(&mut check);
-            }
+        let mut has_errors = false;
+        if let Some(mut report) = read_optional_report::<RecordedReport>(&directory)? {
             let campaign = Campaign::read_file(&directory.campaign_path(), &[])?;
+            if !self.history_only {
+                // The run has evaluated its requirements on the part of the history that it checked.
+                if report.get_record_count() < check.measurements.record_count {
+                    report.requirements = read_report::<Report>(&directory)?
+                        .reevaluate_requirements(&campaign, check.measurements.clone());
+                }
+                report.add_harness_findings(&mut check);
+                has_errors = !report.errors.is_empty();
+            }
             check.gaps.extend(dismiss_starved_violations(
                 &campaign,
                 &report.starvation,
@@ -57,6 +67,8 @@ impl Arguments {
         }
         let CheckReport { violations, gaps, measurements, .. } = check;
         let verdict = match (violations.is_empty(), gaps.is_empty()) {
+            // As in the run, a violation may be an artifact of the error.
+            _ if has_errors => Verdict::Inconclusive,
             (false, _) => Verdict::Violation,
             (true, false) => Verdict::Inconclusive,
             (true, true) => Verdict::Pass,
@@ -91,11 +103,11 @@ pub fn check_directory(
     let was_killed = !harness_stream.is_finished();
     let config = campaign
         .build_checker_config(read_clock_uncertainty(harness_stream).map_err(reject_input)?);
-    let record_count = report
-        .and_then(|report| report.measurements)
-        .map_or(0, |measurements| measurements.record_count);
+    let record_count = report.as_ref().map_or(0, RecordedReport::get_record_count);
     if let Some(run) = RemoteRun::open_history(directory)? {
-        return Ok(run.check_history(config, record_count));
+        let mut check = run.check_history(config, record_count);
+        check.gaps.extend(report.is_none().then(|| MISSING_REPORT_GAP.to_owned()));
+        return Ok(check);
     }
     let dataset = Dataset::new(&campaign.namespace, campaign.cluster.shards, campaign.seed);
     // A long history needs several temporary files per shard.
@@ -105,6 +117,14 @@ pub fn check_directory(
     checker.expect_records(record_count);
     if was_killed {
         checker.expect_unfinished_streams();
+    }
+    // Only a report without errors proves that the streams of every agent have been collected.
+    match report {
+        None => checker.mark_incomplete(MISSING_REPORT_GAP.to_owned()),
+        Some(report) if !report.errors.is_empty() => checker.mark_incomplete(
+            "the run ended with an error, so the directory may lack some streams".to_owned(),
+        ),
+        Some(_) => {}
     }
     checker.add_finished_streams(directory).map_err(reject_input)?;
     while checker.read_window().map_err(reject_input)? {}

@@ -2,10 +2,11 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use flushline_campaign::{RequirementResult, Starvation, Verdict, quote_path};
+use flushline_campaign::{RequirementResult, Starvation, Verdict, excuse_data_loss, quote_path};
 use flushline_checker::{CheckReport, Measurements, Rule, Violation};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
+use flushline_protocol::Timestamp;
 
 use super::report_file::read_report;
 use crate::exit::{Exit, reject_input};
@@ -35,11 +36,14 @@ pub struct RecordedReport {
     verdict: Verdict,
     pub command: Option<String>,
     violations: Vec<RecordedViolation>,
+    /// Absent from the reports of earlier releases.
+    harness_rules: Option<BTreeSet<Rule>>,
+    data_loss_time: Option<Timestamp>,
     pub measurements: Option<Measurements>,
     #[serde(default)]
-    requirements: Vec<RequirementResult>,
+    pub requirements: Vec<RequirementResult>,
     #[serde(default)]
-    errors: Vec<String>,
+    pub errors: Vec<String>,
     abort_reason: Option<String>,
     #[serde(default)]
     pub starvation: Vec<Starvation>,
@@ -56,17 +60,23 @@ struct RecordedViolation {
 impl RecordedReport {
     /// Adds the findings that the history does not show, because the harness itself observed them.
     pub fn add_harness_findings(&self, check: &mut CheckReport) {
-        use Rule::{Hang, RecoveryTimeout, ScenarioResult, ScenarioTimeout, ServerExit};
+        excuse_data_loss(check, self.data_loss_time);
+        let found_rules: BTreeSet<_> = check.violations.iter().map(|found| found.rule).collect();
         let violations = self.violations.iter().filter(|recorded| {
-            matches!(
-                recorded.violation.rule,
-                RecoveryTimeout | ServerExit | ScenarioResult | ScenarioTimeout | Hang
-            ) && self.find_other_command(recorded).is_none()
+            let rule = &recorded.violation.rule;
+            self.harness_rules.as_ref().is_none_or(|rules| rules.contains(rule))
+                && !found_rules.contains(rule)
+                && self.find_other_command(recorded).is_none()
         });
         check.violations.extend(violations.map(|recorded| recorded.violation.clone()));
         let missed = self.requirements.iter().filter(|result| !result.is_met);
         check.gaps.extend(missed.map(ToString::to_string));
         check.gaps.extend(self.errors.iter().chain(&self.abort_reason).cloned());
+    }
+
+    /// Returns how many records the run has checked.
+    pub fn get_record_count(&self) -> u64 {
+        self.measurements.as_ref().map_or(0, |measurements| measurements.record_count)
     }
 
     /// Returns the mutant of the recorded command, or an error if this build lacks it.

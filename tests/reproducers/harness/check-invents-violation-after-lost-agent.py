@@ -1,5 +1,4 @@
 # Bug: VERDICT-2
-# Expected failure: ^check exits with [01]
 # Race: the agent must die while the check is completing
 # Seconds: 10
 # Cores: 2

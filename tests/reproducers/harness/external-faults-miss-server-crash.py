@@ -1,5 +1,4 @@
 # Bug: VERDICT-3
-# Expected failure: ^verdict: pass
 # Race: the server must abort before the controller has subscribed again
 # Seconds: 15
 # Cores: 2

@@ -1,6 +1,4 @@
 # Bug: VERDICT-15
-# Expected failure: ^exit code 0 verdict +pass
-# Race: on a busy machine, the run can be inconclusive
 # Seconds: 15
 # Cores: 2
 """With an inventory, `--mutant cache-survives-power-loss` is accepted but never activated, and the run passes.

@@ -1,6 +1,4 @@
 # Bug: VERDICT-5
-# Expected failure: passed, [1-9]\d* failed
-# Race: the deposed leader must still report its role
 # Seconds: 15
 # Cores: 1
 """On real processes, `s0.leader` names the deposed leader after its successor has saved a mutation.

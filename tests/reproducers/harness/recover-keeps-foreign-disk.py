@@ -1,5 +1,4 @@
 # Bug: VERDICT-11
-# Expected failure: after 60s, the statuses are
 # Seconds: 5
 # Cores: 1
 """A scenario with `power-on --disk foreign` gives `violation` on a correct service.

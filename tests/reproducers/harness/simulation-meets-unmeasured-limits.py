@@ -1,5 +1,4 @@
 # Bug: VERDICT-13
-# Expected failure: ^pass .*'measured': 0\.0, 'is_met': True
 # Seconds: 5
 # Cores: 1
 """`sim` meets `max_server_rss_bytes` and `max_server_threads`, although it does not measure them.

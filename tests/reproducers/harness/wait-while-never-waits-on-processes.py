@@ -1,5 +1,4 @@
 # Bug: VERDICT-4
-# Expected failure: ^pass frozen\.scenario
 # Seconds: 5
 # Cores: 1
 """On real processes, the scenario command `wait-while` succeeds at once, whatever the replicas' state.

@@ -1,5 +1,4 @@
 # Bug: VERDICT-23
-# Expected failure: ^pass: checked
 # Race: the kill must come between the end of the history and the report
 # Seconds: 20
 # Cores: 2

@@ -342,6 +342,9 @@ impl Driver for ProcessDriver<'_, '_> {
         let (deployment, Run { campaign, progress, .. }) = (self.deployment, self.run);
         self.has_final_state = true;
         self.wait_for_agents()?;
+        if self.observer.is_some() {
+            deployment.fetch_failures()?.into_iter().for_each(|exit| self.add_observation(exit));
+        }
         if let Some(idle) = self.idle_resources.take() {
             let mut growth = None;
             self.wait_until(DISCONNECT_TIMEOUT, |_| {

@@ -128,10 +128,6 @@ fn collect_results(
             None => simulate()?,
         }
     };
-    // The checker's model has no operator who discards or corrects saved records.
-    if let Some(time) = data_loss_time {
-        results.check.violations.retain(|violation| violation.time < time);
-        results.check.gaps.clear();
-    }
+    results.data_loss_time = data_loss_time;
     Ok(results)
 }

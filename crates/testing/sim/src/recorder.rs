@@ -111,8 +111,9 @@ impl Recorder {
         });
         let trace_digest = Some(format!("{:016x}", self.trace_digest));
         let mut check = self.checker.finish();
+        let harness_rules = self.violations.iter().map(|violation| violation.rule).collect();
         check.violations.append(&mut self.violations);
-        RunResults { check, trace_digest, ..self.results }
+        RunResults { check, trace_digest, harness_rules, ..self.results }
     }
 
     fn write_files(&mut self, write: impl FnOnce(&mut RunFiles) -> Result<(), SimulationError>) {

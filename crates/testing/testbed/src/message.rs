@@ -8,6 +8,7 @@ use flushline_agent::{AgentRequest, ProcessStatistics, define_requests};
 use flushline_campaign::{Action, ActionResult, Starvation, Trigger};
 use flushline_checker::{Channel, Config, Layout, NodeId};
 use flushline_disk::{CrashSummary, Strategy};
+use flushline_faults::ProcessExit;
 use flushline_history::{Source, StreamCursor};
 use flushline_protocol::{NetworkRule, ReplicaId, Timestamp, codec};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ define_requests! {
     /// Skips holes, and returns the next data and its offset. At the end it returns the length of
     /// the file and no bytes.
     ReadFile { group: FileGroup, name: String, offset: u64 } -> (u64, Bytes);
+    /// With external faults, returns the last exit of each server that was not a kill.
+    ListFailures {} -> Vec<(ReplicaId, ProcessExit)>;
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

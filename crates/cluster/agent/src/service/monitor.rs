@@ -1,10 +1,13 @@
 //! One thread per server that reports its status and its exit, and restarts it if no controller will.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use flushline_device::{replace_file, sync_with_directory};
+use flushline_faults::{ExitCause, ProcessExit};
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaStatus, Role, Timestamp};
 use flushline_transport::{BlockingConnection, read_clock};
 
@@ -28,6 +31,7 @@ pub fn start_monitor(server: &Arc<ManagedServer>) -> io::Result<()> {
         restart_delay: Duration::ZERO,
         status_time: Timestamp(0),
         delivered_state: Weak::new(),
+        unsaved_failure: None,
     };
     let server = Arc::downgrade(server);
     std::thread::Builder::new().name("monitor".into()).spawn(move || {
@@ -47,6 +51,30 @@ pub fn fetch_status(connection: &mut BlockingConnection) -> Option<Box<ReplicaSt
     }
 }
 
+impl ManagedServer {
+    /// In a run with external faults, returns the last exit that was not a kill. The controller
+    /// misses the observations that are sent while it is disconnected, or before a power loss.
+    pub fn read_last_failure(&self) -> io::Result<Option<ProcessExit>> {
+        match std::fs::read(self.get_failure_path()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
+        }
+    }
+
+    fn save_failure(&self, exit: &ProcessExit) -> io::Result<()> {
+        let path = self.get_failure_path();
+        replace_file(&path, |file| {
+            serde_json::to_writer(&*file, exit)?;
+            file.sync_all()
+        })?;
+        sync_with_directory(&path)
+    }
+
+    fn get_failure_path(&self) -> PathBuf {
+        self.context.directory.path().join(format!("{}.failure.json", self.replica))
+    }
+}
+
 struct Monitor {
     connection: BlockingConnection,
     /// Of the process for which `connection` was created.
@@ -57,6 +85,8 @@ struct Monitor {
     status_time: Timestamp,
     /// The state whose map the current process has.
     delivered_state: Weak<ClusterState>,
+    /// For [`ManagedServer::read_last_failure`], until the filesystem has accepted it.
+    unsaved_failure: Option<ProcessExit>,
 }
 
 impl Monitor {
@@ -76,12 +106,13 @@ impl Monitor {
         {
             slot.process = None;
             self.record_exit(&mut slot, exit.to_string());
-            observe(ServerObservation::Exited { replica, exit });
+            self.report_exit(server, exit);
         }
         if let Some(exit) = slot.unreported_panic.take() {
             slot.status.last_exit = Some(exit.to_string());
-            observe(ServerObservation::Exited { replica, exit });
+            self.report_exit(server, exit);
         }
+        self.unsaved_failure.take_if(|exit| server.save_failure(exit).is_ok());
         // Each process may have another address and other secrets.
         if slot.status.start_count != self.start_count
             && let Ok(connection) = server.create_connection()
@@ -117,6 +148,14 @@ impl Monitor {
             }
             _ => {}
         }
+    }
+
+    fn report_exit(&mut self, server: &ManagedServer, exit: ProcessExit) {
+        if server.context.extension.requires_controller() && exit.cause != ExitCause::Killed {
+            self.unsaved_failure = Some(exit.clone());
+        }
+        let observation = ServerObservation::Exited { replica: server.replica, exit };
+        server.context.notifier.notify(Notification::Observation(observation));
     }
 
     fn deliver_map(&mut self, server: &ManagedServer) {

@@ -8,11 +8,11 @@ mod requirements;
 mod starvation;
 mod summary;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use flushline_checker::{CheckReport, Latency, Measurements, Violation};
+use flushline_checker::{CheckReport, Latency, Measurements, Rule, Violation};
 use flushline_disk::CrashSummary;
 use flushline_history::RunDirectory;
 use flushline_protocol::Timestamp;
@@ -67,6 +67,10 @@ pub struct RunResults {
     pub load_results: BTreeMap<String, LoadResults>,
     pub schedule: ScheduleReport,
     pub check: CheckReport,
+    /// The rules of those violations in `check` that the history does not show.
+    pub harness_rules: BTreeSet<Rule>,
+    /// See [`excuse_data_loss`].
+    pub data_loss_time: Option<Timestamp>,
     pub crashes: Vec<CrashSummary>,
     pub max_server_thread_count: u64,
     pub resource_growth: Option<ResourceGrowth>,
@@ -98,6 +102,12 @@ pub struct Report {
     pub load_start_time: Timestamp,
     pub shard_count: u16,
     pub violations: Vec<Violation>,
+    /// The rules of those `violations` that the harness observed and the history does not show.
+    #[serde(default)]
+    pub harness_rules: BTreeSet<Rule>,
+    /// When a scenario reached `expect-data-loss`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data_loss_time: Option<Timestamp>,
     pub requirements: Vec<RequirementResult>,
     /// Why the run does not prove the promises, such as an incomplete history.
     pub gaps: Vec<String>,
@@ -229,7 +239,8 @@ impl FromIterator<Duration> for Percentiles {
 
 impl Report {
     /// Evaluates the requirements of `campaign` and decides the verdict.
-    pub fn new(campaign: &Campaign, results: RunResults) -> Self {
+    pub fn new(campaign: &Campaign, mut results: RunResults) -> Self {
+        excuse_data_loss(&mut results.check, results.data_loss_time);
         let coverage = Coverage::new(&results);
         let CheckReport { mut violations, mut gaps, measurements, .. } = results.check;
         let mut harness_violations = results.schedule.violations;
@@ -243,13 +254,10 @@ impl Report {
             ..0,
             abort_reason.clone().into_iter().chain(dismiss_violations(&mut violations)),
         );
+        results.harness_rules.extend(harness_violations.iter().map(|violation| violation.rule));
         violations.extend(harness_violations);
         violations.sort_by_key(|violation| violation.time);
         let faults = results.schedule.faults;
-        let Measurements { operations, latency, healthy_latency, .. } = &measurements;
-        let stalls = measurements.stalls.iter().filter(|stall| stall.is_quorum_intact);
-        let elections =
-            measurements.leader_changes.iter().filter(|change| change.fault_id.is_none());
         let mut report = Self {
             version: REPORT_VERSION,
             verdict: Verdict::Error,
@@ -262,44 +270,19 @@ impl Report {
             load_start_time: results.schedule.load_start_time,
             shard_count: campaign.cluster.shards,
             violations,
-            requirements: Vec::new(),
+            harness_rules: results.harness_rules,
+            data_loss_time: results.data_loss_time,
             gaps,
             abort_reason,
             starvation: results.starvation,
             errors: results.errors,
-            advice: Vec::new(),
             failover_count: results.schedule.failover_count,
-            spurious_election_count: elections.count() as u64,
             operations: Operations {
                 scheduled: results.load.scheduled,
                 offered: results.load.offered,
-                refused: operations.refused,
-                completed: operations.completed,
-                timed_out: operations.timed_out,
-                lost: operations.lost,
-                checked: operations.checked,
-                provisional_lost: operations.provisional_lost,
-                per_s: 0.0,
+                ..Operations::default()
             },
             load: results.load_results.into_iter().map(|(name, it)| (name, it.into())).collect(),
-            stall_ms: stalls.map(|stall| stall.duration).collect(),
-            quorum_loss_stall_ms: Percentiles::default(),
-            latency_ms: (*latency).into(),
-            net_latency_ms: measurements.net_latency.into(),
-            stripe_wait_ms: measurements.stripe_wait.into(),
-            healthy_latency_ms: HealthyLatency {
-                percentiles: (*healthy_latency).into(),
-                fraction: divide_count(
-                    healthy_latency.operation_count,
-                    latency.operation_count as f64,
-                ),
-            },
-            overload: Overload::measure_phases(
-                campaign,
-                results.load_start,
-                results.load.scheduled - results.load.offered,
-                &measurements.timeline,
-            ),
             coverage,
             cpu_s: results.cpu_s,
             storage: results.storage,
@@ -309,17 +292,63 @@ impl Report {
             planned_fault_count: results.schedule.planned_fault_count,
             faults,
             crashes: results.crashes,
-            measurements,
+            ..Self::default()
         };
-        report.operations.per_s = report.compute_rate(report.operations.completed);
-        report.quorum_loss_stall_ms = report.measure_quorum_loss_stalls();
-        report.requirements = campaign.require.evaluate(&report);
-        if results.is_campaign {
-            report.add_default_requirements(campaign);
-        }
+        report.apply_measurements(campaign, measurements, results.load_start);
         report.verdict = report.decide_verdict();
         report.advice = report.list_advice(campaign, results.core_count);
         report
+    }
+
+    /// Returns the requirements as they stand with `measurements` in place of the report's own.
+    pub fn reevaluate_requirements(
+        mut self,
+        campaign: &Campaign,
+        measurements: Measurements,
+    ) -> Vec<RequirementResult> {
+        self.apply_measurements(campaign, measurements, self.load_start_time);
+        self.requirements
+    }
+
+    /// Sets the fields that derive from the checker's `measurements`, and evaluates the requirements.
+    fn apply_measurements(
+        &mut self,
+        campaign: &Campaign,
+        measurements: Measurements,
+        load_start: Timestamp,
+    ) {
+        let Measurements { operations, latency, healthy_latency, .. } = &measurements;
+        let stalls = measurements.stalls.iter().filter(|stall| stall.is_quorum_intact);
+        let elections =
+            measurements.leader_changes.iter().filter(|change| change.fault_id.is_none());
+        self.spurious_election_count = elections.count() as u64;
+        self.operations = Operations {
+            refused: operations.refused,
+            completed: operations.completed,
+            timed_out: operations.timed_out,
+            lost: operations.lost,
+            checked: operations.checked,
+            provisional_lost: operations.provisional_lost,
+            ..self.operations
+        };
+        self.stall_ms = stalls.map(|stall| stall.duration).collect();
+        self.latency_ms = (*latency).into();
+        self.net_latency_ms = measurements.net_latency.into();
+        self.stripe_wait_ms = measurements.stripe_wait.into();
+        self.healthy_latency_ms = HealthyLatency {
+            percentiles: (*healthy_latency).into(),
+            fraction: divide_count(healthy_latency.operation_count, latency.operation_count as f64),
+        };
+        let dropped_count = self.operations.count_dropped();
+        self.overload =
+            Overload::measure_phases(campaign, load_start, dropped_count, &measurements.timeline);
+        self.measurements = measurements;
+        self.operations.per_s = self.compute_rate(self.operations.completed);
+        self.quorum_loss_stall_ms = self.measure_quorum_loss_stalls();
+        self.requirements = campaign.require.evaluate(self);
+        if self.is_campaign {
+            self.add_default_requirements(campaign);
+        }
     }
 
     /// Records a failure of the harness or the machine.
@@ -354,7 +383,7 @@ impl Report {
     }
 
     pub fn has_hang(&self) -> bool {
-        self.violations.iter().any(|violation| violation.rule == flushline_checker::Rule::Hang)
+        self.violations.iter().any(|violation| violation.rule == Rule::Hang)
     }
 
     fn decide_verdict(&self) -> Verdict {
@@ -371,6 +400,15 @@ impl Report {
 
     fn count_crashes_losing_writes(&self) -> u64 {
         self.crashes.iter().filter(|crash| crash.lost_write_count > 0).count() as u64
+    }
+}
+
+/// Removes what `check` has found from `data_loss_time` on, because the checker's model has no
+/// operator who discards or corrects saved records.
+pub fn excuse_data_loss(check: &mut CheckReport, data_loss_time: Option<Timestamp>) {
+    if let Some(time) = data_loss_time {
+        check.violations.retain(|violation| violation.time < time);
+        check.gaps.clear();
     }
 }
 

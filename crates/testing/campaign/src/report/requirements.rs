@@ -142,7 +142,10 @@ impl Requirements {
                 && crash.overwrite_count >= self.pending_overwrites.unwrap_or(0)
         });
         let backups = measurements.backups;
-        let rss_bytes = report.storage.max_server_rss_bytes;
+        // A process has at least one thread and one page, so 0 means that none was sampled.
+        let [thread_count, rss_bytes] =
+            [coverage.server_threads, report.storage.max_server_rss_bytes]
+                .map(|sample| (sample > 0).then_some(sample));
         // Clients request ids by themselves, even without a load.
         let completed_count = report.operations.completed.min(report.operations.offered);
         let counts = [
@@ -169,14 +172,14 @@ impl Requirements {
                 measurements.operations.refused + report.operations.count_dropped(),
             ),
             ("max_lost_mutations", self.max_lost_mutations, measurements.operations.lost),
-            ("max_server_threads", self.max_server_threads, coverage.server_threads),
-            ("max_server_rss_bytes", self.max_server_rss_bytes, rss_bytes),
             ("max_spurious_elections", self.max_spurious_elections, report.spurious_election_count),
         ];
         let status_gap_ms = faults.iter().filter_map(|fault| fault.frozen_status_gap_ms).max();
         let (thread_growth, descriptor_growth) =
             resource_growth.map(|growth| (growth.thread_count, growth.descriptor_count)).unzip();
         let optional_counts = [
+            ("max_server_threads", self.max_server_threads, thread_count),
+            ("max_server_rss_bytes", self.max_server_rss_bytes, rss_bytes),
             ("max_frozen_status_gap_ms", self.max_frozen_status_gap_ms, status_gap_ms),
             ("max_server_thread_growth", self.max_server_thread_growth, thread_growth),
             ("max_leaked_descriptors", self.max_leaked_descriptors, descriptor_growth),

@@ -6,14 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flushline_campaign::{
-    Action, ActionId, ActionResult, CatchUpTarget, Driver, ExitVerdict, FaultScope,
-    find_busy_shard, judge_exit, rank_replicas,
+    Action, ActionId, ActionResult, CatchUpTarget, DiskContent, Driver, ExitVerdict, FaultScope,
+    ProcessState, find_busy_shard, judge_exit, rank_replicas,
 };
 use flushline_checker::Rule;
 use flushline_faults::ProcessExit;
 use flushline_history::HarnessEvent;
 use flushline_protocol::{AdminRequest, NetworkRule, ReplicaId, Role, ShardId};
 
+use super::statuses::Statuses;
 use super::{Interpreter, LineResult, Stop};
 use crate::statement::{Condition, ReplicaCommand};
 use crate::target::{Selector, Target};
@@ -29,6 +30,10 @@ pub struct Faults {
     /// The replicas with a disk fault, which explains an exit.
     damaged: BTreeSet<ReplicaId>,
     exited: BTreeSet<ReplicaId>,
+    /// The replicas whose process an action has ended or paused.
+    suspended: BTreeMap<ReplicaId, ProcessState>,
+    /// The replicas that have been given a foreign disk.
+    foreign_disk_targets: BTreeSet<ReplicaId>,
     /// By leader.
     ranked_followers: BTreeMap<ReplicaId, Vec<ReplicaId>>,
 }
@@ -47,11 +52,43 @@ impl Faults {
         }
     }
 
+    pub(super) fn has_exited(&self, replica: ReplicaId) -> bool {
+        self.exited.contains(&replica)
+    }
+
+    pub(super) fn get_process_state(&self, replica: ReplicaId) -> ProcessState {
+        if self.has_exited(replica) {
+            return ProcessState::Stopped;
+        }
+        self.suspended.get(&replica).copied().unwrap_or(ProcessState::Running)
+    }
+
+    fn track_process_states(&mut self, applied: &Action) {
+        let state = match applied {
+            Action::PowerOff { .. } => Some(ProcessState::PoweredOff),
+            Action::Kill(_) => Some(ProcessState::Stopped),
+            Action::Pause(_) => Some(ProcessState::Paused),
+            Action::PowerOn { .. } | Action::ForceStart(_) | Action::Resume(_) => None,
+            _ => return,
+        };
+        for &replica in applied.replicas() {
+            match state {
+                Some(state) => self.suspended.insert(replica, state),
+                None => self.suspended.remove(&replica),
+            };
+        }
+    }
+
     fn track_action(&mut self, action: &Action) {
         self.undo_actions.extend(action.list_undo_actions());
         match action {
             Action::SetNetworkRules(rules) => self.network_rules.clone_from(rules),
-            Action::PowerOn { replica, .. } => _ = self.exited.remove(replica),
+            Action::PowerOn { replica, disk, .. } => {
+                self.exited.remove(replica);
+                self.foreign_disk_targets
+                    .extend((*disk == DiskContent::Foreign).then_some(replica));
+            }
+            Action::ForceStart(replica) => _ = self.exited.remove(replica),
             _ if action.fails_flush() || action.damages_sector() => {
                 self.damaged.extend(action.replicas());
             }
@@ -123,7 +160,11 @@ impl<D: Driver> Interpreter<'_, D> {
         self.faults.undo_actions.clear();
         self.faults.ranked_followers.clear();
         let mut restarted = BTreeSet::new();
-        while let Some(replica) = self.wait_for_recovery_or_exit()? {
+        while let Some(replica) = self.wait_for_recovery_or_failed_replica()? {
+            if !self.faults.has_exited(replica) {
+                self.replace_foreign_disk(replica)?;
+                continue;
+            }
             // The first exit may precede this line, and an armed flush failure causes one more.
             if !restarted.insert(replica) {
                 self.faults.damaged.remove(&replica);
@@ -147,22 +188,27 @@ impl<D: Driver> Interpreter<'_, D> {
         })
     }
 
-    /// Returns the leader with the highest term, which may be frozen.
-    pub(super) fn find_leader(&self, shard: ShardId) -> Result<ReplicaId, String> {
-        let leaders = self.cluster.list_shard_replicas(shard).filter_map(|replica| {
-            let log = self.driver.get_status(replica)?.log;
-            (log.role == Role::Leader).then_some((log.term, replica))
-        });
-        leaders.max().map(|(_, leader)| leader).ok_or_else(|| self.describe_shard(shard))
+    fn replace_foreign_disk(&mut self, replica: ReplicaId) -> LineResult {
+        self.faults.foreign_disk_targets.remove(&replica);
+        self.apply_action(Action::Kill(replica))?;
+        let (disk, crash_points) = (DiskContent::Empty, Vec::new());
+        self.apply_action(Action::PowerOn { replica, disk, crash_points })?;
+        self.faults.undo_actions.clear();
+        Ok(())
     }
 
-    /// Returns a replica that has exited, if there is one.
-    fn wait_for_recovery_or_exit(&mut self) -> LineResult<Option<ReplicaId>> {
+    /// Returns a replica that has exited, or that refuses the foreign disk that a line gave it.
+    fn wait_for_recovery_or_failed_replica(&mut self) -> LineResult<Option<ReplicaId>> {
         let cluster = self.cluster;
         let mut targets = vec![CatchUpTarget::default(); cluster.shards.into()];
         self.driver.discard_statuses();
         self.wait_until("every replica follows a serving leader", |this| {
-            if let Some(&replica) = this.faults.exited.first() {
+            let is_refusing = |&&replica: &&ReplicaId| {
+                this.driver.get_status(replica).is_some_and(|it| it.log.role == Role::Foreign)
+            };
+            let Faults { exited, foreign_disk_targets, .. } = &this.faults;
+            if let Some(&replica) = exited.first().or(foreign_disk_targets.iter().find(is_refusing))
+            {
                 return Ok(Some(replica));
             }
             for (shard, target) in cluster.list_shards().zip(&mut targets) {
@@ -178,75 +224,37 @@ impl<D: Driver> Interpreter<'_, D> {
 
     /// A later line gets the same order until the next `recover`, so that it can end or continue a
     /// fault of `quorum`.
-    fn rank_followers(&mut self, leader: ReplicaId) -> &[ReplicaId] {
+    fn rank_followers(&mut self, leader: ReplicaId, mut statuses: Statuses) -> &[ReplicaId] {
         self.faults.ranked_followers.entry(leader).or_insert_with(|| {
             let followers = self.cluster.list_shard_replicas(leader.shard);
+            // A replica that does not run ranks last.
             let statuses: Vec<_> = followers
                 .filter(|&replica| replica != leader)
-                .map(|replica| (replica, self.driver.get_status(replica).unwrap_or_default()))
+                .map(|replica| (replica, statuses.remove(&replica).unwrap_or_default()))
                 .collect();
             rank_replicas(statuses.iter().map(|(replica, status)| (*replica, status)))
         })
     }
 
-    /// Waits until one of `replicas` meets `condition`, or without `is_expected` none.
-    fn wait_for_condition(
-        &mut self,
-        replicas: &[ReplicaId],
-        condition: &Condition,
-        is_expected: bool,
-    ) -> LineResult {
-        self.driver.discard_statuses();
-        let quantity = if is_expected { "one" } else { "none" };
-        self.wait_until(format!("{quantity} of the replicas meets the condition"), |this| {
-            let is_met = replicas.iter().any(|&replica| this.meets_condition(replica, condition));
-            if is_met == is_expected {
-                Ok(())
-            } else {
-                Err(this.describe_replicas(replicas.iter().copied()))
-            }
-        })
-    }
-
-    fn meets_condition(&self, replica: ReplicaId, condition: &Condition) -> bool {
-        let status = self.driver.get_status(replica).unwrap_or_default();
-        match condition {
-            Condition::Frozen => status.is_frozen,
-            Condition::Serving => {
-                status.is_serving && !status.is_frozen && status.rollback.is_none()
-            }
-            Condition::Rollback => status.rollback.is_some() && !status.is_serving,
-            Condition::LowOnSpace => status.log.integrity.is_low_on_space,
-            Condition::Unfit => status.log.is_unfit_to_lead,
-            Condition::BadLinks { count } => status.bad_links.len() >= *count,
-            Condition::Exited => self.faults.exited.contains(&replica),
-            Condition::Reached { crash_point } => status
-                .crash_point_counts
-                .iter()
-                .any(|(point, _)| crash_point.list_points().contains(point)),
-            Condition::Waiters { count } => status.waiter_count >= *count,
-            Condition::ParkedFsyncs { count } => status.parked_fsync_count >= *count,
-            Condition::InDoubt { count } => status.in_doubt_count >= *count,
-        }
-    }
-
     fn transfer_leadership(&mut self, successor: ReplicaId, is_optional: bool) -> LineResult {
-        self.driver.discard_statuses();
-        let request_transfer = |this: &mut Self| {
-            let leader = this.find_leader(successor.shard)?;
+        let request_transfer = |this: &mut Self, leader, statuses: Statuses| {
             if leader != successor {
                 this.driver
                     .call_admin(leader, AdminRequest::TransferLeadership { to: successor.index });
-            } else if this.meets_condition(leader, &Condition::Serving) {
+            } else if this.evaluate_condition(leader, statuses.get(&leader), &Condition::Serving)
+                == Some(true)
+            {
                 return Ok(());
             }
             Err(this.describe_shard(successor.shard))
         };
         if is_optional {
-            _ = request_transfer(self);
+            if let Some((leader, statuses)) = self.fetch_leader(successor.shard)? {
+                _ = request_transfer(self, leader, statuses);
+            }
             return Ok(());
         }
-        self.wait_until(format!("{successor} leads"), request_transfer)
+        self.wait_with_leader(format!("{successor} leads"), successor.shard, request_transfer)
     }
 
     fn select_replicas(
@@ -260,8 +268,10 @@ impl<D: Driver> Interpreter<'_, D> {
                 Selector::Index(index) => replicas.push(ReplicaId { shard, index }),
                 Selector::Role(role) if !ignores_roles => {
                     let expected = format!("s{shard} has a leader");
-                    let leader = self.wait_until(expected, |this| this.find_leader(shard))?;
-                    replicas.extend(role.select_replicas(leader, self.rank_followers(leader)));
+                    let (leader, statuses) =
+                        self.wait_with_leader(expected, shard, |_, leader, all| Ok((leader, all)))?;
+                    let followers = self.rank_followers(leader, statuses);
+                    replicas.extend(role.select_replicas(leader, followers));
                 }
                 _ => replicas.extend(cluster.list_shard_replicas(shard)),
             }
@@ -287,21 +297,29 @@ impl<D: Driver> Interpreter<'_, D> {
         let name = action.kind().map_or("the action", <&str>::from);
         // The timeout of a trigger that has fired must not match the action of a later line.
         let fault_id = self.faults.started_count;
-        self.driver.start_action(ActionId(fault_id.into()), fault_id, action);
+        self.driver.start_action(ActionId(fault_id.into()), fault_id, action.clone());
         let mut wait_for_result = || {
             self.wait_until(format!("{name} completes"), |this| {
                 this.action_result.take().ok_or_else(|| "it has no result".to_owned())
             })
         };
         // An unexpected exit fails the line, but the action must end before the next one starts.
-        wait_for_result().inspect_err(|_| _ = wait_for_result())
+        let result = wait_for_result();
+        let action_result = result.as_ref().ok().copied().or_else(|| wait_for_result().ok());
+        if action_result == Some(ActionResult::Applied) {
+            self.faults.track_process_states(&action);
+        }
+        result
     }
 
     pub(super) fn describe_shard(&self, shard: ShardId) -> String {
         self.describe_replicas(self.cluster.list_shard_replicas(shard))
     }
 
-    fn describe_replicas(&self, replicas: impl IntoIterator<Item = ReplicaId>) -> String {
+    pub(super) fn describe_replicas(
+        &self,
+        replicas: impl IntoIterator<Item = ReplicaId>,
+    ) -> String {
         let describe_replica = |replica| match self.driver.get_status(replica) {
             Some(status) => format!("\n      {replica}: {status}"),
             None => format!("\n      {replica}: does not answer"),

@@ -8,6 +8,7 @@ mod clients;
 mod faults;
 mod operator;
 mod requests;
+mod statuses;
 
 use std::time::Duration;
 

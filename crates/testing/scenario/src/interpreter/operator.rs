@@ -13,15 +13,10 @@ impl<D: Driver> Interpreter<'_, D> {
     /// Moves the running replicas of `shard` to a new era, and then lets it serve again.
     pub(super) fn accept_rollback(&mut self, shard: ShardId) -> LineResult {
         let mut previous_era = None;
-        self.driver.discard_statuses();
-        self.wait_until(format!("s{shard} enters a new era"), |this| {
-            let leader = this.find_leader(shard)?;
-            let era = this.driver.get_status(leader).unwrap_or_default().log.term.era();
-            let after = *previous_era.get_or_insert(era);
+        self.wait_with_leader(format!("s{shard} enters a new era"), shard, |this, leader, all| {
+            let after = *previous_era.get_or_insert(all[&leader].log.term.era());
             this.driver.call_admin(leader, AdminRequest::StartEra { after });
-            let replicas = this.cluster.list_shard_replicas(shard);
-            let mut statuses = replicas.filter_map(|replica| this.driver.get_status(replica));
-            let has_entered = statuses.all(|status| status.log.frontier.term.era() > after);
+            let has_entered = all.values().all(|status| status.log.frontier.term.era() > after);
             if has_entered { Ok(()) } else { Err(this.describe_shard(shard)) }
         })?;
         self.call_leader(shard, |_| AdminRequest::AcceptRollback)
@@ -70,10 +65,9 @@ impl<D: Driver> Interpreter<'_, D> {
         shard: ShardId,
         build_request: impl Fn(Lsn) -> AdminRequest,
     ) -> LineResult {
-        self.wait_until(format!("s{shard} completes the request"), |this| {
-            let leader = this.find_leader(shard)?;
-            let last_lsn = this.driver.get_status(leader).unwrap_or_default().log.appended;
-            match this.driver.call_admin(leader, build_request(last_lsn)) {
+        let expected = format!("s{shard} completes the request");
+        self.wait_with_leader(expected, shard, |this, leader, statuses| {
+            match this.driver.call_admin(leader, build_request(statuses[&leader].log.appended)) {
                 Some(AdminReply::Done) => Ok(()),
                 reply => Err(format!("{leader} answers {reply:?}")),
             }

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 pub use remote::RemoteRun;
 
 use crate::message::{
-    CallLoad, EndStreams, GetLoadStatistics, ListStarvation, ScanReplicas, StartLoad,
+    CallLoad, EndStreams, GetLoadStatistics, ListFailures, ListStarvation, ScanReplicas, StartLoad,
 };
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus, TestConfig};
 
@@ -155,6 +155,13 @@ impl Testbed {
             });
         })?;
         Ok(receiver)
+    }
+
+    /// With external faults, returns the failures of servers, which [`Self::subscribe`] misses while
+    /// their agent is disconnected.
+    pub fn fetch_failures(&self) -> Result<Vec<Observation>, AgentError> {
+        let failures = self.call_all(ListFailures {})?.into_iter().flatten();
+        Ok(failures.map(|(replica, exit)| Observation::Exited { replica, exit }).collect())
     }
 
     /// Load processes go to the agents with the role `load` in turn, by `config.share.index`.

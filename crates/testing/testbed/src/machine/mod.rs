@@ -72,7 +72,10 @@ pub fn create_extension(
     }
     if is_private {
         config.mutant.map_or(Ok(()), Mutant::activate_in_process)?;
-    } else if config.mutant == Some(Mutant::ReorderedOverwrite) {
+    } else if matches!(
+        config.mutant,
+        Some(Mutant::ReorderedOverwrite | Mutant::CacheSurvivesPowerLoss)
+    ) {
         // It would stay active in this process, for the drives of later deployments too.
         return Err(reject_request("a mutant of the disk cannot run with an inventory"));
     }
@@ -171,6 +174,13 @@ impl Extension for TestExtension {
             TestRequest::GetNetworkRules(call) => {
                 call.answer_with(|_| Ok(self.network_rules.lock().clone()))
             }
+            TestRequest::ListFailures(call) => call.answer_with(|_| {
+                let mut failures = Vec::new();
+                for server in machine.list_servers() {
+                    failures.extend(server.read_last_failure()?.map(|exit| (server.replica, exit)));
+                }
+                Ok(failures)
+            }),
             TestRequest::StartLoad(call) => {
                 call.answer_with(|call| self.start_load(machine, &call.config))
             }
