@@ -52,7 +52,9 @@ impl Arguments {
             let campaign = Campaign::read_file(&directory.campaign_path(), &[])?;
             if !self.history_only {
                 // The run has evaluated its requirements on the part of the history that it checked.
-                if report.get_record_count() < check.measurements.record_count {
+                if !report.requirements.is_empty()
+                    && report.get_record_count() < check.measurements.record_count
+                {
                     report.requirements = read_report::<Report>(&directory)?
                         .reevaluate_requirements(&campaign, check.measurements.clone());
                 }
