@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use flushline_checker::{Actor, CrashSummary, Violation};
-use flushline_disk::get_crash_path;
+use flushline_disk::{get_crash_path, list_crash_files};
 use flushline_history::RunDirectory;
 use flushline_protocol::ShardId;
 use flushline_testbed::RemoteRun;
@@ -94,15 +94,16 @@ fn write_bundle(
 ) -> anyhow::Result<u64> {
     let mut paths = directory.list_stream_paths()?;
     paths.push(directory.campaign_path());
-    for crash in crashes {
-        paths.push(get_crash_path(&directory.crash_directory(), crash.crash_id));
-        // The disks of the simulator have no base image.
-        paths.extend(
-            Some(directory.base_image_path(crash.replica.shard)).filter(|path| path.exists()),
-        );
+    let crash_directory = directory.crash_directory();
+    let records = crashes.iter().map(|crash| get_crash_path(&crash_directory, crash.crash_id));
+    // A foreign disk builds on the base image of another shard.
+    for path in list_crash_files(records)? {
+        paths.push(match path.strip_prefix(crash_directory.join("..")) {
+            Ok(base_name) => directory.path().join(base_name),
+            Err(_) => path,
+        });
     }
     paths.sort();
-    paths.dedup();
     let mut writer = BundleWriter::new(file)?;
     for path in paths {
         writer.add_file(directory.path(), &path).with_context(|| path.display().to_string())?;

@@ -91,6 +91,10 @@ impl Arguments {
         actions.retain(|action| !matches!(action, Action::Load(_)));
         for action in actions {
             let outcome = deployment.apply_action(&action)?;
+            // The thaw that follows has the same result.
+            if self.fault.ends_fault() && matches!(action, Action::ArmCrashPoints { .. }) {
+                continue;
+            }
             let targets = if action.replicas().is_empty() { &replicas } else { action.replicas() };
             let targets = targets.iter().map(ReplicaId::to_string).collect::<Vec<_>>().join(", ");
             match outcome.result {

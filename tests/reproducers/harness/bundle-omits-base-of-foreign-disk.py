@@ -1,5 +1,4 @@
 # Bug: VERDICT-12
-# Expected failure: reproduced 1 of 2 crash images
 # Seconds: 5
 # Cores: 1
 """A bundle holds a crash record that does not replay, because its base image is left out.

@@ -1,5 +1,4 @@
 # Bug: VERDICT-19
-# Expected failure: reported as passed: \[.*'(atomicity|durability)'
 # Seconds: 5
 # Cores: 1
 """junit.xml shows promises as passed that the run gave no chance to fail.

@@ -1,7 +1,5 @@
 # Bug: VERDICT-10
-# Expected failure: count=2 gaps=[1-9]
-# Race: the watcher must be connected to the killed follower
-# Seconds: 70
+# Seconds: 10
 # Cores: 0.5
 """Row 4 of the shipped `leadership/stable-leader.scenario` gives `violation` on real processes.
 

@@ -1,5 +1,4 @@
 # Bug: OTHER-21
-# Expected failure: ^s1r0 .*frozen
 # Seconds: 10
 # Cores: 0.5
 """`fault freeze --at POINT` is ended by `fault thaw` before the server reaches the point. A cross-shard mkdir follows.

@@ -99,6 +99,14 @@ impl Action {
         Self::PowerOn { replica, disk: DiskContent::Same, crash_points: Vec::new() }
     }
 
+    /// Returns the actions that end a freeze, whether or not its crash point has been reached.
+    pub fn list_thaw_actions(replica: ReplicaId) -> Vec<Self> {
+        vec![
+            Self::ArmCrashPoints { replica, crash_points: Vec::new(), participant: None },
+            Self::Thaw(replica),
+        ]
+    }
+
     /// Every driver skips an action on replicas unless this holds for the state of one of them.
     pub fn is_applicable(&self, state: ProcessState) -> bool {
         use ProcessState::*;
@@ -155,10 +163,7 @@ impl Action {
             | Self::PowerOn { replica, ref crash_points, .. }
                 if !crash_points.is_empty() =>
             {
-                vec![
-                    Self::ArmCrashPoints { replica, crash_points: Vec::new(), participant: None },
-                    Self::Thaw(replica),
-                ]
+                Self::list_thaw_actions(replica)
             }
             Self::Pause(replica) => vec![Self::Resume(replica)],
             Self::Freeze(replica) => vec![Self::Thaw(replica)],

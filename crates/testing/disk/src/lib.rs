@@ -29,7 +29,8 @@ pub use image::{BaseChecksum, Image, ImageDigest, SpillFile, WrittenChunks};
 pub use model::{DiskModel, MAX_PENDING_BYTES};
 pub use packing::{CrashGroup, list_crash_groups};
 pub use record::{
-    CRASH_MAGIC, CrashChain, CrashWriter, get_crash_path, list_crash_chains, read_crash,
+    CRASH_MAGIC, CrashChain, CrashWriter, get_crash_path, list_crash_chains, list_crash_files,
+    read_crash,
 };
 pub use strategy::{MixSampler, SAMPLER_VERSION, Strategy};
 pub use trace::{Trace, TraceError, TraceEvent, describe_json_error, read_lines};

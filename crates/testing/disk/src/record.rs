@@ -4,7 +4,7 @@
 //! same disk, or else the base. The records of one disk therefore form a chain, and each costs time
 //! and space in proportion to what was written since the one before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -157,9 +157,31 @@ pub fn list_crash_chains(directory: &Path) -> io::Result<Vec<CrashChain>> {
     Ok(chains.filter(|chain| !chain.0.is_empty()).collect())
 }
 
-fn read_previous_path(path: &Path) -> Result<Option<PathBuf>, RecordError> {
+/// Returns `records` with the earlier records and the base images on which they build. Fails if one
+/// of those records is missing or damaged.
+pub fn list_crash_files(
+    records: impl IntoIterator<Item = PathBuf>,
+) -> Result<BTreeSet<PathBuf>, RecordError> {
+    let (mut paths, mut unread) = (BTreeSet::new(), Vec::from_iter(records));
+    while let Some(path) = unread.pop() {
+        if paths.insert(path.clone()) {
+            let directory = get_directory(&path);
+            match read_origin(&path)? {
+                Origin::Base(base) => paths.extend(base.resolve_path(directory)),
+                Origin::Crash { id, .. } => unread.push(get_crash_path(directory, id)),
+            }
+        }
+    }
+    Ok(paths)
+}
+
+fn read_origin(path: &Path) -> Result<Origin, RecordError> {
     // The origin is the first field of the header.
-    Ok(match with_path(path, || open_container(path, CRASH_MAGIC))?.0 {
+    Ok(with_path(path, || open_container(path, CRASH_MAGIC))?.0)
+}
+
+fn read_previous_path(path: &Path) -> Result<Option<PathBuf>, RecordError> {
+    Ok(match read_origin(path)? {
         Origin::Base(_) => None,
         Origin::Crash { id, .. } => Some(get_crash_path(get_directory(path), id)),
     })

@@ -23,6 +23,7 @@ use flushline_campaign::Report;
 use flushline_checker::Violation;
 use flushline_faults::Promise;
 use flushline_history::RunDirectory;
+use flushline_protocol::OperationKind;
 pub use next_steps::format_replay_command;
 
 /// Writes both files. The history and the status dump in `directory` add detail if they exist.
@@ -49,7 +50,7 @@ fn escape_control_characters(text: impl fmt::Display) -> String {
 
 enum PromiseVerdict<'a> {
     Pass,
-    /// An error or an incomplete history may hide a violation.
+    /// An error or an incomplete history may hide a violation, or the run cannot audit the promise.
     Unverified,
     /// The run has no event to which the promise applies.
     NotExercised,
@@ -62,7 +63,10 @@ fn evaluate_promise(report: &Report, promise: Promise) -> PromiseVerdict<'_> {
         report.violations.iter().filter(|violation| violation.promise == promise).collect();
     if !violations.is_empty() {
         PromiseVerdict::Violated(violations)
-    } else if !report.errors.is_empty() || !report.gaps.is_empty() {
+    } else if !report.errors.is_empty()
+        || !report.gaps.is_empty()
+        || report.has_external_faults && promise == Promise::Dependency
+    {
         PromiseVerdict::Unverified
     } else if is_promise_exercised(report, promise) {
         PromiseVerdict::Pass
@@ -72,9 +76,26 @@ fn evaluate_promise(report: &Report, promise: Promise) -> PromiseVerdict<'_> {
 }
 
 fn is_promise_exercised(report: &Report, promise: Promise) -> bool {
+    let operations = &report.measurements.operations;
+    let has_checked = |is_match: fn(OperationKind) -> bool| {
+        operations.by_kind.iter().any(|(&kind, &count)| count > 0 && is_match(kind))
+    };
+    let has_mutations = has_checked(OperationKind::changes_namespace);
     match promise {
+        // Without the records of sends, only an outage can reveal an early reply.
+        Promise::Durability if report.has_external_faults => {
+            has_mutations && !report.faults.is_empty()
+        }
+        Promise::Durability | Promise::Dependency | Promise::ExactlyOnce | Promise::Namespace => {
+            has_mutations
+        }
+        Promise::Atomicity => operations.cross_shard > 0,
+        Promise::UniqueIds => has_checked(|kind| kind == OperationKind::GrantIds),
+        // Clients request ids by themselves, even without a load.
+        Promise::Linearizability | Promise::Liveness => {
+            has_checked(|kind| kind != OperationKind::GrantIds)
+        }
         Promise::Reachability => !report.crashes.is_empty(),
         Promise::Barrier => report.measurements.freeze_count > 0,
-        _ => true,
     }
 }

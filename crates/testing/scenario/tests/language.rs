@@ -97,3 +97,12 @@ fn seed_determines_the_simulation() {
     assert_eq!(first, repeated);
     assert_ne!(first, other);
 }
+
+/// OTHER-21
+#[test]
+fn thaw_disarms_a_crash_point() {
+    let text =
+        "set cluster.shards=2\nall: freeze --at transaction.*\nall: thaw\nc1: mkdir /d --shard 1";
+    let report = run_last_row(text, 0);
+    assert_eq!((report.verdict, report.measurements.freeze_count), (Verdict::Pass, 0), "{report}");
+}

@@ -17,7 +17,8 @@ use std::time::Duration;
 use flushline_client_core::{ClientCore, Config, ConnectionGroup, CoreHost, Output, Route};
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
-    ClientId, ClientMessage, ClusterMap, ConnectionId, ReplicaId, ServerMessage, Timestamp,
+    ClientId, ClientMessage, ClusterMap, ConnectionId, MemberRecord, ReplicaId, ServerMessage,
+    Timestamp,
 };
 use flushline_transport::{
     CloseReason, ClusterDirectory, Connector, Endpoint, Event, FileError, Identity, Topology,
@@ -109,6 +110,12 @@ impl<T> Driver<T> {
     }
 }
 
+/// A core's map lacks the initial addresses. It would take each for a move of the member, and
+/// interrupt the sessions of every shard.
+fn list_member_changes(map: &ClusterMap) -> impl Iterator<Item = (ReplicaId, MemberRecord)> {
+    map.config().list_shards().flat_map(|shard| map.list_changes(shard))
+}
+
 impl<T, C: CoreHost<T>> Driver<T, C> {
     /// Like [`Driver::new`], for a wrapped core.
     pub fn with_host(config: Config, cluster: Cluster) -> io::Result<Self> {
@@ -126,9 +133,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         let process_id = config.grant_client;
         let mut core = C::from_config(config);
         core.core_mut().merge_added_shards(topology);
-        let changes =
-            topology.config().list_shards().flat_map(|shard| topology.list_changes(shard));
-        core.core_mut().merge_member_records(read_clock(), changes);
+        core.core_mut().merge_member_records(read_clock(), list_member_changes(topology));
         Ok(Self {
             map_cache: map_cache::MapCache::new(&cluster),
             applied_map: Arc::clone(core.core_mut().cluster_map()),
@@ -304,7 +309,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             }
         }
         if let Some(map) = self.map_cache.as_mut().and_then(|cache| cache.poll_stored_map()) {
-            self.core.core_mut().merge_member_records(now, map.list_records());
+            self.core.core_mut().merge_member_records(now, list_member_changes(&map));
         }
         if !Arc::ptr_eq(&self.applied_map, self.core.core_mut().cluster_map()) {
             self.apply_cluster_map();

@@ -418,7 +418,9 @@ impl FaultCommand {
             }
             Self::End(Repair::SaveDisk) => scope.map_drives(DriveFault::SaveImage),
             Self::End(Repair::Resume) => scope.map_targets(Action::Resume),
-            Self::End(Repair::Thaw) => scope.map_targets(Action::Thaw),
+            Self::End(Repair::Thaw) => {
+                scope.targets.iter().copied().flat_map(Action::list_thaw_actions).collect()
+            }
             Self::End(Repair::ResumeFlush) => scope.map_drives(DriveFault::ResumeFlushes),
             Self::End(Repair::ResumeReads) => scope.map_drives(DriveFault::ResumeReads),
             Self::End(Repair::FreeDisk) => scope.map_drives(DriveFault::SetFull(false)),

@@ -96,6 +96,9 @@ pub struct Report {
     /// False for a scenario.
     #[serde(default)]
     pub is_campaign: bool,
+    /// If so, the history has no record of what servers send.
+    #[serde(default)]
+    pub has_external_faults: bool,
     pub wall_s: f64,
     pub load_s: f64,
     /// On the clock of the history.
@@ -265,6 +268,7 @@ impl Report {
             seed: campaign.seed,
             command: results.command,
             is_campaign: results.is_campaign,
+            has_external_faults: campaign.schedule.external_faults,
             wall_s: results.wall_time.as_secs_f64(),
             load_s: results.load_time.as_secs_f64(),
             load_start_time: results.schedule.load_start_time,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use flushline_agent::{Deployment, Inventory};
 use flushline_checker::{CheckReport, Config};
-use flushline_disk::{CrashSummary, get_crash_path};
+use flushline_disk::{CrashSummary, get_crash_path, list_crash_files};
 use flushline_history::{ClockMap, RunDirectory};
 use flushline_protocol::Timestamp;
 use flushline_transport::ClusterDirectory;
@@ -181,7 +181,8 @@ impl RemoteRun {
         let crash_directory = directory.crash_directory();
         let paths: BTreeSet<_> =
             ids.into_iter().map(|id| get_crash_path(&crash_directory, id)).collect();
-        if paths.iter().all(|path| path.exists()) {
+        // An interrupted download may have left a record without the files on which it builds.
+        if list_crash_files(paths.clone()).is_ok_and(|files| files.iter().all(|it| it.exists())) {
             return Ok(());
         }
         let Some(Self { testbed, .. }) = Self::open_crashes(directory)? else { return Ok(()) };
