@@ -1,6 +1,7 @@
 //! Real ext4 and XFS on `flushline disk serve`, as witnesses that the crash states are realistic.
 //! ext4 without barriers is the negative control. The atomic unit is 4 KiB, because neither file
-//! system always survives a torn metadata block.
+//! system always survives a torn metadata block that has a checksum. ext4 without checksums is the
+//! witness for 512 bytes.
 //!
 //! Needs root, FUSE, loop devices, e2fsprogs and xfsprogs. `FLUSHLINE_CRASH_COUNT` sets the number of
 //! power losses in each test.
@@ -27,6 +28,7 @@ struct Filesystem {
     fsck_command: &'static str,
     mount_options: &'static str,
     has_barriers: bool,
+    atomic_write_bytes: u64,
 }
 
 const EXT4: Filesystem = Filesystem {
@@ -36,6 +38,7 @@ const EXT4: Filesystem = Filesystem {
     fsck_command: "e2fsck -f -n",
     mount_options: "loop,errors=remount-ro",
     has_barriers: true,
+    atomic_write_bytes: 4096,
 };
 
 const XFS: Filesystem = Filesystem {
@@ -45,6 +48,7 @@ const XFS: Filesystem = Filesystem {
     fsck_command: "xfs_repair -n -f",
     mount_options: "loop,nouuid",
     has_barriers: true,
+    atomic_write_bytes: 4096,
 };
 
 /// Runs `program` in `directory` with the space-separated `arguments`.
@@ -145,11 +149,16 @@ struct Server {
 
 impl Server {
     /// Serves the image `base` of `directory`.
-    fn start(directory: TempDir, seed: u64) -> Self {
+    fn start(directory: TempDir, seed: u64, atomic_write_bytes: u64) -> Self {
         fs::create_dir(directory.path().join("served")).unwrap();
         let process = Command::new(FLUSHLINE)
             .args(["disk", "serve", "served", "--base", "base", "--output", "."])
-            .args(["--seed", &seed.to_string(), "--atomic-write-bytes", "4096"])
+            .args([
+                "--seed",
+                &seed.to_string(),
+                "--atomic-write-bytes",
+                &atomic_write_bytes.to_string(),
+            ])
             .env("FLUSHLINE_LOG", "off")
             .current_dir(&directory)
             .stderr(Stdio::piped())
@@ -247,7 +256,11 @@ fn run_crashes(filesystem: &Filesystem, crashes_per_disk: u64) -> Option<Vec<Str
         std::env::var("FLUSHLINE_CRASH_COUNT").map_or(10u64, |text| text.parse().unwrap());
     let (mut failures, mut file_count, mut lossy_crash_count) = (Vec::new(), 0, 0);
     for first_seed in (0..crash_count).step_by(crashes_per_disk as usize) {
-        let server = Server::start(filesystem.create_base().unwrap(), first_seed);
+        let server = Server::start(
+            filesystem.create_base().unwrap(),
+            first_seed,
+            filesystem.atomic_write_bytes,
+        );
         let mut synced_files = Vec::new();
         for (crash_id, seed) in (1..=crashes_per_disk).zip(first_seed..crash_count) {
             synced_files.extend(server.run_until_power_loss(filesystem, seed));
@@ -273,6 +286,17 @@ fn run_crashes(filesystem: &Filesystem, crashes_per_disk: u64) -> Option<Vec<Str
 #[test]
 fn ext4_keeps_every_fsynced_file() {
     assert_eq!(run_crashes(&EXT4, 5).unwrap_or_default(), [""; 0]);
+}
+
+/// VERDICT-22: a torn superblock fails its checksum before the journal can repair it.
+#[test]
+fn ext4_without_checksums_keeps_every_fsynced_file_with_small_sectors() {
+    let filesystem = Filesystem {
+        mkfs_command: "mkfs.ext4 -q -b 4096 -O ^metadata_csum -E lazy_itable_init=0,lazy_journal_init=0",
+        atomic_write_bytes: 512,
+        ..EXT4
+    };
+    assert_eq!(run_crashes(&filesystem, 5).unwrap_or_default(), [""; 0]);
 }
 
 #[test]
@@ -304,7 +328,7 @@ fn split_write_calls_never_tear_a_sector() {
     }
     let directory = TempDir::new().unwrap();
     fs::write(directory.path().join("base"), vec![0; CALL_BYTES]).unwrap();
-    let server = Server::start(directory, 1);
+    let server = Server::start(directory, 1, 4096);
     let path = server.directory.path().join("served/disk");
     for value in 1..=48u8 {
         let is_synchronous = value % 2 == 0;
@@ -345,7 +369,7 @@ fn file_backend_keeps_acknowledged_creates() {
     cluster.run("cluster down");
     let (directory, disk_path) = (TempDir::new().unwrap(), cluster.path().join("disks/s0r0.disk"));
     fs::rename(&disk_path, directory.path().join("base")).unwrap();
-    let server = Server::start(directory, 1);
+    let server = Server::start(directory, 1, 4096);
     symlink(server.directory.path().join("served/disk"), disk_path).unwrap();
     cluster.run("cluster up");
     for (file_count, strategy) in (1..).zip(["lose-all", "uniform", "keep-few"]) {
