@@ -49,14 +49,8 @@ fn write_markup_reports() -> TempDir {
     let (directory, mut report) = run_simulation("--seed 3", 0);
     let (name, time) = (MARKUP_NAME.to_owned(), report.load_start_time);
     report.violations.push(Violation {
-        promise: Rule::WrongResult.promise(),
-        rule: Rule::WrongResult,
-        message: format!("lookup of {name}"),
-        time,
-        shard: None,
-        occurrence_count: 1,
         evidence: vec![Step::new(time, Actor::Harness, &name)],
-        crash: None,
+        ..Violation::new(Rule::WrongResult, time, format!("lookup of {name}"))
     });
     report.faults[0].description = format!("</title></svg>{name}");
     report.gaps.push(name.clone());

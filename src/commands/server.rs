@@ -79,7 +79,14 @@ impl Arguments {
             _ => error.into(),
         })?;
         announce_ready(format_args!("{replica} is listening"));
-        match server.run()? {}
+        match server.run() {
+            // The agent needs the exit code, because the log may be on the same full filesystem.
+            Err(error @ ServerError::History(_)) => {
+                eprintln!("error: {:#}", anyhow::Error::from(error));
+                Ok(Exit::Inconclusive)
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 }
 

@@ -1,5 +1,4 @@
 # Bug: VERDICT-7
-# Expected failure: violation unexplained-timeout
 # Race: on a busy machine, recorded starvation excuses the timeouts
 # Seconds: 30
 # Cores: 1

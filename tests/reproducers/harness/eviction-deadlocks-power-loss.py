@@ -1,5 +1,4 @@
 # Bug: VERDICT-17
-# Expected failure: error: server \w+ did not answer
 # Race: an eviction must begin during the flush stall
 # Seconds: 30
 # Cores: 1

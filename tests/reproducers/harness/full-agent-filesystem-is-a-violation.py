@@ -1,5 +1,4 @@
 # Bug: VERDICT-6
-# Expected failure: violation server-exit: .*cannot record the history
 # Race: the server must need space before the watchdog ends the run
 # Seconds: 15
 # Cores: 2

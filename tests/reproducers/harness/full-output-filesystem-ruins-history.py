@@ -1,5 +1,4 @@
 # Bug: VERDICT-16
-# Expected failure: check: exit code 2 .*its header is damaged
 # Race: the stream must need space before the watchdog ends the run
 # Seconds: 10
 # Cores: 1

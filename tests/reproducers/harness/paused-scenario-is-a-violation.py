@@ -1,5 +1,4 @@
 # Bug: VERDICT-8
-# Expected failure: ^verdict: violation
 # Race: the stop must come before the operation
 # Seconds: 35
 # Cores: 0.5

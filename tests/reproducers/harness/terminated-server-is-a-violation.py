@@ -1,5 +1,4 @@
 # Bug: VERDICT-9
-# Expected failure: violation server-exit: .*SIGTERM
 # Seconds: 5
 # Cores: 1
 """A plain `kill PID` of a server by another program gives the verdict `violation` instead of `inconclusive`.

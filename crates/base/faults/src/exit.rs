@@ -7,8 +7,10 @@ pub enum ExitCause {
     Error,
     /// A panic, an abort or a memory fault. No injected fault justifies one.
     Panic,
-    /// Another process sent `SIGKILL`.
+    /// Another process sent a signal that ends it, such as `SIGKILL` or `SIGTERM`.
     Killed,
+    /// The harness could not record the server's history, for example on a full filesystem.
+    RecordingFailed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]

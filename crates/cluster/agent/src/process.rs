@@ -26,6 +26,11 @@ use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 
 const PANIC_EXIT_CODE: i32 = 101;
+/// The code for `inconclusive`, with which a server exits only if it cannot record its history.
+const RECORDING_FAILURE_EXIT_CODE: i32 = 3;
+/// The signals that a process causes by its own instructions.
+const CRASH_SIGNALS: [Signal; 7] =
+    [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL, Signal::FPE, Signal::TRAP, Signal::SYS];
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Makes the kernel kill this process, even while it is stopped, when `parent_pid` ends.
@@ -200,16 +205,13 @@ impl ExitWatch {
 }
 
 pub(crate) fn classify_exit(status: ExitStatus) -> ExitCause {
-    let is_signal =
-        |signals: &[Signal]| signals.iter().any(|signal| status.signal() == Some(signal.as_raw()));
-    if status.code() == Some(PANIC_EXIT_CODE)
-        || is_signal(&[Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL])
-    {
-        ExitCause::Panic
-    } else if is_signal(&[Signal::KILL]) {
-        ExitCause::Killed
-    } else {
-        ExitCause::Error
+    let is_crash = CRASH_SIGNALS.iter().any(|signal| status.signal() == Some(signal.as_raw()));
+    match status.code() {
+        Some(PANIC_EXIT_CODE) => ExitCause::Panic,
+        Some(RECORDING_FAILURE_EXIT_CODE) => ExitCause::RecordingFailed,
+        Some(_) => ExitCause::Error,
+        None if is_crash => ExitCause::Panic,
+        None => ExitCause::Killed,
     }
 }
 
@@ -228,4 +230,25 @@ fn spawn_from_permanent_thread(command: Command) -> io::Result<Child> {
     let (sender, receiver) = mpsc::channel();
     REQUESTS.send((command, sender)).expect("the spawning thread never ends");
     receiver.recv().expect("the spawning thread never ends")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// VERDICT-6, VERDICT-9.
+    #[test]
+    fn only_a_servers_own_failures_are_errors_or_panics() {
+        let classify_signal = |signal: Signal| classify_exit(ExitStatus::from_raw(signal.as_raw()));
+        for signal in [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP, Signal::QUIT] {
+            assert_eq!(classify_signal(signal), ExitCause::Killed, "{signal:?}");
+        }
+        for signal in [Signal::ABORT, Signal::SEGV, Signal::FPE] {
+            assert_eq!(classify_signal(signal), ExitCause::Panic, "{signal:?}");
+        }
+        assert_eq!(
+            [0, 3, 4, 101].map(|code| classify_exit(ExitStatus::from_raw(code << 8))),
+            [ExitCause::Error, ExitCause::RecordingFailed, ExitCause::Error, ExitCause::Panic]
+        );
+    }
 }

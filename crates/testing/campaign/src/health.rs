@@ -84,5 +84,8 @@ pub fn judge_exit(replica: ReplicaId, exit: &ProcessExit, has_disk_fault: bool) 
         ExitCause::Killed => ExitVerdict::Inconclusive {
             reason: format!("another program, or a lack of memory, killed {replica}: {exit}"),
         },
+        ExitCause::RecordingFailed => ExitVerdict::Inconclusive {
+            reason: format!("the harness could not record the history of {replica}: {exit}"),
+        },
     }
 }

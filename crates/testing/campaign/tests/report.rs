@@ -177,17 +177,32 @@ fn starvation_dismisses_only_a_timeout_that_it_overlaps_substantially() {
             period.merge_into(&mut machines[agent]);
         }
         let mut results = RunResults { starvation: machines.concat(), ..build_results() };
-        results.check.violations.push(Violation {
-            promise: rule.promise(),
-            rule,
-            message: String::new(),
-            time: to_time(100),
-            shard: None,
-            occurrence_count: 1,
-            evidence: Vec::new(),
-            crash: None,
-        });
+        results.check.violations.push(Violation::new(rule, to_time(100), String::new()));
         assert_eq!(build_report("", results).verdict, expected, "{rule} {seconds:?}");
+    }
+}
+
+/// VERDICT-8.
+#[test]
+fn starvation_excuses_only_the_timeouts_that_it_overlaps() {
+    let to_time = |seconds: u64| Timestamp(seconds * 1_000_000_000);
+    for (rule, starved_s, timeout_s, last_time_s, expected) in [
+        (Rule::ScenarioTimeout, 99..100, Some(2), None, Verdict::Inconclusive),
+        (Rule::ScenarioTimeout, 50..97, Some(2), None, Verdict::Violation),
+        (Rule::ScenarioResult, 90..100, Some(20), None, Verdict::Inconclusive),
+        (Rule::ScenarioResult, 90..100, None, None, Verdict::Violation),
+        (Rule::UnexplainedTimeout, 80..100, None, Some(101), Verdict::Inconclusive),
+        (Rule::UnexplainedTimeout, 80..100, None, Some(200), Verdict::Violation),
+    ] {
+        let (start, end) = (to_time(starved_s.start), to_time(starved_s.end));
+        let mut results = build_results();
+        results.starvation.push(Starvation { start, end, agent: None, process: "s0r0".into() });
+        results.check.violations.push(Violation {
+            timeout: timeout_s.map(Duration::from_secs),
+            last_time: last_time_s.map(to_time),
+            ..Violation::new(rule, to_time(100), String::new())
+        });
+        assert_eq!(build_report("", results).verdict, expected, "{rule} {starved_s:?}");
     }
 }
 

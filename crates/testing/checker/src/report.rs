@@ -56,6 +56,12 @@ pub struct Violation {
     pub evidence: Vec<Step>,
     /// The latest earlier crash on `shard` or, if the rule concerns one disk, of that disk.
     pub crash: Option<CrashSummary>,
+    /// The limit that expired at `time`, if a scenario line had its own.
+    #[serde(default)]
+    pub timeout: Option<Duration>,
+    /// When an operation last broke the rule, if that is `unexplained-timeout` or `no-result`.
+    #[serde(default)]
+    pub last_time: Option<Timestamp>,
 }
 
 impl Violation {
@@ -70,6 +76,8 @@ impl Violation {
             occurrence_count: 1,
             evidence: Vec::new(),
             crash: None,
+            timeout: None,
+            last_time: None,
         }
     }
 }

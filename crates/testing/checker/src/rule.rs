@@ -215,6 +215,9 @@ impl Findings {
             }
         });
         violation.occurrence_count += 1;
+        if matches!(rule, Rule::UnexplainedTimeout | Rule::NoResult) {
+            violation.last_time = violation.last_time.max(Some(time));
+        }
     }
 
     /// Reports a violation whose message is `step` and `reason`, and which `step` completes.
@@ -251,6 +254,7 @@ impl Findings {
                     std::mem::swap(earliest, &mut violation);
                 }
                 earliest.occurrence_count += violation.occurrence_count;
+                earliest.last_time = earliest.last_time.max(violation.last_time);
             }
         }
     }

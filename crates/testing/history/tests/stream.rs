@@ -171,3 +171,15 @@ fn assert_damage_is_detected(is_packed: bool) {
         assert!(matches!(get_error(&original[..offset]), Some(StreamErrorKind::Truncated)));
     }
 }
+
+/// VERDICT-16: `finish` can fail on a full filesystem after the highest watermark was declared.
+#[test]
+fn unsealed_stream_is_readable_after_the_highest_watermark() {
+    let (_guard, directory) = create_directory();
+    let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
+    append_records(&mut writer, 0..50);
+    writer.advance_watermark(Timestamp(u64::MAX));
+    drop(writer);
+    assert_eq!(read_stream(&directory).unwrap().len(), 50);
+    assert!(!StreamReader::open(&directory.stream_path(SOURCE)).unwrap().is_finished());
+}

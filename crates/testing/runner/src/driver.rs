@@ -15,6 +15,7 @@ use flushline_campaign::{
     IDLE_TIMEOUT, Observation, RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
 };
 use flushline_client_core::{Config, ConnectionGroup, Route};
+use flushline_faults::ExitCause;
 use flushline_history::HarnessEvent;
 use flushline_protocol::{
     AdminReply, AdminRequest, ReplicaId, ReplicaIndex, ReplicaStatus, ShardId, Timestamp,
@@ -193,6 +194,13 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
             self.add_observation(observation);
         }
         finished.into_iter().try_for_each(|action| self.finish_action(action))?;
+        for event in &self.events {
+            if let ClusterEvent::Observation(Observation::Exited { replica, exit }) = event
+                && exit.cause == ExitCause::RecordingFailed
+            {
+                bail!("the harness could not record the history of {replica}: {exit}");
+            }
+        }
         let watermark = self.actions.first().map_or(read_clock(), |oldest| oldest.start_time);
         Ok(self.recorder.release_events(watermark)?)
     }

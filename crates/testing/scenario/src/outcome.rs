@@ -14,7 +14,18 @@ const RESULT_WORDS: &str = "ok saved provisional lost evicted timeout unavailabl
 #[display("{}", _0.join(" "))]
 pub struct Outcome(pub Vec<String>);
 
+impl From<Failure> for Outcome {
+    fn from(failure: Failure) -> Self {
+        Self(vec![describe_failure(failure)])
+    }
+}
+
 impl Outcome {
+    /// Whether the operation ended without a reply, so that its deadline decided the result.
+    pub fn is_expired(&self) -> bool {
+        self.0.first().is_some_and(|word| ["timeout", "unavailable"].contains(&word.as_str()))
+    }
+
     /// `created_paths` gives the path with which the scenario created each inode.
     pub fn from_result(
         result: &Result<Response, Failure>,
@@ -22,7 +33,7 @@ impl Outcome {
     ) -> Self {
         let response = match result {
             Ok(response) => response,
-            Err(failure) => return Self(vec![describe_failure(*failure)]),
+            Err(failure) => return Self::from(*failure),
         };
         let durability = if response.is_saved { "saved" } else { "provisional" };
         let mut words = vec!["ok".to_owned(), durability.to_owned()];

@@ -14,7 +14,8 @@ use crate::{Campaign, IDLE_TIMEOUT};
 /// A timeout proves nothing if processes of one machine were starved for more than this fraction of it.
 const MAX_STARVED_FRACTION: f64 = 0.125;
 
-/// A period in which a process was stopped from outside, or spent most of its time waiting for a core.
+/// A period in which a process was stopped from outside or spent most of its time waiting for a core,
+/// or in which an agent was disconnected from the controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Starvation {
     pub start: Timestamp,
@@ -65,33 +66,53 @@ pub fn dismiss_starved_violations(
     violations: &mut Vec<Violation>,
 ) -> Vec<String> {
     let mut reasons = Vec::new();
-    violations.retain(|violation| {
-        let timeout = match violation.rule {
-            Rule::UnexplainedTimeout | Rule::NoResult => {
-                Duration::from_secs_f64(campaign.load.operation_deadline_s)
-            }
-            Rule::RecoveryTimeout | Rule::ScenarioTimeout => {
-                Duration::from_secs_f64(campaign.schedule.recovery_timeout_s)
-            }
-            Rule::NotIdle => IDLE_TIMEOUT,
-            _ => return true,
-        };
-        let get_overlap = |period: &Starvation| {
-            (violation.time - period.start).min(timeout).saturating_sub(violation.time - period.end)
-        };
-        let is_substantial =
-            |&(total, _): &(Duration, _)| total > timeout.mul_f64(MAX_STARVED_FRACTION);
-        let Some((starved_time, period)) =
-            find_most_starved_machine(periods, get_overlap).filter(is_substantial)
-        else {
+    violations.retain_mut(|violation| {
+        let Some(timeout) = get_expired_timeout(campaign, violation) else { return true };
+        let Some((starved_time, period)) = find_starvation(periods, violation.time, timeout) else {
             return true;
         };
+        // `violation` stands for every occurrence of its rule, but explains only the first.
+        if let Some(last_time) = violation.last_time
+            && find_starvation(periods, last_time, timeout).is_none()
+        {
+            let delay = last_time - violation.time;
+            violation.message +=
+                &format!("; starvation may explain this, but not the last occurrence {delay:.1?} later");
+            return true;
+        }
         reasons.push(format!(
-            "{} cannot be judged, because processes such as {} were stopped or starved of CPU time \
-             for {starved_time:.1?} of the preceding {timeout:?}: {}",
+            "{} cannot be judged, because processes such as {} were stopped, disconnected or starved \
+             of CPU time for {starved_time:.1?} of the preceding {timeout:?}: {}",
             violation.rule, period.process, violation.message
         ));
         false
     });
     reasons
+}
+
+/// Returns `None` if `violation` does not rest on a timeout.
+fn get_expired_timeout(campaign: &Campaign, violation: &Violation) -> Option<Duration> {
+    violation.timeout.or(match violation.rule {
+        Rule::UnexplainedTimeout | Rule::NoResult => {
+            Some(Duration::from_secs_f64(campaign.load.operation_deadline_s))
+        }
+        Rule::RecoveryTimeout | Rule::ScenarioTimeout => {
+            Some(Duration::from_secs_f64(campaign.schedule.recovery_timeout_s))
+        }
+        Rule::NotIdle => Some(IDLE_TIMEOUT),
+        _ => None,
+    })
+}
+
+/// Returns the starved time and the longest period of a machine, if they may explain that `timeout`
+/// expired at `time`.
+fn find_starvation(
+    periods: &[Starvation],
+    time: Timestamp,
+    timeout: Duration,
+) -> Option<(Duration, &Starvation)> {
+    let get_overlap =
+        |period: &Starvation| (time - period.start).min(timeout).saturating_sub(time - period.end);
+    find_most_starved_machine(periods, get_overlap)
+        .filter(|&(total, _)| total > timeout.mul_f64(MAX_STARVED_FRACTION))
 }

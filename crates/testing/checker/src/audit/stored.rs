@@ -89,7 +89,14 @@ impl ClockOffset {
             stored;
         let (time, evidence) = (self.convert_time(time), self.convert_steps(steps));
         let crash = crash.map(|crash| self.convert_crash(crash));
-        Violation { promise, rule, message, time, shard, occurrence_count, evidence, crash }
+        Violation {
+            promise,
+            shard,
+            occurrence_count,
+            evidence,
+            crash,
+            ..Violation::new(rule, time, message)
+        }
     }
 
     fn convert_crash(self, stored: StoredCrash) -> CrashSummary {

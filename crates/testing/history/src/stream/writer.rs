@@ -104,14 +104,18 @@ impl StreamWriter {
     /// Declares that no later record has a time before `now`. It is one store to memory. An idle
     /// writer must call it periodically, or a live merge waits for its next record.
     pub fn advance_watermark(&mut self, now: Timestamp) {
-        self.watermark = self.watermark.max(now);
+        // `u64::MAX` marks a sealed stream, so only `finish` may store it.
+        self.watermark = self.watermark.max(now).min(Timestamp(u64::MAX - 1));
         self.mapping.store_watermark(self.watermark);
     }
 
     /// Puts the last records under a checksum, and declares that none follows.
     pub fn finish(mut self) -> Result<(), StreamError> {
         self.seal_block().map_err(|kind| kind.with_path(&self.path))?;
-        self.advance_watermark(Timestamp(u64::MAX));
+        // A write that failed may have left bytes after the last block.
+        let truncated = self.file.set_len(self.sealed_end);
+        truncated.map_err(|error| StreamErrorKind::Io(error).with_path(&self.path))?;
+        self.mapping.store_watermark(Timestamp(u64::MAX));
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flushline_campaign::Driver;
 use flushline_client_core::{Config, ConnectionGroup, Failure, Output, WatchEvent};
-use flushline_protocol::{AdminRequest, ClientId, Errno, RequestId, ShardId, Success};
+use flushline_protocol::{AdminRequest, ClientId, Errno, RequestId, ShardId, Success, Timestamp};
 use flushline_workload::LoadRequest;
 
 use super::requests::{KnownNames, NameChange};
@@ -31,6 +31,8 @@ pub struct Clients {
     watch_events: BTreeMap<ClientId, Vec<WatchEvent>>,
     /// The id after the highest one that a `grant_ids` line has returned.
     grant_ends: BTreeMap<ShardId, u64>,
+    /// When an operation last ended without a reply.
+    pub last_expiry_time: Timestamp,
 }
 
 #[derive(Clone, Copy)]
@@ -45,7 +47,7 @@ pub struct Client {
 pub type Job = Result<RequestId, Failure>;
 
 impl Clients {
-    pub fn handle_output<T>(&mut self, output: Output<T>) {
+    pub fn handle_output<T>(&mut self, now: Timestamp, output: Output<T>) {
         match output {
             Output::Returned { id, result, .. } => {
                 self.names.apply_result(id, self.name_changes.remove(&id), &result);
@@ -56,16 +58,23 @@ impl Clients {
                     outcome.0.extend((first.0 == *end).then(|| "consecutive".to_owned()));
                     *end = (first.0 + u64::from(count)).max(*end);
                 }
-                self.outcomes.insert(id, outcome);
+                self.add_outcome(now, id, outcome);
             }
             Output::FsyncReturned { id, unsaved, .. } => {
-                self.outcomes.insert(id, Outcome::from_fsync(&unsaved));
+                self.add_outcome(now, id, Outcome::from_fsync(&unsaved));
             }
             Output::Watch { client, event, .. } => {
                 self.watch_events.entry(client).or_default().push(event)
             }
             _ => {}
         }
+    }
+
+    fn add_outcome(&mut self, now: Timestamp, id: RequestId, outcome: Outcome) {
+        if outcome.is_expired() {
+            self.last_expiry_time = now;
+        }
+        self.outcomes.insert(id, outcome);
     }
 
     fn describe_events(&self, client: ClientId) -> Outcome {
@@ -225,7 +234,7 @@ impl<D: Driver> Interpreter<'_, D> {
         self.sleep(PENDING_DURATION)?;
         for job in self.list_background_jobs(client)? {
             if job.ok().is_none_or(|id| self.clients.outcomes.contains_key(&id)) {
-                return Err(Stop::from_mismatch(
+                return Err(Stop::from_outcome(
                     "no result yet",
                     self.take_outcome(job, "a result")?,
                 ));
@@ -238,7 +247,7 @@ impl<D: Driver> Interpreter<'_, D> {
         match self.look_up_path(client, path)? {
             Ok(_) => Ok(true),
             Err(Failure::Errno(Errno::ENOENT)) => Ok(false),
-            Err(failure) => Err(Stop::from_mismatch(format!("ok or ENOENT for {path}"), failure)),
+            Err(failure) => Err(Stop::from_outcome(format!("ok or ENOENT for {path}"), failure)),
         }
     }
 
@@ -278,6 +287,6 @@ fn compare_outcome(expectation: &Expectation, outcome: Outcome) -> LineResult {
     if expectation.is_met_by(&outcome) {
         Ok(())
     } else {
-        Err(Stop::from_mismatch(expectation, outcome))
+        Err(Stop::from_outcome(expectation, outcome))
     }
 }

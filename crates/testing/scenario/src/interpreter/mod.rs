@@ -25,6 +25,7 @@ use self::backups::Backups;
 use self::clients::Clients;
 use self::faults::Faults;
 use crate::case::{Case, Line};
+use crate::outcome::Outcome;
 use crate::statement::{ClusterCommand, Statement};
 
 /// How often a wait examines its condition if no event occurs.
@@ -40,6 +41,17 @@ enum Stop {
         expected: String,
         actual: String,
     },
+    /// A wait ended at its `timeout`.
+    Timeout {
+        timeout: Duration,
+        expected: String,
+        actual: String,
+    },
+    /// An operation ended without a reply, and the line expected another result.
+    Expired {
+        expected: String,
+        actual: String,
+    },
     /// Something outside the run prevents a verdict.
     Inconclusive {
         reason: String,
@@ -50,6 +62,15 @@ enum Stop {
 }
 
 impl Stop {
+    fn from_outcome(expected: impl ToString, outcome: impl Into<Outcome>) -> Self {
+        let outcome = outcome.into();
+        if outcome.is_expired() {
+            Self::Expired { expected: expected.to_string(), actual: outcome.to_string() }
+        } else {
+            Self::from_mismatch(expected, outcome)
+        }
+    }
+
     fn from_mismatch(expected: impl ToString, actual: impl ToString) -> Self {
         Self::Mismatch {
             rule: Rule::ScenarioResult,
@@ -168,14 +189,28 @@ impl<'a, D: Driver> Interpreter<'a, D> {
 
     /// Turns a mismatch into a violation, which `explain` shows like those of the checker.
     fn report_stop(&mut self, location: &str, result: LineResult) -> anyhow::Result<()> {
-        let (rule, expected, actual) = match result {
+        let now = self.driver.now();
+        let (rule, time, timeout, expected, actual) = match result {
             Ok(()) => return Ok(()),
             Err(Stop::Error(error)) => return Err(error),
             Err(Stop::Inconclusive { reason }) => {
                 self.driver.get_results_mut().schedule.abort_reason.get_or_insert(reason);
                 return Ok(());
             }
-            Err(Stop::Mismatch { rule, expected, actual }) => (rule, expected, actual),
+            Err(Stop::Mismatch { rule, expected, actual }) => (rule, now, None, expected, actual),
+            Err(Stop::Timeout { timeout, expected, actual }) => {
+                (Rule::ScenarioTimeout, now, Some(timeout), expected, actual)
+            }
+            Err(Stop::Expired { expected, actual }) => {
+                let timeout = Duration::from_secs_f64(self.campaign.load.operation_deadline_s);
+                (
+                    Rule::ScenarioResult,
+                    self.clients.last_expiry_time,
+                    Some(timeout),
+                    expected,
+                    actual,
+                )
+            }
         };
         let (path, row) = (self.case.path.display(), self.case.format_row());
         let first_index = self.executed_lines.len().saturating_sub(EXPLAINED_LINE_COUNT);
@@ -183,7 +218,8 @@ impl<'a, D: Driver> Interpreter<'a, D> {
             format!("{path}:{location}{row}\n    expected: {expected}\n    actual:   {actual}");
         self.violations.push(Violation {
             evidence: self.executed_lines[first_index..].to_vec(),
-            ..Violation::new(rule, self.driver.now(), message)
+            timeout,
+            ..Violation::new(rule, time, message)
         });
         Ok(())
     }
@@ -236,7 +272,7 @@ impl<'a, D: Driver> Interpreter<'a, D> {
                 Err(state) if self.driver.now() >= deadline => {
                     let (expected, actual) =
                         (expected.to_string(), format!("after {timeout:?}, {state}"));
-                    return Err(Stop::Mismatch { rule: Rule::ScenarioTimeout, expected, actual });
+                    return Err(Stop::Timeout { timeout, expected, actual });
                 }
                 Err(_) => self.run_step(self.driver.now() + POLL_INTERVAL)?,
             }
@@ -248,7 +284,9 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         let mut result = Ok(());
         for event in self.driver.wait_for_events(deadline)? {
             match event {
-                ClusterEvent::Client { output, .. } => self.clients.handle_output(output),
+                ClusterEvent::Client { output, .. } => {
+                    self.clients.handle_output(self.driver.now(), output)
+                }
                 ClusterEvent::Observation(Observation::ActionFinished { result, .. }) => {
                     self.action_result = Some(result);
                 }

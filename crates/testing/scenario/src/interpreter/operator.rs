@@ -31,7 +31,7 @@ impl<D: Driver> Interpreter<'_, D> {
     ) -> LineResult {
         let mut look_up = |path: &Path| {
             self.look_up_path(client, path)?
-                .map_err(|failure| Stop::from_mismatch(format!("{path} exists"), failure))
+                .map_err(|failure| Stop::from_outcome(format!("{path} exists"), failure))
         };
         let correction = match *change {
             CorrectedValue::Links { count } => Correction::SetLinkCount(look_up(path)?, count),

@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use flushline_agent::AgentError;
+use flushline_campaign::Starvation;
 use flushline_history::ClockMap;
 use flushline_protocol::Timestamp;
 use flushline_transport::read_clock;
@@ -21,6 +22,9 @@ const CALIBRATION_EXCHANGE_COUNT: usize = 16;
 const MAX_DRIFT_PPM: i64 = 200;
 /// Makes it unlikely that the uncertainty grows during a run, which costs a second check.
 const INITIAL_MARGIN_NS: i64 = 1_000_000;
+/// An agent reads its clock without involving a server, so a longer exchange shows an outage of its
+/// machine or its link.
+const MAX_EXCHANGE_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Clocks {
@@ -116,6 +120,8 @@ impl Testbed {
         &self,
         is_selected: &impl Fn(usize) -> bool,
     ) -> Result<(), AgentError> {
+        // Held throughout, so that a reader waits for an outage that has just ended.
+        let mut outages = self.outages.lock();
         let start = read_clock();
         let start_exchange = |agent| (agent, read_clock(), self.start_clock_read(agent));
         let agents = (0..self.agents().len()).filter(|&agent| is_selected(agent));
@@ -123,6 +129,15 @@ impl Testbed {
         for (agent, sent, reply) in exchanges {
             let (remote, received) = reply.wait_with_arrival_time()?;
             self.clocks.lock().estimates[agent].add_exchange(sent, remote, received);
+            if received - sent > MAX_EXCHANGE_TIME {
+                let process = format!("the agent at {}", self.agents()[agent].address);
+                outages.push(Starvation {
+                    start: sent,
+                    end: received,
+                    agent: Some(agent),
+                    process,
+                });
+            }
         }
         self.clocks.lock().final_until = start;
         Ok(())

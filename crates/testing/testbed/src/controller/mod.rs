@@ -36,6 +36,8 @@ pub struct Testbed {
     directory: RunDirectory,
     config: TestConfig,
     clocks: Mutex<clocks::Clocks>,
+    /// The periods in which an agent did not answer a clock exchange.
+    outages: Mutex<Vec<Starvation>>,
     check_count: AtomicU32,
     /// Dropped after `deployment`, when no process needs the secrets any more.
     secrets: Mutex<Option<RunSecrets>>,
@@ -84,6 +86,7 @@ impl Testbed {
                 estimates: vec![Default::default(); deployment.get_state().machines.len()],
                 ..Default::default()
             }),
+            outages: Mutex::default(),
             check_count: AtomicU32::new(0),
             secrets: Mutex::default(),
             deployment,
@@ -190,17 +193,22 @@ impl Testbed {
     }
 
     /// Returns the periods since the first call, on the controller's clock and in no order. An agent
-    /// that does not answer contributes none.
+    /// that does not answer contributes only its earlier outages.
     pub fn fetch_starvation(&self) -> Vec<Starvation> {
         let replies = self.call_each(ListStarvation {}).into_iter().enumerate();
         let periods = replies.flat_map(|(agent, reply)| {
             let clock = self.get_clock(agent);
-            reply.unwrap_or_default().into_iter().map(move |period| Starvation {
+            let measured = reply.unwrap_or_default().into_iter().map(|period| Starvation {
                 start: clock.to_local_time(period.start),
                 end: clock.to_local_time(period.end),
                 agent: Some(agent),
                 ..period
-            })
+            });
+            let mut periods = Vec::from_iter(measured);
+            for outage in self.outages.lock().iter().filter(|it| it.agent == Some(agent)) {
+                outage.clone().merge_into(&mut periods);
+            }
+            periods
         });
         periods.collect()
     }

@@ -17,6 +17,7 @@ use flushline_disk::{CrashSummary, Strategy};
 use flushline_drive::{DriveFault, DriveStatus};
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ServerFault, Timestamp};
 use flushline_transport::{CallError, read_clock};
+use parking_lot::MutexGuard;
 use rustix::process::Signal;
 
 use super::TestExtension;
@@ -133,6 +134,9 @@ impl FaultTarget<'_> {
         if !action.is_applicable(state) {
             return Ok(ActionResult::Skipped);
         }
+        if let Action::CallAdmin { request, .. } = &action {
+            return self.send_operator_request(slot, request);
+        }
         if let Some(request) = action.to_admin_request() {
             return self.call_server(slot, &request);
         }
@@ -214,6 +218,24 @@ impl FaultTarget<'_> {
             Ok(_) | Err(CallError::Closed { .. }) => Ok(ActionResult::Skipped),
             Err(error) => bail!("server {} did not answer: {error}", self.server.replica),
         }
+    }
+
+    /// Waits without the slot's lock: the reply may need a flush or a quorum, which a concurrent
+    /// fault withholds until its next action. For that reason a missing reply is no error either.
+    fn send_operator_request(
+        &self,
+        slot: &mut MutexGuard<ProcessSlot>,
+        request: &AdminRequest,
+    ) -> anyhow::Result<ActionResult> {
+        if slot.status.state != ServerState::Running {
+            return Ok(ActionResult::Skipped);
+        }
+        slot.epoch += 1;
+        let mut connection = self.server.create_connection()?;
+        Ok(match MutexGuard::unlocked(slot, || connection.call(request, ADMIN_TIMEOUT)) {
+            Ok(AdminReply::Done) => ActionResult::Applied,
+            _ => ActionResult::Skipped,
+        })
     }
 
     /// Returns whether the power is to be cut.
