@@ -5,5 +5,6 @@
   then failed.
 - **Fix.** Only `StreamWriter::finish` stores that value, after it has sealed the last block and removed what a failed write
   left.
+  A `report.json` that cannot be written whole is removed, since `check` would refuse it too.
 - **Tests.** `unsealed_stream_is_readable_after_the_highest_watermark` and
   `tests/reproducers/harness/full-output-filesystem-ruins-history.py`.

@@ -13,3 +13,6 @@ Two campaigns of `sim` on a sole replica, without faults, tried to repeat that:
 
 The checker excused every timeout, because the deadline was below what those disks may need. The opposite case, a real
 violation that overload excuses, needs a seeded bug and was not tried.
+
+Two of the ways in which a real violation was excused are closed: the [backlog of another process](VERDICT-18-wide-excuses.md),
+and [starvation before an earlier timeout](VERDICT-7-disconnected-load-machine.md).

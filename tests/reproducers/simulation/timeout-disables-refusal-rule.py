@@ -1,5 +1,4 @@
 # Bug: VERDICT-18
-# Expected failure: after an early timeout: pass
 # Race: the seed must make the mutant refuse a call of an idle process
 # Seconds: 5
 # Cores: 1

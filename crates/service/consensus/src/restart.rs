@@ -429,6 +429,29 @@ mod tests {
 
     use super::*;
 
+    /// VERDICT-20: campaigns rarely restart a voter on an old disk between two candidacies of one term.
+    #[test]
+    fn voter_with_an_old_disk_rejects_the_highest_reported_term() {
+        let (nonce, last, mut query) = (Nonce(1), LogPosition::default(), RestartQuery::default());
+        for (index, term) in [(1, 7), (2, 5)] {
+            let response = RestartResponse {
+                nonce,
+                term: Term(term),
+                position: last,
+                has_data: true,
+                has_lost_data: false,
+                configuration: Box::default(),
+                acknowledged: None,
+                samples: Vec::new(),
+            };
+            query.responses.insert(ReplicaIndex(index), response);
+        }
+        let restriction = VoteRestriction::from_answers(query, Term(3), None, false);
+        let allows_vote =
+            |term| restriction.allows_vote(&VoteRequest { term: Term(term), last, nonce });
+        assert_eq!([6, 7, 8].map(allows_vote), [false, false, true]);
+    }
+
     #[test]
     fn erased_voter_rejects_old_terms_and_logs_behind_its_own() {
         let build_position = |lsn| LogPosition { term: Term(4), lsn: Lsn(lsn) };

@@ -26,3 +26,4 @@ pub use client::{ClientRelay, ClientRelayAction};
 pub use layout::RelayConfig;
 pub use pacer::Pacer;
 pub use server::{RelayAction, ServerRelay};
+pub use virtual_connections::IDLE_TIMEOUT as RELAYED_IDLE_TIMEOUT;

@@ -11,7 +11,7 @@ const FIRST_ID: ConnectionId = ConnectionId(1 << 62);
 /// Messages of further clients are dropped.
 const MAX_CONNECTIONS: usize = 1 << 18;
 /// Ends a connection whose close was lost. Waiters and subscriptions are renewed more often.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]
 pub struct VirtualConnection {

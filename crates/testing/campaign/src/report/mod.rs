@@ -362,7 +362,9 @@ impl Report {
     }
 
     pub fn write_file(&self, directory: &RunDirectory) -> io::Result<()> {
-        std::fs::write(directory.report_path(), serde_json::to_string_pretty(self)? + "\n")
+        let (path, text) = (directory.report_path(), serde_json::to_string_pretty(self)? + "\n");
+        // A truncated report would make `check` refuse the whole directory.
+        std::fs::write(&path, text).inspect_err(|_| _ = std::fs::remove_file(&path))
     }
 
     /// Returns `result_count` per second of load. All results after the load are deducted, so that a

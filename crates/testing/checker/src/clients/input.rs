@@ -27,6 +27,8 @@ pub(crate) struct Invocation {
     /// The directory of which it needs every stripe, or else the default.
     pub striped_directory: InodeId,
     pub scheduled: Timestamp,
+    /// Of its load process, among those that share a lane.
+    pub process_index: u16,
 }
 
 impl Invocation {
@@ -79,6 +81,7 @@ impl Invocation {
             other_shard,
             striped_directory,
             scheduled,
+            process_index: 0,
         }
     }
 

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use super::faulted_mutations::FaultedMutations;
 use super::ids::FreeIds;
 use super::input::{ClientInput, CompletionSummary, Invocation};
+use super::liveness::MAX_SERVICE_TIME;
 use super::operation::{Moment, PendingOperation};
-use super::overload::MIN_BACKLOG_DELAY;
 use super::paths::PathAudit;
+use super::process::LoadProcess;
 use super::session::Session;
 use crate::describe::describe_inode;
 use crate::faults::FaultTimeline;
@@ -40,6 +41,8 @@ pub(super) enum LaneEvent {
     Acknowledged(ShardId, Term),
     /// An operation ended without an answer.
     Expired(Box<PendingOperation>),
+    /// An operation was refused after a long wait, during which its shard served a backlog.
+    RefusedLate(Box<PendingOperation>),
     /// A client died while its fsync waited for a shard of this fault.
     WaiterKilled(u32),
     Starved,
@@ -55,8 +58,6 @@ pub(super) struct ShardOutbox {
     /// The highest LSN in a saved reply.
     saved_lsn: Lsn,
     last_grant: Timestamp,
-    /// When the shard last answered an operation that had waited in a backlog.
-    last_delayed_result: Timestamp,
 }
 
 /// The clients of some load processes.
@@ -81,8 +82,7 @@ pub(super) struct Lane {
     pub outboxes: Vec<ShardOutbox>,
     /// Of the current window.
     pub counts: OperationCounts,
-    /// The operations since the start that are pending or have ended without a result.
-    unanswered_count: u64,
+    processes: FxHashMap<u16, LoadProcess>,
     pub latency: LatencyRecorder,
     pub findings: Findings,
 }
@@ -222,6 +222,7 @@ impl Lane {
                 let session = self.sessions.entry(id.client).or_default();
                 let summary = CompletionSummary::new(&completion);
                 session.fsyncs.add_outcome(id, time, summary, HistoryVersion::Current);
+                self.processes.values_mut().for_each(|process| _ = process.unresolved.remove(&id));
                 match session.unresolved.remove(&id.sequence) {
                     Some(shard) => {
                         self.route_input(time, shard, ShardInput::Completed(id, completion))
@@ -232,10 +233,10 @@ impl Lane {
             // Up to this attempt, a backlog excuses the operation as it does one that is never sent.
             ClientInput::SentLate(id) => {
                 if let Some(operation) = self.pending.get_mut(&id)
-                    && let Some(outbox) =
-                        self.outboxes.get(usize::from(operation.invocation.shard.0))
+                    && let Some(process) = self.processes.get(&operation.invocation.process_index)
                 {
-                    operation.ready = operation.ready.max(outbox.last_delayed_result);
+                    let result_time = process.get_last_delayed_result(operation.invocation.shard);
+                    operation.ready = operation.ready.max(result_time);
                 }
             }
             ClientInput::Stalled(duration) => {
@@ -313,7 +314,11 @@ impl Lane {
         if let Some(fault_id) = find_fault_blocking_fsync(&pending, time, faults) {
             self.events.push((time, LaneEvent::WaiterKilled(fault_id)));
         }
-        for Invocation { id, shard, .. } in pending.iter().map(|operation| operation.invocation) {
+        self.processes.values_mut().for_each(|process| process.remove_client(client));
+        for Invocation { id, shard, process_index, .. } in pending.iter().map(|it| it.invocation) {
+            let process = self.processes.entry(process_index).or_default();
+            process.pending_count = process.pending_count.saturating_sub(1);
+            process.add_failure(shard, time);
             self.route_input(time, shard, ShardInput::Completed(id, Completion::TimedOut.into()));
         }
     }
@@ -325,7 +330,7 @@ impl Lane {
     fn start_operation(&mut self, time: Timestamp, invocation: Invocation) {
         let Invocation { id, is_mutation, shard, scheduled, .. } = invocation;
         self.counts.invoked += 1;
-        self.unanswered_count += 1;
+        self.processes.entry(invocation.process_index).or_default().pending_count += 1;
         // In the first version, a mutation is also late if it waited for an id grant.
         if time - scheduled > MAX_SCHEDULE_DELAY && !is_mutation {
             self.events.push((time, LaneEvent::Starved));
@@ -415,30 +420,28 @@ impl Lane {
             operation.ready = operation.ready.max(session.last_provisional_timeout);
         }
         let has_result = completion.get_position().is_some();
-        if let Some(outbox) = self.outboxes.get_mut(usize::from(operation.invocation.shard.0)) {
-            if has_result && now.time - operation.invoked.time >= MIN_BACKLOG_DELAY {
-                outbox.last_delayed_result = now.time;
-            } else if is_unsent {
-                is_behind_backlog =
-                    is_refused && outbox.last_delayed_result > operation.invoked.time;
-                operation.ready = operation.ready.max(outbox.last_delayed_result);
-                // A client knows a shard once that has answered, and a failure other than a refusal may explain
-                // later ones.
-                if self.unanswered_count == 1
-                    && outbox.saved_lsn > Lsn(0)
-                    && now.time - operation.invoked.time < MAX_REFUSAL_DELAY
-                {
-                    let step = operation.explain_event(now.time, "is refused");
-                    let reason = "although its process had no other operation pending";
-                    self.findings.report_step(
-                        Rule::UnjustifiedRefusal,
-                        operation.invocation.shard,
-                        step,
-                        reason,
-                        [],
-                    );
-                }
+        let Invocation { shard, process_index, .. } = operation.invocation;
+        let process = self.processes.entry(process_index).or_default();
+        process.pending_count = process.pending_count.saturating_sub(1);
+        if is_unsent && let Some(outbox) = self.outboxes.get(usize::from(shard.0)) {
+            let result_time = process.get_last_delayed_result(shard);
+            is_behind_backlog = is_refused && result_time > operation.invoked.time;
+            operation.ready = operation.ready.max(result_time);
+            // A client knows a shard once that has answered.
+            if !process.may_reject_operation(is_refused)
+                && outbox.saved_lsn > Lsn(0)
+                && now.time - operation.invoked.time < MAX_REFUSAL_DELAY
+            {
+                let step = operation.explain_event(now.time, "is refused");
+                let reason = "although its process had no other operation pending";
+                self.findings.report_step(Rule::UnjustifiedRefusal, shard, step, reason, []);
             }
+        }
+        if has_result {
+            process.add_result(shard, operation.invoked.time, now.time);
+        } else if !is_refused {
+            process.add_failure(shard, now.time);
+            process.unresolved.extend(session.unresolved.contains_key(&id.sequence).then_some(id));
         }
         if operation.provisional.is_none() && !is_unsent {
             self.latency.record_result(
@@ -454,7 +457,6 @@ impl Lane {
             self.faulted_mutations.add_mutation(id, now.time);
         }
         self.counts.completed += u64::from(has_result);
-        self.unanswered_count -= u64::from(has_result || is_refused);
         self.counts.failed += u64::from(!has_result);
         match completion {
             CompletionSummary::NotSent | CompletionSummary::Refused => self.counts.refused += 1,
@@ -479,13 +481,16 @@ impl Lane {
         }
         // A client refuses an operation at once or behind a backlog that the shard is serving. It gives
         // up at the deadline if it cannot send it.
-        let is_late = now.time - operation.invoked.time > MAX_SCHEDULE_DELAY;
-        if completion == CompletionSummary::TimedOut || is_unsent && is_late && !is_behind_backlog {
+        let min_delay = if is_behind_backlog { MAX_SERVICE_TIME } else { MAX_SCHEDULE_DELAY };
+        let is_late = now.time - operation.invoked.time > min_delay;
+        if completion == CompletionSummary::TimedOut || is_unsent && is_late {
             if operation.invocation.lacks_id {
                 let grants = self.outboxes.iter().map(|outbox| outbox.last_grant);
                 operation.ready = grants.fold(operation.ready, Ord::max);
             }
-            self.events.push((now.time, LaneEvent::Expired(Box::new(operation))));
+            let build_event =
+                if is_behind_backlog { LaneEvent::RefusedLate } else { LaneEvent::Expired };
+            self.events.push((now.time, build_event(Box::new(operation))));
         }
         Some(operation)
     }
@@ -517,7 +522,8 @@ impl Lane {
             self.latency.record_fsync_recovery(time - start);
         }
         self.counts.completed += 1;
-        self.unanswered_count = self.unanswered_count.saturating_sub(1);
+        let process = self.processes.entry(fsync.invocation.process_index).or_default();
+        process.pending_count = process.pending_count.saturating_sub(1);
         *self.counts.by_kind.entry(OperationKind::Fsync).or_default() += 1;
         Some(())
     }

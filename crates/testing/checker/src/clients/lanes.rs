@@ -61,7 +61,17 @@ impl Lanes {
     }
 
     /// Adds the next window of the load process `process_index`.
-    pub fn add_batch(&mut self, process_index: u32, batch: Batch<ClientInput>) {
+    pub fn add_batch(&mut self, process_index: u32, mut batch: Batch<ClientInput>) {
+        if process_index >= MAX_LANE_COUNT {
+            for (_, input) in &mut batch {
+                if let ClientInput::Invoked { invocation, .. }
+                | ClientInput::FsyncInvoked(invocation)
+                | ClientInput::Refused(invocation) = input
+                {
+                    invocation.process_index = (process_index / MAX_LANE_COUNT) as u16;
+                }
+            }
+        }
         let index = (process_index % MAX_LANE_COUNT) as usize;
         self.lanes.resize_with(self.lanes.len().max(index + 1), || Lane::new(self.shard_count));
         self.lanes[index].batches.push(batch);

@@ -11,7 +11,7 @@ use crate::faults::FaultTimeline;
 use crate::rule::Findings;
 
 /// An operation must finish within a period of this length that no fault disturbs.
-const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
+pub(super) const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
 /// The flushes of an election, of a call that is aborted a few times, and of the lock holders.
 const MAX_SERVICE_HOPS: u32 = 30;
 /// From this p99 of a flush and a message on, their worst cases exceed the failure timeout.
@@ -37,6 +37,32 @@ impl LivenessAudit {
         faults: &FaultTimeline,
         findings: &mut Findings,
     ) {
+        if let Some(cause) = self.judge_operation(rule, operation, time, faults, findings) {
+            findings
+                .report_gap(format!("operations timed out {cause}, so liveness cannot be judged"));
+        }
+    }
+
+    /// A refusal is the right result behind a backlog, so one that has an explanation leaves no gap.
+    pub fn check_late_refusal(
+        &self,
+        operation: &PendingOperation,
+        time: Timestamp,
+        faults: &FaultTimeline,
+        findings: &mut Findings,
+    ) {
+        self.judge_operation(Rule::UnexplainedTimeout, operation, time, faults, findings);
+    }
+
+    /// Returns the condition that may explain the delay if no fault does, or else reports `rule`.
+    fn judge_operation(
+        &self,
+        rule: Rule,
+        operation: &PendingOperation,
+        time: Timestamp,
+        faults: &FaultTimeline,
+        findings: &mut Findings,
+    ) -> Option<&'static str> {
         // Only a read that met no lock is known to have needed no shard but its own.
         let is_isolated = !operation.invocation.is_mutation
             && !operation.has_waited_for_lock
@@ -50,7 +76,7 @@ impl LivenessAudit {
             _ => (MAX_SERVICE_TIME, "was still pending"),
         };
         if available < required {
-            return;
+            return None;
         }
         let required = MAX_SERVICE_TIME.max(MAX_SERVICE_HOPS * self.hop_time);
         // A leader knows the age of a call only to a millisecond plus the delay of its request.
@@ -74,7 +100,7 @@ impl LivenessAudit {
             "while older transactions were still being decided: the load exceeds what its \
              contended locks can serve"
         } else {
-            return findings.report_violation(rule, time, operation.invocation.shard, || {
+            findings.report_violation(rule, time, operation.invocation.shard, || {
                 let message = format!(
                     "{operation} {predicate} after {:.1?}, although no fault affected it for \
                      {available:.1?}",
@@ -85,7 +111,8 @@ impl LivenessAudit {
                     vec![operation.explain_invocation(), operation.explain_event(time, predicate)],
                 )
             });
+            return None;
         };
-        findings.report_gap(format!("operations timed out {cause}, so liveness cannot be judged"));
+        Some(cause)
     }
 }

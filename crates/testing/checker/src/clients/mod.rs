@@ -15,6 +15,7 @@ mod operation;
 mod order;
 mod overload;
 mod paths;
+mod process;
 mod session;
 mod stripes;
 
@@ -152,6 +153,9 @@ impl Clients {
                     faults,
                     findings,
                 );
+            }
+            LaneEvent::RefusedLate(operation) => {
+                liveness.check_late_refusal(&operation, time, faults, findings)
             }
             LaneEvent::WaiterKilled(fault_id) => {
                 self.fault_coverage.entry(fault_id).or_default().killed_waiters += 1

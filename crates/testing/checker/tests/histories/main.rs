@@ -7,6 +7,7 @@ mod measurements;
 mod namespace;
 mod nodes;
 mod porcupine;
+mod refusals;
 mod rules;
 mod spill;
 mod spill_failures;

@@ -7,6 +7,7 @@ use flushline_checker::{Rule, Violation};
 use flushline_dataset::ScanDiff;
 use flushline_history::{Event, HarnessEvent, ScanEvent, Source};
 use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS, ReplicaId, ShardId};
+use flushline_relay::RELAYED_IDLE_TIMEOUT;
 
 use super::Cluster;
 use super::network::Packet;
@@ -124,11 +125,18 @@ impl<T> Cluster<T> {
             self.send_packet(Packet::ClientClose(id));
             self.network.close_client_end(id);
         }
-        self.wait_until(DISCONNECT_TIMEOUT, |cluster| {
+        let has_no_subscriptions = |cluster: &Self| {
             let replicas = cluster.list_replicas().into_iter();
             let mut statuses = replicas.filter_map(|replica| cluster.get_status(replica, true));
             statuses.all(|status| status.subscription_count == 0)
-        });
+        };
+        if !self.wait_until(DISCONNECT_TIMEOUT, has_no_subscriptions)
+            && self.network.has_disturbed_envelope
+            && !self.wait_until(RELAYED_IDLE_TIMEOUT + DISCONNECT_TIMEOUT, has_no_subscriptions)
+        {
+            // Every relayed connection has expired, so a lost close explains no subscription.
+            self.network.has_disturbed_envelope = false;
+        }
     }
 
     fn is_shard_idle(&self, shard: ShardId) -> bool {

@@ -101,9 +101,35 @@ fn has_versions(kind: FileKind) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use flushline_protocol::{Child, InodeId, Term};
+    use flushline_protocol::{Child, InodeId, Name, Term};
 
     use super::*;
+
+    /// VERDICT-20: the paths of campaigns lead through no striped directory.
+    #[test]
+    fn change_on_a_hidden_stripe_counts() {
+        let (parent, kind) = (InodeId(4096).to_striped(3).unwrap(), FileKind::Directory);
+        let name = Name::new("a").unwrap();
+        let stripe = parent.find_stripe(&name);
+        assert_ne!(stripe.stripe_index(), 0);
+        let traversal = Traversal {
+            permissions: Permissions { id: parent, kind, mode: 0o755, uid: 0, gid: 0 },
+            child: Some(Child { id: InodeId(7), kind }),
+            attributes: None,
+            is_unchanged: false,
+        };
+        for object in [Object::Entry(stripe, name.clone()), Object::Inode(stripe)] {
+            let mut versions = PathVersions::default();
+            versions.record_changes(Lsn(5), ObjectHashes::from_iter([ObjectHash::new(&object)]));
+            let is_unchanged = |since_lsn| {
+                let [since, position] =
+                    [since_lsn, 9].map(|lsn| LogPosition { term: Term(1), lsn: Lsn(lsn) });
+                let operation = Operation::Traverse { parent, name: name.clone(), since };
+                versions.is_unchanged(&operation, &traversal, position)
+            };
+            assert_eq!([4, 5].map(is_unchanged), [false, true], "{object:?}");
+        }
+    }
 
     #[test]
     fn change_that_is_no_longer_retained_still_counts() {

@@ -1,0 +1,15 @@
+# VERDICT-18: three checker rules excused more than documented
+
+- **Found by** an independent review of the tests, by reading. A script then showed that one early timeout let the mutant
+  `refusal-outlasts-backlog` pass.
+- **Late refusals** skipped the liveness check if the shard had given any delayed result since their invocation. They now get
+  that check, with its bound on the backlog. The evidence is kept per load process instead of per lane, which up to a
+  sixteenth of all processes share.
+- **`unjustified-refusal`** counted every operation without a result as pending for ever, in the whole lane. It now counts
+  per process. A timed-out mutation counts until it is resolved, and any other failure until its shard has answered a later
+  operation. An immediate `unavailable` is still excused by any earlier failure of its process, since a call by path can
+  depend on one.
+- **Leaked subscriptions** were not counted in a simulated cluster with relays after any process had ended. The simulator now
+  waits up to the 120 s in which relayed connections expire, and then counts.
+- **Tests.** `checker/tests/histories/refusals.rs` and `tests/reproducers/simulation/timeout-disables-refusal-rule.py`. No
+  shipped mutant leaks a subscription, so the third change has no test in the suite.
