@@ -81,7 +81,7 @@ pub fn dismiss_starved_violations(
             return true;
         }
         reasons.push(format!(
-            "{} cannot be judged, because processes such as {} were stopped, disconnected or starved \
+            "{} cannot be judged, because processes such as {} were disconnected, stopped or starved \
              of CPU time for {starved_time:.1?} of the preceding {timeout:?}: {}",
             violation.rule, period.process, violation.message
         ));
