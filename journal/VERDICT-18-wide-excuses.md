@@ -13,3 +13,4 @@
   waits up to the 120 s in which relayed connections expire, and then counts.
 - **Tests.** `checker/tests/histories/refusals.rs` and `tests/reproducers/simulation/timeout-disables-refusal-rule.py`. No
   shipped mutant leaks a subscription, so the third change has no test in the suite.
+  A build whose relayed connections never expire passed 70 seeds with relays, so those seeds leave no such subscription.
