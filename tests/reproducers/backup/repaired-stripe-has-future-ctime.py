@@ -1,5 +1,4 @@
 # Bug: OTHER-14
-# Expected failure: the ctime is [0-4]\.\d+ s ahead
 # Seconds: 10
 # Cores: 0.5
 """`fsck --repair` recreates a lost stripe without its change count, so the directory's ctime is seconds in the future.

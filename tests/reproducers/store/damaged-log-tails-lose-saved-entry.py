@@ -8,19 +8,10 @@ followers start before the leader, whose disk is intact.
 Expected: the shard waits for the leader, and the file exists. With --control no log is damaged.
 """
 
-import mmap
-
 from reproducer import IS_CONTROL, require, run_reproducer, wait_until
-from store_support import LOG_OFFSET, TABLE_OFFSET, Session, print_event, start_cluster
+from store_support import Session, erase_log_tail, print_event, start_cluster
 
 NAME = "marker-of-the-saved-file"
-
-
-def erase_log_tail(path):
-    with open(path, "r+b") as file, mmap.mmap(file.fileno(), TABLE_OFFSET) as data:
-        offset = data.find(NAME.encode(), LOG_OFFSET)
-        require(offset > 0, f"the log of {path} does not have the create")
-        data[offset : offset + 65536] = bytes(65536)
 
 
 def main():
@@ -35,7 +26,7 @@ def main():
         cluster.inject_fault("kill", "all")
         session.kill_process()
         for index in [] if IS_CONTROL else (1, 2):
-            erase_log_tail(cluster.get_disk_path(index))
+            erase_log_tail(cluster.get_disk_path(index), NAME)
         for index in range(1, 5):
             cluster.inject_fault("power-on", index)
         wait_until(lambda: cluster.get_status()["leader"] is not None, 10, 0.2)

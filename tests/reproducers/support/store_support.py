@@ -112,3 +112,11 @@ def damage_marker(path, marker):
         for offset in offsets:
             data[offset] ^= 1
     require(offsets, f"{path} has no table with {marker}")
+
+
+def erase_log_tail(path, name):
+    """Zeroes 64 KiB of the log of the disk at path, from the first occurrence of name."""
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), TABLE_OFFSET) as data:
+        offset = data.find(name.encode(), LOG_OFFSET)
+        require(offset > 0, f"the log of {path} does not have {name}")
+        data[offset : offset + 65536] = bytes(65536)
