@@ -1,0 +1,36 @@
+# Bug: OTHER-3
+# Expected failure: the create after the pause: ESHUTDOWN
+# Race: the shard must refuse the replay as expired
+# Seconds: 150
+# Cores: 0.5
+"""A session without open files ends if its provisional mutation expires during a pause and the leader has changed.
+
+Expected: a request after the pause succeeds. With --control the pause lasts 5 s.
+"""
+
+import signal
+import time
+
+from clients_support import Cluster
+from reproducer import IS_CONTROL, require, run_reproducer
+
+
+def detect_bug():
+    with Cluster(1, disk="simulated") as cluster:
+        session = cluster.start_batch("")
+        session.require_success("create", path="/early")
+        cluster.inject_fault("flush-stall", shard=0)
+        reply = session.require_success("create", path="/provisional", durability="async")
+        require(not reply["saved"], f"the reply {reply} is not provisional")
+        session.process.send_signal(signal.SIGSTOP)
+        cluster.inject_fault("power-loss", shard=0)
+        cluster.inject_fault("power-on", shard=0)
+        time.sleep(5 if IS_CONTROL else 145)
+        session.process.send_signal(signal.SIGCONT)
+        print("fsync:", session.execute_request("fsync"))
+        error = session.execute_request("create", path="/later").get("error")
+        print("the create after the pause:", error)
+        return error is not None
+
+
+run_reproducer(detect_bug)
