@@ -32,7 +32,7 @@ enum Source {
     Released {
         compaction_count: u64,
     },
-    /// The compaction has run.
+    /// The compaction has run, or the store has none to run.
     Outdated,
 }
 
@@ -126,6 +126,7 @@ impl SnapshotSender {
             }
             Source::Released { compaction_count } => {
                 let is_compacted = !store.needs_compaction()
+                    || store.is_compaction_idle()
                     || store.count_full_compactions() != *compaction_count;
                 let can_finish = self.next_index.is_none() && self.is_accepted;
                 if is_compacted && !can_finish && !store.is_stopped_for_space() {

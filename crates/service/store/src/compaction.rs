@@ -96,6 +96,8 @@ pub struct Compactor {
     is_purge_due: bool,
     /// See `Store::request_shrinking`.
     pub is_shrinking_requested: bool,
+    /// See `Store::is_compaction_idle`.
+    pub is_idle: bool,
     tick_write_count: usize,
     idle_tick_count: u64,
 }
@@ -142,7 +144,11 @@ impl Compactor {
 
     pub fn can_run_step(&self, volume: &Volume) -> bool {
         let is_waiting = self.awaited_read.is_some_and(|token| volume.cache.is_pending(token));
-        (self.job.is_some() || self.rewrite.is_some()) && !is_waiting && volume.can_write_table()
+        self.has_job() && !is_waiting && volume.can_write_table()
+    }
+
+    pub fn has_job(&self) -> bool {
+        self.job.is_some() || self.rewrite.is_some()
     }
 
     /// Starts the most urgent job, unless one is running.
@@ -153,7 +159,7 @@ impl Compactor {
         volume: &mut Volume,
         is_low_on_space: bool,
     ) {
-        if self.job.is_some() || self.rewrite.is_some() {
+        if self.has_job() {
             return;
         }
         let fitting_count = count_fitting_memtables(tree, volume);

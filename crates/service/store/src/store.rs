@@ -262,8 +262,10 @@ impl Store {
         self.run_repair_step();
         self.index_loader.submit_reads(&self.tree.runs, &mut self.volume);
         let Self { config, tree, volume, compactor, committer, .. } = self;
+        compactor.is_idle = false;
         if !committer.is_reclaiming_space() && !is_yielding && !self.fullness.is_exhausted {
             compactor.schedule_job(config, tree, volume, is_low_on_space);
+            compactor.is_idle = !compactor.has_job() && !tree.is_pinned();
         }
         compactor.prepare_step(tree, volume);
         let table_count: usize = tree.runs.iter().map(|run| run.tables.len()).sum();

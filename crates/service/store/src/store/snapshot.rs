@@ -140,6 +140,12 @@ impl Store {
             && self.tree.runs.len() + self.tree.immutable_memtables.len() > 1
     }
 
+    /// Whether the last step found no background job to run although no snapshot pinned the tree. With a
+    /// damaged block, [`Self::needs_compaction`] can remain true in that state.
+    pub fn is_compaction_idle(&self) -> bool {
+        self.compactor.is_idle
+    }
+
     /// Counts the passes over the whole tree that have freed its overwritten and deleted records.
     pub fn count_full_compactions(&self) -> u64 {
         self.tree.full_compaction_count
