@@ -23,9 +23,10 @@ def count_starts(cluster):
     return sum(map(cluster.read_log(0).count, ["server started", "overrides the restart rule"]))
 
 
-def delay_next_start(cluster, start_count):
-    if wait_until(lambda: count_starts(cluster) > start_count, 10, 0.002):
+def delay_next_start(cluster, start_count, has_paused):
+    if wait_until(lambda: count_starts(cluster) > start_count, 40, 0.002):
         cluster.inject_fault("pause", 0)
+        has_paused.set()
         time.sleep(1)
         cluster.inject_fault("resume", 0)
 
@@ -62,11 +63,13 @@ def main():
         print(cluster.format_status())
         require(cluster.get_status()["leader"] is None, "the shard did not stop")
 
+        has_paused = threading.Event()
         if not IS_CONTROL:
-            threading.Thread(target=delay_next_start, args=(cluster, count_starts(cluster))).start()
+            threading.Thread(target=delay_next_start, args=(cluster, count_starts(cluster), has_paused)).start()
         result = cluster.run_command("cluster resume --accept-data-loss --timeout 30", False)
         print_event("cluster resume exited with", result.returncode, result.stdout, result.stderr)
         time.sleep(5)
+        require(IS_CONTROL or has_paused.is_set(), "replica 0 was not paused")
         reply = Session(cluster).execute_request("readdir", path="/")
         require(reply["ok"], f"readdir failed: {reply}")
         found_count = sum(name.startswith("saved") for name in reply["names"])

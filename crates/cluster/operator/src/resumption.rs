@@ -8,13 +8,16 @@ use std::cmp::Reverse;
 use std::fmt;
 use std::time::UNIX_EPOCH;
 
-use flushline_agent::{AgentError, RestartMode};
+use flushline_agent::{AgentError, RestartMode, run_in_parallel};
 use flushline_protocol::{
     AdminRequest, Era, ForcedStart, LogPosition, LogStatus, ReplicaId, Role, ShardId,
 };
 
 use crate::Operator;
 use crate::status::{Statuses, fetch_statuses, find_latest_membership, find_leader};
+
+/// Bounds the threads and file descriptors of a resumption.
+const MAX_PARALLEL_SHARDS: usize = 64;
 
 /// A shard without a serving leader. Its text says what resuming it risks.
 pub struct StoppedShard {
@@ -128,6 +131,21 @@ fn is_stopped(statuses: &Statuses, shard: ShardId) -> bool {
     })
 }
 
+/// Runs `function` for `shards` in parallel, because a silent member delays each status query of its shard.
+fn run_for_each_shard<Shard: Sync, Output: Send>(
+    shards: &[Shard],
+    function: impl Fn(&Shard) -> Result<Output, AgentError> + Sync,
+) -> Result<Vec<Output>, AgentError> {
+    let mut outputs = Vec::new();
+    for batch in shards.chunks(MAX_PARALLEL_SHARDS) {
+        let results = run_in_parallel(batch, |shard| Ok(function(shard)));
+        for result in results.map_err(AgentError::from_failure)? {
+            outputs.push(result?);
+        }
+    }
+    Ok(outputs)
+}
+
 impl Operator<'_> {
     pub fn list_stopped_shards(&self) -> Result<Vec<StoppedShard>, AgentError> {
         let topology = &self.deployment.get_state().topology;
@@ -139,7 +157,7 @@ impl Operator<'_> {
     /// Must precede the [`Self::list_stopped_shards`] whose result is resumed.
     pub fn reopen_disks_of_stopped_shards(&self) -> Result<(), AgentError> {
         let shards = self.list_stopped_shards()?;
-        shards.iter().try_for_each(|stopped| self.reopen_disks(stopped.shard).map(drop))
+        run_for_each_shard(&shards, |stopped| self.reopen_disks(stopped.shard)).map(drop)
     }
 
     /// Restarts the members whose disks did not open, because a read error may have been transient.
@@ -163,13 +181,10 @@ impl Operator<'_> {
     /// Returns the new leaders. It forces all `shards` before it waits for one, so that their rollback
     /// checks reach each other.
     pub fn resume_shards(&self, shards: &[&StoppedShard]) -> Result<Vec<ReplicaId>, AgentError> {
-        let mut eras = Vec::new();
-        for stopped in shards {
-            eras.push((stopped.shard, self.force_members(stopped, stopped.list_forced_members())?));
-        }
-        eras.into_iter()
-            .map(|(shard, era)| self.wait_for_resumption(shard, era, |_| true))
-            .collect()
+        let eras = run_for_each_shard(shards, |stopped| {
+            Ok((stopped.shard, self.force_members(stopped, stopped.list_forced_members())?))
+        })?;
+        run_for_each_shard(&eras, |&(shard, era)| self.wait_for_resumption(shard, era, |_| true))
     }
 
     /// Resumes the shard of `absent` if that member does not answer, and a quorum of the others have
