@@ -16,6 +16,8 @@ from reproducer import IS_CONTROL, require, run_reproducer, wait_until
 from store_support import TABLE_OFFSET, Session, create_files, print_event, start_cluster
 
 FILE_COUNT = 12000 if IS_CONTROL else 36000
+# The leader keeps a follower's last report of low space for one maximum election timeout, which is far shorter.
+REPORT_EXPIRY_TIMEOUT_S = 3
 
 
 def decode_varint(data, offset):
@@ -83,10 +85,16 @@ def main():
 
         time.sleep(5)
         has_recovered = wait_until(is_repaired, 90, 10)
-        reply = session.execute_request("create", path="/new")
-        print_event("create:", reply)
+        replies = []
+
+        def has_space_for_create():
+            replies.append(session.execute_request("create", path="/new"))
+            print_event("create:", replies[-1])
+            return replies[-1].get("error") != "ENOSPC"
+
+        wait_until(has_space_for_create, REPORT_EXPIRY_TIMEOUT_S, 0.2)
         print(cluster.format_status())
-        return 0 if has_recovered and reply["ok"] else 1
+        return 0 if has_recovered and replies[-1]["ok"] else 1
 
 
 run_reproducer(main)
