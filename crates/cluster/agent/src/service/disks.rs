@@ -237,7 +237,8 @@ impl ManagedServer {
     }
 
     /// Makes the file or block device to which the disk path leads blank. The replica must have no
-    /// process. The permission covers only its own data, so the file of another member is renamed.
+    /// process. The permission covers only its own data, so the file of another member is renamed,
+    /// and its block device is refused.
     pub(super) fn erase_disk(&self) -> anyhow::Result<()> {
         let path = resolve_links(self.disk_path())?;
         let capacity_bytes = self.context.get_state().settings.capacity_bytes;
@@ -262,12 +263,19 @@ impl ManagedServer {
             Err(error) if error.kind() == io::ErrorKind::ResourceBusy => return Err(error.into()),
             result => result,
         };
+        let own = self.context.get_disk_identity(self.replica)?;
+        let is_foreign = read_identity(&path).is_some_and(|found| !own.may_use(found));
         if file_type.is_block_device() {
+            anyhow::ensure!(
+                !is_foreign,
+                "{} keeps its disk: the block device {} belongs to another replica or cluster; link \
+                 the right device, or zero the first MiB of this one if its data is obsolete",
+                self.replica,
+                path.display()
+            );
             let length = self.context.config.store.log_bytes + ERASED_MARGIN_BYTES;
             return write_zeros(&mut device?, length);
         }
-        let own = self.context.get_disk_identity(self.replica)?;
-        let is_foreign = read_identity(&path).is_some_and(|found| !own.may_use(found));
         install_disk_file(
             &path,
             &temporary_path,
