@@ -7,7 +7,7 @@
 **Cause.** A request ranked before the number of cancelled attempts.
 
 **Fix.** Cancelled attempts rank first. The silent learner of a mere rebalancing is kept, so that it uses one index, and
-any silent learner for a present member gives way when another member is lost.
+any silent learner for a present member gives way when another member is lost. HANG-40 narrowed the first of these rules.
 
 **Test.** `request_binds_only_the_move_of_a_present_member` in `control/src/rebuild/plan.rs`, and
 `rebalance-request-blocks-automatic-rebuild.py`.

@@ -105,24 +105,23 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
         let is_first_attempt = membership.contains(ReplicaIndex(learner.0 - 1));
         let host = state.find_host(ReplicaId { shard, index: learner });
         let is_lost = |member| get_silence(member) >= delay;
-        // The move of a present member has no alternative, and must not hold up that of a lost one.
+        let get_priority = |member| (is_lost(member), is_lost(member) || is_draining(member));
+        let has_attempts_left = |machine| {
+            count_cancellations(state, machine, shard, membership.voters.last().copied())
+                < MAX_CANCELLATIONS_PER_MACHINE
+        };
         let has_alternative = |index| {
-            if !is_lost(index)
-                && membership.iter_members().any(|other| other != learner && is_lost(other))
-            {
+            // A failing move must not hold up one of a higher priority.
+            let mut others = membership.iter_members().filter(|&other| other != learner);
+            if others.any(|other| get_priority(other) > get_priority(index)) {
                 return true;
             }
-            let is_rebalanced = is_leaving(index) && !is_lost(index) && !is_draining(index);
-            !is_rebalanced
-                && state.list_eligible_machines(ReplicaId { shard, index }).any(|machine| {
-                    Some(machine) != host
-                        && count_cancellations(
-                            state,
-                            machine,
-                            shard,
-                            membership.voters.last().copied(),
-                        ) < MAX_CANCELLATIONS_PER_MACHINE
-                })
+            // A rebalancing is repeated on the same machine, whose count includes this attempt.
+            if is_leaving(index) && !is_lost(index) && !is_draining(index) {
+                return host.is_none_or(has_attempts_left);
+            }
+            let mut machines = state.list_eligible_machines(ReplicaId { shard, index });
+            machines.any(|machine| Some(machine) != host && has_attempts_left(machine))
         };
         // A learner whose filesystem has filled keeps answering, but cannot install its snapshot.
         let status = log.followers.iter().find(|follower| follower.index == learner);
@@ -394,6 +393,28 @@ mod tests {
         assert_eq!(select_machine(&state, get_replica(2), true, &capacities, 0), Ok(4));
     }
 
+    /// HANG-40
+    #[test]
+    fn silent_learner_of_a_rebalancing_is_cancelled_once_or_for_a_drain() {
+        let mut state = create_state("abcde");
+        state.machines[4].requested_replicas.insert(get_replica(2));
+        let is_cancelled = |state: &mut ClusterState, index| {
+            let learner = ReplicaIndex(index);
+            state.machines[4].replicas.insert(get_replica(index));
+            state.topology.map.set_address(get_replica(index), state.machines[4].agent.address);
+            let mut log = LogStatus { membership: Membership::new(3), ..Default::default() };
+            log.membership.learners.insert(learner, Some(ReplicaIndex(2)));
+            let silence_ms = 400_000;
+            log.followers.push(FollowerStatus { index: learner, silence_ms, ..Default::default() });
+            plan_step(state, SHARD, &log) == Some(RebuildStep::Cancel { learner })
+        };
+        assert!(is_cancelled(&mut state, 3));
+        state.topology.map.remove_member(get_replica(3));
+        assert!(!is_cancelled(&mut state, 4));
+        state.machines[1].status = MachineStatus::Draining;
+        assert!(is_cancelled(&mut state, 4));
+    }
+
     /// HANG-15 and HANG-16
     #[test]
     fn request_binds_only_the_move_of_a_present_member() {
@@ -410,7 +431,7 @@ mod tests {
         state.machines[4].replicas.insert(get_replica(3));
         state.topology.map.set_address(get_replica(3), state.machines[4].agent.address);
         let cancel = Some(RebuildStep::Cancel { learner: ReplicaIndex(3) });
-        assert_eq!(plan_for_silences(&state, &[0, 0, 400]), None);
+        assert_eq!(plan_for_silences(&state, &[0, 0, 400]), cancel);
         assert_eq!(plan_for_silences(&state, &[400, 0, 400]), cancel);
         assert_eq!(plan_for_silences(&state, &[0, 400, 400]), cancel);
         state.topology.map.remove_member(get_replica(3));

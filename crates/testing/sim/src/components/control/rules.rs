@@ -153,21 +153,26 @@ impl Model {
         let Some((learner, replaced)) = shard.get_rebuild() else { return false };
         let has_returned =
             self.get_silence(replaced) <= max_silence && !self.is_requested(replaced);
-        let has_attempts_left = |machine| {
-            let attempts = shard.cancelled_hosts.iter().filter(|&&host| host == Some(machine));
-            attempts.count() < MAX_ATTEMPTS_PER_MACHINE
+        let count_cancellations =
+            |machine| shard.cancelled_hosts.iter().filter(|&&host| host == Some(machine)).count();
+        let has_attempts_left = |machine| count_cancellations(machine) < MAX_ATTEMPTS_PER_MACHINE;
+        let is_rebalancing = self.is_requested(replaced) && !self.may_move_anywhere(replaced);
+        let has_next_attempt = match self.find_host(learner) {
+            None => true,
+            Some(host) if is_rebalancing => {
+                count_cancellations(host) + 1 < MAX_ATTEMPTS_PER_MACHINE
+            }
+            Some(_) => self.list_eligible_machines(replaced).into_iter().any(has_attempts_left),
         };
-        let mut members = shard.membership.iter_members().map(|index| shard.to_replica(index));
-        let is_blocking_lost_member = !self.is_lost(replaced)
-            && members.any(|member| member != learner && self.is_lost(member));
+        let members = shard.membership.iter_members().map(|index| shard.to_replica(index));
+        let is_blocking_other_member = members.filter(|&member| member != learner).any(|member| {
+            self.is_lost(member) && !self.is_lost(replaced)
+                || self.may_move_anywhere(member) && !self.may_move_anywhere(replaced)
+        });
         self.is_requested(learner)
             || has_returned && shard.cancelled_hosts.is_empty()
             || self.get_silence(learner) >= learner_timeout
-                && (has_returned
-                    || self.find_host(learner).is_none()
-                    || is_blocking_lost_member
-                    || (self.may_move_anywhere(replaced) || !self.is_requested(replaced))
-                        && self.list_eligible_machines(replaced).into_iter().any(has_attempts_left))
+                && (has_returned || is_blocking_other_member || has_next_attempt)
     }
 
     pub fn check_cancellation(&self, learner: ReplicaId) -> Result<()> {
