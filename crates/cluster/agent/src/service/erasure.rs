@@ -17,8 +17,13 @@ use crate::{RestartMode, ServerState};
 
 /// Limits the wait for a shard in which another member is being rebuilt.
 const FIRST_EXCLUSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Limits the wait for the commit of a first exclusion that the leader has accepted.
+const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Limits the time for which a server stays stopped without the permission to erase its disk.
 const SECOND_EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
+/// That limit grows by this multiple of the first exclusion's commit latency, because an inclusion may
+/// have to commit before the second exclusion.
+const COMMIT_LATENCY_FACTOR: u32 = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 struct ServingLeader {
@@ -62,22 +67,30 @@ impl ManagedServer {
     pub(super) fn replace_disk(&self) -> anyhow::Result<()> {
         let describe_refusal = || format!("{} keeps its disk", self.replica);
         // This exclusion permits nothing. It keeps concurrent requests from stopping a quorum.
-        self.request_exclusion(FIRST_EXCLUSION_TIMEOUT).with_context(describe_refusal)?;
+        let commit_latency = self
+            .request_exclusion(FIRST_EXCLUSION_TIMEOUT, FIRST_COMMIT_TIMEOUT)
+            .with_context(describe_refusal)?;
         let epoch = {
             let mut slot = self.slot.lock();
             slot.kill_process()?;
             slot.epoch
         };
-        let permission = self.request_exclusion(SECOND_EXCLUSION_TIMEOUT);
+        let timeout = SECOND_EXCLUSION_TIMEOUT + COMMIT_LATENCY_FACTOR * commit_latency;
+        let permission = self.request_exclusion(timeout, timeout);
         let mut slot = self.slot.lock();
         ensure!(slot.epoch == epoch, "{}: another request has restarted it", describe_refusal());
         let mode = if permission.is_ok() { RestartMode::EraseDisk } else { RestartMode::KeepDisk };
         self.start_process(&mut slot, mode).inspect_err(|_| slot.set_state(ServerState::Exited))?;
-        permission.with_context(describe_refusal)
+        permission.map(drop).with_context(describe_refusal)
     }
 
-    /// Returns once the shard has committed an exclusion that it proposed during this call.
-    fn request_exclusion(&self, timeout: Duration) -> anyhow::Result<()> {
+    /// Returns once the shard has committed an exclusion that it proposed during this call, with
+    /// the latency of that commit. Refused requests are repeated for `timeout`.
+    fn request_exclusion(
+        &self,
+        timeout: Duration,
+        commit_timeout: Duration,
+    ) -> anyhow::Result<Duration> {
         let deadline = read_running_clock() + timeout;
         let attempt_exclusion = || {
             let leader = self.context.find_serving_leader(self.replica.shard)?;
@@ -97,8 +110,9 @@ impl ManagedServer {
                 bail!("it leads its shard");
             }
             let request = AdminRequest::ChangeMembership(MembershipChange::Exclude(index));
-            match leader.connection.call(&request, timeout)? {
-                AdminReply::Done => Ok(()),
+            let start_time = read_running_clock();
+            match leader.connection.call(&request, commit_timeout)? {
+                AdminReply::Done => Ok(read_running_clock() - start_time),
                 AdminReply::Refused(reason) => bail!("{reason}"),
                 reply => bail!("{} answered {reply:?}", leader.replica),
             }

@@ -16,8 +16,8 @@ use crate::payload::encode_configuration;
 
 /// A member has caught up if it is behind the frontier by at most one or two of these.
 const FRONTIER_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// After a requested exclusion, the time in which its requester stops the member. Only availability
-/// depends on it.
+/// After the commit of a requested exclusion, the time in which its requester stops the member. Only
+/// availability depends on it.
 const PROMOTION_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -29,6 +29,8 @@ pub struct Reconfiguration {
     sample_deadline: Timestamp,
     /// No promotion begins earlier.
     promotion_time: Timestamp,
+    /// The change in progress is a requested exclusion.
+    is_exclusion_requested: bool,
 }
 
 impl Leader {
@@ -56,7 +58,7 @@ impl Leader {
             {
                 return Err(MembershipError::LaggingMember(peer.index));
             }
-            self.reconfiguration.promotion_time = context.now() + PROMOTION_DELAY;
+            self.reconfiguration.is_exclusion_requested = true;
         }
         self.begin_change(context, next);
         Ok(())
@@ -65,6 +67,11 @@ impl Leader {
     pub(super) fn advance_reconfiguration(&mut self, context: &mut Context, is_heartbeat: bool) {
         if !self.is_serving() || !self.is_configuration_applied(context) {
             return;
+        }
+        if context.configuration().next.is_none()
+            && std::mem::take(&mut self.reconfiguration.is_exclusion_requested)
+        {
+            self.reconfiguration.promotion_time = context.now() + PROMOTION_DELAY;
         }
         match &context.configuration().next {
             // The successor completes a change that removes this replica.
