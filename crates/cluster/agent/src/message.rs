@@ -167,7 +167,8 @@ define_requests! {
     /// Returns the agent's index in `state`, or `None` if it neither runs the cluster nor has its disks.
     IdentifyMachine { state: ClusterState } -> Option<usize>;
     ClassifySecrets { secrets: Secrets } -> SecretsRole;
-    /// Fails if the agent would refuse an [`Open`] with these arguments. Changes nothing.
+    /// Fails if the agent would refuse an [`Open`] with these arguments, or has a rotation under way.
+    /// Writes nothing.
     CheckOpen { machine_index: usize, state: ClusterState } -> ();
     IsRotating {} -> bool;
 }

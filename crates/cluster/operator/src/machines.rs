@@ -186,6 +186,9 @@ impl Operator<'_> {
             let message = format!("another agent still runs at {address}; stop it or drain it");
             return Err(AgentError::InvalidRequest(message));
         }
+        if found.is_none() && !self.deployment.is_rotating() {
+            self.deployment.check_new_agent(new_address, machine)?;
+        }
         if new_address.ip().is_loopback() {
             state
                 .check_new_address(Some(machine), new_address)

@@ -5,16 +5,32 @@ use std::net::SocketAddr;
 use flushline_transport::BlockingConnection;
 
 use super::Deployment;
-use crate::AgentError;
 use crate::inventory::resolve_new_address;
-use crate::message::IdentifyMachine;
+use crate::message::{CheckOpen, IdentifyMachine};
+use crate::{AgentError, Request};
 
 impl Deployment {
     /// Returns which machine the agent at `address` is, or `None` if it has only the cluster's secrets.
     pub fn identify_agent(&self, address: SocketAddr) -> Result<Option<usize>, AgentError> {
+        self.call_address(address, IdentifyMachine { state: (*self.get_state()).clone() })
+    }
+
+    /// Fails if the agent at `address` runs another cluster or has a rotation under way.
+    pub fn check_new_agent(
+        &self,
+        address: SocketAddr,
+        machine_index: usize,
+    ) -> Result<(), AgentError> {
+        self.call_address(address, CheckOpen { machine_index, state: (*self.get_state()).clone() })
+    }
+
+    fn call_address<R: Request>(
+        &self,
+        address: SocketAddr,
+        request: R,
+    ) -> Result<R::Reply, AgentError> {
         let mut connection =
             BlockingConnection::new(address, &self.connector).map_err(AgentError::from_failure)?;
-        let request = IdentifyMachine { state: (*self.get_state()).clone() };
         self.manifest
             .id
             .call_agent(&mut connection, None, request)

@@ -215,21 +215,46 @@ impl Deployment {
     }
 
     /// Makes the idle agent of `entry` a machine of the running cluster. If the agent cannot join,
-    /// the cluster stays unchanged.
+    /// the cluster keeps its previous machines.
     pub fn add_agent(&self, entry: AgentEntry) -> Result<(), AgentError> {
-        let agent = self.commit_change(|state| {
+        let (agent, is_new) = self.commit_change(|state| {
             if let Ok(agent) = state.find_machine(entry.address) {
                 let message = format!("another command has just added {}", entry.address);
                 let is_same = state.machines[agent].agent == entry;
-                return is_same.then_some(agent).ok_or(AgentError::InvalidRequest(message));
+                return is_same
+                    .then_some((agent, false))
+                    .ok_or(AgentError::InvalidRequest(message));
             }
             let machine_index = state.machines.len();
             state.machines.push(MachineRecord::new(entry.clone()));
             self.connect_agent(state, machine_index)?;
             self.call_agent(machine_index, CheckOpen { machine_index, state: state.clone() })?;
-            Ok(machine_index)
+            Ok((machine_index, true))
         })?;
-        self.start_empty_machine(agent)
+        let result = self.start_empty_machine(agent);
+        if let Err(error) = &result
+            && is_new
+            && let Err(revert_error) = self.revert_addition(agent)
+        {
+            return Err(AgentError::Failed(format!(
+                "{error}; {} stays in the cluster ({revert_error}), so repeat the command or run \
+                 `cluster remove-machine`",
+                entry.address
+            )));
+        }
+        result
+    }
+
+    /// Removes the new machine `agent`, unless another command has changed it or it has a replica.
+    fn revert_addition(&self, agent: usize) -> Result<(), AgentError> {
+        self.commit_change(|state| {
+            let machine = &mut state.machines[agent];
+            if machine.version > 0 || !machine.replicas.is_empty() {
+                return Err(AgentError::Failed("its record has changed meanwhile".into()));
+            }
+            (machine.status, machine.version) = (MachineStatus::Removed, 1);
+            Ok(())
+        })
     }
 
     /// Makes `agent`, which has no replicas, run the cluster. It may do so already.

@@ -28,9 +28,10 @@ impl Agent {
             ControlRequest::Open(call) => {
                 call.answer_with(|call| self.open_deployment(connection, id, call))
             }
-            ControlRequest::CheckOpen(call) => {
-                call.answer_with(|call| self.check_open(id, call.machine_index, &call.state))
-            }
+            ControlRequest::CheckOpen(call) => call.answer_with(|call| {
+                self.check_open(id, call.machine_index, &call.state)?;
+                self.require_single_secret_generation()
+            }),
             ControlRequest::GetState(call) => {
                 call.answer_with(|call| self.get_changed_state(id, call.known_digest))
             }
@@ -115,6 +116,22 @@ impl Agent {
             "the agent at {} runs another cluster",
             self.address()
         );
+        Ok(())
+    }
+
+    /// A machine that was removed during a rotation still accepts the secrets that the cluster revoked.
+    fn require_single_secret_generation(&mut self) -> anyhow::Result<()> {
+        let directory = ClusterDirectory::new(&self.config.directory);
+        if directory.load_rotation()?.is_some() {
+            return Err(reject_request(format!(
+                "the agent at {} has an unfinished rotation and accepts its old secrets; stop the \
+                 agent, delete rotation.toml in {}, copy the current secrets there, and start it",
+                self.address(),
+                directory.path().display()
+            )));
+        }
+        // `rotation.toml` may have been deleted after the agent's start.
+        self.acceptor.replace_secrets(&directory.load_acceptor()?);
         Ok(())
     }
 
