@@ -1,5 +1,4 @@
 # Bug: OTHER-25
-# Expected failure: holds an unfinished import of "a pipe
 # Seconds: 2
 # Cores: 0.5
 """A piped import that ends with exit code 2 cannot be repeated once its listing is corrected.

@@ -1,5 +1,4 @@
 # Bug: OTHER-27
-# Expected failure: expected the fields of --format
 # Seconds: 2
 # Cores: 0.5
 """`import --format` refuses the `%B@` of GNU find 4.9, which prints `-1.-000000010` for every file.

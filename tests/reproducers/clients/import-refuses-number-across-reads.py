@@ -1,5 +1,4 @@
 # Bug: OTHER-28
-# Expected failure: expected a whole number
 # Seconds: 3
 # Cores: 0.5
 """`import` refuses a valid listing if one of its reads ends inside a number with an exponent.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use flushline_protocol::{Credentials, FileTime, codec};
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::apply_caller_limits;
 use crate::listing::order::{EntryOrder, MAX_SORT_MEMORY_BYTES};
@@ -116,22 +116,19 @@ impl Source {
     }
 }
 
-/// Returns the name of a listing that has no path: a digest of its first chunk. It leaves out access
-/// times, which listing a tree changes, and `default_time`, which differs in each attempt.
-pub(crate) fn identify_stream(first_chunk: &[Entry], default_time: FileTime) -> String {
-    let mut hasher = Xxh3::new();
-    for mut entry in first_chunk.iter().cloned() {
-        if let EntryContent::Inode { inode, .. } | EntryContent::Ancestor(inode) =
-            &mut entry.content
-        {
-            inode.attributes.atime = FileTime(0);
-            if inode.attributes.mtime == default_time {
-                inode.attributes.mtime = FileTime(0);
-            }
+/// Returns a digest of each inode in `first_chunk`, by which a listing without a path is recognized.
+/// It leaves out access times, which listing a tree changes, and `default_time`, which differs in
+/// each attempt.
+pub(crate) fn digest_entries(first_chunk: &[Entry], default_time: FileTime) -> Vec<u32> {
+    let digests = first_chunk.iter().cloned().filter_map(|mut entry| {
+        let EntryContent::Inode { inode, .. } = &mut entry.content else { return None };
+        inode.attributes.atime = FileTime(0);
+        if inode.attributes.mtime == default_time {
+            inode.attributes.mtime = FileTime(0);
         }
-        hasher.update(&codec::encode(&entry));
-    }
-    format!("a pipe whose first entries have the digest {:032x}", hasher.digest128())
+        Some(xxh3_64(&codec::encode(&entry)) as u32)
+    });
+    digests.collect()
 }
 
 fn count_entry_bytes(entry: &Entry) -> usize {

@@ -15,17 +15,23 @@ pub(crate) const MARKER_XATTR: &str = "user.flushline.import";
 /// A caller other than root needs these bits to maintain the marker.
 const OWNER_PERMISSIONS: u16 = 0o700;
 
-#[derive(Clone, Serialize, Deserialize)]
+/// Each takes up to 11 bytes of the marker.
+const MAX_MARKER_DIGESTS: usize = 128;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Marker {
     source: String,
+    /// Those of the first inodes of a piped listing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    digests: Vec<u32>,
     /// Only for people who watch the import. Anybody may have removed those entries since.
     saved_count: u64,
 }
 
 enum Claim {
     Created,
-    /// By the unfinished import of this source.
-    Held(String),
+    /// By an unfinished import.
+    Held(Marker),
     NotEmpty,
 }
 
@@ -43,11 +49,16 @@ impl<'a> Destination<'a> {
         client: &'a Client,
         path: &'a Path,
         source: String,
+        digests: &[u32],
         first_entry: &Entry,
     ) -> Result<Self, TransferError> {
         let fail = |error| TransferError::from_operation(path.display(), error);
         let id = create_root(client, path, first_entry).await.map_err(fail)?;
-        let marker = Marker { source, saved_count: 0 };
+        let marker = Marker {
+            source,
+            digests: digests[..digests.len().min(MAX_MARKER_DIGESTS)].to_vec(),
+            saved_count: 0,
+        };
         let mut destination = Self { client, path, marker, id, is_resumed: false };
         let refuse = |reason: &str| {
             TransferError::from_operation(format!("{} {reason}", path.display()), Errno::EEXIST)
@@ -56,11 +67,15 @@ impl<'a> Destination<'a> {
         match destination.claim_directory(has_root).await.map_err(fail)? {
             Claim::Created => {}
             Claim::NotEmpty => return Err(refuse("is not empty, and holds no unfinished import")),
-            Claim::Held(source) if source == destination.marker.source => {
+            // A correction may add entries, and remove duplicates and links.
+            Claim::Held(stored)
+                if stored.source == destination.marker.source
+                    && stored.digests.iter().all(|digest| digests.contains(digest)) =>
+            {
                 destination.is_resumed = true
             }
             // That import may be running, also if it has created nothing yet.
-            Claim::Held(source) => {
+            Claim::Held(Marker { source, .. }) => {
                 return Err(refuse(&format!(
                     "holds an unfinished import of {source:?}; finish it, or remove the directory"
                 )));
@@ -85,10 +100,12 @@ impl<'a> Destination<'a> {
                 Err(Error::Errno(Errno::ENODATA)) => {}
                 result => {
                     let value = result?;
-                    return Ok(Claim::Held(serde_json::from_slice::<Marker>(&value).map_or_else(
-                        |_| String::from_utf8_lossy(&value).into_owned(),
-                        |marker| marker.source,
-                    )));
+                    return Ok(Claim::Held(serde_json::from_slice(&value).unwrap_or_else(|_| {
+                        Marker {
+                            source: String::from_utf8_lossy(&value).into_owned(),
+                            ..Marker::default()
+                        }
+                    })));
                 }
             }
             if !was_empty? {

@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use self::destination::Destination;
 pub(crate) use self::destination::MARKER_XATTR;
 use self::pipeline::Pipeline;
-use crate::source::{ChunkReceiver, STREAM_NAME, identify_stream};
+use crate::source::{ChunkReceiver, STREAM_NAME, digest_entries};
 use crate::{Entry, Source, TransferError};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,8 +52,8 @@ pub async fn import_tree(
     let mut chunks = source.spawn_reader(client.caller().clone(), time);
     // A source whose start is invalid changes nothing.
     let first_chunk = receive_chunk(&mut chunks).await?;
-    let name = if name == STREAM_NAME { identify_stream(&first_chunk, time) } else { name };
-    let destination = Destination::open(client, path, name, &first_chunk[0]).await?;
+    let digests = if name == STREAM_NAME { digest_entries(&first_chunk, time) } else { Vec::new() };
+    let destination = Destination::open(client, path, name, &digests, &first_chunk[0]).await?;
     client.prefetch_ids();
 
     let mut pipeline = Pipeline::new(client, destination.id, destination.is_resumed, is_tree);

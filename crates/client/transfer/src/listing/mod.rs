@@ -214,7 +214,11 @@ fn read_json_records(
             line += count_lines(separators);
             pending = &pending
                 [separators.iter().rposition(|byte| *byte == b'\n').map_or(0, |index| index + 1)..];
-            let mut records = serde_json::Deserializer::from_slice(remainder).into_iter::<Record>();
+            // The start of a number is a valid number too, with another value.
+            let is_numeric = |byte: &&u8| !is_end && b"0123456789.eE+-".contains(byte);
+            let complete = &remainder
+                [..remainder.len() - remainder.iter().rev().take_while(is_numeric).count()];
+            let mut records = serde_json::Deserializer::from_slice(complete).into_iter::<Record>();
             let record = match records.next() {
                 None => break,
                 Some(Ok(record)) => record,
@@ -428,7 +432,7 @@ mod tests {
         assert!(rewrite_listing(listing.replace(r#","first":true"#, "").as_bytes()).is_ok());
     }
 
-    /// OTHER-8.
+    /// OTHER-8 and OTHER-28.
     #[test]
     fn records_do_not_depend_on_lines_or_on_the_size_of_reads() {
         let count_records = |text: &str, capacity| {
@@ -440,7 +444,10 @@ mod tests {
             .map(|()| count)
             .unwrap()
         };
-        let text = format!("// {{a\n# b\n{}", LISTING.replace("\"1.500000000\"", "-1.5e0"));
+        let text = format!(
+            "// {{a\n# b\n{}",
+            LISTING.replace("\"1.500000000\"", "-1.5e0").replace(":7,", ":1.25e+2,")
+        );
         (1..40).for_each(|capacity| assert_eq!(count_records(&text, capacity), 3));
         let array = format!("[{}]", r#"{"path":"a","kind":"file"},"#.repeat(50_000));
         assert_eq!(count_records(&array, 1 << 16), 50_000);

@@ -98,7 +98,7 @@ fn get_pattern(directive: &str) -> Result<&'static str, String> {
         // GNU find prints ten decimals, and both readings prefer those.
         "A@" | "As" => r"(?<atime>-?\d+(?:\.\d{10}|(?:\.\d+)?))",
         "T@" | "Ts" => r"(?<mtime>-?\d+(?:\.\d{10}|(?:\.\d+)?))",
-        "B@" | "Bs" | "C@" | "Cs" => r"(?:-?\d+(?:\.-?\d{10}|(?:\.\d+)?)|)",
+        "B@" | "Bs" | "C@" | "Cs" => r"(?:-?\d+(?:\.(?:\d{10}|-\d{9})|(?:\.\d+)?)|)",
         "b" | "d" | "k" => r"\d+",
         "Lc" | "Li" | "LP" | "LS" => r"(?:-?\d+|)",
         "F" | "Lh" | "Lp" => r"[-.\w]*",
@@ -282,6 +282,8 @@ mod tests {
             ("%y-%k-%P", "f-4-2020-01-01.nc", "2020-01-01.nc"),
             ("%y.%C@.%P", "f.17.5000000000.2020.nc", "2020.nc"),
             ("%y.%T@.%P", "f.17.5000000000.2020.nc", "2020.nc"),
+            // OTHER-27: an unknown birth time.
+            ("%y %B@ %P", "f -1.-000000010 a", "a"),
             ("%y:%LF:%P", "f:0x1:0x2:0x0:a:b", "a:b"),
             ("%P %y %s", "a f 1 f 2", "a f 1"),
         ] {
