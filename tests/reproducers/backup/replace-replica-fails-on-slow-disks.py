@@ -28,7 +28,12 @@ int fdatasync(int fd) {
 
 
 def test_replacement():
-    subprocess.run("cc -shared -fPIC -o slow-flush.so -x c -".split(), input=SLOW_FLUSH_SOURCE, text=True, check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", "slow-flush.so", "-x", "c", "-"],
+        input=SLOW_FLUSH_SOURCE,
+        text=True,
+        check=True,
+    )
     os.environ.update(LD_PRELOAD=os.path.abspath("slow-flush.so"), FLUSH_DELAY_FILE=os.path.abspath("flush-delay"))
     cluster = Cluster()
     cluster.run_command("cluster up --shards 1 --capacity-gib 1")
