@@ -1,5 +1,4 @@
 # Bug: WRONG-33
-# Expected failure: [2-9] of 5 fchmod calls gave ESTALE
 # Seconds: 10
 # Cores: 0.5
 """With --cache-timeout, each fchmod gives ESTALE after another client's chgrp, also long after the cache has expired.

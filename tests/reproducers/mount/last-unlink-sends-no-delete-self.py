@@ -1,5 +1,4 @@
 # Bug: OTHER-26
-# Expected failure: IN_DELETE_SELF arrived: False
 # Seconds: 10
 # Cores: 0.5
 """inotify reports no IN_DELETE_SELF if two processes remove the two links of a file, one after another on one mount.

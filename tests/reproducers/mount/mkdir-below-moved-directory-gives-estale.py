@@ -1,5 +1,4 @@
 # Bug: WRONG-34
-# Expected failure: mkdir results: .*ESTALE
 # Seconds: 10
 # Cores: 0.5
 """mkdir by the present path gives ESTALE below directories that another client moved before the call. Nothing races.

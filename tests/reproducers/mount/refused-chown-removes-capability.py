@@ -1,5 +1,4 @@
 # Bug: SECURITY-11
-# Expected failure: fchown gave EPERM; the capability is then ENODATA
 # Seconds: 5
 # Cores: 0.5
 """A former owner's fchown fails with EPERM, but removes `security.capability` from what is now root's file.

@@ -14,8 +14,10 @@ use fuser::{INodeNo, RequestId};
 
 use crate::convert::to_inode;
 use crate::state::{MountState, ignore_missing};
+use crate::threads::ThreadId;
 
 const CAPABILITY_XATTR: &str = "security.capability";
+const SETGID: u16 = libc::S_ISGID as u16;
 
 impl MountState {
     pub async fn fetch_attributes(&self, node: INodeNo) -> Result<Attributes, Error> {
@@ -35,12 +37,12 @@ impl MountState {
         client: &Client,
         request: RequestId,
         node: INodeNo,
-        changes: AttributeChanges,
+        mut changes: AttributeChanges,
         is_open: bool,
     ) -> Result<Attributes, Error> {
         let inode = to_inode(node);
-        if changes.mode.is_some_and(|mode| u32::from(mode) & libc::S_ISGID == 0) {
-            self.check_kernel_group(client.caller(), node).await?;
+        if let Some(mode) = changes.mode.as_mut().filter(|mode| **mode & SETGID == 0) {
+            *mode |= self.recover_setgid(client.caller(), request, node).await?;
         }
         self.begin_forced_reply(request, node);
         let operation = match changes.size {
@@ -65,15 +67,28 @@ impl MountState {
     }
 
     /// The kernel removes setgid from a new mode unless `caller` is in the group that it last saw.
-    /// Fails with `ENOENT`, which becomes `ESTALE`, if the present group would have kept that bit.
-    async fn check_kernel_group(&self, caller: &Credentials, node: INodeNo) -> Result<(), Error> {
+    /// If the present group would have kept that bit, returns it from the argument of an `fchmod`, which
+    /// the kernel does not repeat. Other calls then fail with `ENOENT`, which becomes `ESTALE`.
+    async fn recover_setgid(
+        &self,
+        caller: &Credentials,
+        request: RequestId,
+        node: INodeNo,
+    ) -> Result<u16, Error> {
         let is_member = |gid| caller.uid == 0 || caller.gid == gid || caller.groups.contains(&gid);
         if is_member(self.update_node(node, |node| node.last_attributes.gid)?) {
-            return Ok(());
+            return Ok(0);
         }
         let permissions = self.get_root_client().get_permissions(to_inode(node)).await;
         if ignore_missing(permissions)?.is_none_or(|permissions| !is_member(permissions.gid)) {
-            return Ok(());
+            return Ok(0);
+        }
+        let thread = self.lock_tables().requests.get(&request).map(|request| request.thread);
+        if let Some(thread) = thread
+            && let Some((libc::SYS_fchmod, arguments)) = thread.read_system_call(self).await
+            && let Some(&mode) = arguments.get(1)
+        {
+            return Ok(mode as u16 & SETGID);
         }
         self.force_kernel_refresh(node).await;
         Err(Errno::ENOENT.into())
@@ -116,17 +131,43 @@ impl MountState {
     pub async fn remove_xattr(
         &self,
         client: &Client,
+        thread: ThreadId,
         node: INodeNo,
         name: Bytes,
     ) -> Result<(), Error> {
-        // The kernel removes it before a truncation or a chown, whoever the caller is. It sends a
-        // caller's own removal only if that caller has `CAP_SETFCAP`.
-        let client = if name == CAPABILITY_XATTR { &self.get_root_client() } else { client };
+        let is_privileged =
+            name == CAPABILITY_XATTR && self.may_remove_capability(client, thread, node).await?;
+        let client = if is_privileged { &self.get_root_client() } else { client };
         let result = client.removexattr(to_inode(node), name.clone()).await;
         self.fall_back_to_local_xattrs(result.map(drop), node, |xattrs| {
             xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
         })
         .await
+    }
+
+    /// The kernel removes a file's capability before a truncation or a chown, which it may have checked
+    /// against an earlier owner. Returns whether the service would now permit the caller one of them.
+    async fn may_remove_capability(
+        &self,
+        client: &Client,
+        thread: ThreadId,
+        node: INodeNo,
+    ) -> Result<bool, Error> {
+        let inode = to_inode(node);
+        let permissions = ignore_missing(self.get_root_client().get_permissions(inode).await)?;
+        if permissions.is_none_or(|permissions| [0, permissions.uid].contains(&client.caller().uid))
+        {
+            return Ok(true);
+        }
+        match thread.read_system_call(self).await {
+            Some((libc::SYS_ftruncate, _)) => return Ok(true),
+            Some((libc::SYS_fchown | libc::SYS_fchownat, _)) => return Ok(false),
+            _ => {}
+        }
+        match client.open(inode, libc::W_OK as u8).await {
+            Err(Error::Errno(Errno::EACCES)) => Ok(false),
+            result => ignore_missing(result).map(|_| true),
+        }
     }
 
     async fn fall_back_to_local_xattrs<T>(

@@ -603,12 +603,10 @@ impl fuser::Filesystem for Filesystem {
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (state, client) = (self.state.clone(), self.get_client(request));
-        let name = to_bytes(name);
-        self.spawn_empty(
-            request,
-            reply,
-            async move { state.remove_xattr(&client?, node, name).await },
-        );
+        let (thread, name) = (request.into(), to_bytes(name));
+        self.spawn_empty(request, reply, async move {
+            state.remove_xattr(&client?, thread, node, name).await
+        });
     }
 
     /// The default implementation logs each call, so any user could fill the log.

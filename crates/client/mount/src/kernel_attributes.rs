@@ -12,7 +12,7 @@
 //! apply a reply before that whose count already lacks the removed link.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use flushline_client::{Attributes, FileKind};
@@ -30,9 +30,11 @@ const UNLINK_APPLY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An unlink or a replacing rename that the kernel may not have counted yet. It holds the inode's lock
 /// until then, so there is at most one.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct PendingUnlink {
     thread: ThreadId,
+    /// Has no strong reference once the reply is sent.
+    reply_token: Weak<()>,
     reply_time: Option<Instant>,
 }
 
@@ -106,6 +108,7 @@ impl MountState {
         // The lock keeps `expire_attributes` from discarding the replies of a refresh.
         let _guard =
             if is_internal { None } else { self.refresh_kernel_attributes(thread, node).await };
+        self.clear_applied_unlink(node);
         let Ok((has_pending_unlink, has_changed)) = self.update_node(node, |node| {
             let kernel = &mut node.kernel_attributes;
             let has_changed = kernel.needs_refresh;
@@ -129,11 +132,29 @@ impl MountState {
 
     /// Must precede the request that removes a link of the non-directory `node` for `thread`.
     pub fn begin_unlink(&self, thread: ThreadId, node: INodeNo) -> UnlinkGuard {
+        let reply_token = (self.lock_tables().requests.iter())
+            .filter(|(_, request)| request.thread == thread)
+            .max_by_key(|(id, _)| id.0)
+            .map_or_else(Weak::new, |(_, request)| request.reply_token.clone());
         _ = self.update_node(node, |node| {
             node.kernel_attributes.pending_unlink =
-                Some(PendingUnlink { thread, reply_time: None });
+                Some(PendingUnlink { thread, reply_token, reply_time: None });
         });
         UnlinkGuard(self.clone(), node)
+    }
+
+    /// The caller of an unlink does not sleep between the reply and the decrement of the link count.
+    fn clear_applied_unlink(&self, node: INodeNo) {
+        let unlink = self.update_node(node, |node| node.kernel_attributes.pending_unlink.clone());
+        if let Ok(Some(PendingUnlink { thread, reply_token, .. })) = unlink
+            && reply_token.strong_count() == 0
+            && thread.is_descheduled()
+        {
+            _ = self.update_node(node, |node| {
+                let pending_unlink = &mut node.kernel_attributes.pending_unlink;
+                pending_unlink.take_if(|unlink| unlink.reply_token.ptr_eq(&reply_token));
+            });
+        }
     }
 
     /// Updates the kernel's copy of `node` without a reply, if the mount is able to.

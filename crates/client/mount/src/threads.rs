@@ -66,15 +66,40 @@ impl ThreadId {
     /// Whether the number of the thread's system call is in `numbers`. Returns false if the mount may
     /// not inspect the thread.
     pub async fn is_in_system_call(self, numbers: &[libc::c_long], state: &MountState) -> bool {
+        self.read_system_call(state).await.is_some_and(|(number, _)| numbers.contains(&number))
+    }
+
+    /// Returns the number and the arguments of the thread's system call, or `None` if the mount may not
+    /// inspect the thread.
+    pub async fn read_system_call(self, state: &MountState) -> Option<(libc::c_long, Vec<u64>)> {
         for _ in 0..MAX_SLEEP_POLL_COUNT {
             let Ok(Some(text)) = self.read_proc_file("syscall") else { break };
             // The kernel names the call only of a thread that sleeps.
-            match text.split_whitespace().next().unwrap_or_default() {
+            let mut fields = text.split_whitespace();
+            match fields.next()? {
                 "running" => state.sleep_for(SLEEP_POLL_INTERVAL).await,
-                number => return number.parse().is_ok_and(|number| numbers.contains(&number)),
+                number => {
+                    let arguments =
+                        fields.map(|field| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok());
+                    return number.parse().ok().zip(arguments.collect());
+                }
             }
         }
-        false
+        None
+    }
+
+    /// Whether the thread is known to sleep or to have exited.
+    pub fn is_descheduled(self) -> bool {
+        match self.read_proc_file(&format!("task/{}/stat", self.0)) {
+            Ok(Some(text)) => {
+                text.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with('R'))
+            }
+            // `/proc` may only hide the thread.
+            Ok(None) => rustix::process::Pid::from_raw(self.0.cast_signed()).is_some_and(|pid| {
+                rustix::process::test_kill_process(pid) == Err(rustix::io::Errno::SRCH)
+            }),
+            Err(_) => false,
+        }
     }
 
     /// Returns the thread's CPU time in clock ticks, or `None` if it sleeps or is unknown.

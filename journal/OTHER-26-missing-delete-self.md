@@ -1,0 +1,13 @@
+# OTHER-26: inotify got no `IN_DELETE_SELF`
+
+**Found.** An independent tester of the mount, as a regression of the WRONG-9 fix. Two processes removed a file's two links
+within 10 s.
+
+**Cause.** The second lookup reported one link more, although the kernel had long counted the first unlink.
+
+**Fix.** An unlink counts as applied once its reply is sent and its thread sleeps or has exited, because that thread does not
+sleep before the decrement.
+
+**Test.** tests/reproducers/mount/last-unlink-sends-no-delete-self.py.
+
+**Limit.** The event is still missing if the first thread is runnable at the second lookup, or if the mount cannot inspect it.
