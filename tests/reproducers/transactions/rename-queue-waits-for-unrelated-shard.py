@@ -1,5 +1,4 @@
 # Bug: HANG-44
-# Expected failure: renames between healthy shards failed
 # Seconds: 40
 # Cores: 0.5
 """Renames between two healthy shards time out behind renames onto the same name that need a stopped third shard.

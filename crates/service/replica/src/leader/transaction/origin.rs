@@ -73,7 +73,7 @@ impl RequestExecutor<'_> {
         predecessor: Dependency,
     ) -> TaskResult {
         let (queues, operation) = (&mut self.scheduler.rename_queues, &task.request.call.operation);
-        if !queues.admit_task(task_id, operation, self.host.now) {
+        if !queues.admit_step(task_id, operation, self.host.now) {
             return Err(Stop::Wait(Wait::Message));
         }
         let Evaluation { mut locks, execution, .. } = evaluation;
@@ -119,6 +119,18 @@ impl RequestExecutor<'_> {
                     fetch,
                 );
             }
+            return Err(Stop::Wait(Wait::Message));
+        }
+
+        let (queues, operation) = (&mut self.scheduler.rename_queues, &request.call.operation);
+        if execution.is_ok_and(|execution| execution.effects.is_empty()) {
+            for woken in queues.bypass_queue(task_id, operation, self.host.now) {
+                self.scheduler.wake_task(woken);
+            }
+        } else if !queues.admit_task(task_id, operation, self.host.now) {
+            // The renames that run first will outdate the fetched facts.
+            task.prediction =
+                Prediction { attempt: task.prediction.attempt, ..Prediction::default() };
             return Err(Stop::Wait(Wait::Message));
         }
 

@@ -1,7 +1,8 @@
 //! Lets the contending renames of one origin onto one name run one at a time, oldest first.
 //!
 //! Each success replaces the inode that all others have predicted. Concurrent attempts lock that inode and
-//! the name in different orders, and abort each other at a rate that grows with their number.
+//! the name in different orders, and abort each other at a rate that grows with their number. Only a rename
+//! that is predicted to have effects enters a queue, so its first fetches and a failure occupy none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,8 +15,12 @@ use crate::leader::scheduler::tasks::TaskId;
 const MAX_CONCURRENT_RENAMES: usize = 2;
 
 /// If no running rename of a queue takes a step for this long, they may wait for a shard that the others do
-/// not need. They then leave the queue, and twice as many start.
+/// not need. They then leave the queue, and twice as many start as after the previous stall.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A predicted failure makes this many waiting renames predict again, because they may now fail too. A
+/// backlog of failures thus drains in logarithmic time, with a linear number of fetches.
+const RECHECKS_PER_FAILURE: usize = 2;
 
 #[derive(Default)]
 struct RenameQueue {
@@ -23,11 +28,17 @@ struct RenameQueue {
     running: BTreeSet<TaskId>,
     waiting: BTreeSet<TaskId>,
     stall_deadline: Timestamp,
+    /// How many tasks the previous stall started, including those that have ended since.
+    stall_batch_size: usize,
 }
 
 impl RenameQueue {
+    fn pop_oldest(&mut self, count: usize) -> Vec<TaskId> {
+        Vec::from_iter(std::iter::from_fn(|| self.waiting.pop_first()).take(count))
+    }
+
     fn start_oldest(&mut self, count: usize, now: Timestamp) -> Vec<TaskId> {
-        let started = Vec::from_iter(std::iter::from_fn(|| self.waiting.pop_first()).take(count));
+        let started = self.pop_oldest(count);
         self.running.extend(&started);
         self.stall_deadline = now + STALL_TIMEOUT;
         started
@@ -46,12 +57,38 @@ fn find_replaced_name(operation: &Operation) -> Option<(InodeId, Name)> {
 }
 
 impl RenameQueues {
+    fn find_queue(&mut self, operation: &Operation) -> Option<&mut RenameQueue> {
+        self.0.get_mut(&find_replaced_name(operation)?)
+    }
+
+    /// Returns false if `task` is waiting. If it is running, postpones the stall of its queue.
+    pub fn admit_step(&mut self, task: TaskId, operation: &Operation, now: Timestamp) -> bool {
+        let Some(queue) = self.find_queue(operation) else { return true };
+        if queue.running.contains(&task) {
+            queue.stall_deadline = now + STALL_TIMEOUT;
+        }
+        !queue.waiting.contains(&task)
+    }
+
+    /// Returns the tasks to wake, now that `task` of `operation` is predicted to have no effects.
+    pub fn bypass_queue(
+        &mut self,
+        task: TaskId,
+        operation: &Operation,
+        now: Timestamp,
+    ) -> Vec<TaskId> {
+        let mut woken = Vec::from_iter(self.remove_task(task, operation, now));
+        if let Some(queue) = self.find_queue(operation) {
+            woken.extend(queue.pop_oldest(RECHECKS_PER_FAILURE));
+        }
+        woken
+    }
+
     /// Returns whether `task` may start a transaction for `operation`. Otherwise it is queued.
     pub fn admit_task(&mut self, task: TaskId, operation: &Operation, now: Timestamp) -> bool {
         let Some(target) = find_replaced_name(operation) else { return true };
         let queue = self.0.entry(target).or_default();
         if queue.running.contains(&task) {
-            queue.stall_deadline = now + STALL_TIMEOUT;
             return true;
         }
         let has_room = queue.waiting.is_empty() && queue.running.len() < MAX_CONCURRENT_RENAMES;
@@ -88,7 +125,9 @@ impl RenameQueues {
         let stalled = self.0.values_mut().filter(|queue| now >= queue.stall_deadline);
         let started = Vec::from_iter(stalled.flat_map(|queue| {
             let stalled_count = std::mem::take(&mut queue.running).len();
-            queue.start_oldest(2 * stalled_count, now)
+            let started = queue.start_oldest(2 * stalled_count.max(queue.stall_batch_size), now);
+            queue.stall_batch_size = started.len();
+            started
         }));
         self.0.retain(|_, queue| !queue.running.is_empty());
         started
