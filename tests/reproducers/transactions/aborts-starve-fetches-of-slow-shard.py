@@ -1,5 +1,4 @@
 # Bug: HANG-46
-# Expected failure: the rename onto the slow shard failed
 # Seconds: 45
 # Cores: 1
 """A slow shard answers no fetch while time changes of a striped directory keep being aborted on it.

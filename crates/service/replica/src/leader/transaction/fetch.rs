@@ -19,10 +19,7 @@ impl Participant<'_> {
         objects: &[Object],
         is_retry: bool,
     ) -> TaskResult {
-        // The transaction would hold its locks on earlier shards until its wound.
-        if self.state.last_aborted_prepare > self.host.node.frontier().lsn {
-            return Err(Stop::Wait(Wait::Tick));
-        } else if is_retry && !self.host.can_append() {
+        if is_retry && !self.host.can_append() {
             return Err(Stop::Wait(Wait::LogSpace));
         }
         let ancestors = match objects {
@@ -46,7 +43,11 @@ impl Participant<'_> {
         let position = self.state.overlay.find_read_position(self.host.node.frontier(), &reads);
         let answer =
             Box::new(TransactionMessage::Fetched { request, facts, position, access_count });
-        let dependency = Dependency::Entry(position.lsn).drop_if_active(Mutant::EarlyFacts);
+        // While an aborted prepare is unsaved, the transaction would hold its locks on earlier shards until
+        // its wound. Later aborts must not delay the answer, because they may never stop.
+        let dependency = Dependency::Entry(position.lsn)
+            .drop_if_active(Mutant::EarlyFacts)
+            .max(Dependency::Entry(self.state.last_aborted_prepare));
         self.host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
         Ok(())
     }
