@@ -5,10 +5,14 @@ had lost `security.capability`.
 
 **Cause.** The kernel checked the call against the old owner, and the mount then removed the attribute as root for any caller.
 
-**Fix.** The mount does so only for the present owner, for an `ftruncate`, and outside `fchown` and `fchownat` for a caller
-that the service lets write the file. Other callers get `EPERM` from the service.
+**Fix.** A first fix checked the owner before the removal, and missed a change of the owner between the two. The new operation
+`remove_capability` is a setattr that also removes the attribute. The kernel refuses a `removexattr` of it without `CAP_SETFCAP`, so
+for other callers the request is the first step of a chown or a truncation. The mount only records it, and sends that operation for
+the setattr that follows. If the caller has that capability or its status is hidden, the mount sends the operation at once, without
+changes, and the service permits it only to the present owner or a writer.
 
-**Test.** tests/reproducers/mount/refused-chown-removes-capability.py.
+**Test.** tests/reproducers/mount/refused-chown-removes-capability.py, chown-race-removes-capability.py and
+`service_checks_the_operations_of_a_mount`.
 
-**Cost.** The removal takes one more read, and an open for a caller other than the owner. The check and the removal are two
-operations, so a change of the owner between them is not seen.
+**Cost.** A new last variant of the operations. A caller with `CAP_SETFCAP` or a hidden status, other than root, can remove the
+attribute as the owner and then be refused the chown. It cannot `ftruncate` such a file if it neither owns nor may write it.

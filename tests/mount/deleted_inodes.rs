@@ -73,7 +73,7 @@ fn mkdir_finds_a_moved_directory_during_a_rename() {
     });
 }
 
-/// WRONG-3 and LOSS-15.
+/// WRONG-3, LOSS-15 and SECURITY-11.
 #[test]
 fn service_checks_the_operations_of_a_mount() {
     use flushline_client::Errno::*;
@@ -103,6 +103,10 @@ fn service_checks_the_operations_of_a_mount() {
     };
     let build_rmdir =
         |expected| Operation::RmdirExpected { parent, name: to_name("target"), expected };
+    let build_removal = |inode, size, is_open| {
+        let changes = flushline_client::AttributeChanges { size, ..Default::default() };
+        Operation::RemoveCapability { inode, changes, is_open }
+    };
     for (client, operation, expected) in [
         (&root, build_replace(source), Some(ENOENT)),
         (&user, build_replace(target), Some(EACCES)),
@@ -116,6 +120,11 @@ fn service_checks_the_operations_of_a_mount() {
         (&user, Operation::Ftruncate { inode: parent, size: 5 }, Some(EISDIR)),
         (&user, Operation::Ftruncate { inode: file, size: u64::MAX }, Some(EFBIG)),
         (&user, Operation::Ftruncate { inode: file, size: 5 }, None),
+        (&root, build_removal(parent, None, false), Some(EISDIR)),
+        (&user, build_removal(file, None, true), Some(EPERM)),
+        (&user, build_removal(file, Some(5), false), Some(EACCES)),
+        (&user, build_removal(file, Some(u64::MAX), true), Some(EFBIG)),
+        (&user, build_removal(file, Some(5), true), None),
     ] {
         assert_eq!(find_errno(client, operation.clone()), expected, "{operation:?}");
     }

@@ -122,6 +122,7 @@ fn encode_unsaved_operation(unsaved: &UnsavedOperation) -> Value {
         }
         Operation::Setattr { inode, .. }
         | Operation::Ftruncate { inode, .. }
+        | Operation::RemoveCapability { inode, .. }
         | Operation::Setxattr { inode, .. }
         | Operation::Removexattr { inode, .. }
         | Operation::Open { inode, .. }

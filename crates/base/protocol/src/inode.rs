@@ -12,6 +12,8 @@ pub const MAX_LINK_COUNT: u32 = 65_000;
 pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
 pub const MAX_SYMLINK_BYTES: usize = 4095;
 pub const MAX_XATTR_NAME_BYTES: usize = 255;
+/// The extended attribute that gives an executable its capabilities on Linux.
+pub const CAPABILITY_XATTR: &[u8] = b"security.capability";
 /// The limit on the names and values of all extended attributes of one inode together.
 pub const MAX_XATTR_BYTES: usize = 16 * 1024;
 /// The most ancestors of its destination that a directory move examines.

@@ -196,6 +196,13 @@ pub enum Operation {
         inode: InodeId,
         size: u64,
     },
+    /// A [`Self::Setattr`] that also removes `security.capability`, as Linux does in a chown or a
+    /// truncation. With `is_open`, a new size needs no permission.
+    RemoveCapability {
+        inode: InodeId,
+        changes: AttributeChanges,
+        is_open: bool,
+    },
 }
 
 impl OperationKind {
@@ -208,7 +215,7 @@ impl OperationKind {
             | GetDeleted => false,
             Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
             | Removexattr | Open | Close | GrantIds | Import | RmdirExpected | ReplaceExpected
-            | Ftruncate => true,
+            | Ftruncate | RemoveCapability => true,
         }
     }
 
@@ -231,6 +238,7 @@ impl OperationKind {
                 | RmdirExpected
                 | ReplaceExpected
                 | Ftruncate
+                | RemoveCapability
         )
     }
 
@@ -238,7 +246,11 @@ impl OperationKind {
     pub fn is_mount_only(self) -> bool {
         matches!(
             self,
-            Self::GetDeleted | Self::RmdirExpected | Self::ReplaceExpected | Self::Ftruncate
+            Self::GetDeleted
+                | Self::RmdirExpected
+                | Self::ReplaceExpected
+                | Self::Ftruncate
+                | Self::RemoveCapability
         )
     }
 }
@@ -303,6 +315,7 @@ impl Operation {
             | Self::Listxattr { inode }
             | Self::Setattr { inode, .. }
             | Self::Ftruncate { inode, .. }
+            | Self::RemoveCapability { inode, .. }
             | Self::Setxattr { inode, .. }
             | Self::Removexattr { inode, .. }
             | Self::Open { inode, .. }

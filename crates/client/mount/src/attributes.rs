@@ -10,13 +10,13 @@ use flushline_client::{
     AttributeChanges, Attributes, Client, Credentials, Errno, Error, Operation, Success,
     TimeChange, XattrMode, to_file_time,
 };
+use flushline_protocol::CAPABILITY_XATTR;
 use fuser::{INodeNo, RequestId};
 
 use crate::convert::to_inode;
 use crate::state::{MountState, ignore_missing};
 use crate::threads::ThreadId;
 
-const CAPABILITY_XATTR: &str = "security.capability";
 const SETGID: u16 = libc::S_ISGID as u16;
 
 impl MountState {
@@ -45,7 +45,11 @@ impl MountState {
             *mode |= self.recover_setgid(client.caller(), request, node).await?;
         }
         self.begin_forced_reply(request, node);
+        let thread = self.get_request_thread(request);
+        let remover = self.update_node(node, |node| node.capability_remover.take());
+        let removes_capability = remover.is_ok_and(|remover| remover == Some(thread));
         let operation = match changes.size {
+            _ if removes_capability => Operation::RemoveCapability { inode, changes, is_open },
             // The kernel adds no other change to a truncation than that of the mtime.
             Some(size) if is_open => Operation::Ftruncate { inode, size },
             _ => Operation::Setattr { inode, changes },
@@ -56,7 +60,12 @@ impl MountState {
             // A cached name may have been replaced long ago, so its path must be resolved again.
             Err(Error::Errno(Errno::ENOENT)) if is_open || !self.is_caching() => {
                 let attributes = self.update_deleted_inode(node, |deleted| {
-                    apply_changes(client.caller(), &mut deleted.inode.attributes, changes)
+                    let inode = &mut deleted.inode;
+                    apply_changes(client.caller(), &mut inode.attributes, changes).inspect(|_| {
+                        inode
+                            .xattrs
+                            .retain(|name, _| !removes_capability || name != CAPABILITY_XATTR);
+                    })
                 });
                 Ok(self.record_attributes(attributes.await??))
             }
@@ -83,9 +92,8 @@ impl MountState {
         if ignore_missing(permissions)?.is_none_or(|permissions| !is_member(permissions.gid)) {
             return Ok(0);
         }
-        let thread = self.lock_tables().requests.get(&request).map(|request| request.thread);
-        if let Some(thread) = thread
-            && let Some((libc::SYS_fchmod, arguments)) = thread.read_system_call(self).await
+        let thread = self.get_request_thread(request);
+        if let Some((libc::SYS_fchmod, arguments)) = thread.read_system_call(self).await
             && let Some(&mode) = arguments.get(1)
         {
             return Ok(mode as u16 & SETGID);
@@ -135,39 +143,25 @@ impl MountState {
         node: INodeNo,
         name: Bytes,
     ) -> Result<(), Error> {
-        let is_privileged =
-            name == CAPABILITY_XATTR && self.may_remove_capability(client, thread, node).await?;
-        let client = if is_privileged { &self.get_root_client() } else { client };
-        let result = client.removexattr(to_inode(node), name.clone()).await;
-        self.fall_back_to_local_xattrs(result.map(drop), node, |xattrs| {
+        let inode = to_inode(node);
+        let result = if name != CAPABILITY_XATTR || client.caller().uid == 0 {
+            client.removexattr(inode, name.clone()).await.map(drop)
+        } else if thread.read_status().is_ok_and(|status| status.lacks_setfcap()) {
+            // The kernel refuses such a caller's own removal, so this one is the first step of a setattr.
+            // That may have been checked against an earlier owner, and the service may refuse it.
+            return self.update_node(node, |node| node.capability_remover = Some(thread));
+        } else {
+            self.get_xattr(node, name.clone()).await?;
+            let changes = AttributeChanges::default();
+            client
+                .execute(Operation::RemoveCapability { inode, changes, is_open: false })
+                .await
+                .map(drop)
+        };
+        self.fall_back_to_local_xattrs(result, node, |xattrs| {
             xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
         })
         .await
-    }
-
-    /// The kernel removes a file's capability before a truncation or a chown, which it may have checked
-    /// against an earlier owner. Returns whether the service would now permit the caller one of them.
-    async fn may_remove_capability(
-        &self,
-        client: &Client,
-        thread: ThreadId,
-        node: INodeNo,
-    ) -> Result<bool, Error> {
-        let inode = to_inode(node);
-        let permissions = ignore_missing(self.get_root_client().get_permissions(inode).await)?;
-        if permissions.is_none_or(|permissions| [0, permissions.uid].contains(&client.caller().uid))
-        {
-            return Ok(true);
-        }
-        match thread.read_system_call(self).await {
-            Some((libc::SYS_ftruncate, _)) => return Ok(true),
-            Some((libc::SYS_fchown | libc::SYS_fchownat, _)) => return Ok(false),
-            _ => {}
-        }
-        match client.open(inode, libc::W_OK as u8).await {
-            Err(Error::Errno(Errno::EACCES)) => Ok(false),
-            result => ignore_missing(result).map(|_| true),
-        }
     }
 
     async fn fall_back_to_local_xattrs<T>(

@@ -35,6 +35,8 @@ pub(crate) struct Node {
     pub deleted: Option<Box<DeletedInode>>,
     /// The thread that has created the file, until the permission check of that `open`.
     pub creator: Option<ThreadId>,
+    /// The thread whose next setattr must also remove the file's capability. It holds the inode's lock.
+    pub capability_remover: Option<ThreadId>,
 }
 
 impl Node {
@@ -49,6 +51,7 @@ impl Node {
             symlink_target: None,
             deleted: None,
             creator: None,
+            capability_remover: None,
         }
     }
 

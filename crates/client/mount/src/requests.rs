@@ -138,6 +138,10 @@ impl MountState {
         });
     }
 
+    pub fn get_request_thread(&self, id: RequestId) -> ThreadId {
+        self.lock_tables().requests.get(&id).map_or(ThreadId::UNKNOWN, |request| request.thread)
+    }
+
     /// Waits until the request `id` ends, or aborts it once its caller has a fatal signal.
     pub async fn abort_on_fatal_signal(self, id: RequestId) {
         let get_request = || self.lock_tables().requests.get(&id).cloned();

@@ -18,6 +18,7 @@ const SLEEP_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_SLEEP_POLL_COUNT: usize = 1000;
 const CAP_DAC_OVERRIDE: u64 = 1 << 1;
 const CAP_DAC_READ_SEARCH: u64 = 1 << 2;
+const CAP_SETFCAP: u64 = 1 << 31;
 /// The signals whose default action does not end a process.
 const NONFATAL_SIGNALS: [i32; 8] = [
     libc::SIGCHLD,
@@ -162,6 +163,11 @@ impl ThreadStatus {
     pub fn has_permission_override(&self, is_read_only: bool) -> bool {
         let mask = CAP_DAC_OVERRIDE | if is_read_only { CAP_DAC_READ_SEARCH } else { 0 };
         self.get_mask("CapEff:").is_some_and(|capabilities| capabilities & mask != 0)
+    }
+
+    /// Returns false for an unknown thread.
+    pub fn lacks_setfcap(&self) -> bool {
+        self.get_mask("CapEff:").is_some_and(|capabilities| capabilities & CAP_SETFCAP == 0)
     }
 
     pub fn can_open_by_handle(&self) -> bool {

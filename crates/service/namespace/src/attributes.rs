@@ -1,8 +1,8 @@
 //! Setattr.
 
 use flushline_protocol::{
-    AttributeChanges, Attributes, Errno, FileKind, FileTime, InodeId, LockMode, MAX_FILE_BYTES,
-    Object, Success, TimeChange,
+    AttributeChanges, Attributes, CAPABILITY_XATTR, Errno, FileKind, FileTime, InodeId, LockMode,
+    MAX_FILE_BYTES, Object, Success, TimeChange,
 };
 
 use crate::context::{Context, StepResult, View};
@@ -33,6 +33,27 @@ impl<V: View> Context<'_, V> {
         check_size(&inode.attributes, size)?;
         let changes = AttributeChanges { size: Some(size), ..AttributeChanges::default() };
         apply_changes(self.caller, &mut inode.attributes, &changes, self.time);
+        Ok(Success::Attributes(self.touch_inode(inode.into())))
+    }
+
+    pub fn execute_remove_capability(
+        &mut self,
+        id: InodeId,
+        changes: &AttributeChanges,
+        is_open: bool,
+    ) -> StepResult<Success, V> {
+        let mut inode = self.read_inode(id, LockMode::Exclusive)?;
+        let (caller, attributes) = (self.caller, &mut inode.attributes);
+        require(attributes.kind != FileKind::Directory, Errno::EISDIR)?;
+        if let Some(size) = changes.size {
+            check_size(attributes, size)?;
+        } else if !caller.is_owner_or_root(attributes) {
+            require(caller.check_access(attributes, WRITE).is_ok(), Errno::EPERM)?;
+        }
+        let size = changes.size.filter(|_| !is_open);
+        check_changes(caller, attributes, &AttributeChanges { size, ..*changes })?;
+        apply_changes(caller, attributes, changes, self.time);
+        inode.xattrs.remove(CAPABILITY_XATTR);
         Ok(Success::Attributes(self.touch_inode(inode.into())))
     }
 }

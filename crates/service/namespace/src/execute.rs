@@ -25,11 +25,11 @@ impl Execution {
     /// Returns what a provisional reply says about a success of `operation`, which is exactly what
     /// its replay must reproduce. Other clients may change an existing inode before the replay.
     pub fn to_provisional(&self, operation: &Operation) -> Option<Success> {
-        use OperationKind::{Ftruncate, Link, Removexattr, Setattr, Setxattr};
+        use OperationKind::{Ftruncate, Link, RemoveCapability, Removexattr, Setattr, Setxattr};
         Some(match (self.result.as_ref().ok()?, operation.kind()) {
             (
                 &Success::Attributes(Attributes { id, kind, .. }),
-                Setattr | Ftruncate | Link | Setxattr | Removexattr,
+                Setattr | Ftruncate | RemoveCapability | Link | Setxattr | Removexattr,
             ) => Success::Changed(Child { id, kind }),
             (Success::Imported { .. }, _) => return None,
             (success, _) => success.clone(),
@@ -85,9 +85,10 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
 /// Whether `operation` can enlarge the records of `shard` at all, if only by a few bytes.
 pub fn can_grow_shard(operation: &Operation, shard: ShardId) -> bool {
     match operation {
-        Operation::Open { .. } | Operation::Setattr { .. } | Operation::Ftruncate { .. } => {
-            operation.origin_shard() == shard
-        }
+        Operation::Open { .. }
+        | Operation::Setattr { .. }
+        | Operation::Ftruncate { .. }
+        | Operation::RemoveCapability { .. } => operation.origin_shard() == shard,
         Operation::Rename { new_parent, new_name, .. }
         | Operation::ReplaceExpected { new_parent, new_name, .. } => {
             new_parent.find_stripe(new_name).shard() == shard
@@ -181,6 +182,9 @@ impl<V: View> Context<'_, V> {
                 Err(if value.is_some() { Errno::EEXIST } else { Errno::ENOENT }.into())
             }
             Operation::Ftruncate { inode, size } => self.execute_ftruncate(*inode, *size),
+            Operation::RemoveCapability { inode, changes, is_open } => {
+                self.execute_remove_capability(*inode, changes, *is_open)
+            }
             Operation::RmdirExpected { parent, name, expected } => {
                 self.check_child(*parent, name, *expected)?;
                 self.execute_remove(*parent, name, true)

@@ -56,6 +56,7 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Listxattr { inode }
         | Setattr { inode, .. }
         | Ftruncate { inode, .. }
+        | RemoveCapability { inode, .. }
         | Open { inode, .. }
         | Close { inode, .. } => describe_inode(*inode),
         Import { shard, entries } => format!("of {} entries on s{shard}", entries.len()),

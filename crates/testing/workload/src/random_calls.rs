@@ -187,7 +187,11 @@ impl Generator {
                 true => self.sample_large_import(parent),
                 false => self.sample_import(parent),
             },
-            Kind::GetDeleted | Kind::RmdirExpected | Kind::ReplaceExpected | Kind::Ftruncate => {
+            Kind::GetDeleted
+            | Kind::RmdirExpected
+            | Kind::ReplaceExpected
+            | Kind::Ftruncate
+            | Kind::RemoveCapability => {
                 unreachable!("{kind} has no weight")
             }
             Kind::GrantIds => {

@@ -133,7 +133,9 @@ pub(super) fn compare_replies(request: &Request, expected: &Completion) -> Resul
 }
 
 pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
-    use OperationKind::{Create, Ftruncate, Link, Open, Setattr, Setxattr, Symlink};
+    use OperationKind::{
+        Create, Ftruncate, Link, Open, RemoveCapability, Setattr, Setxattr, Symlink,
+    };
     let is_origin = operation.origin_shard() == shard;
     match operation {
         Operation::Mkdir { id, .. } => is_origin || id.has_stripe_on(shard),
@@ -152,7 +154,14 @@ pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
             is_origin
                 && matches!(
                     operation.kind(),
-                    Create | Symlink | Link | Setxattr | Setattr | Ftruncate | Open
+                    Create
+                        | Symlink
+                        | Link
+                        | Setxattr
+                        | Setattr
+                        | Ftruncate
+                        | RemoveCapability
+                        | Open
                 )
         }
     }

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use flushline_protocol::Errno::*;
 use flushline_protocol::{
-    AttributeChanges, Attributes, FileKind, Inode, InodeId, MAX_FILE_BYTES, MAX_XATTR_BYTES,
-    MAX_XATTR_NAME_BYTES, Success, TimeChange, XattrMode,
+    AttributeChanges, Attributes, CAPABILITY_XATTR, FileKind, Inode, InodeId, MAX_FILE_BYTES,
+    MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success, TimeChange, XattrMode,
 };
 
 use super::evaluation::{Checked, Evaluation, READ, SETGID, SETUID, WRITE, require_condition};
@@ -36,6 +36,26 @@ impl Evaluation<'_> {
         let inode = self.read_inode(id)?;
         check_size(&inode.attributes, size)?;
         self.apply_changes(inode, &AttributeChanges { size: Some(size), ..Default::default() })
+    }
+
+    pub fn remove_capability(
+        &mut self,
+        id: InodeId,
+        changes: &AttributeChanges,
+        is_open: bool,
+    ) -> Checked {
+        let mut inode = self.read_inode(id)?;
+        let attributes = &inode.attributes;
+        require_condition(attributes.kind != FileKind::Directory, EISDIR)?;
+        match changes.size {
+            Some(size) => check_size(attributes, size)?,
+            None if self.caller.uid == attributes.uid => {}
+            None => require_condition(self.check_access(attributes, WRITE).is_ok(), EPERM)?,
+        }
+        let size = if is_open { None } else { changes.size };
+        self.check_changes(attributes, &AttributeChanges { size, ..*changes })?;
+        inode.xattrs.remove(CAPABILITY_XATTR);
+        self.apply_changes(inode, changes)
     }
 
     fn apply_changes(&mut self, mut inode: Inode, changes: &AttributeChanges) -> Checked {

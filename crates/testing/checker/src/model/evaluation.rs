@@ -135,6 +135,9 @@ impl<'a> Evaluation<'a> {
                 Err(Errno::EEXIST.into())
             }
             Ftruncate { inode, size } => self.ftruncate(*inode, *size),
+            RemoveCapability { inode, changes, is_open } => {
+                self.remove_capability(*inode, changes, *is_open)
+            }
             RmdirExpected { parent, name, expected } => {
                 self.check_child(*parent, name, *expected)?;
                 self.rmdir(*parent, name)

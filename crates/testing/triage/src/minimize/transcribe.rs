@@ -211,7 +211,7 @@ impl Transcriber {
                     }
                 })
             }
-            Ftruncate { inode, .. } => {
+            Ftruncate { inode, .. } | RemoveCapability { inode, .. } => {
                 self.translate_operation(Setattr { inode, changes: Default::default() })
             }
             RmdirExpected { parent, name, .. } => self.translate_operation(Rmdir { parent, name }),

@@ -40,6 +40,7 @@ impl AccessCounts {
             Operation::Getattr { inode }
             | Operation::Setattr { inode, .. }
             | Operation::Ftruncate { inode, .. }
+            | Operation::RemoveCapability { inode, .. }
             | Operation::Readdir { directory: inode, .. } => Object::Inode(inode),
             _ => return,
         });
