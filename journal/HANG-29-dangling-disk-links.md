@@ -10,4 +10,13 @@
 **Fix.** A disk is missing only if its directory entry is, and a creation renames with `RENAME_NOREPLACE`. The start of
 a new member no longer creates the missing disks of the machine's other members.
 
-**Test.** `links_to_an_absent_volume_survive_up_and_resume` in `tests/cluster/disks.rs`.
+The same happened if `disks/` itself was the empty mountpoint. A marker inside that directory would move with the disks
+or stay below the mountpoint, depending on how they were moved. So the agent records the directory's inode number and birth
+time outside it, and creates no disk in another directory that has no disk and is not the root of a mount.
+
+**Test.** `links_to_an_absent_volume_survive_up_and_resume` and
+`only_a_replaced_disk_directory_without_disks_gets_no_blank_disk` in `tests/cluster/disks.rs`, and the reproducer
+`unmounted-disk-directory-gets-blank-disks.py`.
+
+**Cost.** The new file `disk-directory.toml`, which a cluster of an earlier release gets at its first start. If the whole
+deployment directory is absent, the machine equals one that was replaced, and gets blank disks.

@@ -11,4 +11,7 @@ revoked client token.
 The error names the remedy. Otherwise it reloads its
 secrets, in case the file was deleted after its start.
 
-**Test.** The reproducer `readded-machine-revives-revoked-secrets.py`.
+Such a machine could also take the address or host name of a lost one. `cluster up` therefore leaves out each rotating
+agent, unless all rotate or one that runs the cluster or has its disks does.
+
+**Test.** The reproducers `readded-machine-revives-revoked-secrets.py` and `replacement-machine-revives-revoked-secrets.py`.

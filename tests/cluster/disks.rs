@@ -1,11 +1,13 @@
 //! When an agent may erase, replace or delete a disk.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
-use flushline_agent::{Deployment, RestartMode};
+use flushline_agent::Deployment;
 use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
 use flushline_transport::ClusterDirectory;
 use serde_json::json;
@@ -15,10 +17,12 @@ use super::common::{TestAgents, TestCluster, report_skipped_test, run_command, w
 use super::machines::{assert_fully_replicated, count_replicas};
 
 /// Sends the last request of `replace-replica`, as if its checks had passed long ago.
-fn request_erasure(cluster: &TestCluster, index: u8) -> Result<(), String> {
+fn request_erasure(cluster: &TestCluster, index: u8, timeout_s: u64) -> Result<(), String> {
     let deployment = Deployment::attach(&ClusterDirectory::new(cluster.path())).unwrap();
     let replica = ReplicaId { shard: ShardId(0), index: ReplicaIndex(index) };
-    deployment.restart_server(replica, RestartMode::EraseDisk).map_err(|error| error.to_string())
+    deployment
+        .replace_disk(replica, Duration::from_secs(timeout_s))
+        .map_err(|error| error.to_string())
 }
 
 fn copy_tree(source: &Path, target: &Path) {
@@ -39,7 +43,8 @@ fn concurrent_erasures_keep_the_shard_and_its_data() {
     let cluster = &TestCluster::start("--shards 1");
     cluster.run("fs mkdir /a");
     let results = std::thread::scope(|scope| {
-        let threads = [0, 1, 2].map(|index| scope.spawn(move || request_erasure(cluster, index)));
+        let threads =
+            [0, 1, 2].map(|index| scope.spawn(move || request_erasure(cluster, index, 10)));
         threads.map(|thread| thread.join().unwrap())
     });
     assert!(results.contains(&Ok(())), "{results:?}");
@@ -53,10 +58,23 @@ fn late_erasure_is_refused_while_another_replica_is_down() {
     let cluster = TestCluster::start("--shards 1 --allow-faults");
     cluster.run("fault kill --shard 0 --replica 2");
     cluster.run("fs mkdir /a");
-    let error = request_erasure(&cluster, 1).unwrap_err();
+    let error = request_erasure(&cluster, 1, 10).unwrap_err();
     assert!(error.contains("s0r1 keeps its disk"), "{error}");
     assert_eq!(cluster.get_replica_status(0, 1)["start_count"], 1);
     cluster.run("fs mkdir /b");
+}
+
+/// OTHER-23
+#[test]
+fn erasure_waits_for_its_permission_until_the_timeout() {
+    let cluster = &TestCluster::start("--shards 1 --allow-faults");
+    cluster.run("fault kill --shard 0 --replica 2");
+    std::thread::scope(|scope| {
+        let erasure = scope.spawn(|| request_erasure(cluster, 1, 60));
+        std::thread::sleep(Duration::from_secs(12));
+        cluster.run("fault power-on --shard 0 --replica 2");
+        assert_eq!(erasure.join().unwrap(), Ok(()));
+    });
 }
 
 /// OTHER-5
@@ -77,7 +95,7 @@ fn replacement_erases_the_target_of_a_link_and_keeps_a_foreign_file() {
     }
 }
 
-/// OTHER-5
+/// OTHER-5 and LOSS-31
 #[test]
 fn replacement_erases_a_block_device_in_place() {
     struct LoopDevice(String);
@@ -98,12 +116,37 @@ fn replacement_erases_a_block_device_in_place() {
     };
     let device = LoopDevice(String::from_utf8(output.stdout).unwrap().trim().into());
     symlink(&device.0, &link).unwrap();
-    // The store refuses a disk with an unknown first sector, unless the erasure makes it blank.
-    std::io::Write::write_all(&mut File::create(&link).unwrap(), &vec![1; 80 << 20]).unwrap();
+    let overwrite_start = |data: &[u8]| {
+        let mut file = File::create(&link).unwrap();
+        file.write_all(data).and_then(|()| file.sync_all()).unwrap();
+    };
+    let read_start = || {
+        let mut data = vec![0; 96 << 20];
+        File::open(&link).unwrap().read_exact(&mut data).map(|()| data).unwrap()
+    };
+    let mut own_content = read_start();
+    let mut other_content = vec![0; own_content.len()];
+    let other_path = cluster.path().join("disks/s0r2.disk");
+    File::open(other_path).unwrap().read_exact(&mut other_content).unwrap();
+    other_content[..512].fill(0);
+    // A filesystem, and another replica's disk that has lost its first sector.
+    for content in [vec![1; own_content.len()], other_content] {
+        overwrite_start(&content);
+        cluster.run("cluster up");
+        assert_eq!(cluster.get_replica_status(0, 1)["role"], "foreign");
+        let command = "cluster replace-replica --shard 0 --replica 1";
+        cluster.assert_fails(command, 4, "zero the first 80 MiB");
+        cluster.run("cluster down");
+        assert!(read_start() == content, "the device was written");
+    }
+    // No frame reaches this part of the log.
+    const MARKER_OFFSET: usize = 40 << 20;
+    own_content[MARKER_OFFSET] = 1;
+    overwrite_start(&own_content);
     cluster.run("cluster up");
-    assert_eq!(cluster.get_replica_status(0, 1)["role"], "foreign");
     cluster.run("cluster replace-replica --shard 0 --replica 1");
     assert_eq!(fs::read_link(&link).unwrap(), Path::new(&device.0));
+    assert_eq!(read_start()[MARKER_OFFSET], 0);
     cluster.run("cluster transfer-leader --shard 0 --replica 1");
     assert_eq!(cluster.list_names("/"), json!(["a"]));
 }
@@ -125,6 +168,47 @@ fn links_to_an_absent_volume_survive_up_and_resume() {
     assert!(links.iter().all(|link| link.is_symlink()));
     fs::rename(&unmounted, &volume).unwrap();
     cluster.run("cluster up");
+    assert_eq!(cluster.list_names("/"), json!(["a"]));
+}
+
+/// LOSS-31
+#[test]
+fn replacement_keeps_a_file_without_an_identity() {
+    let cluster = TestCluster::start("--shards 1");
+    cluster.run("cluster down");
+    let content = vec![1; 1 << 20];
+    fs::write(cluster.path().join("disks/s0r1.disk"), &content).unwrap();
+    cluster.run("cluster up");
+    cluster.run("cluster replace-replica --shard 0 --replica 1");
+    assert!(fs::read(cluster.path().join("disks/s0r1.orphan1")).unwrap() == content);
+}
+
+/// HANG-29
+#[test]
+fn only_a_replaced_disk_directory_without_disks_gets_no_blank_disk() {
+    let agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1");
+    cluster.run("fs mkdir /a");
+    let deployment = agents.get_deployment_path(0);
+    let (disks, disk) = (deployment.join("disks"), deployment.join("disks/s0r0.disk"));
+    let restart_after = |change: &dyn Fn()| {
+        cluster.run("cluster down");
+        change();
+        cluster.build_command("cluster up --timeout 5").output().unwrap()
+    };
+    restart_after(&|| fs::remove_file(&disk).unwrap());
+    cluster.wait_until_healthy(0);
+    restart_after(&|| fs::remove_dir_all(&disks).unwrap());
+    cluster.wait_until_healthy(0);
+
+    let output = restart_after(&|| {
+        fs::rename(&disks, deployment.join("volume")).and(fs::create_dir(&disks)).unwrap();
+        fs::write(disks.join("NOT-MOUNTED"), "").unwrap();
+    });
+    let warning = String::from_utf8(output.stderr).unwrap();
+    assert!(warning.contains("mount its volume") && !disk.exists(), "{warning}");
+    restart_after(&|| fs::remove_file(deployment.join("disk-directory.toml")).unwrap());
+    cluster.wait_until_healthy(0);
     assert_eq!(cluster.list_names("/"), json!(["a"]));
 }
 

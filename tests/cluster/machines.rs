@@ -264,6 +264,19 @@ fn resumed_server_keeps_its_address_while_its_port_is_taken() {
     assert_eq!(cluster.list_names("/"), json!([]));
 }
 
+/// WRONG-19
+#[test]
+fn changes_need_a_majority_of_the_machines_that_are_not_given_up() {
+    let mut agents = TestAgents::start(4);
+    let cluster = agents.start_cluster("--shards 1 --replicas 1");
+    (2..4).for_each(|index| agents.kill_agent(index));
+    cluster.assert_fails("cluster configure --rebuild-delay 7", 4, "only 2 of 4");
+    cluster.run("cluster up");
+    cluster.run(&format!("cluster remove-machine {}", agents.addresses[3]));
+    assert!(cluster.run("cluster configure").contains("--rebuild-delay 300 "));
+    cluster.run(&format!("cluster add-machine {}", agents.start_agent()));
+}
+
 /// WRONG-19: a change must not depend on the machine that normally orders it.
 #[test]
 fn changes_take_effect_although_the_first_machine_cannot_store_them() {

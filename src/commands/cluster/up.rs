@@ -120,7 +120,12 @@ impl StartOptions {
         deployment.detach()?;
         let cluster = deployment.get_state().topology.config();
         let operator = Operator { deployment: &deployment, timeout };
-        operator.change_settings(|settings| self.rebuild.apply_to(settings))?;
+        // A start needs no majority of the machines, but a change does.
+        let mut settings = deployment.get_state().settings;
+        self.rebuild.apply_to(&mut settings);
+        if settings != deployment.get_state().settings {
+            operator.change_settings(|settings| self.rebuild.apply_to(settings))?;
+        }
         for error in deployment.absent_agents().values() {
             eprintln!(
                 "warning: starting without a machine, since {error}. If a shard waits for it, see `cluster resume`"

@@ -1,5 +1,4 @@
 # Bug: HANG-29
-# Expected failure: disks below the mountpoints: \['s0r
 # Seconds: 15
 # Cores: 0.5
 """`cluster up` creates blank disks if `disks/` is the empty mountpoint of a volume that is not mounted.

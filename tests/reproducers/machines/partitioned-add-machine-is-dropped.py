@@ -1,10 +1,10 @@
 # Bug: WRONG-19
-# Expected failure: added, but not listed: \['
 # Seconds: 60
 # Cores: 0.5
 """Two `cluster add-machine` commands on both sides of a partition succeed, and the cluster keeps only one machine.
 
-Each operator has a directory of their own. Expected: every machine whose addition succeeded is listed.
+Each operator has a directory of their own. Expected: every machine whose addition succeeded is listed, and the
+addition that reaches a majority succeeds.
 With --control there is no partition.
 """
 
@@ -43,7 +43,7 @@ def test_partition(testbed):
     wait_until(lambda: not list_missing_addresses(), 15, 1)
     missing_addresses = list_missing_addresses()
     print(f"added, but not listed: {missing_addresses}")
-    return bool(missing_addresses)
+    return bool(missing_addresses) or testbed.get_address(3) not in added_addresses
 
 
 run_test(test_partition)

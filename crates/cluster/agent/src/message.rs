@@ -75,8 +75,7 @@ impl AgentRequest {
     pub(crate) fn is_state_exchange(&self) -> bool {
         matches!(
             self,
-            Self::Control(ControlRequest::GetState(_))
-                | Self::Work(WorkRequest::MergeState(_) | WorkRequest::CommitChange(_))
+            Self::Control(ControlRequest::GetState(_)) | Self::Work(WorkRequest::MergeState(_))
         )
     }
 
@@ -171,6 +170,9 @@ define_requests! {
     /// Writes nothing.
     CheckOpen { machine_index: usize, state: ClusterState } -> ();
     IsRotating {} -> bool;
+    /// Returns the agent's state, or `None` if another connection holds the lock.
+    LockState {} -> Option<ClusterState>;
+    UnlockState {} -> ();
 }
 
 define_requests! {
@@ -209,9 +211,10 @@ define_requests! {
     ApplyState { state: ClusterState } -> ();
     /// Fails unless the machine can create a disk file of this size.
     CheckDiskSize { capacity_bytes: u64 } -> ();
-    /// Merges `changed`, unless the agent knows an operator's change that `base` lacks. In that case
-    /// it returns its state.
-    CommitChange { base: Box<ClusterState>, changed: Box<ClusterState> } -> Option<ClusterState>;
+    /// Merges `state`. Fails unless this connection holds the lock of [`LockState`] throughout.
+    CommitChange { state: ClusterState } -> ();
+    /// Restarts `replica` on a blank disk, if its shard permits that within `timeout`.
+    ReplaceDisk { replica: ReplicaId, timeout: Duration } -> ();
 }
 
 /// What a set of secrets is to an agent.

@@ -172,7 +172,7 @@ impl Operator<'_> {
         let is_repeated = is_repeated
             && state.find_machine(address).ok().is_none_or(|other| {
                 found == Some(other)
-                    || state.machines[other].version > 0
+                    || self.deployment.has_machine_changed(other)
                         && self.deployment.identify_agent(address) == Ok(Some(other))
             });
         let machine = state.find_machine(if is_repeated { new_address } else { address })?;
@@ -205,7 +205,7 @@ impl Operator<'_> {
     }
 
     fn set_machine_status(&self, machine: usize, status: MachineStatus) -> Result<(), AgentError> {
-        self.deployment.commit_change(|state| {
+        let change = |state: &mut ClusterState| {
             let MachineRecord { status: previous, ref agent, .. } = state.machines[machine];
             let is_overtaken = match status {
                 MachineStatus::Removed => {
@@ -225,7 +225,11 @@ impl Operator<'_> {
             } else {
                 Ok(())
             }
-        })
+        };
+        match status {
+            MachineStatus::Active => self.deployment.commit_change(change),
+            _ => self.deployment.commit_departure(machine, change),
+        }
     }
 
     fn get_inventory_state(&self) -> Result<Arc<ClusterState>, AgentError> {

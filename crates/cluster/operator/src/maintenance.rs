@@ -66,7 +66,7 @@ impl Operator<'_> {
         }
         self.wait_for_followers(replica.shard, |other, _| other != replica)?;
         self.verify_peers(replica)?;
-        self.restart_replica(replica, RestartMode::EraseDisk)
+        self.restart_replica(replica, || self.deployment.replace_disk(replica, self.timeout))
     }
 
     /// Restarts each replica of `shard` in turn, and gives the leadership back at the end.
@@ -75,7 +75,9 @@ impl Operator<'_> {
         for replica in
             self.list_replicas(shard).filter(|&replica| replica != leader).chain([leader])
         {
-            self.restart_replica(replica, RestartMode::KeepDisk)?;
+            self.restart_replica(replica, || {
+                self.deployment.restart_server(replica, RestartMode::KeepDisk)
+            })?;
         }
         self.transfer_leadership(leader)
     }
@@ -131,9 +133,13 @@ impl Operator<'_> {
         Ok(())
     }
 
-    fn restart_replica(&self, replica: ReplicaId, mode: RestartMode) -> Result<(), AgentError> {
+    fn restart_replica(
+        &self,
+        replica: ReplicaId,
+        restart: impl FnOnce() -> Result<(), AgentError>,
+    ) -> Result<(), AgentError> {
         self.prepare_restart(replica)?;
-        self.deployment.restart_server(replica, mode)?;
+        restart()?;
         self.wait_until_healthy(replica.shard).map(drop)
     }
 

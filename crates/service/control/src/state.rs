@@ -168,16 +168,14 @@ impl ClusterState {
         }
     }
 
-    /// Compares the parts that only an operator's commands change.
-    pub fn has_same_operator_changes(&self, other: &Self) -> bool {
-        let is_same = |(own, other): (&MachineRecord, &MachineRecord)| {
-            (own.version, own.status, &own.agent, &own.requested_replicas)
-                == (other.version, other.status, &other.agent, &other.requested_replicas)
-        };
-        self.settings == other.settings
-            && self.topology.open_shard_count() == other.topology.open_shard_count()
-            && self.machines.len() == other.machines.len()
-            && self.machines.iter().zip(&other.machines).all(is_same)
+    /// Raises each version that is new since `base`. This state then prevails over every other change
+    /// of `base`.
+    pub fn raise_changed_versions(&mut self, base: &Self) {
+        self.settings.version += u32::from(self.settings.version != base.settings.version);
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            let previous = base.machines.get(index).map(|previous| previous.version);
+            machine.version += u32::from(previous != Some(machine.version));
+        }
     }
 
     pub fn compute_digest(&self) -> StateDigest {
@@ -300,6 +298,22 @@ mod tests {
 
     const ADDED: ReplicaId =
         ReplicaId { shard: ShardId(1), index: flushline_protocol::ReplicaIndex(0) };
+
+    /// WRONG-19
+    #[test]
+    fn confirmed_change_prevails_over_that_of_a_failed_command() {
+        let base = place_added_shard(0);
+        let [mut confirmed, failed] = [4, 5].map(|value| {
+            let mut state = base.clone();
+            let agent = AgentEntry::new(([127, 0, 0, value], 1).into());
+            state.machines.push(MachineRecord::new(agent));
+            (state.settings.version, state.settings.capacity_bytes) = (1, value.into());
+            state
+        });
+        assert!(confirmed.clone().merge(&failed));
+        confirmed.raise_changed_versions(&base);
+        assert!(!confirmed.merge(&failed));
+    }
 
     /// LOSS-10
     #[test]

@@ -13,13 +13,15 @@
 
 use std::fmt;
 
+use flushline_device::BlockDevice;
 use flushline_faults::Mutant;
 use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::StoreError;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, verify_checksum};
 use crate::manifest::Superblock;
+use crate::upgrade::read_disk;
+use crate::{StoreConfig, StoreError};
 
 const MAGIC: [u8; 8] = *b"FLIDENT\0";
 /// The smallest sector, so that overwriting one is atomic.
@@ -62,6 +64,19 @@ impl DiskIdentity {
     /// Whether the member with this identity may use a disk that has `found`.
     pub fn may_use(self, found: Self) -> bool {
         Self { member: found.member.or(self.member), ..found } == self
+    }
+
+    /// Fails if the store of this member would refuse to format `device`. Writes nothing.
+    pub fn check_erasure(
+        self,
+        device: &mut dyn BlockDevice,
+        config: StoreConfig,
+    ) -> Result<(), StoreError> {
+        let config = StoreConfig { capacity_bytes: device.capacity_bytes(), ..config };
+        read_disk(device, config, Some(self))
+            .err()
+            .filter(StoreError::forbids_format)
+            .map_or(Ok(()), Err)
     }
 
     pub(crate) fn check_ownership(self, found: Option<Self>) -> Result<(), StoreError> {

@@ -44,7 +44,7 @@ pub fn inspect_disk(
     device: &mut dyn BlockDevice,
     config: StoreConfig,
 ) -> Result<DiskSummary, StoreError> {
-    let Recovery { log, manifest, .. } = read_disk(device, config)?;
+    let Recovery { log, manifest, .. } = read_disk(device, config, None)?;
     let stride = log.iter().count().div_ceil(SAMPLE_COUNT).next_power_of_two() as u64;
     let samples = (log.iter().enumerate())
         .filter(|(index, entry)| *index < SAMPLE_COUNT || entry.position.lsn.0 % stride == 0)
@@ -96,7 +96,7 @@ pub fn upgrade_disk(
     identity: DiskIdentity,
 ) -> Result<(), StoreError> {
     // `old` keeps the extents of the current manifest allocated.
-    let old = read_disk(device, config)?;
+    let old = read_disk(device, config, None)?;
     if old.superblock.identity.is_some() {
         return identity.check_ownership(old.superblock.identity);
     }
@@ -120,9 +120,13 @@ pub fn upgrade_disk(
     commit_manifest(device, config, &mut allocator, superblock, &manifest).map(drop)
 }
 
-fn read_disk(device: &mut dyn BlockDevice, config: StoreConfig) -> Result<Recovery, StoreError> {
+pub(crate) fn read_disk(
+    device: &mut dyn BlockDevice,
+    config: StoreConfig,
+    owner: Option<DiskIdentity>,
+) -> Result<Recovery, StoreError> {
     let mut io = IoQueue::new(config.sector_bytes);
-    let mut recovery = Recovery::start(&mut io, None);
+    let mut recovery = Recovery::start(&mut io, owner);
     while let Some(StoreOutput::Io(request)) = io.poll_output() {
         recovery.handle_read(&config, &mut io, device.execute_command(request.command))?;
     }

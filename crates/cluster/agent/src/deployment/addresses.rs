@@ -6,7 +6,8 @@ use flushline_transport::BlockingConnection;
 
 use super::Deployment;
 use crate::inventory::resolve_new_address;
-use crate::message::{CheckOpen, IdentifyMachine};
+use crate::message::{CheckOpen, IdentifyMachine, IsRotating};
+use crate::service::build_stale_rotation_error;
 use crate::{AgentError, Request};
 
 impl Deployment {
@@ -22,6 +23,28 @@ impl Deployment {
         machine_index: usize,
     ) -> Result<(), AgentError> {
         self.call_address(address, CheckOpen { machine_index, state: (*self.get_state()).clone() })
+    }
+
+    /// Makes absent each agent from index `first_agent` on whose rotation is not the cluster's. Such
+    /// an agent left before the end of that rotation, and would accept the revoked secrets.
+    pub(super) fn exclude_stale_rotations(&mut self, first_agent: usize) {
+        let agents = self.list_secret_holders();
+        let replies = self.start_calls(agents.iter().map(|&agent| (agent, IsRotating {})));
+        let rotating = agents
+            .iter()
+            .zip(replies)
+            .filter_map(|(&agent, reply)| (reply.wait() == Ok(true)).then_some(agent));
+        let (rotating, state) = (Vec::from_iter(rotating), self.get_state());
+        let is_member = |&agent: &usize| {
+            self.call_agent(agent, IdentifyMachine { state: (*state).clone() }) == Ok(Some(agent))
+        };
+        if rotating == agents || rotating.iter().any(is_member) {
+            return;
+        }
+        for agent in rotating.into_iter().filter(|&agent| agent >= first_agent) {
+            self.absent_agents
+                .insert(agent, build_stale_rotation_error(state.machines[agent].agent.address));
+        }
     }
 
     fn call_address<R: Request>(

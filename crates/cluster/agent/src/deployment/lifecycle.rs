@@ -29,6 +29,8 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
 /// Each start of a private agent raises the version of its record. From here on that keeps the length
 /// of `placement.toml`, which a full filesystem requires.
 const MIN_PRIVATE_VERSION: u32 = 1_000_000_000;
+/// The version of a new machine's record once its addition is committed.
+const ADDED_MACHINE_VERSION: u32 = 1;
 
 impl Deployment {
     /// Creates a cluster in `directory`, loads its disks and starts its servers. Without an
@@ -247,14 +249,20 @@ impl Deployment {
 
     /// Removes the new machine `agent`, unless another command has changed it or it has a replica.
     fn revert_addition(&self, agent: usize) -> Result<(), AgentError> {
-        self.commit_change(|state| {
+        self.commit_departure(agent, |state| {
             let machine = &mut state.machines[agent];
-            if machine.version > 0 || !machine.replicas.is_empty() {
+            if machine.version > ADDED_MACHINE_VERSION || !machine.replicas.is_empty() {
                 return Err(AgentError::Failed("its record has changed meanwhile".into()));
             }
-            (machine.status, machine.version) = (MachineStatus::Removed, 1);
+            (machine.status, machine.version) = (MachineStatus::Removed, ADDED_MACHINE_VERSION + 1);
             Ok(())
         })
+    }
+
+    /// Whether a command has changed the record of the machine `agent` since it joined the cluster.
+    pub fn has_machine_changed(&self, agent: usize) -> bool {
+        let is_added = agent >= self.manifest.agents.len();
+        self.get_state().machines[agent].version > if is_added { ADDED_MACHINE_VERSION } else { 0 }
     }
 
     /// Makes `agent`, which has no replicas, run the cluster. It may do so already.
@@ -354,6 +362,7 @@ impl Deployment {
         let mut opened_count = 0;
         while opened_count < deployment.get_state().machines.len() {
             let mut replies = Vec::new();
+            deployment.exclude_stale_rotations(opened_count);
             for agent in deployment.list_agents().into_iter().filter(|&agent| agent >= opened_count)
             {
                 replies.push((

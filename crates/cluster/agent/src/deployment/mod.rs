@@ -1,6 +1,7 @@
 //! The controller's handle on a cluster. It routes each request to the agents that it concerns.
 
 mod addresses;
+mod changes;
 mod disk_upgrade;
 mod evictions;
 mod growth;
@@ -22,7 +23,9 @@ use parking_lot::Mutex;
 use self::links::AgentLinks;
 pub use self::links::PendingReply;
 use self::manifest::Manifest;
-use crate::message::{GetStatus, ReadClock, RestartServer, SetPollInterval, Subscribe};
+use crate::message::{
+    GetStatus, ReadClock, ReplaceDisk, RestartServer, SetPollInterval, Subscribe,
+};
 use crate::process::ChildProcess;
 use crate::{
     AgentEntry, AgentError, AgentStatus, ClusterState, DeploymentConfig, Request, RestartMode,
@@ -131,6 +134,11 @@ impl Deployment {
     /// Replaces the process of `replica`. Unlike a fault, this is allowed on any cluster.
     pub fn restart_server(&self, replica: ReplicaId, mode: RestartMode) -> Result<(), AgentError> {
         self.call_agent(self.find_agent(replica)?, RestartServer { replica, mode })
+    }
+
+    /// Restarts `replica` on a blank disk, if its shard permits that within `timeout`.
+    pub fn replace_disk(&self, replica: ReplicaId, timeout: Duration) -> Result<(), AgentError> {
+        self.call_agent(self.find_agent(replica)?, ReplaceDisk { replica, timeout })
     }
 
     pub fn find_agent(&self, replica: ReplicaId) -> Result<usize, AgentError> {

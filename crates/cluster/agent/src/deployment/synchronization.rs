@@ -10,15 +10,13 @@ use flushline_transport::{ClusterDirectory, Identity, Rotation, Secrets, read_ru
 use super::Deployment;
 use super::manifest::Manifest;
 use crate::message::{
-    ApplyState, BRIEF_TIMEOUT, CheckDiskSize, ClassifySecrets, Close, CommitChange, FinishRotation,
-    GetState, GetStatus, IsRotating, MergeState, RestartAgent, StoreRotation,
+    ApplyState, BRIEF_TIMEOUT, CheckDiskSize, ClassifySecrets, Close, FinishRotation, GetState,
+    GetStatus, IsRotating, MergeState, RestartAgent, StoreRotation,
 };
 use crate::{AgentError, ClusterState, MachineStatus, Request, SecretsRole, state_files};
 
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 const REPLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// An agent whose filesystem hangs answers reads, but stores no change.
-const ARBITER_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Deployment {
@@ -56,7 +54,7 @@ impl Deployment {
         Ok(failed_agents)
     }
 
-    fn cache_state(&self) {
+    pub(super) fn cache_state(&self) {
         // The directory of a monitor may be read-only, and one of release 0.1.0 awaits its upgrade.
         let state = self.get_state();
         if self.config().cluster_id.is_some()
@@ -65,67 +63,6 @@ impl Deployment {
         {
             tracing::debug!(%error, "cannot cache the cluster state");
         }
-    }
-
-    /// Applies an operator's change, which has taken effect when this returns.
-    ///
-    /// The first server machine that answers orders concurrent commands. If another one was faster,
-    /// `change` runs again on its result. While the cluster is down, the next `cluster up` applies it.
-    pub fn commit_change<T>(
-        &self,
-        mut change: impl FnMut(&mut ClusterState) -> Result<T, AgentError>,
-    ) -> Result<T, AgentError> {
-        let mut arbiters = self.list_arbiters()?;
-        if arbiters.is_empty() {
-            return self.change_state(change);
-        }
-        loop {
-            let base = Box::new((*self.get_state()).clone());
-            let mut changed = base.clone();
-            let output = change(&mut changed)?;
-            let request = CommitChange { base, changed: changed.clone() };
-            let reply = self.start_call(arbiters[0], request);
-            let result = match arbiters.len() {
-                1 => Some(reply.wait()),
-                _ => reply.wait_until(read_running_clock() + ARBITER_TIMEOUT),
-            };
-            match result {
-                Some(Ok(Some(newer))) => self.merge_state(&newer)?,
-                Some(Ok(None)) => {
-                    self.merge_state(&changed)?;
-                    self.call_briefly(MergeState { state: *changed });
-                    self.cache_state();
-                    return Ok(output);
-                }
-                Some(Err(error)) if arbiters.len() == 1 => return Err(error),
-                _ => _ = arbiters.remove(0),
-            }
-        }
-    }
-
-    /// Refreshes the state, and lists server machines that answer, in order. The list is empty if all
-    /// answer that the cluster is down.
-    fn list_arbiters(&self) -> Result<Vec<usize>, AgentError> {
-        let (failed_agents, state) = (self.merge_agent_states()?, self.get_state());
-        let servers =
-            self.list_agents().into_iter().filter(|&agent| state.machines[agent].is_server());
-        let (silent, answered): (Vec<_>, Vec<_>) =
-            servers.partition(|agent| failed_agents.contains(agent));
-        if !answered.is_empty() {
-            return Ok(answered);
-        }
-        // They may only be slow.
-        let request = GetState { known_digest: state.compute_digest() };
-        let replies = self.start_calls(silent.iter().map(|&agent| (agent, request.clone())));
-        let mut result = Ok(Vec::new());
-        for (agent, reply) in silent.into_iter().zip(replies) {
-            match reply.wait() {
-                Ok(_) => return Ok(vec![agent]),
-                Err(AgentError::NotRunning) => {}
-                Err(error) => result = result.and(Err(error)),
-            }
-        }
-        result
     }
 
     /// Like [`Self::commit_change`], but it needs no agent and is not ordered with other commands. It is
@@ -139,11 +76,6 @@ impl Deployment {
         self.merge_state(&state)?;
         self.call_briefly(MergeState { state });
         Ok(output)
-    }
-
-    /// Sends the merged state of this directory and of the agents to those that answer.
-    pub fn publish_state(&self) -> Result<(), AgentError> {
-        self.commit_change(|_| Ok(()))
     }
 
     /// Makes the agents of a campaign replace `replaced` on its machine. Returns once the successor runs.
@@ -238,7 +170,7 @@ impl Deployment {
     }
 
     /// Includes the load machines that have no secrets of their own.
-    fn list_secret_holders(&self) -> Vec<usize> {
+    pub(super) fn list_secret_holders(&self) -> Vec<usize> {
         let (mut agents, state) = (self.list_agents(), self.get_state());
         agents.retain(|&agent| state.machines[agent].agent.secrets.is_none());
         agents

@@ -10,7 +10,9 @@ use flushline_protocol::ConnectionId;
 use flushline_transport::{ClusterDirectory, Identity, read_clock};
 
 use super::disks::identify_disk_owner;
-use super::{ActiveDeployment, Agent, Machine, MachineContext, reject_request};
+use super::{
+    ActiveDeployment, Agent, Machine, MachineContext, build_stale_rotation_error, reject_request,
+};
 use crate::compatibility::check_installed_executable;
 use crate::message::{ControlRequest, DeploymentId, Open};
 use crate::process::{EXECUTABLE, is_executable_current};
@@ -35,6 +37,12 @@ impl Agent {
             ControlRequest::GetState(call) => {
                 call.answer_with(|call| self.get_changed_state(id, call.known_digest))
             }
+            ControlRequest::LockState(call) => {
+                call.answer_with(|_| Ok(self.get_deployment(id)?.machine.lock_state(connection)))
+            }
+            ControlRequest::UnlockState(call) => call.answer_with(|_| {
+                self.get_deployment(id).map(|active| active.machine.unlock_state(connection))
+            }),
             ControlRequest::ClassifySecrets(call) => {
                 call.answer_with(|call| self.classify_secrets(id, &call.secrets))
             }
@@ -122,14 +130,7 @@ impl Agent {
     /// A machine that was removed during a rotation still accepts the secrets that the cluster revoked.
     fn require_single_secret_generation(&mut self) -> anyhow::Result<()> {
         let directory = ClusterDirectory::new(&self.config.directory);
-        if directory.load_rotation()?.is_some() {
-            return Err(reject_request(format!(
-                "the agent at {} has an unfinished rotation and accepts its old secrets; stop the \
-                 agent, delete rotation.toml in {}, copy the current secrets there, and start it",
-                self.address(),
-                directory.path().display()
-            )));
-        }
+        ensure!(directory.load_rotation()?.is_none(), build_stale_rotation_error(self.address()));
         // `rotation.toml` may have been deleted after the agent's start.
         self.acceptor.replace_secrets(&directory.load_acceptor()?);
         Ok(())

@@ -50,6 +50,7 @@ const ROOT_ATTRIBUTES: Attributes = Attributes {
 
 impl Machine {
     pub fn create_missing_disks(&self, is_new_cluster: bool) -> anyhow::Result<()> {
+        self.context.prepare_disk_directory()?;
         let servers = self.list_servers().into_iter();
         run_in_parallel(servers.filter(|server| server.lacks_disk()), |server| {
             // With the initial namespace, a replica that lost its file would count as having data.
@@ -237,8 +238,8 @@ impl ManagedServer {
     }
 
     /// Makes the file or block device to which the disk path leads blank. The replica must have no
-    /// process. The permission covers only its own data, so the file of another member is renamed,
-    /// and its block device is refused.
+    /// process. The permission covers only its own data. So a file that is neither provably its own
+    /// nor blank is renamed, and such a block device is refused.
     pub(super) fn erase_disk(&self) -> anyhow::Result<()> {
         let path = resolve_links(self.disk_path())?;
         let capacity_bytes = self.context.get_state().settings.capacity_bytes;
@@ -259,21 +260,25 @@ impl ManagedServer {
         );
         // A wrong link may lead to the disk of a running server, which holds this lock. A file that
         // fails to open for another reason can still be replaced.
-        let device = match FileDevice::open(&path) {
+        let mut device = match FileDevice::open(&path) {
             Err(error) if error.kind() == io::ErrorKind::ResourceBusy => return Err(error.into()),
             result => result,
         };
         let own = self.context.get_disk_identity(self.replica)?;
-        let is_foreign = read_identity(&path).is_some_and(|found| !own.may_use(found));
+        let store = self.context.config.store;
+        let ownership = device.as_mut().map(|device| own.check_erasure(device, store));
+        let is_foreign = !matches!(ownership, Ok(Ok(())));
         if file_type.is_block_device() {
-            anyhow::ensure!(
-                !is_foreign,
-                "{} keeps its disk: the block device {} belongs to another replica or cluster; link \
-                 the right device, or zero the first MiB of this one if its data is obsolete",
-                self.replica,
-                path.display()
-            );
-            let length = self.context.config.store.log_bytes + ERASED_MARGIN_BYTES;
+            let length = store.log_bytes + ERASED_MARGIN_BYTES;
+            if let Ok(Err(error)) = ownership {
+                anyhow::bail!(
+                    "{} keeps the block device {}, because {error}; link the right device, or zero \
+                     the first {} MiB of this one if its data is obsolete",
+                    self.replica,
+                    path.display(),
+                    length.div_ceil(1 << 20)
+                );
+            }
             return write_zeros(&mut device?, length);
         }
         install_disk_file(

@@ -15,10 +15,6 @@ use flushline_transport::{BlockingConnection, read_running_clock};
 use super::{Machine, MachineContext, ManagedServer, fetch_status, run_in_parallel};
 use crate::{RestartMode, ServerState};
 
-/// Limits the wait for a shard in which another member is being rebuilt.
-const FIRST_EXCLUSION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Limits the wait for the commit of a first exclusion that the leader has accepted.
-const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Limits the time for which a server stays stopped without the permission to erase its disk.
 const SECOND_EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// That limit grows by this multiple of the first exclusion's commit latency, because an inclusion may
@@ -58,30 +54,41 @@ impl MachineContext {
 }
 
 impl ManagedServer {
-    /// Restarts the server on a blank disk, if its shard permits that.
+    /// Restarts the server on a blank disk, if its shard permits that within `timeout`.
     ///
     /// The permission is an exclusion that is proposed after the process has ended. Its commit proves
     /// that a quorum of other members has every saved entry. The shard excludes no other member on
     /// request until it has included this one again, and for that this one must acknowledge the
     /// exclusion. So the permission is valid, however late it is used, until a process starts here.
-    pub(super) fn replace_disk(&self) -> anyhow::Result<()> {
+    pub(super) fn replace_disk(&self, timeout: Duration) -> anyhow::Result<()> {
         let describe_refusal = || format!("{} keeps its disk", self.replica);
-        // This exclusion permits nothing. It keeps concurrent requests from stopping a quorum.
-        let commit_latency = self
-            .request_exclusion(FIRST_EXCLUSION_TIMEOUT, FIRST_COMMIT_TIMEOUT)
-            .with_context(describe_refusal)?;
-        let epoch = {
+        let deadline = read_running_clock() + timeout;
+        loop {
+            // This exclusion permits nothing. It keeps concurrent requests from stopping a quorum.
+            let commit_latency = self
+                .request_exclusion(deadline - read_running_clock(), timeout)
+                .with_context(describe_refusal)?;
+            let epoch = {
+                let mut slot = self.slot.lock();
+                slot.kill_process()?;
+                slot.epoch
+            };
+            let stop_timeout = SECOND_EXCLUSION_TIMEOUT + COMMIT_LATENCY_FACTOR * commit_latency;
+            let permission = self.request_exclusion(stop_timeout, stop_timeout);
             let mut slot = self.slot.lock();
-            slot.kill_process()?;
-            slot.epoch
-        };
-        let timeout = SECOND_EXCLUSION_TIMEOUT + COMMIT_LATENCY_FACTOR * commit_latency;
-        let permission = self.request_exclusion(timeout, timeout);
-        let mut slot = self.slot.lock();
-        ensure!(slot.epoch == epoch, "{}: another request has restarted it", describe_refusal());
-        let mode = if permission.is_ok() { RestartMode::EraseDisk } else { RestartMode::KeepDisk };
-        self.start_process(&mut slot, mode).inspect_err(|_| slot.set_state(ServerState::Exited))?;
-        permission.map(drop).with_context(describe_refusal)
+            ensure!(
+                slot.epoch == epoch,
+                "{}: another request has restarted it",
+                describe_refusal()
+            );
+            let mode =
+                if permission.is_ok() { RestartMode::EraseDisk } else { RestartMode::KeepDisk };
+            self.start_process(&mut slot, mode)
+                .inspect_err(|_| slot.set_state(ServerState::Exited))?;
+            if permission.is_ok() || read_running_clock() >= deadline {
+                return permission.map(drop).with_context(describe_refusal);
+            }
+        }
     }
 
     /// Returns once the shard has committed an exclusion that it proposed during this call, with

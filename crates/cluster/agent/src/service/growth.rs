@@ -24,6 +24,9 @@ impl Machine {
         self.merge_state(state);
         // A formatted disk of an existing shard would count as a copy of its data.
         self.require_shard_count(state.topology.shard_count())?;
+        if !replicas.is_empty() {
+            self.context.prepare_disk_directory()?;
+        }
         run_in_parallel(&replicas, |&replica| {
             self.vacate_disk_path(replica)?;
             if self.context.extension.has_volatile_disks()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use flushline_protocol::{ReplicaId, Timestamp};
+use flushline_protocol::{ConnectionId, ReplicaId, Timestamp};
 use flushline_server::get_store_config_path;
 use flushline_transport::{read_clock, write_toml};
 use parking_lot::{Mutex, RwLock};
@@ -24,6 +24,8 @@ pub struct Machine {
     pub(super) servers: RwLock<BTreeMap<ReplicaId, Arc<ManagedServer>>>,
     /// Held while servers are added, moved or removed.
     pub(super) change_lock: Mutex<()>,
+    /// The command that may change the state, and the time of its last request.
+    pub(super) state_lock: Mutex<Option<(ConnectionId, Timestamp)>>,
     pub(super) reservations: Mutex<Reservations>,
     pub(super) blocked_rebuilds: Mutex<Vec<(ReplicaId, RebuildBlocker)>>,
     pub(super) restores: Mutex<super::restore::Restores>,
@@ -38,6 +40,7 @@ impl Machine {
             context: Arc::new(context),
             servers: RwLock::default(),
             change_lock: Mutex::default(),
+            state_lock: Mutex::default(),
             reservations: Mutex::default(),
             blocked_rebuilds: Mutex::default(),
             restores: Mutex::default(),
@@ -82,7 +85,11 @@ impl Machine {
         server.ok_or_else(|| reject_request(format!("this agent has no replica {replica}")))
     }
 
-    pub(super) fn execute_request(&self, request: WorkRequest) -> anyhow::Result<Bytes> {
+    pub(super) fn execute_request(
+        &self,
+        connection: ConnectionId,
+        request: WorkRequest,
+    ) -> anyhow::Result<Bytes> {
         let extension = &self.context.extension;
         match request {
             WorkRequest::ReservePorts(call) => {
@@ -93,7 +100,7 @@ impl Machine {
                 Ok(())
             }),
             WorkRequest::CommitChange(call) => {
-                call.answer_with(|call| Ok(self.commit_change(&call.base, &call.changed)))
+                call.answer_with(|call| self.commit_change(connection, &call.state))
             }
             WorkRequest::MeasureCapacity(call) => call.answer_with(|_| {
                 anyhow::ensure!(self.context.is_self_managed(), AgentError::NotRunning);
@@ -135,9 +142,12 @@ impl Machine {
                 self.end_processes().and_then(|()| extension.finish_deployment(self))
             }),
             WorkRequest::RestartServer(call) => call.answer_with(|call| match call.mode {
-                RestartMode::EraseDisk => self.get_server(call.replica)?.replace_disk(),
+                RestartMode::EraseDisk => Err(reject_request("only `ReplaceDisk` erases a disk")),
                 mode => self.get_server(call.replica)?.restart_process(mode),
             }),
+            WorkRequest::ReplaceDisk(call) => {
+                call.answer_with(|call| self.get_server(call.replica)?.replace_disk(call.timeout))
+            }
             WorkRequest::PrepareShards(call) => {
                 call.answer_with(|call| self.prepare_shards(&call.state, call.replicas))
             }
@@ -171,18 +181,6 @@ impl Machine {
 
     pub(super) fn merge_state(&self, other: &ClusterState) {
         self.context.update_state(|state| _ = state.merge(other));
-    }
-
-    fn commit_change(&self, base: &ClusterState, changed: &ClusterState) -> Option<ClusterState> {
-        let mut is_current = false;
-        let state = self.context.update_state(|state| {
-            state.merge(base);
-            is_current = state.has_same_operator_changes(base);
-            if is_current {
-                state.merge(changed);
-            }
-        });
-        (!is_current).then(|| (*state).clone())
     }
 
     /// A server gets another port only if it cannot listen on its own.

@@ -3,6 +3,7 @@
 mod context;
 mod control;
 mod control_driver;
+mod disk_directory;
 mod disks;
 mod erasure;
 mod extension;
@@ -16,6 +17,7 @@ mod restore;
 mod resume;
 mod rotation;
 mod server;
+mod state_lock;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
@@ -40,6 +42,7 @@ pub use self::disks::create_disk_file;
 pub use self::extension::{Extension, ExtensionFactory, NoExtension};
 pub use self::machine::Machine;
 pub use self::monitor::fetch_status;
+pub(crate) use self::rotation::build_stale_rotation_error;
 pub use self::server::{ManagedServer, ProcessSlot};
 use crate::message::{
     AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT,
@@ -286,6 +289,7 @@ impl Agent {
                     self.connections.remove(&connection);
                     self.deferred_opens.remove(&connection);
                     let Some(active) = &mut self.deployment else { continue };
+                    active.machine.unlock_state(connection);
                     if active.subscriber == Some(connection) {
                         (active.subscriber, active.disconnect_time) = (None, read_running_clock());
                     }
@@ -359,7 +363,9 @@ impl Agent {
                 return self.execute_control_request(connection, id, request).map(Some);
             }
             AgentRequest::Work(request) => {
-                self.start_work(connection, call_id, move || machine?.execute_request(request))?;
+                self.start_work(connection, call_id, move || {
+                    machine?.execute_request(connection, request)
+                })?;
             }
             AgentRequest::Extension(request) => {
                 self.start_work(connection, call_id, move || {

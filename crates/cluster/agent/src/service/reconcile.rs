@@ -113,7 +113,7 @@ impl Machine {
             }
             extension.prepare_disks(self, false)
         } else {
-            server.create_missing_disk()
+            self.context.prepare_disk_directory().and_then(|()| server.create_missing_disk())
         };
         result.inspect_err(|_| _ = self.servers.write().remove(&server.replica))?;
         server.restart_process(mode)

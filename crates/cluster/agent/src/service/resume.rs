@@ -96,6 +96,9 @@ impl Agent {
             (own.agent.address, own.version) = (self.address(), own.version + 1);
         }
         let machine = self.open_machine(id, config, machine_index, state)?;
+        if let Err(error) = machine.context.prepare_disk_directory() {
+            tracing::error!("{error:#}");
+        }
         // Each monitor starts its server, and retries with a delay if that fails. The reconciliation
         // starts those that are left out.
         for (replica, address) in machine.list_placed_replicas() {

@@ -1,11 +1,20 @@
 //! The agent's side of a rotation. Its own files say which one is under way, because the directory
 //! of an operator may be outdated. Secrets only ever advance, so revoked ones never return.
 
+use std::net::SocketAddr;
+
 use flushline_transport::{ClusterDirectory, FileError, Identity, Rotation, Secrets};
 
 use super::{Agent, reject_request};
 use crate::message::DeploymentId;
-use crate::{AgentRole, SecretsRole};
+use crate::{AgentError, AgentRole, SecretsRole};
+
+pub(crate) fn build_stale_rotation_error(address: SocketAddr) -> AgentError {
+    AgentError::InvalidRequest(format!(
+        "the agent at {address} has an unfinished rotation and accepts its old secrets; stop the \
+         agent, delete rotation.toml in its directory, copy the current secrets there, and start it"
+    ))
+}
 
 impl Agent {
     pub(super) fn classify_secrets(
