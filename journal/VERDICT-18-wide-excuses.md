@@ -7,8 +7,10 @@
   sixteenth of all processes share.
 - **`unjustified-refusal`** counted every operation without a result as pending for ever, in the whole lane. It now counts
   per process. A timed-out mutation counts until it is resolved, and any other failure until its shard has answered a later
-  operation. An immediate `unavailable` is still excused by any earlier failure of its process, since a call by path can
-  depend on one.
+  operation.
+- **An immediate `unavailable`** was excused by any pending operation or earlier failure of its process. No recorded client uses the
+  scopes of calls by path, so the only cause is a provisional mutation of the same client that times out while this mutation waits
+  for it. The rule now demands that. Histories of earlier releases, which may record a refusal alike, also keep the excuse of a backlog.
 - **Leaked subscriptions** were not counted in a simulated cluster with relays after any process had ended. The simulator now
   waits up to the 120 s in which relayed connections expire, and then counts.
 - **Tests.** `checker/tests/histories/refusals.rs` and `tests/reproducers/simulation/timeout-disables-refusal-rule.py`. No

@@ -3,9 +3,15 @@
 - **Found by** an independent tester of the harness. After an outage of 23 s, the run reported `unexplained-timeout`.
 - **Cause.** Only what `/proc` shows could excuse a timeout.
 - **Fix.** A clock exchange with an agent involves no server. One that takes over 0.5 s is recorded as a starved period of
-  that machine. Since the report keeps one violation per rule, an excuse of the first timeout used to drop all later ones;
-  now the last one must be covered too.
-- **Tests.** `tests/reproducers/harness/disconnected-load-machine-is-a-violation.py` and
-  `starvation_excuses_only_the_timeouts_that_it_overlaps`.
-- **Limit.** As with starvation, an outage of any one machine excuses the timeouts that it overlaps on every shard. An outage
-  that spares the controller's connection is not seen.
+  that machine. That missed an outage which spares the controller's connection, so each agent also probes the agents of the
+  server machines with TCP handshakes, which their kernels answer.
+- **Too wide an excuse.** The first fix let any machine excuse the timeouts of every shard and load process, and compared only the first and
+  the last timeout with the periods. The checker now lists the time, the load process and the shard of the timeouts, and each
+  needs a period of a machine or link on which it depended. The eviction of a client that such an outage silenced is judged alike.
+- **Tests.** `disconnected-load-machine-is-a-violation.py` and `link-outage-between-agents-is-a-violation.py` in
+  `tests/reproducers/harness`, `outage_excuses_only_the_timeouts_that_need_its_machine_or_link` and
+  `violation_lists_the_process_and_the_shard_of_its_timeouts`.
+- **Cost.** During a run with an inventory, an agent has one thread and two handshakes per second for each other server machine.
+  `report.json` has `machines`, `starvation[].peer` and `violations[].expiries`.
+- **Limit.** A probe shows the path between two machines. It cannot tell a firewall rule for a server's port alone from a server
+  that does not answer. With external faults nothing is probed, since outages are then the faults of the run.

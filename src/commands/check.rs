@@ -64,6 +64,7 @@ impl Arguments {
             check.gaps.extend(dismiss_starved_violations(
                 &campaign,
                 &report.starvation,
+                &report.machines,
                 &mut check.violations,
             ));
         }

@@ -2,7 +2,9 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use flushline_campaign::{RequirementResult, Starvation, Verdict, excuse_data_loss, quote_path};
+use flushline_campaign::{
+    MachineContents, RequirementResult, Starvation, Verdict, excuse_data_loss, quote_path,
+};
 use flushline_checker::{CheckReport, Measurements, Rule, Violation};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
@@ -47,6 +49,8 @@ pub struct RecordedReport {
     abort_reason: Option<String>,
     #[serde(default)]
     pub starvation: Vec<Starvation>,
+    #[serde(default)]
+    pub machines: Vec<MachineContents>,
 }
 
 /// The report of several seeds has a command for each violation, and no measurements.

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use flushline_campaign::{
-    Campaign, FaultRecord, Percentiles, Report, ResourceGrowth, RunResults, Starvation, Verdict,
+    Campaign, FaultRecord, MachineContents, Percentiles, Report, ResourceGrowth, RunResults,
+    Starvation, Verdict,
 };
-use flushline_checker::{FaultCoverage, Latency, Rule, TIMELINE_INTERVAL, Violation};
-use flushline_protocol::{Errno, OperationKind, Timestamp};
+use flushline_checker::{Expiry, FaultCoverage, Latency, Rule, TIMELINE_INTERVAL, Violation};
+use flushline_protocol::{Errno, OperationKind, ShardId, Timestamp};
 use flushline_workload::LoadCounts;
 
 fn build_results() -> RunResults {
@@ -173,7 +174,8 @@ fn starvation_dismisses_only_a_timeout_that_it_overlaps_substantially() {
         for second in seconds.clone().rev().chain(seconds.clone()) {
             let (start, end, agent) =
                 (to_time(second), to_time(second + 1), second as usize % machine_count);
-            let period = Starvation { start, end, agent: Some(agent), process: "s0r0".into() };
+            let period =
+                Starvation { start, end, agent: Some(agent), peer: None, process: "s0r0".into() };
             period.merge_into(&mut machines[agent]);
         }
         let mut results = RunResults { starvation: machines.concat(), ..build_results() };
@@ -196,13 +198,72 @@ fn starvation_excuses_only_the_timeouts_that_it_overlaps() {
     ] {
         let (start, end) = (to_time(starved_s.start), to_time(starved_s.end));
         let mut results = build_results();
-        results.starvation.push(Starvation { start, end, agent: None, process: "s0r0".into() });
+        results.starvation.push(Starvation {
+            start,
+            end,
+            agent: None,
+            peer: None,
+            process: "s0r0".into(),
+        });
         results.check.violations.push(Violation {
             timeout: timeout_s.map(Duration::from_secs),
-            last_time: last_time_s.map(to_time),
+            expiries: Vec::from_iter(
+                last_time_s.into_iter().flat_map(|last| [100, last]).map(|time| Expiry {
+                    time: to_time(time),
+                    load_process: 0,
+                    shard: None,
+                }),
+            ),
             ..Violation::new(rule, to_time(100), String::new())
         });
         assert_eq!(build_report("", results).verdict, expected, "{rule} {starved_s:?}");
+    }
+}
+
+/// VERDICT-7. Machines 0 and 1 run one shard each, and machines 2 and 3 one load process each.
+#[test]
+fn outage_excuses_only_the_timeouts_that_need_its_machine_or_link() {
+    let to_time = |seconds: u64| Timestamp(seconds * 1_000_000_000);
+    let build_server =
+        |shard| MachineContents { shards: [ShardId(shard)].into(), ..Default::default() };
+    let build_load =
+        |index| MachineContents { load_processes: [index].into(), ..Default::default() };
+    let is_excused = |rule, agent, peer, expiries: &[(u64, u32, Option<u16>)]| {
+        let mut results = build_results();
+        results.machines = vec![build_server(0), build_server(1), build_load(0), build_load(1)];
+        for end_s in [100, 400] {
+            let (start, end) = (to_time(end_s - 20), to_time(end_s));
+            results.starvation.push(Starvation { start, end, agent, peer, process: String::new() });
+        }
+        let expiries = expiries.iter().map(|&(time_s, load_process, shard)| Expiry {
+            time: to_time(time_s),
+            load_process,
+            shard: shard.map(ShardId),
+        });
+        let violation = Violation::new(rule, to_time(100), String::new());
+        results.check.violations.push(Violation { expiries: expiries.collect(), ..violation });
+        build_report("", results).verdict != Verdict::Violation
+    };
+    let timeout = Rule::UnexplainedTimeout;
+    for (rule, agent, peer, expiries, expected) in [
+        (timeout, Some(0), None, &[(100, 0, Some(0))][..], true),
+        (timeout, Some(0), None, &[(100, 0, None)], true),
+        (timeout, Some(1), None, &[(100, 0, Some(0))], false),
+        (timeout, Some(2), None, &[(100, 0, None), (400, 0, None)], true),
+        (timeout, Some(2), None, &[(100, 0, None), (250, 0, None), (400, 0, None)], false),
+        (timeout, Some(2), None, &[(100, 0, None), (100, 1, None)], false),
+        (timeout, Some(2), Some(0), &[(100, 0, Some(0))], true),
+        (timeout, Some(2), Some(0), &[(100, 0, Some(1))], false),
+        (timeout, Some(2), Some(0), &[(100, 1, Some(0))], false),
+        (timeout, None, None, &[(100, 0, None)], false),
+        (timeout, None, None, &[(100, 2, None)], true),
+        (Rule::RecoveryTimeout, Some(0), None, &[], true),
+        (Rule::RecoveryTimeout, Some(2), None, &[], false),
+        (Rule::UnjustifiedEviction, Some(2), Some(0), &[(100, 0, None)], true),
+        (Rule::UnjustifiedEviction, Some(2), Some(0), &[], false),
+    ] {
+        let actual = is_excused(rule, agent, peer, expiries);
+        assert_eq!(actual, expected, "{rule} {agent:?} {peer:?} {expiries:?}");
     }
 }
 
@@ -225,7 +286,13 @@ fn starved_run_is_advised_half_the_rate_that_it_served() {
     };
     assert!(!build_advice(results.clone())[0].text.contains("too few free cores"));
     let (start, end) = (Timestamp(0), Timestamp(900_000_000));
-    results.starvation.push(Starvation { start, end, agent: None, process: "s0r0".into() });
+    results.starvation.push(Starvation {
+        start,
+        end,
+        agent: None,
+        peer: None,
+        process: "s0r0".into(),
+    });
     let advice = build_advice(results);
     assert!(advice[0].text.contains("has 2, had too few free cores"), "{advice:?}");
     assert_eq!(advice[0].command.as_deref(), Some("flushline run --set load.ops_per_s=120"));

@@ -8,13 +8,15 @@ use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::backups::check_backups;
+use crate::clients::Eviction;
 use crate::final_state::ShardSummary;
 use crate::model::ShardState;
 use crate::router::Router;
 use crate::rule::Findings;
 use crate::spill::SpillContext;
 use crate::{
-    Actor, BackupCounts, CheckReport, Config, CrashSummary, Measurements, Rule, Step, Violation,
+    Actor, BackupCounts, CheckReport, Config, CrashSummary, Expiry, Measurements, Rule, Step,
+    Violation,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -116,20 +118,30 @@ impl FinalChecks {
 
     /// A live client keeps its session, unless an operator or an outage ends it. A dead one loses it.
     fn check_evictions(&self) -> Findings {
-        let mut findings = Findings::default();
-        for (client, eviction) in &self.router.clients.evictions {
-            let is_justified = self.shards.iter().any(|shard| {
-                let has_ended =
-                    shard.has_released_sessions || shard.evicted_clients.contains(client);
-                shard.requested_evictions.contains(client) || has_ended && eviction.was_disturbed
-            });
-            if !is_justified {
-                let step = Step::new(eviction.time, Actor::Client(*client), "reports its eviction");
-                let reason =
-                    "although nobody asked for it and no shard ended the session after a fault";
+        let (mut findings, mut expired) = (Findings::default(), Findings::default());
+        let mut evictions = Vec::from_iter(&self.router.clients.evictions);
+        evictions.sort_by_key(|(_, eviction)| eviction.time);
+        for (client, &Eviction { time, load_process, was_disturbed }) in evictions {
+            let is_requested = self.shards.iter().any(|it| it.requested_evictions.contains(client));
+            let has_expired = self
+                .shards
+                .iter()
+                .any(|shard| shard.has_released_sessions || shard.evicted_clients.contains(client));
+            if is_requested || has_expired && was_disturbed {
+                continue;
+            }
+            let step = Step::new(time, Actor::Client(*client), "reports its eviction");
+            let reason =
+                "although nobody asked for it and no shard ended the session after a fault";
+            if has_expired {
+                expired.report_step(Rule::UnjustifiedEviction, None, step, reason, []);
+                let expiry = Expiry { time, load_process, shard: None };
+                expired.add_expiry(Rule::UnjustifiedEviction, expiry);
+            } else {
                 findings.report_step(Rule::UnjustifiedEviction, None, step, reason, []);
             }
         }
+        findings.merge_findings(expired);
         let end = self.router.final_statuses.get_load_end().unwrap_or_default();
         for &ShardSummary { shard, abandoned_owner, .. } in &self.shards {
             if let Some(client) = abandoned_owner {

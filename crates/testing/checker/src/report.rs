@@ -59,9 +59,18 @@ pub struct Violation {
     /// The limit that expired at `time`, if a scenario line had its own.
     #[serde(default)]
     pub timeout: Option<Duration>,
-    /// When an operation last broke the rule, if that is `unexplained-timeout` or `no-result`.
+    /// A sample of the occurrences, in the order of time, if each of them is an expired timeout.
     #[serde(default)]
-    pub last_time: Option<Timestamp>,
+    pub expiries: Vec<Expiry>,
+}
+
+/// When a timeout of a client expired, and what its progress depended on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expiry {
+    pub time: Timestamp,
+    pub load_process: u32,
+    /// The only shard that was needed, or `None` if any may have been.
+    pub shard: Option<ShardId>,
 }
 
 impl Violation {
@@ -77,7 +86,7 @@ impl Violation {
             evidence: Vec::new(),
             crash: None,
             timeout: None,
-            last_time: None,
+            expiries: Vec::new(),
         }
     }
 }

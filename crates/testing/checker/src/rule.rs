@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use flushline_faults::Promise;
 use flushline_protocol::{ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Step, Violation};
+use crate::{Expiry, Step, Violation};
 
 /// The most reasons for incompleteness that a report lists.
 const MAX_GAP_COUNT: usize = 16;
@@ -187,6 +188,10 @@ impl Rule {
     }
 }
 
+/// Between two expiries of one load process and shard that a violation lists.
+const MIN_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_EXPIRY_COUNT: usize = 1024;
+
 /// Keeps the earliest occurrence of each rule and counts the others, so its size is bounded.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Findings {
@@ -215,9 +220,20 @@ impl Findings {
             }
         });
         violation.occurrence_count += 1;
-        if matches!(rule, Rule::UnexplainedTimeout | Rule::NoResult) {
-            violation.last_time = violation.last_time.max(Some(time));
+    }
+
+    /// Describes the occurrence of `rule` that was just reported. The times must ascend.
+    pub fn add_expiry(&mut self, rule: Rule, expiry: Expiry) {
+        let Some(Violation { expiries, .. }) = self.violations.get_mut(&rule) else { return };
+        let is_recent = |other: &&Expiry| expiry.time - other.time < MIN_EXPIRY_INTERVAL;
+        let mut recent = expiries.iter().rev().take_while(is_recent);
+        if recent.any(|other| Expiry { time: expiry.time, ..*other } == expiry) {
+            return;
         }
+        if expiries.len() == MAX_EXPIRY_COUNT {
+            *expiries = expiries.iter().copied().step_by(2).collect();
+        }
+        expiries.push(expiry);
     }
 
     /// Reports a violation whose message is `step` and `reason`, and which `step` completes.
@@ -254,7 +270,8 @@ impl Findings {
                     std::mem::swap(earliest, &mut violation);
                 }
                 earliest.occurrence_count += violation.occurrence_count;
-                earliest.last_time = earliest.last_time.max(violation.last_time);
+                // Only the coordinator adds expiries, so the other occurrences have another cause.
+                earliest.expiries.clear();
             }
         }
     }

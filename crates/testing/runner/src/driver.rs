@@ -122,6 +122,7 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
     pub(crate) fn finish(mut self) -> anyhow::Result<()> {
         self.results.starvation = self.starvation_monitor.list_periods();
         self.results.starvation.extend(self.deployment.fetch_starvation());
+        self.results.machines = self.deployment.list_machine_contents(self.loads.process_count);
         if self.observer.is_some() && !self.has_final_state {
             let reason = "the run ended early, so some labels may not have been read".to_owned();
             self.record_event(HarnessEvent::RecordsLost { reason });

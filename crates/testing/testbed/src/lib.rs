@@ -5,6 +5,7 @@
 
 mod config;
 mod controller;
+mod link_monitor;
 mod load;
 mod machine;
 mod message;

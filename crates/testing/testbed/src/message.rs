@@ -1,6 +1,7 @@
 //! The requests that the harness adds to those of an agent.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,8 +32,8 @@ define_requests! {
     GetNetworkRules {} -> Vec<NetworkRule>;
     StartLoad { config: Box<LoadProcessConfig> } -> ();
     CallLoad { index: u32, request: LoadRequest } -> LoadStatus;
-    /// The first call starts the measurement.
-    ListStarvation {} -> Vec<Starvation>;
+    /// The first call starts the measurement, which includes the links to the agents `peers`.
+    ListStarvation { peers: Vec<(usize, SocketAddr)> } -> Vec<Starvation>;
     GetLoadStatistics {} -> Vec<ProcessStatistics>;
     /// Records the final scan of every replica.
     ScanReplicas {} -> ();

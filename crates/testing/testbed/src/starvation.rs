@@ -92,7 +92,7 @@ impl State {
         if lost_time > SAMPLE_INTERVAL / 2 {
             let end = self.sample_time;
             let start = Timestamp(end.0.saturating_sub(lost_time.as_nanos() as u64));
-            Starvation { start, end, agent: None, process: name.to_owned() }
+            Starvation { start, end, agent: None, peer: None, process: name.to_owned() }
                 .merge_into(&mut self.periods);
         }
     }

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use bytes::Bytes;
 use flushline_device::{BlockDevice, FileDevice};
+use flushline_protocol::ReplicaId;
 
 use super::{Machine, ManagedServer, reject_request};
 use crate::DeploymentConfig;
@@ -43,6 +44,11 @@ pub trait Extension: Send + Sync {
         _command: &mut Command,
     ) -> anyhow::Result<()> {
         if erases_disk { server.erase_disk() } else { server.extend_disk() }
+    }
+
+    /// Returns why the extension can no longer serve the disk of `replica`, which ends its server.
+    fn find_recording_failure(&self, _replica: ReplicaId) -> Option<String> {
+        None
     }
 
     /// Ends the extension's own processes.

@@ -150,7 +150,12 @@ impl Monitor {
         }
     }
 
-    fn report_exit(&mut self, server: &ManagedServer, exit: ProcessExit) {
+    fn report_exit(&mut self, server: &ManagedServer, mut exit: ProcessExit) {
+        if exit.cause == ExitCause::Error
+            && let Some(message) = server.context.extension.find_recording_failure(server.replica)
+        {
+            exit = ProcessExit { cause: ExitCause::RecordingFailed, message };
+        }
         if server.context.extension.requires_controller() && exit.cause != ExitCause::Killed {
             self.unsaved_failure = Some(exit.clone());
         }

@@ -58,8 +58,9 @@ impl Report {
     }
 
     fn describe_cpu_shortage(&self, core_count: Option<u64>) -> Option<String> {
+        let periods = self.starvation.iter().filter(|period| period.peer.is_none());
         let (starved_time, _) =
-            find_most_starved_machine(&self.starvation, |period| period.end - period.start)?;
+            find_most_starved_machine(periods, |period| period.end - period.start)?;
         let machine = core_count
             .map_or("a machine".into(), |count| format!("this machine, which has {count},"));
         let lacks_results = !self.gaps.is_empty()

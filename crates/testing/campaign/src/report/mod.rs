@@ -24,7 +24,7 @@ pub use self::coverage::{Coverage, CoverageGroup, RecoveryPath};
 pub use self::named_load::{LoadRequirements, LoadSummary};
 pub use self::overload::Overload;
 pub use self::requirements::RequirementResult;
-pub use self::starvation::{Starvation, dismiss_starved_violations};
+pub use self::starvation::{MachineContents, Starvation, dismiss_starved_violations};
 use crate::{Campaign, FaultRecord, ScheduleReport};
 
 pub const REPORT_VERSION: u32 = 2;
@@ -79,6 +79,7 @@ pub struct RunResults {
     pub storage: Storage,
     pub trace_digest: Option<String>,
     pub starvation: Vec<Starvation>,
+    pub machines: Vec<MachineContents>,
     /// Present if all processes ran on one real machine.
     pub core_count: Option<u64>,
     /// Failures of the harness or the machine.
@@ -119,6 +120,9 @@ pub struct Report {
     pub abort_reason: Option<String>,
     #[serde(default)]
     pub starvation: Vec<Starvation>,
+    /// By agent, with an inventory.
+    #[serde(default)]
+    pub machines: Vec<MachineContents>,
     pub errors: Vec<String>,
     /// What to change, if the verdict is `inconclusive`.
     #[serde(default)]
@@ -247,8 +251,9 @@ impl Report {
         let coverage = Coverage::new(&results);
         let CheckReport { mut violations, mut gaps, measurements, .. } = results.check;
         let mut harness_violations = results.schedule.violations;
-        let dismiss_violations =
-            |violations| dismiss_starved_violations(campaign, &results.starvation, violations);
+        let dismiss_violations = |violations| {
+            dismiss_starved_violations(campaign, &results.starvation, &results.machines, violations)
+        };
         // The harness ends the run at a violation of its own, even at one that is dismissed here.
         let abort_reason =
             dismiss_violations(&mut harness_violations).pop().or(results.schedule.abort_reason);
@@ -279,6 +284,7 @@ impl Report {
             gaps,
             abort_reason,
             starvation: results.starvation,
+            machines: results.machines,
             errors: results.errors,
             failover_count: results.schedule.failover_count,
             operations: Operations {

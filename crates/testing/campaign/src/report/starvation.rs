@@ -2,11 +2,11 @@
 //!
 //! Only rules that rest on a timeout are affected. A safety violation stands whatever the scheduling.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use flushline_checker::{Rule, Violation};
-use flushline_protocol::Timestamp;
+use flushline_checker::{Expiry, Rule, Violation};
+use flushline_protocol::{SESSION_RELEASE_TIMEOUT, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Campaign, IDLE_TIMEOUT};
@@ -15,19 +15,29 @@ use crate::{Campaign, IDLE_TIMEOUT};
 const MAX_STARVED_FRACTION: f64 = 0.125;
 
 /// A period in which a process was stopped from outside or spent most of its time waiting for a core,
-/// or in which an agent was disconnected from the controller.
+/// or in which an agent was disconnected from the controller or from another agent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Starvation {
     pub start: Timestamp,
     pub end: Timestamp,
     /// The index of the agent on whose machine it happened; `None` for the controller.
     pub agent: Option<usize>,
+    /// Present if only the link from `agent` to the agent with this index failed.
+    #[serde(default)]
+    pub peer: Option<usize>,
     /// The first of the affected processes.
     pub process: String,
 }
 
+/// What the machine of one agent ran at any time of a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineContents {
+    pub shards: BTreeSet<ShardId>,
+    pub load_processes: BTreeSet<u32>,
+}
+
 impl Starvation {
-    /// `periods` belong to one machine, are ordered by time, and have no overlaps before or after the call.
+    /// `periods` belong to one machine or link, are ordered by time, and have no overlaps before or after the call.
     pub fn merge_into(mut self, periods: &mut Vec<Self>) {
         let first = periods.partition_point(|period| period.end < self.start);
         let end = periods.partition_point(|period| period.start <= self.end);
@@ -41,15 +51,16 @@ impl Starvation {
     }
 }
 
-/// Sums `measure_period` for each machine, and returns the largest sum with its longest period. A sum
-/// over all machines would excuse every timeout of a large cluster.
-pub(super) fn find_most_starved_machine(
-    periods: &[Starvation],
+/// Sums `measure_period` for each machine and link, and returns the largest sum with its longest
+/// period. A sum over all machines would excuse every timeout of a large cluster.
+pub(super) fn find_most_starved_machine<'a>(
+    periods: impl IntoIterator<Item = &'a Starvation>,
     measure_period: impl Fn(&Starvation) -> Duration,
-) -> Option<(Duration, &Starvation)> {
+) -> Option<(Duration, &'a Starvation)> {
     let mut machines = BTreeMap::new();
     for period in periods {
-        let (total, longest) = machines.entry(period.agent).or_insert((Duration::ZERO, period));
+        let (total, longest) =
+            machines.entry((period.agent, period.peer)).or_insert((Duration::ZERO, period));
         *total += measure_period(period);
         if measure_period(period) > measure_period(longest) {
             *longest = period;
@@ -59,25 +70,33 @@ pub(super) fn find_most_starved_machine(
 }
 
 /// Removes those of `violations` that `periods` of starvation may have caused, and returns the reason
-/// for each.
+/// for each. `machines` is indexed by agent, and is empty if all processes shared one machine.
 pub fn dismiss_starved_violations(
     campaign: &Campaign,
     periods: &[Starvation],
+    machines: &[MachineContents],
     violations: &mut Vec<Violation>,
 ) -> Vec<String> {
     let mut reasons = Vec::new();
     violations.retain_mut(|violation| {
         let Some(timeout) = get_expired_timeout(campaign, violation) else { return true };
-        let Some((starved_time, period)) = find_starvation(periods, violation.time, timeout) else {
+        let find_cause = |expiry: Option<&Expiry>| {
+            let is_needed = |agent| is_machine_needed(machines, agent, violation.rule, expiry);
+            let periods = periods.iter().filter(|period| {
+                is_needed(period.agent) && period.peer.is_none_or(|peer| is_needed(Some(peer)))
+            });
+            find_starvation(periods, expiry.map_or(violation.time, |it| it.time), timeout)
+        };
+        let Some((starved_time, period)) = find_cause(violation.expiries.first()) else {
             return true;
         };
         // `violation` stands for every occurrence of its rule, but explains only the first.
-        if let Some(last_time) = violation.last_time
-            && find_starvation(periods, last_time, timeout).is_none()
-        {
-            let delay = last_time - violation.time;
-            violation.message +=
-                &format!("; starvation may explain this, but not the last occurrence {delay:.1?} later");
+        if let Some(expiry) = violation.expiries.iter().find(|it| find_cause(Some(it)).is_none()) {
+            violation.message += &format!(
+                "; starvation may explain this, but not an occurrence in load process {} {:.1?} later",
+                expiry.load_process,
+                expiry.time - violation.time
+            );
             return true;
         }
         reasons.push(format!(
@@ -90,6 +109,28 @@ pub fn dismiss_starved_violations(
     reasons
 }
 
+/// Whether the machine of `agent`, or the controller's for `None`, can have delayed `expiry` or, without
+/// one, what `rule` waits for.
+fn is_machine_needed(
+    machines: &[MachineContents],
+    agent: Option<usize>,
+    rule: Rule,
+    expiry: Option<&Expiry>,
+) -> bool {
+    match (agent.and_then(|agent| machines.get(agent)), expiry) {
+        (Some(MachineContents { shards, load_processes }), Some(expiry)) => {
+            load_processes.contains(&expiry.load_process)
+                || expiry.shard.map_or(!shards.is_empty(), |shard| shards.contains(&shard))
+        }
+        // The clients of a scenario run in the controller.
+        (None, Some(expiry)) => {
+            machines.iter().all(|machine| !machine.load_processes.contains(&expiry.load_process))
+        }
+        (Some(machine), None) => rule != Rule::RecoveryTimeout || !machine.shards.is_empty(),
+        (None, None) => true,
+    }
+}
+
 /// Returns `None` if `violation` does not rest on a timeout.
 fn get_expired_timeout(campaign: &Campaign, violation: &Violation) -> Option<Duration> {
     violation.timeout.or(match violation.rule {
@@ -100,17 +141,20 @@ fn get_expired_timeout(campaign: &Campaign, violation: &Violation) -> Option<Dur
             Some(Duration::from_secs_f64(campaign.schedule.recovery_timeout_s))
         }
         Rule::NotIdle => Some(IDLE_TIMEOUT),
+        Rule::UnjustifiedEviction if !violation.expiries.is_empty() => {
+            Some(SESSION_RELEASE_TIMEOUT)
+        }
         _ => None,
     })
 }
 
 /// Returns the starved time and the longest period of a machine, if they may explain that `timeout`
 /// expired at `time`.
-fn find_starvation(
-    periods: &[Starvation],
+fn find_starvation<'a>(
+    periods: impl Iterator<Item = &'a Starvation>,
     time: Timestamp,
     timeout: Duration,
-) -> Option<(Duration, &Starvation)> {
+) -> Option<(Duration, &'a Starvation)> {
     let get_overlap =
         |period: &Starvation| (time - period.start).min(timeout).saturating_sub(time - period.end);
     find_most_starved_machine(periods, get_overlap)

@@ -27,8 +27,8 @@ pub(crate) struct Invocation {
     /// The directory of which it needs every stripe, or else the default.
     pub striped_directory: InodeId,
     pub scheduled: Timestamp,
-    /// Of its load process, among those that share a lane.
-    pub process_index: u16,
+    /// Of its load process. Until its lane registers it, only among the processes of that lane.
+    pub process_index: u32,
 }
 
 impl Invocation {

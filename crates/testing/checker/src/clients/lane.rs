@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::faulted_mutations::FaultedMutations;
 use super::ids::FreeIds;
 use super::input::{ClientInput, CompletionSummary, Invocation};
+use super::lanes::MAX_LANE_COUNT;
 use super::liveness::MAX_SERVICE_TIME;
 use super::operation::{Moment, PendingOperation};
 use super::paths::PathAudit;
@@ -46,7 +47,8 @@ pub(super) enum LaneEvent {
     /// A client died while its fsync waited for a shard of this fault.
     WaiterKilled(u32),
     Starved,
-    Evicted(ClientId),
+    /// With the index of the load process.
+    Evicted(ClientId, u32),
 }
 
 #[derive(Default)]
@@ -63,6 +65,7 @@ pub(super) struct ShardOutbox {
 /// The clients of some load processes.
 #[derive(Default)]
 pub(super) struct Lane {
+    index: u32,
     /// The current window, by load process.
     pub batches: Vec<Batch<ClientInput>>,
     /// The rest of the current window.
@@ -82,7 +85,7 @@ pub(super) struct Lane {
     pub outboxes: Vec<ShardOutbox>,
     /// Of the current window.
     pub counts: OperationCounts,
-    processes: FxHashMap<u16, LoadProcess>,
+    processes: FxHashMap<u32, LoadProcess>,
     pub latency: LatencyRecorder,
     pub findings: Findings,
 }
@@ -103,8 +106,9 @@ fn find_fault_blocking_fsync(
 }
 
 impl Lane {
-    pub fn new(shard_count: u16) -> Self {
+    pub fn new(index: u32, shard_count: u16) -> Self {
         Self {
+            index,
             outboxes: (0..shard_count).map(|_| ShardOutbox::default()).collect(),
             ..Self::default()
         }
@@ -112,17 +116,18 @@ impl Lane {
 
     /// Registers the window's operations, so that the servers' events can refer to them.
     pub fn start_window(&mut self) {
-        merge_batches(&mut std::mem::take(&mut self.batches), |time, input| {
+        merge_batches(&mut std::mem::take(&mut self.batches), |time, mut input| {
             self.event_count += 1;
             let now = Moment { number: self.event_count, time };
             if let ClientInput::Invoked { invocation, .. }
             | ClientInput::FsyncInvoked(invocation)
-            | ClientInput::Refused(invocation) = input
+            | ClientInput::Refused(invocation) = &mut input
             {
+                invocation.process_index = invocation.process_index * MAX_LANE_COUNT + self.index;
                 if self.pending.contains_key(&invocation.id) {
                     return self.report_unmatched(invocation.id);
                 }
-                self.pending.insert(invocation.id, PendingOperation::new(invocation, now));
+                self.pending.insert(invocation.id, PendingOperation::new(*invocation, now));
                 self.sessions.entry(invocation.id.client).or_insert_with_key(|&client| {
                     self.new_clients.push(client);
                     Session::default()
@@ -427,13 +432,21 @@ impl Lane {
             let result_time = process.get_last_delayed_result(shard);
             is_behind_backlog = is_refused && result_time > operation.invoked.time;
             operation.ready = operation.ready.max(result_time);
+            // Earlier versions may record a refusal as `NotSent` too.
+            let may_be_full = is_refused || operation.invocation.version < HistoryVersion::Current;
+            let is_justified = may_be_full && process.may_have_backlog()
+                || !is_refused && session.may_fail_dependent(&operation);
             // A client knows a shard once that has answered.
-            if !process.may_reject_operation(is_refused)
+            if !is_justified
                 && outbox.saved_lsn > Lsn(0)
                 && now.time - operation.invoked.time < MAX_REFUSAL_DELAY
             {
                 let step = operation.explain_event(now.time, "is refused");
-                let reason = "although its process had no other operation pending";
+                let reason = if may_be_full {
+                    "although its process had no other operation pending"
+                } else {
+                    "although no provisional mutation that it depends on has timed out"
+                };
                 self.findings.report_step(Rule::UnjustifiedRefusal, shard, step, reason, []);
             }
         }
@@ -476,7 +489,7 @@ impl Lane {
             CompletionSummary::Evicted if operation.invocation.version == HistoryVersion::First => {
             }
             CompletionSummary::Evicted => {
-                self.events.push((now.time, LaneEvent::Evicted(id.client)))
+                self.events.push((now.time, LaneEvent::Evicted(id.client, process_index)))
             }
         }
         // A client refuses an operation at once or behind a backlog that the shard is serving. It gives

@@ -18,7 +18,7 @@ use crate::shard::ShardInput;
 use crate::workers::Workers;
 
 /// Independent of the number of threads, so that the report is too.
-const MAX_LANE_COUNT: u32 = 16;
+pub(super) const MAX_LANE_COUNT: u32 = 16;
 
 /// What a lane knows of an operation that a server's event names.
 #[derive(Serialize, Deserialize)]
@@ -68,12 +68,13 @@ impl Lanes {
                 | ClientInput::FsyncInvoked(invocation)
                 | ClientInput::Refused(invocation) = input
                 {
-                    invocation.process_index = (process_index / MAX_LANE_COUNT) as u16;
+                    invocation.process_index = process_index / MAX_LANE_COUNT;
                 }
             }
         }
         let index = (process_index % MAX_LANE_COUNT) as usize;
-        self.lanes.resize_with(self.lanes.len().max(index + 1), || Lane::new(self.shard_count));
+        let new_indexes = self.lanes.len()..=index;
+        self.lanes.extend(new_indexes.map(|index| Lane::new(index as u32, self.shard_count)));
         self.lanes[index].batches.push(batch);
     }
 

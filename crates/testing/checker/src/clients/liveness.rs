@@ -6,9 +6,9 @@ use flushline_protocol::Timestamp;
 
 use super::operation::PendingOperation;
 use super::overload::Backlog;
-use crate::Rule;
 use crate::faults::FaultTimeline;
 use crate::rule::Findings;
+use crate::{Expiry, Rule};
 
 /// An operation must finish within a period of this length that no fault disturbs.
 pub(super) const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
@@ -111,6 +111,8 @@ impl LivenessAudit {
                     vec![operation.explain_invocation(), operation.explain_event(time, predicate)],
                 )
             });
+            let load_process = operation.invocation.process_index;
+            findings.add_expiry(rule, Expiry { time, load_process, shard });
             return None;
         };
         Some(cause)

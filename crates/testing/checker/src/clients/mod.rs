@@ -51,6 +51,7 @@ enum Event {
 /// A live client learned of its eviction.
 pub(crate) struct Eviction {
     pub time: Timestamp,
+    pub load_process: u32,
     /// Whether a fault or a stall can have kept its requests from a shard.
     pub was_disturbed: bool,
 }
@@ -161,11 +162,15 @@ impl Clients {
                 self.fault_coverage.entry(fault_id).or_default().killed_waiters += 1
             }
             LaneEvent::Starved => liveness.last_starved = Some(time),
-            LaneEvent::Evicted(client) => {
+            LaneEvent::Evicted(client, load_process) => {
                 let disturbance = liveness.last_starved.max(faults.get_latest_end());
                 let was_disturbed =
                     disturbance.is_some_and(|end| time - end < SESSION_RELEASE_TIMEOUT);
-                self.evictions.entry(client).or_insert(Eviction { time, was_disturbed });
+                self.evictions.entry(client).or_insert(Eviction {
+                    time,
+                    load_process,
+                    was_disturbed,
+                });
             }
         }
     }

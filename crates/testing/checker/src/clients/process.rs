@@ -14,7 +14,6 @@ pub(super) struct LoadProcess {
     last_delayed_results: FxHashMap<ShardId, Timestamp>,
     /// When an operation last ended without a result, for the shards that have not recovered since.
     last_failures: FxHashMap<ShardId, Timestamp>,
-    has_failed: bool,
 }
 
 impl LoadProcess {
@@ -30,7 +29,6 @@ impl LoadProcess {
 
     pub fn add_failure(&mut self, shard: ShardId, now: Timestamp) {
         self.last_failures.insert(shard, now);
-        self.has_failed = true;
     }
 
     pub fn remove_client(&mut self, client: ClientId) {
@@ -41,11 +39,8 @@ impl LoadProcess {
         self.last_delayed_results.get(&shard).copied().unwrap_or_default()
     }
 
-    /// Whether anything explains that an operation, which `pending_count` no longer includes, ended at
-    /// once. One that `is_refused` needs a backlog. Any other may depend on an earlier failure.
-    pub fn may_reject_operation(&self, is_refused: bool) -> bool {
-        self.pending_count > 0
-            || !self.unresolved.is_empty()
-            || if is_refused { !self.last_failures.is_empty() } else { self.has_failed }
+    /// Whether anything explains the refusal of an operation that `pending_count` no longer includes.
+    pub fn may_have_backlog(&self) -> bool {
+        self.pending_count > 0 || !self.unresolved.is_empty() || !self.last_failures.is_empty()
     }
 }

@@ -116,6 +116,11 @@ impl Session {
         }
     }
 
+    /// Whether `operation` can be a mutation that waited for a provisional one, which then timed out.
+    pub fn may_fail_dependent(&self, operation: &PendingOperation) -> bool {
+        operation.invocation.is_mutation && self.last_provisional_timeout >= operation.invoked.time
+    }
+
     /// Whether `operation` uses `shard`, or is ordered after a mutation or an id grant that did.
     pub fn needs_shard(&self, operation: &PendingOperation, shard: ShardId) -> bool {
         let invocation = &operation.invocation;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use flushline_checker::Rule;
-use flushline_history::{Completion, Source};
-use flushline_protocol::{Durability, Errno};
+use flushline_history::{ClientEvent, Completion, Source};
+use flushline_protocol::{ClientId, Durability, Errno};
 
 use crate::builder::History;
 use crate::namespace::*;
@@ -59,4 +59,40 @@ fn pending_operation_of_another_process_excuses_no_refusal() {
         refuse_lookup(&mut history);
         assert_eq!(history.list_broken_rules(), expected, "process {process_index}");
     }
+}
+
+#[test]
+fn immediate_unavailable_needs_the_timeout_of_a_provisional_predecessor() {
+    for is_dependent in [true, false] {
+        let mut history = History::new();
+        history.record_client(ClientEvent::SessionCreated(ClientId(1)));
+        history.run_mutation(build_unlink(A, "g"), Err(Errno::ENOENT));
+        let (predecessor, _) = history.execute_provisionally(1, (build_unlink(A, "f"), REMOVED));
+        let dependent = is_dependent.then(|| history.invoke_sync(build_unlink(A, "g")));
+        history.complete_operation(predecessor, Completion::TimedOut);
+        let id = dependent.unwrap_or_else(|| {
+            history.advance_time(Duration::from_secs(10));
+            history.invoke_sync(build_unlink(A, "g"))
+        });
+        history.complete_operation(id, Completion::NotSent);
+        assert_eq!(history.list_broken_rules().contains(&Rule::UnjustifiedRefusal), !is_dependent);
+    }
+}
+
+/// VERDICT-7: the report has what an excuse by the outage of a machine must cover.
+#[test]
+fn violation_lists_the_process_and_the_shard_of_its_timeouts() {
+    let mut history = History::new();
+    let read = history.invoke_sync(build_lookup(A, "g"));
+    let mutations = [(); 2].map(|()| history.invoke_sync(build_unlink(A, "f")));
+    history.advance_time(Duration::from_secs(20));
+    for id in [read].into_iter().chain(mutations) {
+        history.complete_operation(id, Completion::TimedOut);
+    }
+    for (source, _) in history.records.iter_mut().filter(|it| it.0 == Source::Clients(0)) {
+        *source = Source::Clients(19);
+    }
+    let expiries = history.check_history().violations.remove(0).expiries;
+    let actual = Vec::from_iter(expiries.iter().map(|expiry| (expiry.load_process, expiry.shard)));
+    assert_eq!(actual, [(19, Some(S0)), (19, None)]);
 }

@@ -135,6 +135,7 @@ impl Testbed {
                     start: sent,
                     end: received,
                     agent: Some(agent),
+                    peer: None,
                     process,
                 });
             }

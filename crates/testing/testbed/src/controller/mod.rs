@@ -17,10 +17,12 @@ use flushline_agent::{
     AgentError, AgentRole, Deployment, DeploymentConfig, Inventory, ProcessStatistics,
     ServerObservation,
 };
-use flushline_campaign::{Campaign, Observation, Placement, Starvation};
+use flushline_campaign::{Campaign, MachineContents, Observation, Placement, Starvation};
 use flushline_history::RunDirectory;
+use flushline_protocol::ReplicaId;
 use flushline_transport::ClusterDirectory;
 use parking_lot::Mutex;
+use rayon::prelude::*;
 pub use remote::RemoteRun;
 
 use crate::message::{
@@ -195,22 +197,44 @@ impl Testbed {
     /// Returns the periods since the first call, on the controller's clock and in no order. An agent
     /// that does not answer contributes only its earlier outages.
     pub fn fetch_starvation(&self) -> Vec<Starvation> {
-        let replies = self.call_each(ListStarvation {}).into_iter().enumerate();
-        let periods = replies.flat_map(|(agent, reply)| {
+        let machines = self.get_state().machines.clone();
+        // With external faults, the outage of a server's machine is a fault of the run.
+        let is_probed = |&peer: &usize| {
+            !self.config.has_external_faults
+                && machines[peer].agent.roles.contains(&AgentRole::Server)
+        };
+        let fetch_periods = |agent: usize| {
+            let peers = (0..machines.len()).filter(|&peer| peer != agent).filter(is_probed);
+            let peers = peers.map(|peer| (peer, machines[peer].agent.address)).collect();
+            let measured = self.call_agent(agent, ListStarvation { peers }).unwrap_or_default();
             let clock = self.get_clock(agent);
-            let measured = reply.unwrap_or_default().into_iter().map(|period| Starvation {
+            let measured = measured.into_iter().map(|period| Starvation {
                 start: clock.to_local_time(period.start),
                 end: clock.to_local_time(period.end),
                 agent: Some(agent),
                 ..period
             });
-            let mut periods = Vec::from_iter(measured);
+            let (mut periods, link_outages): (Vec<_>, Vec<_>) =
+                measured.partition(|period| period.peer.is_none());
             for outage in self.outages.lock().iter().filter(|it| it.agent == Some(agent)) {
                 outage.clone().merge_into(&mut periods);
             }
-            periods
-        });
-        periods.collect()
+            [periods, link_outages].concat()
+        };
+        (0..machines.len()).into_par_iter().flat_map_iter(fetch_periods).collect()
+    }
+
+    /// Returns one item per agent, or none if all processes are on this machine.
+    pub fn list_machine_contents(&self, load_process_count: u32) -> Vec<MachineContents> {
+        let describe_machine = |(agent, replicas): (usize, &BTreeSet<ReplicaId>)| MachineContents {
+            shards: replicas.iter().map(|replica| replica.shard).collect(),
+            load_processes: (0..load_process_count)
+                .filter(|&index| self.find_load_agent(index).ok() == Some(agent))
+                .collect(),
+        };
+        let state = self.get_state();
+        let machines = state.machines.iter().filter(|_| !self.has_private_agent());
+        machines.map(|machine| &machine.replicas).enumerate().map(describe_machine).collect()
     }
 
     pub fn fetch_load_statistics(&self) -> Result<Vec<ProcessStatistics>, AgentError> {

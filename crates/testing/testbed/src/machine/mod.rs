@@ -9,6 +9,7 @@ mod files;
 mod scan;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 pub(crate) use self::files::get_file_path;
 pub use self::files::replay_crashes;
+use crate::link_monitor::LinkMonitor;
 use crate::load::LoadProcess;
 use crate::message::{CallLoad, TestRequest};
 use crate::{LoadProcessConfig, LoadStatus, StarvationMonitor, TestConfig};
@@ -53,7 +55,7 @@ struct TestExtension {
     /// Armed in the next process of each replica.
     initial_crash_points: Mutex<BTreeMap<ReplicaId, Vec<CrashPoint>>>,
     load_processes: Arc<Mutex<BTreeMap<u32, Arc<ManagedLoad>>>>,
-    starvation_monitor: Mutex<Option<StarvationMonitor>>,
+    starvation_monitor: Mutex<Option<(StarvationMonitor, LinkMonitor)>>,
     checker_node: Mutex<Option<Arc<check::RunningNode>>>,
     /// Whether every history stream has ended.
     has_stopped: Arc<AtomicBool>,
@@ -142,6 +144,10 @@ impl Extension for TestExtension {
         Ok(())
     }
 
+    fn find_recording_failure(&self, replica: ReplicaId) -> Option<String> {
+        Some(self.get_drive(replica).ok()?.get_status().err()?.to_string())
+    }
+
     /// A load process that is in a call is reaped by that call.
     fn kill_processes(&self) -> anyhow::Result<()> {
         for load in std::mem::take(&mut *self.load_processes.lock()).into_values() {
@@ -151,6 +157,7 @@ impl Extension for TestExtension {
     }
 
     fn finish_deployment(&self, machine: &Machine) -> anyhow::Result<()> {
+        self.starvation_monitor.lock().take();
         if self.config.has_server_streams() {
             for server in machine.list_servers() {
                 StreamWriter::open(&self.directory, Source::Server(server.replica))?.finish()?;
@@ -190,7 +197,7 @@ impl Extension for TestExtension {
                 loads.values().map(|load| Ok(ProcessStatistics::read(load.pid)?)).collect()
             }),
             TestRequest::ListStarvation(call) => {
-                call.answer_with(|_| self.list_starvation(machine))
+                call.answer_with(|call| self.list_starvation(machine, call.peers))
             }
             TestRequest::ScanReplicas(call) => call.answer_with(|_| self.scan_replicas(machine)),
             TestRequest::StartCheck(call) => {
@@ -233,10 +240,14 @@ impl TestExtension {
         Ok(())
     }
 
-    fn list_starvation(&self, machine: &Machine) -> anyhow::Result<Vec<Starvation>> {
+    fn list_starvation(
+        &self,
+        machine: &Machine,
+        peers: Vec<(usize, SocketAddr)>,
+    ) -> anyhow::Result<Vec<Starvation>> {
         let mut monitor = self.starvation_monitor.lock();
-        if let Some(monitor) = &*monitor {
-            return Ok(monitor.list_periods());
+        if let Some((processes, links)) = &*monitor {
+            return Ok([processes.list_periods(), links.list_periods()].concat());
         }
         let mut servers: Vec<_> =
             machine.list_servers().iter().map(|server| (Arc::downgrade(server), None)).collect();
@@ -256,7 +267,8 @@ impl TestExtension {
                 loads.iter().map(|(index, load)| (load.pid, format!("load process {index}")));
             servers.iter().filter_map(|(_, process)| process.clone()).chain(loads).collect()
         };
-        *monitor = Some(StarvationMonitor::start("an agent", list_processes)?);
+        let processes = StarvationMonitor::start("an agent", list_processes)?;
+        *monitor = Some((processes, LinkMonitor::start(peers)?));
         Ok(Vec::new())
     }
 

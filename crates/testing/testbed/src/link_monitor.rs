@@ -1,0 +1,67 @@
+//! Measures when this machine could not reach the other machines of a test.
+//!
+//! A probe is a TCP handshake with an agent's port. The peer's kernel answers it, so a hung server is no
+//! outage and stays a violation.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, TcpStream};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use flushline_campaign::Starvation;
+use flushline_protocol::Timestamp;
+use flushline_transport::read_clock;
+use parking_lot::Mutex;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Allows for one retransmission of the SYN, which Linux sends after 1 s.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Probes each peer on its own thread until it is dropped.
+pub struct LinkMonitor(Arc<Mutex<Outages>>);
+
+/// By the index of the peer.
+type Outages = BTreeMap<usize, Vec<Starvation>>;
+
+impl LinkMonitor {
+    /// `peers` has the index and the address of each agent.
+    pub fn start(peers: Vec<(usize, SocketAddr)>) -> io::Result<Self> {
+        let outages = Arc::default();
+        for (peer, address) in peers {
+            let outages = Arc::downgrade(&outages);
+            let builder = std::thread::Builder::new().name("link-probe".into());
+            builder.spawn(move || monitor_link(peer, address, &outages))?;
+        }
+        Ok(Self(outages))
+    }
+
+    pub fn list_periods(&self) -> Vec<Starvation> {
+        self.0.lock().values().flatten().cloned().collect()
+    }
+}
+
+fn monitor_link(peer: usize, address: SocketAddr, outages: &Weak<Mutex<Outages>>) {
+    // A firewall may block the port throughout, which says nothing about the servers' ports.
+    let mut has_answered = false;
+    let mut outage_start: Option<Timestamp> = None;
+    while let Some(outages) = outages.upgrade() {
+        let probe_time = read_clock();
+        if probe_port(address) {
+            (has_answered, outage_start) = (true, None);
+        } else if has_answered {
+            let (start, end) = (*outage_start.get_or_insert(probe_time), read_clock());
+            let process = format!("those that need the link to {}", address.ip());
+            Starvation { start, end, agent: None, peer: Some(peer), process }
+                .merge_into(outages.lock().entry(peer).or_default());
+        }
+        std::thread::sleep(PROBE_INTERVAL.saturating_sub(read_clock() - probe_time));
+    }
+}
+
+/// Returns whether `address` accepts a connection within `PROBE_TIMEOUT`.
+fn probe_port(address: SocketAddr) -> bool {
+    // A reset leaves no socket in TIME_WAIT. Without it, the probe is as valid.
+    let reset = |stream| rustix::net::sockopt::set_socket_linger(stream, Some(Duration::ZERO));
+    TcpStream::connect_timeout(&address, PROBE_TIMEOUT).map(reset).is_ok()
+}
