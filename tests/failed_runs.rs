@@ -9,6 +9,7 @@ use common::{build_command, run_command};
 use flushline_campaign::Campaign;
 use flushline_faults::Mutant;
 use flushline_sim::{EMBEDDED_CAMPAIGN, is_mutant_detected};
+use rayon::prelude::*;
 
 const MAX_STEP_COUNT: usize = 20;
 const SCREEN_LINE_COUNT: usize = 24;
@@ -21,7 +22,8 @@ fn run_in_directory(directory: impl AsRef<Path>, arguments: &str, expected_code:
 /// Records the first seed that detects `mutant` in the subdirectory `failed`.
 fn record_failed_seed(mutant: Mutant) -> tempfile::TempDir {
     let campaign = Campaign::parse_text("", EMBEDDED_CAMPAIGN, &[]).unwrap();
-    let seed = (0..500).find(|&seed| is_mutant_detected(&campaign, seed, mutant)).unwrap();
+    let seeds = (0..500u32).into_par_iter().by_exponential_blocks().map(u64::from);
+    let seed = seeds.find_first(|&seed| is_mutant_detected(&campaign, seed, mutant)).unwrap();
     let directory = tempfile::tempdir().unwrap();
     run_in_directory(
         &directory,

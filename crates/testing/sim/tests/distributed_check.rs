@@ -127,7 +127,10 @@ fn every_mutant_breaks_its_promise_within_500_seeds() {
 
     let campaign = parse_campaign();
     let find_miss = |mutant: Mutant| {
-        let Some(seed) = (0..500).find(|&seed| is_mutant_detected(&campaign, seed, mutant)) else {
+        // The few mutants that need hundreds of seeds get the threads that the others have left.
+        let seeds = (0..500u32).into_par_iter().by_exponential_blocks().map(u64::from);
+        let Some(seed) = seeds.find_first(|&seed| is_mutant_detected(&campaign, seed, mutant))
+        else {
             return Some(format!("no seed detects {mutant}"));
         };
         let history = History::record(&campaign, seed, Some(mutant));
