@@ -17,6 +17,8 @@ use crate::minimize::{Minimizer, Script};
 const REPRODUCTION_SEED_COUNTS: RangeInclusive<usize> = 8..=64;
 const REPRODUCTION_STEP_COUNT: usize = 16_384;
 const MIN_SUFFIX_LENGTH: usize = 32;
+/// A shorter script counts as this many steps, because each run also starts and checks a cluster.
+pub(crate) const MIN_RUN_COST_STEPS: usize = 256;
 /// The seeds per candidate in successive rounds.
 const ROUND_SEED_COUNTS: [u64; 3] = [1, 4, 16];
 
@@ -53,11 +55,11 @@ impl Minimizer {
     }
 
     /// `script` must break the rule, and so does the result. Returns `Break` instead of starting a
-    /// pass of more than `max_pass_runs` runs.
+    /// pass that executes more than `max_pass_steps` steps in all its runs.
     pub(crate) fn reduce_script(
         &self,
         mut script: Script,
-        max_pass_runs: usize,
+        max_pass_steps: usize,
         mut report_progress: impl FnMut(&Script),
     ) -> ControlFlow<Script, Script> {
         for seed_count in ROUND_SEED_COUNTS {
@@ -66,7 +68,8 @@ impl Minimizer {
                 let mut chunk_size = script.steps.len().next_power_of_two();
                 while chunk_size > 0 {
                     let chunk_count = script.steps.len().div_ceil(chunk_size);
-                    if chunk_count * seed_count as usize > max_pass_runs {
+                    let run_count = chunk_count * seed_count as usize;
+                    if run_count * script.steps.len().max(MIN_RUN_COST_STEPS) > max_pass_steps {
                         return ControlFlow::Break(script);
                     }
                     for edit in [remove_steps, remove_commands, remove_delays] {

@@ -6,6 +6,7 @@ use std::time::Instant;
 use flushline_campaign::{Campaign, CampaignError};
 use rayon::prelude::*;
 
+use crate::minimize::reduce::MIN_RUN_COST_STEPS;
 use crate::minimize::{Minimizer, Script};
 
 /// The search ends at the first script with at most this many steps.
@@ -13,9 +14,9 @@ const TARGET_STEP_COUNT: usize = 20;
 /// The time until the deadline is divided into this many slices. Each seed is reduced for at most
 /// one. The last is reserved for the shortest script, in case its reduction was interrupted.
 const TIME_SLICE_COUNT: u32 = 3;
-/// A script that needs more runs for one pass is probably in a local minimum, so the search turns
-/// to the next seed.
-const MAX_SEARCH_PASS_RUNS: usize = 128;
+/// A script that executes more steps in one pass is probably in a local minimum, so the search turns
+/// to the next seed. That allows 128 runs of a short script, and fewer of a long one.
+const MAX_SEARCH_PASS_STEPS: usize = 128 * MIN_RUN_COST_STEPS;
 
 pub struct Reproducer {
     pub script: Script,
@@ -81,7 +82,7 @@ impl Minimizer {
                 let deadline = searcher.deadline.min(Instant::now() + time_slice);
                 let reproducer = Self { deadline, ..*self }.reduce_reproducer(
                     reproducer,
-                    MAX_SEARCH_PASS_RUNS,
+                    MAX_SEARCH_PASS_STEPS,
                     &mut report_event,
                 );
                 let step_count = reproducer.script.count_steps();
@@ -105,7 +106,7 @@ impl Minimizer {
     fn reduce_reproducer(
         &self,
         reproducer: Reproducer,
-        max_pass_runs: usize,
+        max_pass_steps: usize,
         report_event: &mut impl FnMut(u64, SeedEvent),
     ) -> Reproducer {
         let mut report_progress = |script: &Script| {
@@ -113,7 +114,7 @@ impl Minimizer {
             report_event(reproducer.seed, SeedEvent::Reproduced { step_count });
         };
         report_progress(&reproducer.script);
-        let result = self.reduce_script(reproducer.script.clone(), max_pass_runs, report_progress);
+        let result = self.reduce_script(reproducer.script.clone(), max_pass_steps, report_progress);
         let has_timed_out = self.has_timed_out();
         let is_reduced = result.is_continue() && !has_timed_out;
         let (ControlFlow::Break(script) | ControlFlow::Continue(script)) = result;
