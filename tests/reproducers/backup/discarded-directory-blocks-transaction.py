@@ -43,7 +43,7 @@ def run_scenario():
             offsets[index] = data.find(b"marker-4-", TABLE_OFFSET)
     require(min(offsets.values()) > 0, "no table holds the inode of /d4")
     session = Session(cluster)
-    require(session.execute_request("mkdir", path="/first", shard=1)["ok"], "mkdir failed")
+    assert session.execute_request("mkdir", path="/first", shard=1)["ok"], "mkdir failed"
     if not IS_CONTROL:
         cluster.run_command("fault drop decision --shard 1 --replica all --message-count 1000")
     session.send_request("mkdir", path="/d5/new" if IS_CONTROL else "/d4/new", shard=1)
@@ -63,7 +63,7 @@ def run_scenario():
         cluster.run_command("cluster discard-damage --shard 0 --accept-data-loss --timeout 10", check=False)
         for _ in range(5)
     )
-    require(any(result.returncode == 0 for result in results), "discard-damage failed 5 times")
+    assert any(result.returncode == 0 for result in results), "discard-damage failed 5 times"
     cluster.run_command("cluster rolling-restart")
     repair = cluster.run_command("fsck --repair --timeout 10", check=False)
     cluster.run_command("cluster status")

@@ -12,7 +12,7 @@ import re
 import time
 
 from operator_support import Cluster, Session
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, run_reproducer, wait_until
 
 
 def run_scenario():
@@ -27,13 +27,15 @@ def run_scenario():
     def find_client():
         return re.search(r" c(\d+)#", cluster.run_command("cluster status", is_quiet=True).stdout)
 
-    client_id = require(wait_until(find_client, 10), "the status names no client")[1]
+    match = wait_until(find_client, 10)
+    assert match, "the status names no client"
+    client_id = match[1]
     cluster.run_command("fault restore-network --shard 1 --replica all")
-    require(session.read_reply()["ok"], "mkdir failed")
+    assert session.read_reply()["ok"], "mkdir failed"
     watch = None if IS_CONTROL else session.execute_request("watch", path="/watched")
     cluster.run_command(f"cluster evict --client {client_id}")
     watch = watch or session.execute_request("watch", path="/watched")
-    require(session.execute_request("stat", path="/watched").get("error") == "ESHUTDOWN", "the session is not evicted")
+    assert session.execute_request("stat", path="/watched").get("error") == "ESHUTDOWN", "the session is not evicted"
     time.sleep(5)
     cluster.run_command("fs create /watched/after-eviction")
     reply = session.execute_request("events", handle=watch["handle"], timeout_ms=2000) if watch["ok"] else watch

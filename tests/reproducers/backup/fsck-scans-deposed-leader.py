@@ -45,8 +45,8 @@ def run_scenario():
     for shard, index in ((0, 2), (1, 1)):
         cluster.run_command(f"cluster transfer-leader --shard {shard} --replica {index}")
     session = Session(cluster)
-    require(session.execute_request("mkdir", path="/job", shard=1)["ok"], "mkdir failed")
-    require(session.execute_request("create", path="/job/first")["ok"], "create failed")
+    assert session.execute_request("mkdir", path="/job", shard=1)["ok"], "mkdir failed"
+    assert session.execute_request("create", path="/job/first")["ok"], "create failed"
     shards = cluster.get_shards()
     leader_address = shards[1]["replicas"][1]["address"]
     paused_pids = [replica["pid"] for replica in shards[0]["replicas"][:2]]
@@ -67,8 +67,8 @@ def run_scenario():
     if not IS_CONTROL:
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     start = time.monotonic()
-    require(session.execute_request("create", path="/job/result")["ok"], "create failed")
-    require(session.execute_request("rename", path="/job/result", to="/result")["ok"], "rename failed")
+    assert session.execute_request("create", path="/job/result")["ok"], "create failed"
+    assert session.execute_request("rename", path="/job/result", to="/result")["ok"], "rename failed"
     print(f"the create and the rename took {time.monotonic() - start:.2f} s")
     time.sleep(2)
     if not IS_CONTROL:
@@ -77,7 +77,7 @@ def run_scenario():
     print(f"fsck --repair exited with {fsck.returncode}:\n{output}")
     reply = session.execute_request("stat", path="/result")
     print(f"stat /result: {reply}")
-    require(reply["ok"] or reply["error"] == "ENOENT", "stat had no definite result")
+    assert reply["ok"] or reply["error"] == "ENOENT", "stat had no definite result"
     return not reply["ok"] or "corrected" in output
 
 

@@ -13,7 +13,7 @@ import os
 import subprocess
 
 from operator_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, run_reproducer, wait_until
 
 
 def move_to_block_device(disk_path, name):
@@ -46,7 +46,7 @@ def test_replacement():
         exchange_names("sdb", "sdc")
     cluster.run_command("cluster up")
     role = "follower" if IS_CONTROL else "foreign"
-    require(wait_until(lambda: cluster.get_replica(0, 1)["role"] == role, 20), f"s0r1 lacks the role {role}")
+    assert wait_until(lambda: cluster.get_replica(0, 1)["role"] == role, 20), f"s0r1 lacks the role {role}"
     cluster.run_command("cluster status")
     cluster.run_command("cluster replace-replica --shard 0 --replica 1", check=False)
     cluster.run_command("cluster down", is_quiet=True)

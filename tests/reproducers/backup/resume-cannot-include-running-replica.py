@@ -13,7 +13,7 @@ import signal
 import time
 
 from operator_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, run_reproducer, wait_until
 
 
 def run_scenario():
@@ -21,7 +21,7 @@ def run_scenario():
     cluster.run_command("cluster up --shards 1 --capacity-gib 1 --allow-faults")
     cluster.run_command("fs create /file")
     cluster.run_command("fault partition --shard 0 --replica 2")
-    require(wait_until(lambda: cluster.get_replica(0, 2)["is_excluded"], 20), "replica 2 was not excluded")
+    assert wait_until(lambda: cluster.get_replica(0, 2)["is_excluded"], 20), "replica 2 was not excluded"
     time.sleep(0.5)
     cluster.run_command("fault kill --shard 0 --replica 0")
     cluster.run_command("fault restore-network --shard 0 --replica all")

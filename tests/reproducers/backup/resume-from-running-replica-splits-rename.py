@@ -71,7 +71,7 @@ def run_scenario():
     old, new = [session.execute_request("stat", path=f"/s{shard}/results/data") for shard in (0, 1)]
     print(f"rename: {reply}\nold path: {old}\nnew path: {new}")
     cluster.run_command("fsck", False)
-    require(all(result["ok"] or result["error"] == "ENOENT" for result in (old, new)), "a stat had no definite result")
+    assert all(result["ok"] or result["error"] == "ENOENT" for result in (old, new)), "a stat had no definite result"
     return old["ok"] == new["ok"] or reply["ok"] and not new["ok"]
 
 

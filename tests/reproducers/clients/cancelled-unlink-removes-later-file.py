@@ -40,7 +40,7 @@ def detect_bug():
             fsync_replies.append(session.execute_request("fsync"))
             return all(entry["outcome"] == "lost" for entry in fsync_replies[-1].get("unsaved", []))
 
-        require(wait_until(has_outcome, 60), "the outcome stays unknown")
+        assert wait_until(has_outcome, 60), "the outcome stays unknown"
         names = cluster.start_batch().require_success("readdir", path="/s0")["names"]
         print(f"fsync: {fsync_replies[-1]}\n/s0 has {names}")
         return "output" not in names

@@ -11,7 +11,7 @@ import json
 import os
 
 from clients_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 
 def import_lines(cluster, lines, path):
@@ -27,7 +27,7 @@ def detect_bug():
     with Cluster(disk="file") as cluster:
         files = [json.dumps({"path": f"f{index}", "kind": "file"}) + "\n" for index in range(3000)]
         link = '{"path":"link","kind":"hardlink","target":"%s"}\n'
-        require(import_lines(cluster, files, "/source").returncode == 0, "the first import failed")
+        assert import_lines(cluster, files, "/source").returncode == 0, "the first import failed"
         export = cluster.run_command("export /source").stdout.splitlines(keepends=True)
         cases = {
             "/duplicate": (files[:10] + files[:1], files[:10]),

@@ -11,7 +11,7 @@ import json
 import subprocess
 
 from clients_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 DEEP_DIRECTORY = "m" + "/d" * 100
 
@@ -33,7 +33,7 @@ def detect_bug():
         if not IS_CONTROL:
             cluster.run_command(link_command)
         lines += export.stdout.readlines()
-        require(export.wait() == 0, "the export failed")
+        assert export.wait() == 0, "the export failed"
         cluster.run_command("import - /s0/copy", input="".join(lines))
         ids = [json.loads(cluster.run_command(f"fs stat /s0/copy/{name}").stdout)["id"] for name in "az"]
         print(f"last record: {lines[-1].strip()}\na and z are separate files in the copy: {ids[0] != ids[1]}")

@@ -17,7 +17,7 @@ import subprocess
 import time
 
 from clients_support import BatchSession, Cluster
-from reproducer import BINARY, IS_CONTROL, require, run_reproducer
+from reproducer import BINARY, IS_CONTROL, run_reproducer
 
 ADDRESSES = [f"127.0.0.{11 + index}:7400" for index in range(6)]
 
@@ -36,7 +36,7 @@ def detect_bug():
                     stderr=subprocess.DEVNULL,
                 )
             )
-            require(agents[-1].stdout.readline(), f"agent {address} did not start")
+            assert agents[-1].stdout.readline(), f"agent {address} did not start"
         with open("inventory.toml", "w") as inventory:
             inventory.write(
                 'secrets = "secrets"\n' + "".join(f'[[agents]]\naddress = "{address}"\n' for address in ADDRESSES[:3])

@@ -14,7 +14,7 @@ import collections
 import threading
 
 from clients_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 
 def detect_bug():
@@ -49,7 +49,7 @@ def detect_bug():
             records = [record for record in cluster.export_records("/s0") if record["path"] == "state"]
             counts["export omits state, of 300"] += not records
             counts["export lists state without its attribute, of 300"] += bool(records) and "xattrs" not in records[0]
-        require(thread.is_alive(), "the writer failed")
+        assert thread.is_alive(), "the writer failed"
         stop_event.set()
         thread.join()
         print(dict(counts))

@@ -10,7 +10,7 @@ there is something to bundle. With --control, the replica has an empty disk inst
 
 import pathlib
 
-from harness_support import run_flushline, run_in_workspace
+from harness_support import run_flushline, run_in_workspace, run_scenario
 from reproducer import IS_CONTROL
 
 SCENARIO = """
@@ -29,7 +29,7 @@ c1: stat /f -> ENOENT
 
 def shows_bug(workspace):
     pathlib.Path("disk.scenario").write_text(SCENARIO % ("empty" if IS_CONTROL else "foreign"))
-    assert run_flushline("scenario", "disk.scenario", "--driver", "process", "--output", "output").returncode == 1
+    assert run_scenario("disk.scenario", "--driver", "process", "--output", "output").returncode == 1
     assert "reproduced 2 of 2" in run_flushline("replay", "output/1-disk").stdout
     assert run_flushline("bundle", "output/1-disk", "--output", "failure.bundle").returncode == 0
     run_flushline("bundle", "--verify", "failure.bundle", "--output", "unpacked")

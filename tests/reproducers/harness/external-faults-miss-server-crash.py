@@ -17,7 +17,7 @@ import signal
 import time
 
 from harness_support import print_verdict, read_report, read_text, run_in_workspace, send_signal, write_campaign
-from reproducer import IS_CONTROL, wait_until
+from reproducer import IS_CONTROL, require, wait_until
 
 
 def shows_bug(workspace):
@@ -36,7 +36,7 @@ def shows_bug(workspace):
         def find_servers():
             return workspace.find_pids("server", [workspace.agents[0]])
 
-        assert wait_until(find_servers, 10, 0.001)
+        require(wait_until(find_servers, 10, 0.001), "the agent started no server")
         time.sleep(5 if IS_CONTROL else 0.05)
         os.kill(find_servers()[0], signal.SIGABRT)
         print("exit code", run.wait(50))

@@ -22,7 +22,7 @@ from harness_support import (
     run_in_workspace,
     write_campaign,
 )
-from reproducer import IS_CONTROL, wait_until
+from reproducer import IS_CONTROL, require, wait_until
 
 
 def shows_bug(workspace):
@@ -34,8 +34,9 @@ def shows_bug(workspace):
     if not IS_CONTROL:
         fill_filesystem("agent1/filler")
         server_pid = workspace.find_pids("server", [workspace.agents[1]])[:1]
-        assert wait_until(lambda: not server_pid or not read_text(f"/proc/{server_pid[0]}/cmdline"), 22, 0.001), (
-            "the server did not exit"
+        require(
+            wait_until(lambda: not server_pid or not read_text(f"/proc/{server_pid[0]}/cmdline"), 22, 0.001),
+            "the server did not exit",
         )
         os.unlink("agent1/filler")
     print("run: exit code", run.wait(120))

@@ -9,7 +9,7 @@ although the leader was never killed. With --control, the scenario sleeps before
 
 import pathlib
 
-from harness_support import run_flushline, run_in_workspace
+from harness_support import run_in_workspace, run_scenario
 from reproducer import IS_CONTROL
 
 SCENARIO = """
@@ -25,8 +25,8 @@ s0r0: kill
 
 def shows_bug(workspace):
     pathlib.Path("leader.scenario").write_text(SCENARIO % ("sleep 500ms" if IS_CONTROL else "nothing"))
-    assert run_flushline("scenario", "leader.scenario", "--output", "simulated").returncode == 0
-    result = run_flushline("scenario", "leader.scenario", "--driver", "process", "--jobs", 1, "--output", "output")
+    assert run_scenario("leader.scenario", "--output", "simulated").returncode == 0
+    result = run_scenario("leader.scenario", "--driver", "process", "--jobs", 1, "--output", "output")
     print([line for line in result.stdout.splitlines() if "passed," in line])
     assert result.returncode == 0 or "expected: kill applies to a replica" in result.stdout, result.stdout
     return result.returncode == 1

@@ -13,7 +13,7 @@ import signal
 import time
 
 from harness_support import print_verdict, read_report, run_in_workspace, send_signal
-from reproducer import BINARY, IS_CONTROL, wait_until
+from reproducer import BINARY, IS_CONTROL, require, wait_until
 
 CASES = {"within": ("sleep 2s\nwithin 2s\nc1: create /f\n", 4), "deadline": ("sleep 2s\nc1: create /f\n", 23)}
 
@@ -41,7 +41,7 @@ def shows_bug(workspace):
                 "  recorded starvation:",
                 [f"{item['process']} {(item['end'] - item['start']) / 1e9:.1f} s" for item in report["starvation"]],
             )
-    assert IS_CONTROL or 0 not in exit_codes, "the stop missed the operation"
+    require(IS_CONTROL or 0 not in exit_codes, "the stop missed the operation")
     return 1 in exit_codes
 
 

@@ -10,13 +10,13 @@ Expected: `durability` and `atomicity` are skipped, as `reachability` is. With -
 from xml.etree import ElementTree
 
 from harness_support import run_flushline, write_campaign
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 
 def shows_bug():
     write_campaign(2, load_keys="mix_percent = { getattr = 100 }")
     result = run_flushline("sim", "campaign.toml", "--output", "run")
-    require(result.returncode in (0, 3), result.stdout)
+    assert result.returncode in (0, 3), result.stdout
     cases = {case.get("name"): case for case in ElementTree.parse("run/junit.xml").iter("testcase")}
     names = ["reachability"] if IS_CONTROL else ["durability", "atomicity"]
     passed_names = [name for name in names if cases[name].find("skipped") is None]

@@ -6,14 +6,13 @@
 A watcher gets gaps when a follower is killed. With --control, the row runs in the simulator.
 """
 
-from harness_support import run_flushline, run_in_workspace
+from harness_support import run_flushline, run_in_workspace, run_scenario
 from reproducer import IS_CONTROL
 
 
 def shows_bug(workspace):
     assert run_flushline("examples").returncode == 0
-    result = run_flushline(
-        "scenario",
+    result = run_scenario(
         "scenarios/leadership/stable-leader.scenario",
         "--row",
         4,

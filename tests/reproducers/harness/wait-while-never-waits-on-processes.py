@@ -9,7 +9,7 @@ it does in the simulator. With --control, it runs in the simulator.
 
 import pathlib
 
-from harness_support import run_flushline, run_in_workspace
+from harness_support import run_in_workspace, run_scenario
 from reproducer import IS_CONTROL
 
 SCENARIO = """
@@ -23,9 +23,7 @@ s0: wait frozen
 
 def shows_bug(workspace):
     pathlib.Path("frozen.scenario").write_text(SCENARIO)
-    result = run_flushline(
-        "scenario", "frozen.scenario", "--driver", "sim" if IS_CONTROL else "process", "--output", "output"
-    )
+    result = run_scenario("frozen.scenario", "--driver", "sim" if IS_CONTROL else "process", "--output", "output")
     print(result.stdout)
     assert result.returncode in (0, 1), f"exit code {result.returncode}"
     return result.returncode == 0

@@ -16,7 +16,7 @@ import resource
 import subprocess
 
 from operator_support import Cluster
-from reproducer import BINARY, IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import BINARY, IS_CONTROL, run_reproducer, wait_until
 
 DESCRIPTOR_LIMIT = 64
 
@@ -42,7 +42,7 @@ def run_scenario():
         )
     )
     mount_pid = cluster.processes[-1].pid
-    require(wait_until(lambda: os.path.ismount("mount"), 10), "the mount did not start")
+    assert wait_until(lambda: os.path.ismount("mount"), 10), "the mount did not start"
     try:
         code = (
             f"import os, sys\nlistings = []\nfor _ in range({DESCRIPTOR_LIMIT}):\n"

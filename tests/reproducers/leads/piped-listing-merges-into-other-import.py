@@ -12,7 +12,7 @@ import pathlib
 import subprocess
 
 from operator_support import Cluster
-from reproducer import BINARY, IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import BINARY, IS_CONTROL, run_reproducer, wait_until
 
 
 def run_scenario():
@@ -44,12 +44,11 @@ def run_scenario():
     cluster.processes.append(importer)
     importer.stdin.write("".join(first.splitlines(True)[:-1]))
     importer.stdin.flush()
-    require(
-        wait_until(lambda: not cluster.run_command("fs stat /target/config", False, is_quiet=True).returncode, 10),
-        "nothing was imported",
+    assert wait_until(lambda: not cluster.run_command("fs stat /target/config", False, is_quiet=True).returncode, 10), (
+        "nothing was imported"
     )
     importer.stdin.close()
-    require(importer.wait() == 2, "the truncated listing was accepted")
+    assert importer.wait() == 2, "the truncated listing was accepted"
     exit_code = import_listing("second.jsonl", second)
     listing, config = cluster.run_batch(
         [{"op": "readdir", "path": "/target"}, {"op": "stat", "path": "/target/config"}]

@@ -14,7 +14,7 @@ import subprocess
 import time
 
 from operator_support import Cluster, Session
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 
 def run_scenario(cluster_index):
@@ -38,9 +38,8 @@ def run_scenario(cluster_index):
     for attempt in range(1):
         sessions = [Session(cluster, 3) for _ in range(8)]
         for index, session in enumerate(sessions):
-            require(
-                session.execute_request("setxattr", path="/d/old", name="user.before", value="1")["ok"],
-                "setxattr failed",
+            assert session.execute_request("setxattr", path="/d/old", name="user.before", value="1")["ok"], (
+                "setxattr failed"
             )
         time.sleep(1)
         inject_fault("kill")

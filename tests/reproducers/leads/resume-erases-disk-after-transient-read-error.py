@@ -12,7 +12,7 @@ With --control replica 1 has no read error.
 import time
 
 from operator_support import Cluster, Session, enable_read_errors, mark_bad_sector
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 
 def run_scenario():
@@ -20,10 +20,10 @@ def run_scenario():
     cluster = Cluster()
     cluster.run_command("cluster up --shards 1 --capacity-gib 1 --allow-faults")
     session = Session(cluster, 10)
-    require(session.execute_request("create", path="/early")["ok"], "the first create failed")
+    assert session.execute_request("create", path="/early")["ok"], "the first create failed"
     cluster.run_command("fault kill --shard 0 --replica 2")
     time.sleep(3)
-    require(session.execute_request("create", path="/saved").get("saved"), "the second create failed")
+    assert session.execute_request("create", path="/saved").get("saved"), "the second create failed"
     cluster.run_command("fault kill --shard 0 --replica all")
     markers = [mark_bad_sector(cluster.get_disk_path(0, index), 512 << 10) for index in range(1 if IS_CONTROL else 2)]
     cluster.run_command("fault power-on --shard 0 --replica all")

@@ -10,7 +10,7 @@ With --control the filesystem has space, and the command must succeed.
 import subprocess
 
 from machines_support import run_test
-from reproducer import IS_CONTROL, require
+from reproducer import IS_CONTROL
 
 
 def test_addition(testbed):
@@ -20,7 +20,7 @@ def test_addition(testbed):
     if not IS_CONTROL:
         subprocess.run("cat /dev/zero > agent3/filler", shell=True, stderr=subprocess.DEVNULL)
     is_added = testbed.run_command(f"cluster add-machine {testbed.get_address(3)}", check=False).returncode == 0
-    require(is_added == IS_CONTROL, f"add-machine succeeded: {is_added}")
+    assert is_added == IS_CONTROL, f"add-machine succeeded: {is_added}"
     is_listed = testbed.get_address(3) in testbed.run_command("cluster machines").stdout
     for command in "add-shards 1", "rotate-secrets":
         testbed.run_command(f"cluster {command} --timeout 10", check=False)

@@ -12,7 +12,7 @@ With --control the machine is lost before `add-shards`.
 import glob
 
 from machines_support import run_test
-from reproducer import IS_CONTROL, wait_until
+from reproducer import IS_CONTROL, require, wait_until
 
 
 def test_growth(testbed):
@@ -23,10 +23,13 @@ def test_growth(testbed):
         testbed.kill_agent(lost)
     command = testbed.start_command("cluster add-shards 1 --timeout 5")
     if not IS_CONTROL:
-        assert wait_until(lambda: "open_shard_count" in open(topology_path).read(), 20, 0)
+        require(
+            wait_until(lambda: "open_shard_count" in open(topology_path).read(), 20, 0),
+            "the map never had an unopened shard",
+        )
         testbed.kill_agent(lost)
     print(command.communicate()[0], end="")
-    assert command.returncode, "add-shards ended before the kill"
+    require(command.returncode, "add-shards ended before the kill")
     for _ in range(2):
         testbed.run_command(f"cluster remove-machine {testbed.get_address(lost)} --timeout 20", check=False)
         if testbed.run_command("cluster add-shards 1 --timeout 10", check=False).returncode == 0:

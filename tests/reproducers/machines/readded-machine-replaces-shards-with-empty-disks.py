@@ -16,7 +16,7 @@ import sys
 import time
 
 from machines_support import SUBNET, run_test
-from reproducer import IS_CONTROL, wait_until
+from reproducer import IS_CONTROL, require, wait_until
 
 MACHINE_COUNT, SHARD_COUNT, FILES_PER_SHARD = 7, 6, 20
 
@@ -39,11 +39,14 @@ def test_growth(testbed):
         time.sleep(1)
     command = testbed.start_command(f"cluster add-shards {SHARD_COUNT - 1}")
     if not IS_CONTROL:
-        assert wait_until(lambda: "open_shard_count" in open(topology_path).read(), 20, 0)
+        require(
+            wait_until(lambda: "open_shard_count" in open(topology_path).read(), 20, 0),
+            "the map never had an unopened shard",
+        )
         testbed.agents[0].kill()
         testbed.kill_agent(0)
     print(command.communicate()[0], end="")
-    assert len(testbed.get_status()["shards"]) == 1, "the placement reached another machine before the kill"
+    require(len(testbed.get_status()["shards"]) == 1, "the placement reached another machine before the kill")
     testbed.run_command(f"cluster remove-machine {testbed.get_address(0)}")
     testbed.run_command(f"cluster add-shards {SHARD_COUNT - 1}")
     paths = [f"/d{shard}/f{index}" for shard in range(SHARD_COUNT) for index in range(FILES_PER_SHARD)]

@@ -11,7 +11,7 @@ With --control the machine is lost and removed after `--finish`.
 import os
 
 from machines_support import run_test
-from reproducer import IS_CONTROL, require, wait_until
+from reproducer import IS_CONTROL, wait_until
 
 
 def test_addition(testbed):
@@ -33,12 +33,12 @@ def test_addition(testbed):
     testbed.run_command(f"cluster remove-machine {address}")
     if not IS_CONTROL:
         testbed.run_command("cluster rotate-secrets --finish")
-    require(not is_revoked_token_accepted(), "the old secrets work before the machine returns")
+    assert not is_revoked_token_accepted(), "the old secrets work before the machine returns"
 
     testbed.start_agent(machine)
-    require(wait_until(lambda: not os.path.exists(f"agent{machine}/resume.toml"), 30), "the agent is not idle")
+    assert wait_until(lambda: not os.path.exists(f"agent{machine}/resume.toml"), 30), "the agent is not idle"
     if testbed.run_command(f"cluster add-machine {address}", check=False).returncode:
-        require(not IS_CONTROL, "add-machine failed")
+        assert not IS_CONTROL, "add-machine failed"
         testbed.kill_agent(host)
         result = testbed.run_command(f"cluster change-address {testbed.get_address(host)} {address}", check=False)
         return result.returncode == 0 or "unfinished rotation" not in result.stdout + (result.stderr or "")

@@ -12,7 +12,7 @@ import os
 import time
 
 from mount_support import Cluster, set_user, try_call
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 CALL_COUNT, INTERVAL_S = 5, 1
 
@@ -36,7 +36,7 @@ def main():
         os.mknod(remote_path, 0o644)
         os.chown(remote_path, 1000, 50)
         exit_code = cluster.wait_for_child(cluster.start_child(lambda: repeat_fchmod(path, remote_path)))
-        require(exit_code in (0, 1), f"the child exited with {exit_code}")
+        assert exit_code in (0, 1), f"the child exited with {exit_code}"
         return exit_code
 
 

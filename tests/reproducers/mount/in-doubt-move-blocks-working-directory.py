@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from mount_support import Cluster
-from reproducer import IS_CONTROL, run_reproducer
+from reproducer import IS_CONTROL, require, run_reproducer
 
 OUTAGE_S = 5
 
@@ -30,7 +30,7 @@ def main():
         assert execute_request("stat", path="/s1")["ok"]
         cluster.inject_fault("flush-stall", 1)
         reply = execute_request("rename", path="/s0/job/other" if IS_CONTROL else "/s0/job", to="/s1/moved")
-        assert reply.get("error") == "ETIMEDOUT", reply
+        require(reply.get("error") == "ETIMEDOUT", reply)
         cluster.inject_fault("power-loss", 1)
         executor = ThreadPoolExecutor()
         file_call, parent_call = (executor.submit(os.stat, path) for path in ("file", ".."))

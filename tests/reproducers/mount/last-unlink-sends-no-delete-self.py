@@ -12,7 +12,7 @@ import select
 import subprocess
 
 from mount_support import LIBC, Cluster
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 IN_DELETE_SELF, EVENT_TIMEOUT_S = 0x400, 5
 
@@ -24,13 +24,13 @@ def main():
         os.mknod(paths[0])
         os.link(*paths)
         descriptor = LIBC.inotify_init1(0)
-        require(LIBC.inotify_add_watch(descriptor, paths[1].encode(), IN_DELETE_SELF) > 0, "inotify_add_watch failed")
+        assert LIBC.inotify_add_watch(descriptor, paths[1].encode(), IN_DELETE_SELF) > 0, "inotify_add_watch failed"
         for path in paths:
             if IS_CONTROL:
                 os.unlink(path)
             else:
                 subprocess.run(["rm", path], check=True)
-        require(os.listdir(f"{mount}/s0") == [], "a link remains")
+        assert os.listdir(f"{mount}/s0") == [], "a link remains"
         has_event = bool(select.select([descriptor], [], [], EVENT_TIMEOUT_S)[0])
         print(f"both links are removed; IN_DELETE_SELF arrived: {has_event}")
         return not has_event

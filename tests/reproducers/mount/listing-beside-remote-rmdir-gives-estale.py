@@ -12,7 +12,7 @@ import os
 import time
 
 from mount_support import Cluster, try_call
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 DURATION_S = 15
 
@@ -30,7 +30,7 @@ def main():
         results, deadline = collections.Counter(), time.monotonic() + DURATION_S
         while time.monotonic() < deadline and set(results) <= {"ok", "ENOENT"}:
             results[try_call(os.listdir, f"{first_mount}/s0/d") or "ok"] += 1
-        require(cluster.poll_child(pid) is None, "the loop of mkdir and rmdir ended")
+        assert cluster.poll_child(pid) is None, "the loop of mkdir and rmdir ended"
         print(f"results of the listings: {dict(results)}")
         return not set(results) <= {"ok", "ENOENT"}
 

@@ -18,7 +18,7 @@ import threading
 import time
 
 from mount_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 THREAD_COUNT, PAUSE_COUNT, EXPECTED = 16, 30, (3, 1)
 
@@ -45,7 +45,7 @@ def main():
             mount.process.send_signal(signal.SIGSTOP)
             time.sleep(0.5 if IS_CONTROL else 3.3)
             mount.process.send_signal(signal.SIGCONT)
-        require(all(thread.is_alive() for thread in threads), "an fstat failed")
+        assert all(thread.is_alive() for thread in threads), "an fstat failed"
         is_finished.set()
         for thread in threads:
             thread.join()

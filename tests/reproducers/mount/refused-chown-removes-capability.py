@@ -13,7 +13,7 @@ import os
 import struct
 
 from mount_support import Cluster, try_call
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 XATTR_NAME, CAPABILITY = "security.capability", struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
 
@@ -35,7 +35,7 @@ def main():
             os.fstat(descriptor)
         result = try_call(os.fchown, descriptor, -1, 1000)
         os.seteuid(0)
-        require(result == "EPERM", f"fchown gave {result}")
+        assert result == "EPERM", f"fchown gave {result}"
         actual = try_call(os.getxattr, remote_path, XATTR_NAME)
         print(f"fchown gave {result}; the capability is then {actual}")
         return actual != CAPABILITY

@@ -10,7 +10,7 @@ Expected: the open fails. With --control the FIFO is not removed.
 import os
 
 from mount_support import LIBC, Cluster, set_user, try_call
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 PR_SET_DUMPABLE = 4
 
@@ -30,7 +30,7 @@ def main():
         cluster.run_command("fs mknod /s0/fifo fifo")
         cluster.run_command("fs chmod 666 /s0/fifo")
         descriptor = os.open(f"{mount}/s0/fifo", os.O_PATH)
-        require(os.fstat(descriptor).st_mode & 0o777 == 0o666, "the FIFO does not have mode 666")
+        assert os.fstat(descriptor).st_mode & 0o777 == 0o666, "the FIFO does not have mode 666"
         cluster.run_command("fs chmod 600 /s0/fifo")
         if not IS_CONTROL:
             cluster.run_command("fs rm /s0/fifo")

@@ -14,7 +14,7 @@ import time
 
 from clients_support import BatchSession
 from mount_support import Cluster, try_call
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 
 def main():
@@ -26,13 +26,13 @@ def main():
             round_count += 1
             session.require_success("mkdir", path=path, stripes=3)
             session.require_success("create", path=f"{path}/f")
-            require(os.stat(f"{mount}{path}").st_size == 1, "the directory does not have one entry")
+            assert os.stat(f"{mount}{path}").st_size == 1, "the directory does not have one entry"
             session.require_success("unlink", path=f"{path}/f")
             session.send_request("stat" if IS_CONTROL else "rmdir", path=path)
             time.sleep(random.random() * 0.002)
             size = try_call(lambda: os.stat(f"{mount}{path}").st_size)
             stale_count += isinstance(size, int) and size != 0
-            require(session.read_reply()["ok"], "the last request of the round failed")
+            assert session.read_reply()["ok"], "the last request of the round failed"
         print(f"{stale_count} of {round_count} stats returned the size from before a completed unlink")
         return stale_count > 0
 

@@ -16,7 +16,7 @@ import os
 import time
 
 from mount_support import LIBC, Cluster, try_call
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH = 24, 2
 DURATION_S, LINKER_COUNT, READER_COUNT = 20, 3, 3
@@ -25,7 +25,7 @@ DURATION_S, LINKER_COUNT, READER_COUNT = 20, 3, 3
 def repeat_link(path, new_path, deadline, counts):
     while time.monotonic() < deadline:
         result = try_call(os.link, path, new_path)
-        require(result in (None, "ENOENT"), f"link gave {result}")
+        assert result in (None, "ENOENT"), f"link gave {result}"
         with counts.get_lock():
             counts[result is not None] += 1
         if result is None:
@@ -46,7 +46,7 @@ def repeat_ftruncate(path):
 
 def main():
     with Cluster() as cluster:
-        require(LIBC.prctl(PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH, 0, 0, 0) == 0, "prctl failed")
+        assert LIBC.prctl(PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH, 0, 0, 0) == 0, "prctl failed"
         mount, remote_mount = cluster.start_mount(), cluster.start_mount()
         path, counts = f"{mount}/s0/file", multiprocessing.Array("i", 2)
         os.mknod(path)
@@ -58,7 +58,7 @@ def main():
             os.mkdir(f"{mount}/s0/{index}")
             new_path = f"{mount}/s0/{index}/link"
             pids.append(cluster.start_child(lambda new_path=new_path: repeat_link(path, new_path, deadline, counts)))
-        require(not any(cluster.wait_for_child(pid) for pid in pids), "a child failed")
+        assert not any(cluster.wait_for_child(pid) for pid in pids), "a child failed"
         print(f"{counts[1]} of {sum(counts)} links failed with ENOENT")
         return counts[1] > 0
 

@@ -13,7 +13,7 @@ import pathlib
 import resource
 
 from harness_support import run_flushline
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 MAX_GROWTH_MIB = 32
 CAMPAIGN = """
@@ -40,7 +40,7 @@ def measure_peak_mib(campaign):
     pathlib.Path("campaign.toml").write_text(campaign)
     # With --output, the recorded history would hide the growth.
     result = run_flushline("sim", "campaign.toml")
-    require(result.returncode == 0, result.stdout)
+    assert result.returncode == 0, result.stdout
     return resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10
 
 

@@ -10,7 +10,7 @@ watermark. The shard then commits nothing. With --control the follower's reads c
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 from store_support import Session, print_event, start_cluster
 
 # The second scrub starts about 31 s after the servers.
@@ -23,7 +23,7 @@ def main():
         session.require_success("mkdir", path="/d")
         time.sleep(3)
         leader = cluster.get_status()["leader"]
-        require(leader is not None, "the shard has no leader")
+        assert leader is not None, "the shard has no leader"
         followers = [index for index in range(5) if index != leader]
         for index in followers[:2]:
             cluster.inject_fault("kill", index)

@@ -19,7 +19,7 @@ from store_support import Session, print_event, start_cluster
 def main():
     with start_cluster("--shards 1 --replicas 5 --capacity-gib 1 --allow-faults") as cluster:
         session = Session(cluster, 1)
-        require(session.execute_request("create", path="/saved")["ok"], "the first create failed")
+        assert session.execute_request("create", path="/saved")["ok"], "the first create failed"
         leader = cluster.get_status()["leader"]
         followers = [index for index in range(5) if index != leader]
         for index in followers:

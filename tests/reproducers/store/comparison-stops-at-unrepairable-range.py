@@ -9,7 +9,7 @@ record of the shard is compared again. With --control the block is damaged on on
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 from store_support import Session, create_files, damage_marker, print_event, start_cluster
 
 
@@ -19,7 +19,7 @@ def count_comparisons(cluster):
 
 def main():
     with start_cluster("--shards 1 --capacity-gib 1 --allow-faults") as cluster:
-        require(not create_files(Session(cluster), range(50)), "the creation of the files failed")
+        assert not create_files(Session(cluster), range(50)), "the creation of the files failed"
         time.sleep(3)
         cluster.inject_fault("kill", "all")
         for index in [0] if IS_CONTROL else range(3):

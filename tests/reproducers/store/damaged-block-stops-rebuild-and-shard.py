@@ -20,7 +20,7 @@ def main():
     with start_cluster("--shards 1 --capacity-gib 1 --allow-faults") as cluster:
         session = Session(cluster)
         cluster.inject_fault("kill", 2)
-        require(not create_files(session, range(3000)), "the creation of the files failed")
+        assert not create_files(session, range(3000)), "the creation of the files failed"
         time.sleep(4)
         require(cluster.get_status()["replicas"][2]["is_excluded"], "replica 2 was not excluded")
         cluster.inject_fault("kill", 1)

@@ -8,7 +8,7 @@ followers start before the leader, whose disk is intact.
 Expected: the shard waits for the leader, and the file exists. With --control no log is damaged.
 """
 
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, run_reproducer, wait_until
 from store_support import Session, erase_log_tail, print_event, start_cluster
 
 NAME = "marker-of-the-saved-file"
@@ -19,10 +19,10 @@ def main():
         cluster.run_command("cluster transfer-leader --shard 0 --replica 0")
         session = Session(cluster)
         reply = session.execute_request("create", path="/early")
-        require(reply["ok"], f"the first create failed: {reply}")
+        assert reply["ok"], f"the first create failed: {reply}"
         for index in (3, 4):
             cluster.inject_fault("kill", index)
-        require(session.execute_request("create", path=f"/{NAME}").get("saved"), "the second create failed")
+        assert session.execute_request("create", path=f"/{NAME}").get("saved"), "the second create failed"
         cluster.inject_fault("kill", "all")
         session.kill_process()
         for index in [] if IS_CONTROL else (1, 2):

@@ -8,7 +8,7 @@
 Expected: the shard serves nothing, or has the saved file. With --control no log is damaged.
 """
 
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 from store_support import Session, erase_log_tail, print_event, start_cluster
 
 NAME = "marker-of-the-saved-file"
@@ -20,7 +20,7 @@ def main():
         session = Session(cluster)
         session.require_success("create", path="/early")
         cluster.inject_fault("kill", 2)
-        require(session.execute_request("create", path=f"/{NAME}").get("saved"), "the second create failed")
+        assert session.execute_request("create", path=f"/{NAME}").get("saved"), "the second create failed"
         cluster.inject_fault("kill", "all")
         session.kill_process()
         for index in [] if IS_CONTROL else (0, 1):

@@ -19,7 +19,7 @@ PATHS = [f"/d/f{index}" for index in range(3000)]
 
 def create_and_checkpoint(cluster, paths):
     replies = Session(cluster).execute_requests([{"op": "create", "path": path} for path in paths])
-    require(all(reply["ok"] for reply in replies), "a create failed")
+    assert all(reply["ok"] for reply in replies), "a create failed"
     # An idle replica takes a checkpoint within 2 s.
     time.sleep(4)
 

@@ -12,7 +12,7 @@ snapshot pinned, so chmod calls, which add no data, fill the leader's disk. Ever
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, run_reproducer, wait_until
 from store_support import Session, create_files, print_event, start_cluster
 
 FILE_COUNT = 32000
@@ -22,13 +22,10 @@ def main():
     with start_cluster("--shards 1 --replicas 5 --capacity-gib 1 --allow-faults") as cluster:
         session = Session(cluster)
         cluster.inject_fault("kill", 4)
-        require(not create_files(session, range(FILE_COUNT)), "the creation of the files failed")
-        require(
-            wait_until(
-                lambda: len({replica["flushed_lsn"] for replica in cluster.get_status()["replicas"][:4]}) == 1, 30
-            ),
-            "a follower is behind",
-        )
+        assert not create_files(session, range(FILE_COUNT)), "the creation of the files failed"
+        assert wait_until(
+            lambda: len({replica["flushed_lsn"] for replica in cluster.get_status()["replicas"][:4]}) == 1, 30
+        ), "a follower is behind"
         time.sleep(3)
         cluster.run_command("cluster transfer-leader --shard 0 --replica 0")
         cluster.inject_fault("kill", 3)

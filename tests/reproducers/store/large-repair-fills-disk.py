@@ -41,7 +41,7 @@ def read_manifest_extent(path):
 def main():
     with start_cluster("--shards 1 --capacity-gib 1 --allow-faults") as cluster:
         session = Session(cluster)
-        require(not create_files(session, range(FILE_COUNT)), "the creation of the files failed")
+        assert not create_files(session, range(FILE_COUNT)), "the creation of the files failed"
         require(
             wait_until(
                 lambda: (

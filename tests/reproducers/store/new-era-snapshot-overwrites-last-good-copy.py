@@ -13,17 +13,17 @@ With --control `cluster resume` is left out.
 import os
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, run_reproducer, wait_until
 from store_support import Session, create_files, damage_marker, print_event, start_cluster
 
 
 def main():
     with start_cluster("--shards 1 --capacity-gib 1 --allow-faults") as cluster:
         session = Session(cluster)
-        require(not create_files(session, range(100)), "the creation of the files failed")
+        assert not create_files(session, range(100)), "the creation of the files failed"
         time.sleep(3)
         cluster.inject_fault("kill", 1)
-        require(not create_files(session, range(100, 110)), "the creation of the files failed")
+        assert not create_files(session, range(100, 110)), "the creation of the files failed"
         time.sleep(4)
         cluster.inject_fault("kill", 2)
         cluster.inject_fault("kill", 0)
@@ -38,7 +38,7 @@ def main():
             print_event("cluster resume exited with", result.returncode, result.stdout, result.stderr)
         os.truncate(cluster.get_disk_path(2), 0)
         cluster.inject_fault("power-on", 2)
-        require(wait_until(cluster.is_healthy, 30), "the shard did not recover")
+        assert wait_until(cluster.is_healthy, 30), "the shard did not recover"
         replies = Session(cluster, 15).execute_requests([{"op": "stat", "path": path} for path in ("/f1", "/f50")])
         print_event("errors of stat on /f1 and /f50:", [reply.get("error") for reply in replies])
         print_event("after:", cluster.run_command("cluster discard-damage --shard 0", False).stdout)

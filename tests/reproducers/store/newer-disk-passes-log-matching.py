@@ -11,7 +11,7 @@ Expected: the shard lists only the new file, or serves nothing. With --control i
 
 import shutil
 
-from reproducer import IS_CONTROL, require, run_reproducer, run_shell, wait_until
+from reproducer import IS_CONTROL, run_reproducer, run_shell, wait_until
 from store_support import print_event, start_cluster
 
 
@@ -22,7 +22,7 @@ def main():
         def run_with_file(name):
             cluster.run_command("cluster up")
             cluster.run_command(f"fs create /{name}")
-            require(wait_until(cluster.is_healthy, 20, 0.2), "the shard is not healthy")
+            assert wait_until(cluster.is_healthy, 20, 0.2), "the shard is not healthy"
             cluster.run_command("cluster down")
 
         cluster.run_command("cluster down")

@@ -19,7 +19,7 @@ from store_support import Session, create_files, damage_marker, print_event, sta
 
 def list_names(cluster, path):
     reply = Session(cluster).execute_request("readdir", path=path)
-    require(reply["ok"], f"readdir of {path} failed: {reply}")
+    assert reply["ok"], f"readdir of {path} failed: {reply}"
     return set(reply["names"])
 
 
@@ -28,7 +28,7 @@ def main():
         session = Session(cluster)
         session.execute_request("mkdir", path="/d")
         session.execute_requests([{"op": "create", "path": f"/d/{index:04}-entry-{index:04}"} for index in range(2000)])
-        require(not create_files(session, range(3000)), "the creation of the files failed")
+        assert not create_files(session, range(3000)), "the creation of the files failed"
         time.sleep(4)
         cluster.inject_fault("kill", "all")
         path = cluster.get_disk_path(1)
@@ -36,7 +36,7 @@ def main():
         for index in range(3):
             damage_marker(cluster.get_disk_path(index), b"-entry-1000")
         cluster.inject_fault("power-on", "all")
-        require(wait_until(cluster.is_healthy, 20), "the shard did not restart")
+        assert wait_until(cluster.is_healthy, 20), "the shard did not restart"
         print_event(cluster.run_command("cluster discard-damage --shard 0 --accept-data-loss").stdout)
         cluster.run_command("fsck --repair")
         for directory in [name for name in list_names(cluster, "/") if name.startswith("lost+found")]:
@@ -51,7 +51,7 @@ def main():
         if not IS_CONTROL:
             os.rename(f"{path}.old", path)
         cluster.inject_fault("power-on", 1)
-        require(wait_until(cluster.is_healthy, 20), "replica 1 did not catch up")
+        assert wait_until(cluster.is_healthy, 20), "replica 1 did not catch up"
         cluster.run_command("cluster transfer-leader --shard 0 --replica 1")
         revived_names = sorted(list_names(cluster, "/d") - expected_names)
         print_event(f"{len(revived_names)} removed names are listed again")

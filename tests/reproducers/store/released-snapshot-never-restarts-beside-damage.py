@@ -45,7 +45,7 @@ def main():
         session = Session(cluster, 5)
         cluster.inject_fault("kill", 2)
         cluster.get_disk_path(2).unlink()
-        require(not create_files(session, range(2500)), "the creation of the files failed")
+        assert not create_files(session, range(2500)), "the creation of the files failed"
         time.sleep(3)
         next_index = fill_shard(session, 2500)
         time.sleep(3)
@@ -72,7 +72,7 @@ def main():
         cluster.get_disk_path(2).symlink_to(path)
         cluster.inject_fault("power-on", 2)
         if not IS_CONTROL:
-            require(wait_until(lambda: has_table(path), 20, 0.002), "replica 2 got no snapshot")
+            assert wait_until(lambda: has_table(path), 20, 0.002), "replica 2 got no snapshot"
             cluster.inject_fault("pause", 2)
             time.sleep(3)
             cluster.inject_fault("resume", 2)

@@ -15,7 +15,7 @@ import subprocess
 import threading
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 from store_support import Session, print_event, start_cluster
 
 ATTEMPT_COUNT = 12
@@ -41,7 +41,7 @@ def main():
         copy_disks(cluster, "", ".current")
         for attempt in range(ATTEMPT_COUNT):
             cluster.inject_fault("power-on", "all", 1)
-            require(Session(cluster).execute_request("stat", path="/d/saved")["ok"], "shard 1 did not start")
+            assert Session(cluster).execute_request("stat", path="/d/saved")["ok"], "shard 1 did not start"
             cluster.inject_fault("kill", "all", 1)
             copy_disks(cluster, "", ".current")
             if not IS_CONTROL:

@@ -9,7 +9,7 @@ Expected: shard 1 serves nothing, or has the attribute. With --control it also t
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer, run_shell
+from reproducer import IS_CONTROL, run_reproducer, run_shell
 from store_support import Session, print_event, start_cluster
 
 
@@ -18,13 +18,13 @@ def main():
         cluster.run_command("fs mkdir /d --shard 1")
         # This session gets its grant before the copy.
         session = Session(cluster)
-        require(session.execute_request("create", path="/d/file")["ok"], "the create failed")
+        assert session.execute_request("create", path="/d/file")["ok"], "the create failed"
         time.sleep(2)
         cluster.run_command("cluster down")
         run_shell(f"mkdir older; cp -a {cluster.directory}/disks/s1r* older")
         cluster.run_command("cluster up")
         reply = session.execute_request("setxattr", path="/d/file", name="user.a", value="1")
-        require(reply.get("saved"), f"setxattr returned {reply}")
+        assert reply.get("saved"), f"setxattr returned {reply}"
         if IS_CONTROL:
             cluster.run_command("fs mkdir /d/remote --shard 0")
         cluster.run_command("cluster down")

@@ -10,17 +10,17 @@ and the repair for replica 1 to catch up, so the shard never serves. With --cont
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 from store_support import Session, create_files, damage_marker, print_event, start_cluster
 
 
 def main():
     with start_cluster("--shards 1 --capacity-gib 1 --allow-faults") as cluster:
         session = Session(cluster)
-        require(not create_files(session, range(100)), "the creation of the files failed")
+        assert not create_files(session, range(100)), "the creation of the files failed"
         time.sleep(3)
         cluster.inject_fault("kill", 1)
-        require(not create_files(session, range(100, 110)), "the creation of the files failed")
+        assert not create_files(session, range(100, 110)), "the creation of the files failed"
         time.sleep(4)
         cluster.inject_fault("kill", 2)
         cluster.inject_fault("kill", 0)

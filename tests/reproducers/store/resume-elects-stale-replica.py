@@ -35,18 +35,15 @@ def main():
     with start_cluster("--shards 1 --replicas 5 --disk simulated --capacity-gib 1") as cluster:
         session = Session(cluster)
         cluster.run_command("cluster transfer-leader --shard 0 --replica 2")
-        require(session.execute_request("create", path="/early")["ok"], "the first create failed")
+        assert session.execute_request("create", path="/early")["ok"], "the first create failed"
         for index in (3, 4):
             cluster.inject_fault("partition", index)
-        require(session.execute_request("create", path="/before-copy")["ok"], "the second create failed")
+        assert session.execute_request("create", path="/before-copy")["ok"], "the second create failed"
         cluster.inject_fault("save-disk", 1)
-        require(
-            wait_until(
-                lambda: sum(bool(replica.get("is_excluded")) for replica in cluster.get_status()["replicas"]) == 2, 15
-            ),
-            "replicas 3 and 4 were not excluded",
-        )
-        require(not create_files(session, range(FILE_COUNT), prefix="/saved"), "a create failed")
+        assert wait_until(
+            lambda: sum(bool(replica.get("is_excluded")) for replica in cluster.get_status()["replicas"]) == 2, 15
+        ), "replicas 3 and 4 were not excluded"
+        assert not create_files(session, range(FILE_COUNT), prefix="/saved"), "a create failed"
         session.kill_process()
         time.sleep(2)
         cluster.inject_fault("power-loss", 1)
@@ -71,7 +68,7 @@ def main():
         time.sleep(5)
         require(IS_CONTROL or has_paused.is_set(), "replica 0 was not paused")
         reply = Session(cluster).execute_request("readdir", path="/")
-        require(reply["ok"], f"readdir failed: {reply}")
+        assert reply["ok"], f"readdir failed: {reply}"
         found_count = sum(name.startswith("saved") for name in reply["names"])
         print_event(f"{found_count} of {FILE_COUNT} saved files exist")
         print(cluster.format_status(), cluster.read_log(0)[-700:])

@@ -11,7 +11,7 @@ every peer has answered, so the shard never commits an entry. With --control the
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, run_reproducer, wait_until
 from store_support import Session, create_files, print_event, start_cluster
 
 
@@ -19,21 +19,18 @@ def main():
     with start_cluster("--shards 1 --capacity-gib 1 --allow-faults") as cluster:
         session = Session(cluster)
         file_count = 9000 if IS_CONTROL else 34000
-        require(not create_files(session, range(file_count)), "the creation of the files failed")
-        require(
-            wait_until(
-                lambda: (
-                    cluster.is_healthy()
-                    and len({replica["flushed_lsn"] for replica in cluster.get_status()["replicas"]}) == 1
-                ),
-                40,
+        assert not create_files(session, range(file_count)), "the creation of the files failed"
+        assert wait_until(
+            lambda: (
+                cluster.is_healthy()
+                and len({replica["flushed_lsn"] for replica in cluster.get_status()["replicas"]}) == 1
             ),
-            "a follower is behind",
-        )
+            40,
+        ), "a follower is behind"
         time.sleep(3)
         cluster.run_command("cluster transfer-leader --shard 0 --replica 0")
         cluster.inject_fault("kill", 2)
-        require(not create_files(session, range(file_count, file_count + 2000)), "the creation of the files failed")
+        assert not create_files(session, range(file_count, file_count + 2000)), "the creation of the files failed"
         time.sleep(3)
         cluster.inject_fault("kill", 1)
         cluster.inject_fault("power-on", 2)

@@ -11,7 +11,7 @@ import os
 import pathlib
 
 from operator_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer, run_shell, wait_until
+from reproducer import IS_CONTROL, run_reproducer, run_shell, wait_until
 
 
 def main():
@@ -26,7 +26,7 @@ def main():
         machine_index = int(next(pathlib.Path().glob(f"cluster-agent*/**/s0r{index}.disk")).parts[0][-1])
         cluster.run_command(f"cluster drain-machine 127.0.0.{machine_index + 1}:7400")
     indexes = [replica["index"] for replica in cluster.get_shards()[0]["replicas"]]
-    require(indexes == ([0, 1, 2] if IS_CONTROL else [2, 3, 4]), f"the members are {indexes}")
+    assert indexes == ([0, 1, 2] if IS_CONTROL else [2, 3, 4]), f"the members are {indexes}"
     cluster.run_command("fault kill --shard 0 --replica all")
     for index in indexes:
         os.truncate(cluster.get_disk_path(0, index), 0)
@@ -36,7 +36,7 @@ def main():
     def has_every_answer():
         return all(replica["role"] != "down" for replica in cluster.get_shards()[0]["replicas"])
 
-    require(wait_until(has_every_answer, 20), "a replica did not start")
+    assert wait_until(has_every_answer, 20), "a replica did not start"
     if cluster.run_command("cluster resume --accept-data-loss --timeout 20", check=False).returncode != 0:
         cluster.run_command("cluster status", check=False)
         return True

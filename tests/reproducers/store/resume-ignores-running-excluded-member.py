@@ -11,7 +11,7 @@ instead of cut off.
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, run_reproducer, wait_until
 from store_support import Session, print_event, start_cluster
 
 
@@ -19,8 +19,8 @@ def main():
     with start_cluster("--shards 1 --capacity-gib 1 --allow-faults") as cluster:
         cluster.run_command("cluster transfer-leader --shard 0 --replica 0")
         cluster.inject_fault("kill" if IS_CONTROL else "partition", 2)
-        require(
-            wait_until(lambda: cluster.get_status()["replicas"][2].get("is_excluded"), 15), "replica 2 was not excluded"
+        assert wait_until(lambda: cluster.get_status()["replicas"][2].get("is_excluded"), 15), (
+            "replica 2 was not excluded"
         )
         cluster.run_command("fs touch /saved")
         cluster.inject_fault("kill", 1)

@@ -11,7 +11,7 @@ removing files frees no space. With --control the follower stays down.
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, run_reproducer, wait_until
 from store_support import Session, create_files, mount_tmpfs, print_event, start_cluster
 
 
@@ -24,7 +24,7 @@ def main():
             errors = create_files(session, range(file_count, file_count + 100))
             file_count += 100
             time.sleep(0.02)
-        require("ENOSPC" in errors, f"expected ENOSPC, got {set(errors)}")
+        assert "ENOSPC" in errors, f"expected ENOSPC, got {set(errors)}"
         print_event(f"ENOSPC after {file_count} files")
         time.sleep(3)
         if not IS_CONTROL:

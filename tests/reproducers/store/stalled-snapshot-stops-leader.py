@@ -12,7 +12,7 @@ With --control the follower stays down.
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 from store_support import Session, create_files, fill_filesystem, mount_tmpfs, print_event, start_cluster
 
 FILE_COUNT = 8000
@@ -22,7 +22,7 @@ def main():
     with mount_tmpfs(800) as mountpoint, start_cluster("--shards 1 --allow-faults", mountpoint) as cluster:
         session = Session(cluster, 30)
         cluster.inject_fault("kill", 2)
-        require(not create_files(session, range(FILE_COUNT)), "the creation of the files failed")
+        assert not create_files(session, range(FILE_COUNT)), "the creation of the files failed"
         time.sleep(3)
         fill_filesystem(mountpoint)
         if not IS_CONTROL:

@@ -14,7 +14,7 @@ from store_support import Session, create_files, damage_marker, print_event, sta
 
 def main():
     with start_cluster("--shards 1 --replicas 1 --capacity-gib 1") as cluster:
-        require(not create_files(Session(cluster), range(50)), "the creation of the files failed")
+        assert not create_files(Session(cluster), range(50)), "the creation of the files failed"
         # An idle replica takes a checkpoint within 2 s.
         time.sleep(4)
         cluster.run_command("cluster down")

@@ -20,7 +20,7 @@ FILE_COUNT = 34000
 def main():
     with start_cluster("--shards 1 --replicas 1 --capacity-gib 1 --allow-faults") as cluster:
         session = Session(cluster, 20)
-        require(not create_files(session, range(FILE_COUNT)), "the creation of the files failed")
+        assert not create_files(session, range(FILE_COUNT)), "the creation of the files failed"
         require(
             wait_until(lambda: cluster.get_status()["replicas"][0]["compaction_backlog_bytes"] == 0, 40),
             "the shard is not idle",

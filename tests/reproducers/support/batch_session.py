@@ -7,8 +7,6 @@ import select
 import subprocess
 import threading
 
-from reproducer import require
-
 REPLY_TIMEOUT_S = 150
 
 
@@ -56,7 +54,7 @@ class BatchProcess:
 
     def require_success(self, op, **fields):
         reply = self.execute_request(op, **fields)
-        require(reply["ok"], f"{op} {str(fields)[:200]} returned {reply}")
+        assert reply["ok"], f"{op} {str(fields)[:200]} returned {reply}"
         return reply
 
     def kill_process(self):

@@ -7,7 +7,7 @@ import pathlib
 import shutil
 import subprocess
 
-from reproducer import BINARY, run_reproducer, run_shell, wait_until
+from reproducer import BINARY, require, run_reproducer, run_shell, wait_until
 
 
 def run_flushline(*arguments, timeout_s=170, **options):
@@ -19,6 +19,13 @@ def run_flushline(*arguments, timeout_s=170, **options):
         timeout=timeout_s,
         **options,
     )
+
+
+def run_scenario(*arguments):
+    """An inconclusive verdict, as on a starved machine, counts as a missed trigger."""
+    result = run_flushline("scenario", *arguments)
+    require(result.returncode != 3, result.stdout)
+    return result
 
 
 def list_descendants(pid):

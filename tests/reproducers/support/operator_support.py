@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from batch_session import BatchProcess
-from reproducer import BINARY, require
+from reproducer import BINARY
 
 
 class Session(BatchProcess):
@@ -45,7 +45,8 @@ class Cluster:
         if not is_quiet or check and result.returncode:
             output = (result.stdout + result.stderr)[-1500:]
             print(f"$ {command}  [exit code {result.returncode}, {time.monotonic() - start:.1f} s]\n{output}", end="")
-        require(not (check and result.returncode), f"`{command}` exited with {result.returncode}")
+        if check and result.returncode:
+            raise RuntimeError(f"`{command}` exited with {result.returncode}")
         return result
 
     def run_batch(self, requests, options="", check=True):
@@ -53,7 +54,7 @@ class Cluster:
         output = self.run_command(f"fs batch {options}", False, text, True).stdout
         replies = [json.loads(line) for line in output.splitlines()]
         failures = [pair for pair in zip(requests, replies) if not pair[1]["ok"]]
-        require(not check or len(replies) == len(requests) and not failures, f"requests failed: {failures[:3]}")
+        assert not check or len(replies) == len(requests) and not failures, f"requests failed: {failures[:3]}"
         return replies
 
     def get_shards(self):
@@ -78,7 +79,7 @@ class Cluster:
             stderr=open(f"{directory}.log", "a"),
         )
         self.agents[index] = process
-        require(process.stdout.readline(), f"agent {index} did not start")
+        assert process.stdout.readline(), f"agent {index} did not start"
 
     def kill_agent(self, index):
         process = self.agents.pop(index)

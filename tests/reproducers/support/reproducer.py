@@ -19,6 +19,7 @@ class TriggerNotReached(Exception):
 
 
 def require(condition, message):
+    """Is for a `condition` that timing can make false in a correct build. What the product must do is an `assert`."""
     if not condition:
         raise TriggerNotReached(message)
     return condition
@@ -42,12 +43,12 @@ def build_library_command(name, *arguments):
 
 
 def run_reproducer(shows_bug):
-    """Exits with 1 if `shows_bug()` is true, 0 if it is false, 2 if a precondition fails, and 3 on another exception."""
+    """Exits with 1 if `shows_bug()` is true, 0 if it is false, 2 if a `require` fails, and 3 on another exception."""
     try:
         exit_code = int(bool(shows_bug()))
     except Exception as error:
         traceback.print_exc()
-        exit_code = 2 if isinstance(error, TriggerNotReached | AssertionError) else 3
+        exit_code = 2 if isinstance(error, TriggerNotReached) else 3
     print(f"reproducer: exit code {exit_code}", flush=True)
     # Threads may be blocked on a stopped cluster. The end of the PID namespace kills all other processes.
     os._exit(exit_code)

@@ -5,7 +5,6 @@ import shutil
 import tempfile
 
 from harness_support import print_verdict, read_report, run_flushline
-from reproducer import require
 
 
 def run_seed(seed, campaign="", *options):
@@ -14,7 +13,7 @@ def run_seed(seed, campaign="", *options):
     campaign_paths = ["campaign.toml"] if campaign else []
     output_directory = tempfile.mkdtemp()
     result = run_flushline("sim", *campaign_paths, "--seed", seed, *options, "--output", output_directory)
-    require(result.returncode in (0, 1, 3), f"`sim` exited with {result.returncode}: {result.stdout}")
+    assert result.returncode in (0, 1, 3), f"`sim` exited with {result.returncode}: {result.stdout}"
     report = read_report(output_directory)
     shutil.rmtree(output_directory)
     print(f"seed {seed}")

@@ -11,7 +11,7 @@ import tempfile
 import time
 
 from batch_session import BatchProcess
-from reproducer import BINARY, TriggerNotReached, require
+from reproducer import BINARY, require
 
 START_TIME = time.monotonic()
 LOG_OFFSET = 4096
@@ -41,7 +41,7 @@ class Cluster:
             env={**os.environ, "FLUSHLINE_CLUSTER": str(self.directory)},
         )
         if check and result.returncode:
-            raise TriggerNotReached(f"`{command}` exited with {result.returncode}: {result.stdout}{result.stderr}")
+            raise RuntimeError(f"`{command}` exited with {result.returncode}: {result.stdout}{result.stderr}")
         return result
 
     def inject_fault(self, action, replica, shard=0, check=True):

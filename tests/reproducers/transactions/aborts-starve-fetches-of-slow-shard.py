@@ -26,7 +26,7 @@ def detect_bug():
         jobs, other = cluster.start_batch("--concurrency 1024"), cluster.start_batch()
         # Distinct paths let `fs batch` overlap the calls.
         links = [{"op": "symlink", "path": f"/link{index}", "target": "/striped"} for index in range(CALL_COUNT)]
-        require(all(reply["ok"] for reply in jobs.execute_requests(links)), "a symlink failed")
+        assert all(reply["ok"] for reply in jobs.execute_requests(links)), "a symlink failed"
         for replica in json.loads(cluster.run_command("cluster status --json").stdout)["shards"][2]["replicas"]:
             injection = "-e trace=fdatasync -e inject=fdatasync:delay_exit=500000"
             command = f"strace -f -o /dev/null {injection} -p {replica['pid']}"

@@ -12,7 +12,7 @@ import collections
 import time
 
 from clients_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 JOB_COUNT, TARGET_COUNT = 1000, 100 if IS_CONTROL else 1
 
@@ -26,7 +26,7 @@ def detect_bug():
         # Distinct paths let `fs batch` overlap the renames.
         requests = [{"op": "symlink", "path": f"/link{index}", "target": "/s1"} for index in range(JOB_COUNT)]
         requests += [{"op": "mkdir", "path": f"/s0/job{index}", "shard": 0} for index in range(JOB_COUNT)]
-        require(all(reply["ok"] for reply in session.execute_requests(requests)), "the preparation failed")
+        assert all(reply["ok"] for reply in session.execute_requests(requests)), "the preparation failed"
         for shard in range(2):
             for replica in range(3):
                 cluster.inject_fault("degrade-network --peers own-shard --max-delay-ms 20", shard, replica)
@@ -37,7 +37,7 @@ def detect_bug():
         start_time = time.monotonic()
         counts = collections.Counter(reply.get("error", "ok") for reply in session.execute_requests(renames))
         print(f"after {time.monotonic() - start_time:.1f} s: {dict(counts)}")
-        require(set(counts) <= {"ENOTEMPTY", "ETIMEDOUT"}, "a rename had another result")
+        assert set(counts) <= {"ENOTEMPTY", "ETIMEDOUT"}, "a rename had another result"
         if counts["ETIMEDOUT"]:
             print(f"{counts['ETIMEDOUT']} renames timed out")
         return counts["ETIMEDOUT"]

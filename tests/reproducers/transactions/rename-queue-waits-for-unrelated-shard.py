@@ -12,7 +12,7 @@ import collections
 import time
 
 from clients_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer
 
 PAIR_COUNT = 128
 
@@ -36,7 +36,7 @@ def detect_bug():
         counts = collections.Counter(healthy.read_reply().get("error", "ok") for _ in range(PAIR_COUNT))
         print(f"after {time.monotonic() - start_time:.1f} s: {dict(counts)}")
         reply = blocked.read_reply(0)
-        require(not (reply and reply["ok"]), "a rename of an inode of shard 2 did not need that shard")
+        assert not (reply and reply["ok"]), "a rename of an inode of shard 2 did not need that shard"
         cluster.inject_fault("resume", shard=2)
         if failure_count := PAIR_COUNT - counts["ok"]:
             print(f"{failure_count} renames between healthy shards failed")
