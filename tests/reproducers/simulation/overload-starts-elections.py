@@ -1,6 +1,4 @@
 # Bug: OTHER-11
-# Expected failure: missed max_spurious_elections
-# Race: an iteration of the leader must outlast the detection timeout
 # Seconds: 60
 # Cores: 1
 """A shard on slow CPUs at five times its capacity starts elections, although no fault is injected.

@@ -5,6 +5,7 @@
 
 mod admission;
 mod delivery;
+mod iteration_budget;
 mod recorder;
 mod request_tracker;
 mod routing;
@@ -13,7 +14,7 @@ mod searches;
 use std::num::NonZeroU8;
 use std::sync::Arc;
 
-use flushline_faults::{Limit, LimitName, Mutant};
+use flushline_faults::Mutant;
 use flushline_protocol::{
     AdminReply, AdminRequest, ClientMessage, ClusterMap, ConnectionId, InputDelay, PeerMessage,
     Received, Refusal, ReplicaId, ReplicaStatus, ServerEvent, ServerFault, Timestamp,
@@ -23,6 +24,8 @@ use serde::{Deserialize, Serialize};
 
 use self::admission::{AdmissionQueue, ArrivedRequest};
 use self::delivery::DeliveryMonitor;
+use self::iteration_budget::IterationBudget;
+pub use self::iteration_budget::MAX_OFFLOADED_ITERATION_COST;
 use self::recorder::Recorder;
 use self::request_tracker::RequestTracker;
 pub use self::searches::Search;
@@ -32,10 +35,6 @@ use crate::{Input, Output, Replica, ReplicaConfig};
 
 /// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
 const PREFETCH_INPUT_COUNT: usize = 32;
-/// Bounds the requests of one iteration, and with them the delay of a peer's message.
-const MAX_ITERATION_COST: usize = 256;
-/// With threads for I/O and searches, a request takes this thread far less time.
-pub const MAX_OFFLOADED_ITERATION_COST: usize = 2048;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ServerInput {
@@ -84,8 +83,7 @@ pub struct ServerCore {
     relay: ServerRelay,
     delivery: DeliveryMonitor,
     admission: AdmissionQueue,
-    /// Of the requests that were admitted since the last [`ServerInput::Advance`].
-    iteration_cost: usize,
+    iteration_budget: IterationBudget,
     requests: RequestTracker,
     recorder: Recorder,
     /// These requests precede `queued_inputs`.
@@ -111,7 +109,7 @@ impl ServerCore {
             recorder: Recorder::new(&config),
             replica,
             admission: AdmissionQueue::default(),
-            iteration_cost: 0,
+            iteration_budget: IterationBudget::default(),
             requests: RequestTracker::default(),
             searches: SearchQueue::default(),
             queued_inputs: Vec::new(),
@@ -120,6 +118,7 @@ impl ServerCore {
     }
 
     pub fn handle_input(&mut self, now: Timestamp, input: ServerInput) {
+        self.iteration_budget.handle_input(now);
         match input {
             ServerInput::Client { connection, message, delay } => {
                 self.receive_client_message(now, connection, message, delay)
@@ -156,7 +155,7 @@ impl ServerCore {
                 {
                     self.execute_request(now, arrived);
                 }
-                self.iteration_cost = 0;
+                self.iteration_budget.end_iteration();
                 self.submit_batch(now);
                 self.admission.oldest_wake_time = self.replica.update_wake_times(now);
                 self.requests.scan_requests(now, |to| {
@@ -216,9 +215,7 @@ impl ServerCore {
     }
 
     fn has_iteration_budget(&self) -> bool {
-        let is_offloaded = self.searches.batch_size.is_some();
-        let limit = if is_offloaded { MAX_OFFLOADED_ITERATION_COST } else { MAX_ITERATION_COST };
-        self.iteration_cost < Limit::new(LimitName::IterationCost, limit).get()
+        self.iteration_budget.can_admit_request(self.searches.batch_size.is_some())
     }
 
     fn execute_request(&mut self, now: Timestamp, arrived: ArrivedRequest) {
@@ -228,7 +225,7 @@ impl ServerCore {
         if self.admission.record_delay(now, now - arrival_time) {
             self.replica.host.node.report_saturation();
         }
-        self.iteration_cost += estimate_cost(&request.call.operation);
+        self.iteration_budget.add_cost(estimate_cost(&request.call.operation));
         self.batch_mutation_count += u32::from(is_mutation);
         // A retransmission that has waited here may have been sent before the reply.
         if !self.admission.is_congested() && self.delivery.handle_request(now, &request) {
