@@ -1,6 +1,4 @@
 # Bug: LOSS-21
-# Expected failure: stat of the saved file: ENOENT
-# Race: the replicas must stop before they raise their watermarks
 # Seconds: 10
 # Cores: 0.5
 """A shard of three takes damage to the last frame of both acknowledging logs for torn writes, and serves without it.

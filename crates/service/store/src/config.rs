@@ -69,11 +69,6 @@ impl StoreConfig {
         self.checkpoint_bytes as usize / 16
     }
 
-    /// 16 KiB in production. Recovery searches more than this for frames that follow a gap.
-    pub(crate) fn watermark_lag_bytes(&self) -> u64 {
-        (self.checkpoint_bytes / 16).clamp(1 << 10, 16 << 10)
-    }
-
     /// Recent records are likely to be read; a larger compaction output would only displace them.
     pub(crate) fn max_cached_output_bytes(&self) -> u64 {
         self.cache_bytes as u64 / 4

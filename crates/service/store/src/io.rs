@@ -32,9 +32,7 @@ pub enum Purpose {
     OpeningWrite,
     SuperblockWrite,
     /// A write of the superblock that changes only its `flushed_offset`.
-    WatermarkWrite {
-        fua: bool,
-    },
+    WatermarkWrite,
     IdentityWrite,
     Flush,
     Reservation {
@@ -202,9 +200,7 @@ impl IoQueue {
         data.resize(data.len().next_multiple_of(self.sector_bytes as usize), 0);
         let fua = matches!(
             purpose,
-            Purpose::SuperblockWrite
-                | Purpose::IdentityWrite
-                | Purpose::WatermarkWrite { fua: true }
+            Purpose::SuperblockWrite | Purpose::IdentityWrite | Purpose::WatermarkWrite
         );
         self.submit_command(IoCommand::Write { offset, data: Bytes::from(data), fua }, purpose)
     }
@@ -287,10 +283,7 @@ impl IoQueue {
     pub fn has_completed_writes(&self, id: IoId) -> bool {
         let mut purposes = self.in_flight.range(..=id).map(|(_, purpose)| purpose);
         !purposes.any(|purpose| {
-            matches!(
-                purpose,
-                Purpose::LogWrite | Purpose::ExtentWrite(_) | Purpose::WatermarkWrite { .. }
-            )
+            matches!(purpose, Purpose::LogWrite | Purpose::ExtentWrite(_) | Purpose::WatermarkWrite)
         })
     }
 

@@ -155,7 +155,7 @@ impl Store {
             (Purpose::ExtentWrite(_), _) => self.extend_reservation(),
             (Purpose::OpeningWrite, _) => self.complete_opening_write(),
             (Purpose::IdentityWrite, _) => {}
-            (Purpose::WatermarkWrite { .. }, _) => self.complete_watermark_write(),
+            (Purpose::WatermarkWrite, _) => self.complete_watermark_write(),
             (Purpose::LogWrite, _) => self.log_writer.complete_write(),
             (Purpose::Flush, _) => self.complete_flush(),
             (Purpose::SuperblockWrite, _) => self.complete_commit(),
@@ -171,7 +171,6 @@ impl Store {
         let reports = self.volume.cache.handle_tick(&mut self.volume.io);
         reports.into_iter().for_each(|report| self.handle_block_report(report));
         self.retry_reservation();
-        self.watermark.handle_tick(self.log_writer.flushed.end_offset);
         self.fullness.is_exhausted = false;
         self.retry_damaged_blocks();
         self.replace_damaged_structures();

@@ -362,7 +362,7 @@ impl Drive {
         Ok(())
     }
 
-    /// Takes over the delegated flushes. Delegated writes are never left in flight.
+    /// Takes over the delegated flushes and FUA writes. Other delegated writes are never left in flight.
     pub(crate) fn reclaim_delegated(&mut self, now: Timestamp) {
         for ((_, id), command) in self.flushes.split_off(&(DELEGATED, CommandId::INITIAL)) {
             let due = now + self.config.flush_latency.sample_duration(&mut self.random);

@@ -1,13 +1,13 @@
 //! Completes commands inside the server process while the drive has no fault, because waking the
 //! host costs far more than the commands do.
 //!
-//! Under the host's lease, a write completes once it is in the ring, and a flush once its latency
-//! has passed and its completion is in the ring. Nothing completes before it is published, so the
+//! Under the host's lease, a write completes once it is in the ring, and a flush or a FUA write once
+//! its latency has passed and its completion is in the ring. Nothing completes before it is published, so the
 //! host's model sees exactly the trace that the server saw. The host revokes the lease before any
 //! fault, and takes over the flushes in flight. While it waits for a large window of pending writes,
 //! it grants a lease for writes only.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
@@ -57,6 +57,7 @@ pub struct RingEntry<R = IoRequest> {
     pub completed: Vec<IoId>,
 }
 
+/// A flush or a FUA write.
 struct TimedFlush {
     id: IoId,
     due: Duration,
@@ -73,6 +74,8 @@ pub struct FastPath {
     flushes: Vec<TimedFlush>,
     /// The writes in flight through the socket. Only the host can check others against them.
     hosted_writes: HashSet<IoId>,
+    /// The byte ranges of the FUA writes in flight through the ring, also after the host has taken them over.
+    fua_ranges: BTreeMap<IoId, Range<u64>>,
     base_file: Option<File>,
     /// Reads what the page cache lacks. The host would read one range at a time, and complete no
     /// other command meanwhile.
@@ -98,6 +101,7 @@ impl FastPath {
             timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             flushes: Vec::new(),
             hosted_writes: HashSet::new(),
+            fua_ranges: BTreeMap::new(),
             base_file: greeting.base_path.map(File::open).transpose()?,
             base_reader: base_device.map(AsyncFileDevice::start).transpose()?,
             hosted_miss_count: 0,
@@ -128,6 +132,7 @@ impl FastPath {
 
     pub fn handle_host_completion(&mut self, id: IoId) {
         self.hosted_writes.remove(&id);
+        self.fua_ranges.remove(&id);
     }
 
     /// Leaves the first misses of the page cache in `requests`.
@@ -166,6 +171,7 @@ impl FastPath {
                 &RingEntry { time, submitted: vec![], completed: vec![id] },
                 0,
             ) {
+                self.fua_ranges.remove(&id);
                 completions.push(IoCompletion { id, result: Ok(Bytes::new()) });
             }
         }
@@ -185,7 +191,7 @@ impl FastPath {
         if submitted.is_empty() || !self.can_complete(&submitted) {
             return Ok(());
         }
-        let writes = submitted.iter().filter(|request| is_write(request));
+        let writes = submitted.iter().filter(|request| !waits_for_medium(request));
         let completed: Vec<IoId> = writes.map(|request| request.id).collect();
         let (time, new_flush_count) = (read_monotonic_clock(), submitted.len() - completed.len());
         if new_flush_count > 0 && !lease.has_delegation(Delegation::WritesAndFlushes) {
@@ -195,8 +201,10 @@ impl FastPath {
         if !self.publish_entry(lease, &RingEntry { time, submitted, completed }, reserved_bytes) {
             return Ok(());
         }
-        for IoRequest { id, command } in requests.extract_if(.., |request| is_traced(request)) {
-            if command == IoCommand::Flush {
+        for request @ IoRequest { id, .. } in requests.extract_if(.., |request| is_traced(request))
+        {
+            if waits_for_medium(&request) {
+                self.fua_ranges.extend(get_written_range(&request).map(|range| (id, range)));
                 let due = time + self.config.flush_latency.sample_duration(&mut self.random);
                 self.flushes.push(TimedFlush { id, due, lease });
             } else {
@@ -206,17 +214,15 @@ impl FastPath {
         if new_flush_count == 0 { Ok(()) } else { self.arm_timer() }
     }
 
-    /// Returns whether the model is certain to accept `requests`, and none has FUA.
+    /// Returns whether the model is certain to accept `requests`.
     fn can_complete(&self, requests: &[&IoRequest]) -> bool {
         let mut ranges: Vec<_> = requests.iter().copied().filter_map(get_written_range).collect();
+        ranges.extend(self.fua_ranges.values().cloned());
         ranges.sort_unstable_by_key(|range| range.start);
-        let has_fua = |command: &IoCommand| matches!(command, IoCommand::Write { fua: true, .. });
         self.hosted_writes.is_empty()
             && self.flushes.len() + requests.len() <= MAX_COMMAND_COUNT
             && ranges.is_sorted_by(|left, right| left.end <= right.start)
-            && requests
-                .iter()
-                .all(|request| self.is_valid(&request.command) && !has_fua(&request.command))
+            && requests.iter().all(|request| self.is_valid(&request.command))
     }
 
     fn is_valid(&self, command: &IoCommand) -> bool {
@@ -287,6 +293,10 @@ impl FastPath {
 /// tmpfs never blocks, but rejects `RWF_NOWAIT`.
 fn is_in_memory(file: &File) -> bool {
     rustix::fs::fstatfs(file).is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC)
+}
+
+fn waits_for_medium(request: &IoRequest) -> bool {
+    matches!(request.command, IoCommand::Flush | IoCommand::Write { fua: true, .. })
 }
 
 fn is_write(request: &IoRequest) -> bool {

@@ -111,6 +111,24 @@ fn flush_does_not_cover_a_write_of_its_own_batch() {
 }
 
 #[test]
+fn fua_write_is_durable_at_completion_and_delays_no_other_write() {
+    let directory = TempDir::new().unwrap();
+    let (host, mut link) = start_host(directory.path());
+    let fua_write = IoCommand::Write { offset: 0, data: vec![1; 512].into(), fua: true };
+    // The host grants the lease before it sends this completion.
+    read_sector(&mut link, 0);
+    let mut completions = submit_batch(&mut link, &[fua_write, build_write(1, 1)]);
+    assert_eq!(completions, [IoCompletion { id: IoId(1), result: Ok(Bytes::new()) }]);
+    while completions.len() < 2 {
+        assert!(wait_for_completions(&mut link, &mut completions, TIMEOUT));
+    }
+    host.power_off(1, 1, Some(Strategy::LoseAll)).unwrap();
+    host.power_on().unwrap();
+    let mut link = connect_link(directory.path());
+    assert_eq!([0, 1].map(|sector| read_sector(&mut link, sector)), [1, 0]);
+}
+
+#[test]
 fn faults_and_invalid_commands_reach_the_server() {
     let directory = TempDir::new().unwrap();
     let (host, mut link) = start_host(directory.path());

@@ -24,8 +24,7 @@ fn build_disk_with_payloads(
     loader.add_record(b"key", b"value").unwrap();
     loader.finish().unwrap();
     let mut blocking = BlockingStore::open(disk, config).unwrap();
-    // The watermark then lags, so that recovery itself cannot notice the loss of the last frames.
-    blocking.store.set_replicated(true);
+    let superblock = blocking.device.execute_command(IoCommand::Read { offset: 0, length: 512 });
     for lsn in 1..=FLUSHED_ENTRY_COUNT + pending_count {
         let position = LogPosition { term: Term(1), lsn: Lsn(lsn) };
         blocking
@@ -44,6 +43,9 @@ fn build_disk_with_payloads(
             }
         }
     }
+    // With the initial watermark, recovery itself cannot notice the loss of the last frames.
+    let write = IoCommand::Write { offset: 0, data: superblock.unwrap(), fua: true };
+    blocking.device.execute_command(write).unwrap();
     blocking.device
 }
 

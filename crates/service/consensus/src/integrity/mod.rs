@@ -26,10 +26,6 @@ pub use self::verification::VerificationQuery;
 use self::verification::VerificationServer;
 use crate::context::Context;
 
-/// A disk whose log is damaged above its watermark looks old, and the restart rule tolerates one old disk. A
-/// larger shard must tolerate two damaged disks, so each must detect the loss of whatever it has acknowledged.
-const MAX_REPLICAS_WITH_LAGGING_WATERMARK: u8 = 3;
-
 #[derive(Default)]
 pub struct Integrity {
     pub scrubs: ScrubSchedule,
@@ -91,8 +87,6 @@ impl Integrity {
         }
         if context.now() >= self.tick_deadline {
             self.tick_deadline = context.now() + TICK_INTERVAL;
-            let has_peers = context.membership().quorum_size() > 1;
-            context.raft.store_mut().set_replicated(has_peers);
             context.raft.store_mut().handle_tick();
         }
         self.peer_fullness.advance(context);
@@ -105,9 +99,6 @@ impl Integrity {
     /// Repeats the writes and reservations that lacked space. Unlike `advance`, it must run in every state.
     pub fn retry_deferred_writes(&mut self, context: &mut Context) {
         let now = context.now();
-        if context.config.replica_count > MAX_REPLICAS_WITH_LAGGING_WATERMARK {
-            context.raft.store_mut().require_durable_watermark();
-        }
         if !context.has_data && now >= self.empty_tick_deadline {
             self.empty_tick_deadline = now + TICK_INTERVAL;
             context.raft.store_mut().handle_tick();

@@ -10,9 +10,9 @@ use flushline_protocol::{Lsn, Timestamp};
 
 use crate::context::Context;
 
-/// All followers get the entries that have not been committed within this time for each durable write that
-/// an acknowledgement awaits.
-const FALLBACK_TIMEOUT: Duration = Duration::from_millis(4);
+/// All followers get the entries that have not been committed within this time. An acknowledgement awaits
+/// two durable writes: the flush of the log, and the watermark.
+const FALLBACK_TIMEOUT: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub struct AppendDeferral {
@@ -25,11 +25,10 @@ impl AppendDeferral {
     /// Returns whether the preferred followers commit the log in time.
     pub fn track_commits(&mut self, context: &Context) -> bool {
         let (committed, last) = (context.raft.committed_lsn(), context.raft.last_position().lsn);
-        let write_count = 1 + u32::from(context.raft.store().is_watermark_required());
         let now = context.now();
         self.awaited_commit.take_if(|(lsn, _)| *lsn <= committed);
         if last > committed {
-            self.awaited_commit.get_or_insert((last, now + write_count * FALLBACK_TIMEOUT));
+            self.awaited_commit.get_or_insert((last, now + FALLBACK_TIMEOUT));
         }
         self.is_overdue = self.awaited_commit.is_some_and(|(_, deadline)| now >= deadline);
         !self.is_overdue

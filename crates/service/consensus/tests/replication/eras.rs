@@ -67,7 +67,7 @@ fn second_resumption_fences_a_first_that_it_does_not_know() {
 #[test]
 fn restarted_leader_has_its_frontier_in_the_committed_era_before_any_acknowledgement() {
     let mut earlier_checkpoint_count = 0;
-    for seed in 0..20 {
+    for seed in 0..200 {
         let mut cluster = Cluster::start_serving(seed, 3);
         cluster.load_interval = None;
         cluster.run_for(millis(3000));

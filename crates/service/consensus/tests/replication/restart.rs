@@ -221,6 +221,14 @@ fn corrupt_disk_is_not_formatted_while_a_peer_is_missing() {
 fn sole_replica_with_a_corrupt_disk_fails_at_every_start() {
     let mut cluster = Cluster::start_serving(8, 1);
     corrupt_disk(&mut cluster, 0);
+    // Without the copy of its identity, the disk could be foreign instead.
+    let offset = 4096 + cluster.replicas[0].config.store.log_bytes;
+    let mut copy = [0; 512];
+    cluster.replicas[0].drive.model().durable_image().read_at(offset, &mut copy).unwrap();
+    if !copy.starts_with(b"FLIDENT") {
+        let (damage, sector) = (SectorDamage::Inverted, Some(offset / 512));
+        cluster.apply_disk_fault(0, DriveFault::DamageSector { damage, sector, seed: 0 });
+    }
     cluster.kill_process(0);
     for _ in 0..2 {
         cluster.start_all();

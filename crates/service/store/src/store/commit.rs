@@ -67,10 +67,6 @@ impl Committer {
         self.awaits_space && (self.commit.is_some() || self.request.is_some())
     }
 
-    pub fn is_committing(&self) -> bool {
-        self.commit.is_some()
-    }
-
     /// Whether the commit's superblock is in flight, or is the next write to its sector.
     pub fn is_writing_superblock(&self) -> bool {
         self.commit.as_ref().is_some_and(|commit| commit.stage != CommitStage::FlushingManifest)
@@ -128,7 +124,7 @@ impl Store {
             }
             self.volume.io.mark_crash_point(CrashPoint::LogFlushCompleted);
             self.log_writer.flushed = log_prefix;
-            self.handle_log_flushed();
+            self.write_watermark_if_due();
         }
         self.write_superblock_if_due();
     }

@@ -129,12 +129,11 @@ impl Store {
         self.compactor = Compactor::default();
         self.configurations = Vec::from_iter(manifest.configuration.clone());
         self.committer = Committer::new(superblock, manifest);
-        self.watermark.start_incarnation();
         self.measure_space();
         self.install = None;
         self.cancel_repairs();
         self.repairs.restore_suspect_ranges(&self.committer.manifest.suspect_ranges);
-        (self.reservation, self.scrubber, self.digest_job) = Default::default();
+        (self.watermark, self.reservation, self.scrubber, self.digest_job) = Default::default();
         if !self.log_writer.has_space() {
             let required_bytes = FRAME_OVERHEAD_BYTES as u64;
             self.volume.io.report_error(StoreError::NoSpace { required_bytes });

@@ -40,13 +40,9 @@ pub struct Scrubber {
 }
 
 impl Scrubber {
-    pub fn is_reading_superblock(&self) -> bool {
-        matches!(self.pending_read, Some(StructureRead::Superblock))
-    }
-
     /// Call before a write of the superblock, because a concurrent read may return a mixture.
     pub fn ignore_superblock_read(&mut self) {
-        if self.is_reading_superblock() {
+        if matches!(self.pending_read, Some(StructureRead::Superblock)) {
             self.pending_read = Some(StructureRead::Overwritten);
         }
     }
@@ -111,10 +107,8 @@ impl Store {
                     return ScrubProgress::Waiting;
                 }
             },
-            Some(Target::Superblock) if self.watermark.is_in_flight => {
-                self.scrubber.targets.push(Target::Superblock);
-                return ScrubProgress::Waiting;
-            }
+            // That write replaces any damage, and under load another one follows it at once.
+            Some(Target::Superblock) if self.watermark.is_in_flight => 0,
             Some(Target::Superblock) => self.read_structure(0..1, StructureRead::Superblock),
             Some(Target::IdentityCopy) => {
                 let offset = self.committer.superblock.ring.end_disk_offset();

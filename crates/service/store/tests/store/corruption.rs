@@ -42,13 +42,11 @@ fn flipped_bits_in_any_sector_are_reported_or_harmless() {
             match read_content(image) {
                 Ok((keys, base, entries)) => {
                     assert_eq!(keys, expected_keys);
-                    // Damage to the last frame is indistinguishable from a torn write.
                     // Damage before the checkpoint costs only the entries before that.
                     let skipped_count =
                         expected_entries.partition_point(|entry| entry.position <= base);
                     let expected_entries = &expected_entries[skipped_count..];
-                    assert!(expected_entries.starts_with(&entries));
-                    assert!(entries.len() + 1 >= expected_entries.len(), "sector {sector}");
+                    assert_eq!(entries, expected_entries, "sector {sector}");
                 }
                 Err(StoreError::Corrupt { structure, .. }) => drop(structures.insert(structure)),
                 Err(error) => panic!("sector {sector}: {error}"),
@@ -61,31 +59,23 @@ fn flipped_bits_in_any_sector_are_reported_or_harmless() {
 #[test]
 fn gap_of_any_length_in_the_flushed_log_is_reported() {
     let config = StoreConfig { checkpoint_bytes: 64 << 10, ..build_config() };
-    for is_replicated in [false, true] {
-        let mut store = BlockingStore::open(load_image(1), config).unwrap();
-        store.store.set_replicated(is_replicated);
-        for key in 1..250 {
-            put_record(&mut store.store, key);
-            store.run_until_idle().unwrap();
-        }
-        if is_replicated {
-            store.store.handle_tick();
-            store.run_until_idle().unwrap();
-        }
-        let mut log = vec![0; 128 << 10];
-        store.device.read_at(0, &mut log).unwrap();
-        let end_offset = log.iter().rposition(|byte| *byte != 0).unwrap() as u64;
-        for offset in
-            [4096, end_offset / 4, end_offset - 1000, end_offset].map(|offset| offset / 512 * 512)
-        {
-            for length in [512, 32 << 10, 1 << 20, 4096 + config.log_bytes + 512 - offset] {
-                let mut image = store.device.clone();
-                image.write_at(offset, &vec![0; length as usize]);
-                let error = BlockingStore::open(image, config).err();
-                let is_reported =
-                    matches!(error, Some(StoreError::Corrupt { structure: "log", .. }));
-                assert!(is_reported, "offset {offset}, length {length}: {error:?}");
-            }
+    let mut store = BlockingStore::open(load_image(1), config).unwrap();
+    for key in 1..250 {
+        put_record(&mut store.store, key);
+        store.run_until_idle().unwrap();
+    }
+    let mut log = vec![0; 128 << 10];
+    store.device.read_at(0, &mut log).unwrap();
+    let end_offset = log.iter().rposition(|byte| *byte != 0).unwrap() as u64;
+    for offset in
+        [4096, end_offset / 4, end_offset - 1000, end_offset].map(|offset| offset / 512 * 512)
+    {
+        for length in [512, 32 << 10, 1 << 20, 4096 + config.log_bytes + 512 - offset] {
+            let mut image = store.device.clone();
+            image.write_at(offset, &vec![0; length as usize]);
+            let error = BlockingStore::open(image, config).err();
+            let is_reported = matches!(error, Some(StoreError::Corrupt { structure: "log", .. }));
+            assert!(is_reported, "offset {offset}, length {length}: {error:?}");
         }
     }
 }

@@ -12,7 +12,6 @@ fn loss_of_any_reported_frame_is_detected_with_a_durable_watermark() {
     let config = build_config();
     let mut durable = load_image(1);
     let BlockingStore { mut store, mut device } = BlockingStore::new(durable.clone(), config);
-    store.require_durable_watermark();
     let (mut last_frame, mut report_count) = (0..0, 0);
     while report_count < 100 {
         store.advance();
@@ -50,7 +49,6 @@ fn loss_of_any_reported_frame_is_detected_with_a_durable_watermark() {
 #[test]
 fn blocked_scrub_of_the_superblock_delays_no_required_watermark() {
     let mut store = BlockingStore::new(load_image(1), build_config());
-    store.store.require_durable_watermark();
     store.run_until_idle().unwrap();
     store.store.start_scrub();
     store.store.run_scrub_step();

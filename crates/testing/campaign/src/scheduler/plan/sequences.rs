@@ -46,16 +46,13 @@ impl Planner<'_> {
     }
 
     /// A bare majority saves entries. All of it but the leader returns with those zeroed in its log.
-    /// Only one loses the last frames too, because that can look like an old disk.
     pub(super) fn plan_log_gap(&mut self) {
         let replicas = self.targets.clone();
         let (majority, minority) = replicas.split_at(replicas.len() / 2 + 1);
         self.targets = select_redundant_replicas(&majority[1..], self.monitor);
-        let max_percent = self.random.sample_choice(&[10, 90, 90, 100, 100, 100, 100]);
-        let gaps = self.targets.iter().enumerate().map(|(index, &replica)| {
-            let percent = if index == 0 { max_percent } else { max_percent.min(90) };
-            Action::Drive(replica, DriveFault::ZeroLog { percent })
-        });
+        let percent = self.random.sample_choice(&[10, 90, 90, 100, 100, 100, 100]);
+        let gaps = (self.targets.iter())
+            .map(|&replica| Action::Drive(replica, DriveFault::ZeroLog { percent }));
         let gaps = PlanStep::Apply(gaps.collect());
 
         self.apply_to_drives(DriveFault::SaveImage);

@@ -66,11 +66,9 @@ fn check_flipped_bits(history: &mut History, replica: &mut Replica) -> Result<()
     Ok(())
 }
 
-/// After a second, not even a power loss and the loss of all recent frames may shorten the log.
+/// Not even a power loss and the loss of all recent frames may shorten the log.
 fn check_watermark(history: &mut History, replica: &mut Replica) -> Result<()> {
-    replica.store.set_replicated(history.random.sample_bool(0.5));
     history.commit_entries(3, &mut [replica])?;
-    replica.store.handle_tick();
     replica.run_until_idle()?;
     let mut disk = replica.device.clone();
     disk.drop_unflushed_writes();
