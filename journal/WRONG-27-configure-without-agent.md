@@ -6,7 +6,7 @@
 
 **Cause.** The change was stored in the local directory, and the agents' answers were ignored.
 
-**Fix.** A change needs the acceptance of an agent, unless every server machine answers that the cluster is down.
+**Fix.** A change needs the acceptance of the agents (WRONG-19).
 `change-address` must still work without one.
 
 **Test.** The reproducer `configure-succeeds-without-any-agent.py`.

@@ -5,6 +5,8 @@ mod backup;
 mod common;
 #[path = "cluster/damage.rs"]
 mod damage;
+#[path = "cluster/directories.rs"]
+mod directories;
 #[path = "cluster/disks.rs"]
 mod disks;
 #[path = "cluster/eras.rs"]

@@ -128,6 +128,11 @@ impl ClusterMap {
         self.open_shard_count = Some(count);
     }
 
+    /// Forgets that the shards from `shard_count` on are open, until a merge says so again.
+    pub fn limit_open_shards(&mut self, shard_count: u16) {
+        self.open_shard_count = self.open_shard_count.map(|count| count.min(shard_count));
+    }
+
     /// The number of copies that each shard should have. Member indexes may exceed it.
     pub fn replica_count(&self) -> u8 {
         self.config.replicas

@@ -83,7 +83,8 @@ impl AgentRequest {
     pub(crate) fn is_read_only(&self) -> bool {
         matches!(
             self,
-            Self::Control(ControlRequest::GetState(_)) | Self::Work(WorkRequest::GetStatus(_))
+            Self::Control(ControlRequest::GetState(_) | ControlRequest::ReadStoredState(_))
+                | Self::Work(WorkRequest::GetStatus(_))
         )
     }
 }
@@ -173,6 +174,8 @@ define_requests! {
     /// Returns the agent's state, or `None` if another connection holds the lock.
     LockState {} -> Option<ClusterState>;
     UnlockState {} -> ();
+    /// Answered also by an agent that does not run the cluster.
+    ReadStoredState {} -> Option<ClusterState>;
 }
 
 define_requests! {
@@ -212,7 +215,8 @@ define_requests! {
     /// Fails unless the machine can create a disk file of this size.
     CheckDiskSize { capacity_bytes: u64 } -> ();
     /// Merges `state`. Fails unless this connection holds the lock of [`LockState`] throughout.
-    CommitChange { state: ClusterState } -> ();
+    /// Returns false if the agent holds it only in memory, as on a full filesystem.
+    CommitChange { state: ClusterState } -> bool;
     /// Restarts `replica` on a blank disk, if its shard permits that within `timeout`.
     ReplaceDisk { replica: ReplicaId, timeout: Duration } -> ();
 }

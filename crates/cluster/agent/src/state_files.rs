@@ -5,36 +5,56 @@ use std::fs::{self, File};
 use std::io;
 
 use flushline_control::{ClusterSettings, ClusterState, MachineRecord};
+use flushline_protocol::ClusterId;
 use flushline_transport::{ClusterDirectory, FileError, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
 const PLACEMENT_FILE: &str = "placement.toml";
 const LOCK_FILE: &str = "placement.lock";
 const RESTORE_MARKER_FILE: &str = "incomplete-restore.toml";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 added `cluster_id` and `first_unopened_shard`.
+const FORMAT_VERSION: u32 = 2;
+const RESTORE_MARKER_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PlacementFile {
     format_version: u32,
+    /// The other files of the directory may be replaced by those of another cluster. A cluster on one
+    /// machine omits it, so that the file keeps its length, which a full filesystem requires.
+    cluster_id: Option<ClusterId>,
+    /// The hosts from this shard on may have been abandoned. A client that stores the opening of these
+    /// shards in `topology.toml` does not confirm them.
+    first_unopened_shard: Option<u16>,
     settings: ClusterSettings,
     machines: Vec<MachineRecord>,
 }
 
-/// Returns `None` if the cluster has never started, or only under release 0.1.0.
+/// Returns `None` if the cluster of `topology.toml` has never started, or only under release 0.1.0.
 pub(crate) fn load_state(directory: &ClusterDirectory) -> Result<Option<ClusterState>, FileError> {
     let path = directory.path().join(PLACEMENT_FILE);
     if !path.exists() {
         return Ok(None);
     }
-    let topology = directory.load_topology()?;
-    let PlacementFile { format_version, settings, mut machines } = read_toml(&path)?;
-    if format_version != FORMAT_VERSION {
-        return Err(FileError::new(&path, format!("`format_version` must be {FORMAT_VERSION}")));
+    let mut topology = directory.load_topology()?;
+    let PlacementFile { format_version, cluster_id, first_unopened_shard, settings, mut machines } =
+        read_toml(&path)?;
+    if !(1..=FORMAT_VERSION).contains(&format_version) {
+        let message = format!("`format_version` must be from 1 to {FORMAT_VERSION}");
+        return Err(FileError::new(&path, message));
     }
-    // A power loss between the two files leaves hosts of shards that were never added.
+    if cluster_id.zip(topology.cluster_id).is_some_and(|(found, expected)| found != expected) {
+        return Ok(None);
+    }
+    // Nor does it confirm the hosts that another copy has for the shards that this file lacks.
+    let replicas = machines.iter().flat_map(|machine| &machine.replicas);
+    let placed_count = replicas.map(|replica| replica.shard.0.saturating_add(1)).max();
+    topology.map.limit_open_shards(first_unopened_shard.or(placed_count).unwrap_or(u16::MAX));
+    // A power loss between the two files leaves hosts of members that were never published.
     for machine in &mut machines {
-        machine.replicas.retain(|replica| replica.shard.0 < topology.shard_count());
+        machine
+            .replicas
+            .retain(|&id| topology.get_address(id).is_some() || topology.is_removed(id));
     }
     Ok(Some(ClusterState { topology, machines, settings }))
 }
@@ -53,9 +73,7 @@ pub(crate) fn store_change<T, E: From<FileError>>(
     directory: &ClusterDirectory,
     change: impl FnOnce(&mut ClusterState) -> Result<T, E>,
 ) -> Result<(ClusterState, T), E> {
-    let lock_path = directory.path().join(LOCK_FILE);
-    let lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
-    let _lock = lock.map_err(|error| FileError::new(&lock_path, error))?;
+    let _lock = directory.acquire_lock(LOCK_FILE)?;
     let (mut merged, stored) = (state.clone(), load_state(directory)?);
     match &stored {
         Some(stored) => _ = merged.merge(stored),
@@ -71,7 +89,14 @@ pub(crate) fn store_change<T, E: From<FileError>>(
 fn write_files(state: ClusterState, directory: &ClusterDirectory) -> Result<(), FileError> {
     // In this order, every member of the stored map has a host.
     let ClusterState { topology, machines, settings } = state;
-    let file = PlacementFile { format_version: FORMAT_VERSION, settings, machines };
+    let file = PlacementFile {
+        format_version: FORMAT_VERSION,
+        cluster_id: topology.cluster_id.filter(|_| machines.len() > 1),
+        first_unopened_shard: Some(topology.open_shard_count())
+            .filter(|&count| count < topology.shard_count()),
+        settings,
+        machines,
+    };
     write_toml(&directory.path().join(PLACEMENT_FILE), &file)?;
     directory.update_topology(&topology)
 }
@@ -87,7 +112,7 @@ pub(crate) fn is_restore_incomplete(directory: &ClusterDirectory) -> bool {
 }
 
 pub(crate) fn store_restore_marker(directory: &ClusterDirectory) -> Result<(), FileError> {
-    let content = BTreeMap::from([("format_version", FORMAT_VERSION)]);
+    let content = BTreeMap::from([("format_version", RESTORE_MARKER_VERSION)]);
     write_toml(&directory.path().join(RESTORE_MARKER_FILE), &content)
 }
 

@@ -15,6 +15,7 @@ use flushline_protocol::ReplicaId;
 use flushline_transport::read_running_clock;
 
 use crate::Operator;
+use crate::status::fetch_statuses;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -54,6 +55,10 @@ impl Operator<'_> {
 
     fn move_replicas_from(&self, machine: usize) -> Result<(), AgentError> {
         self.set_machine_status(machine, MachineStatus::Draining)?;
+        self.wait_for_drain(machine)
+    }
+
+    fn wait_for_drain(&self, machine: usize) -> Result<(), AgentError> {
         self.wait_for_moves(|state| {
             self.start_unused_shards(state, machine)?;
             Ok(state.list_hosted_replicas(machine).count())
@@ -65,7 +70,11 @@ impl Operator<'_> {
         let is_unopened =
             |replica: &ReplicaId| replica.shard.0 >= state.topology.open_shard_count();
         for leaving in state.list_hosted_replicas(machine).filter(is_unopened) {
-            self.resume_unused_shard(leaving)?;
+            if state.topology.replica_count() > 1 {
+                self.resume_unused_shard(leaving)?;
+            } else if fetch_statuses(self.deployment, std::iter::once(leaving))?.is_empty() {
+                self.deployment.move_unopened_shard(leaving, machine)?;
+            }
         }
         Ok(())
     }
@@ -147,7 +156,15 @@ impl Operator<'_> {
         let (state, address) = (self.get_inventory_state()?, agent.address);
         let is_known = state.machines.iter().any(|machine| machine.agent.address == address);
         if is_known && state.find_machine(address).is_err() {
-            return self.deployment.publish_state();
+            self.deployment.publish_state()?;
+            // An abandoned `add-shards` can leave members on a removed machine.
+            let mut machines = 0..state.machines.len();
+            return machines.try_for_each(|machine| {
+                match state.machines[machine].agent.address == address {
+                    true => self.wait_for_drain(machine),
+                    false => Ok(()),
+                }
+            });
         }
         let machine = self.select_machine(agent)?;
         self.move_replicas_from(machine)?;

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flushline_agent::{AgentError, Deployment, RestartMode};
-use flushline_protocol::{AdminReply, AdminRequest, ClientId, LogStatus, ReplicaId, Role, ShardId};
+use flushline_protocol::{
+    AdminReply, AdminRequest, ClientId, LogStatus, Lsn, ReplicaId, Role, ShardId,
+};
 use flushline_transport::read_running_clock;
 
 use crate::status::{Statuses, fetch_statuses, find_leader};
@@ -138,13 +140,37 @@ impl Operator<'_> {
         replica: ReplicaId,
         restart: impl FnOnce() -> Result<(), AgentError>,
     ) -> Result<(), AgentError> {
-        self.prepare_restart(replica)?;
+        self.prepare_restart(&[replica])?;
         restart()?;
         self.wait_until_healthy(replica.shard).map(drop)
     }
 
+    /// Returns once one round of statuses shows that all peers of `replicas` are healthy. A peer may
+    /// fail during the wait for another shard, or during a transfer of the leadership.
+    pub(crate) fn prepare_restart(&self, replicas: &[ReplicaId]) -> Result<(), AgentError> {
+        let deadline = read_running_clock() + self.timeout;
+        loop {
+            replicas.iter().try_for_each(|&replica| self.move_leadership_from(replica))?;
+            let shards = BTreeSet::from_iter(replicas.iter().map(|replica| replica.shard));
+            let members = shards.into_iter().flat_map(|shard| self.list_replicas(shard));
+            let statuses = fetch_statuses(self.deployment, members)?;
+            let Some(replica) = replicas.iter().find(|&&replica| {
+                let is_peer = |other, _| other != replica;
+                let required_lsn = &mut Some(Lsn::default());
+                self.find_healthy_leader(&statuses, replica.shard, required_lsn, is_peer).is_none()
+            }) else {
+                return Ok(());
+            };
+            if read_running_clock() >= deadline {
+                return Err(AgentError::Failed(format!(
+                    "a peer of {replica} has failed; see `flushline cluster status`"
+                )));
+            }
+        }
+    }
+
     /// Returns once the shard serves without `replica`.
-    pub(crate) fn prepare_restart(&self, replica: ReplicaId) -> Result<(), AgentError> {
+    fn move_leadership_from(&self, replica: ReplicaId) -> Result<(), AgentError> {
         let leader = self.wait_for_followers(replica.shard, |other, _| other != replica)?;
         let successor = self.list_replicas(replica.shard).find(|&other| other != replica);
         if let Some(successor) = successor.filter(|_| leader == replica) {
@@ -179,28 +205,39 @@ impl Operator<'_> {
         // Under load the frontier keeps moving, so followers must reach its first observed value.
         let mut required_lsn = None;
         self.wait_until(shard, "all replicas to follow a leader", |statuses| {
-            let leader =
-                find_leader(statuses, shard).filter(|leader| statuses[leader].is_serving)?;
-            let frontier = statuses[&leader].log.frontier;
-            let required_lsn = *required_lsn.get_or_insert(frontier.lsn);
-            let membership = &statuses[&leader].log.membership;
-            let is_following = |replica: ReplicaId| {
-                statuses.get(&replica).is_some_and(|status| {
-                    let log = &status.log;
-                    log.role == Role::Follower
-                        && membership.voters.contains(&replica.index)
-                        && !status.is_frozen
-                        && log.term == frontier.term
-                        && log.flushed >= required_lsn
-                })
-            };
-            let mut others = self.list_replicas(shard).filter(|&id| {
-                id != leader
-                    && is_required(id, statuses.get(&id).map(|status| status.log.role))
-                    && !membership.is_removed(id.index)
-            });
-            others.all(is_following).then_some(leader)
+            self.find_healthy_leader(statuses, shard, &mut required_lsn, &mut is_required)
         })
+    }
+
+    /// Returns the serving leader if the required members follow it and have flushed `required_lsn`,
+    /// which defaults to the frontier.
+    fn find_healthy_leader(
+        &self,
+        statuses: &Statuses,
+        shard: ShardId,
+        required_lsn: &mut Option<Lsn>,
+        mut is_required: impl FnMut(ReplicaId, Option<Role>) -> bool,
+    ) -> Option<ReplicaId> {
+        let leader = find_leader(statuses, shard).filter(|leader| statuses[leader].is_serving)?;
+        let frontier = statuses[&leader].log.frontier;
+        let required_lsn = *required_lsn.get_or_insert(frontier.lsn);
+        let membership = &statuses[&leader].log.membership;
+        let is_following = |replica: ReplicaId| {
+            statuses.get(&replica).is_some_and(|status| {
+                let log = &status.log;
+                log.role == Role::Follower
+                    && membership.voters.contains(&replica.index)
+                    && !status.is_frozen
+                    && log.term == frontier.term
+                    && log.flushed >= required_lsn
+            })
+        };
+        let mut others = self.list_replicas(shard).filter(|&id| {
+            id != leader
+                && is_required(id, statuses.get(&id).map(|status| status.log.role))
+                && !membership.is_removed(id.index)
+        });
+        others.all(is_following).then_some(leader)
     }
 
     pub fn list_replicas(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> + use<> {

@@ -44,7 +44,7 @@ impl Operator<'_> {
         for machine in state.list_server_machines() {
             tracing::info!("restarting {}", state.machines[machine].agent.address);
             let replicas: Vec<_> = state.list_hosted_replicas(machine).collect();
-            replicas.iter().try_for_each(|&replica| self.prepare_restart(replica))?;
+            self.prepare_restart(&replicas)?;
             let path = self.deployment.restart_agent(machine, self.timeout)?;
             unchanged.extend(path.map(|path| (state.machines[machine].agent.address, path)));
             replicas

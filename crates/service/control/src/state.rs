@@ -149,10 +149,13 @@ impl ClusterState {
     }
 
     /// The greater placement wins a conflict. Only an open one can hold data, and a shard opens only
-    /// after every machine has accepted its placement.
-    fn rank_placement(&self, shard: ShardId) -> (bool, Vec<usize>) {
+    /// after every machine has accepted its placement. One that replaces another has newer addresses.
+    fn rank_placement(&self, shard: ShardId) -> (bool, u64, Vec<usize>) {
         let hosts = self.map_first_hosts().into_iter().filter(|(id, _)| id.shard == shard);
-        (shard.0 < self.topology.open_shard_count(), hosts.map(|(_, host)| host).collect())
+        let records = self.topology.list_changes(shard).into_iter();
+        let version_sum = records.map(|(_, record)| u64::from(record.version)).sum();
+        let is_open = shard.0 < self.topology.open_shard_count();
+        (is_open, version_sum, hosts.map(|(_, host)| host).collect())
     }
 
     /// A merge with `winner` must follow. The addresses get a new version, so that they also prevail

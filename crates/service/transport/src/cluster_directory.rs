@@ -75,23 +75,35 @@ impl ClusterDirectory {
         if !self.load_topology()?.map.merge(map) {
             return Ok(());
         }
-        let path = self.0.join(LOCK_FILE);
-        let _lock = self.lock_topology(&path).map_err(|error| FileError::new(&path, error))?;
+        let _lock = self.acquire_lock(LOCK_FILE)?;
         let mut topology = self.load_topology()?;
         if topology.map.merge(map) { self.store_topology(&topology) } else { Ok(()) }
     }
 
-    /// Any reader could lock `topology.toml` itself, but only its owner can open the file at `path`.
-    fn lock_topology(&self, path: &Path) -> std::io::Result<File> {
-        let topology = self.0.join(TOPOLOGY_FILE).metadata()?;
-        if !path.exists() {
-            let file = NamedTempFile::new_in(&self.0)?;
-            fchown(&file, Some(topology.uid()), None)?;
-            // Another process may have created it meanwhile.
-            let _ = file.persist_noclobber(path);
-        }
-        let file = File::options().write(true).open(path)?;
-        file.lock().map(|()| file)
+    /// Locks the file `name`, which belongs to the owner of `topology.toml`. Any reader of a file can
+    /// lock it, so only those who may write this one can open it.
+    pub fn acquire_lock(&self, name: &str) -> Result<File, FileError> {
+        let path = self.0.join(name);
+        let lock_file = || {
+            if !path.exists() {
+                let file = NamedTempFile::new_in(&self.0)?;
+                if let Ok(topology) = self.0.join(TOPOLOGY_FILE).metadata() {
+                    // Only root may give a file away.
+                    let _ = fchown(&file, Some(topology.uid()), None);
+                }
+                // Another process may have created it meanwhile.
+                let _ = file.persist_noclobber(&path);
+            }
+            let file = File::options().write(true).open(&path)?;
+            // Earlier releases created a lock file with mode 0644. Only its owner can correct that.
+            let mode = file.metadata()?.mode();
+            let excess_bits = mode & 0o044 & !((mode & 0o022) << 1);
+            if excess_bits != 0 {
+                let _ = file.set_permissions(fs::Permissions::from_mode(mode & !excess_bits));
+            }
+            file.lock().map(|()| file)
+        };
+        lock_file().map_err(|error| FileError::new(&path, error))
     }
 }
 
@@ -102,7 +114,11 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 
 /// Replaces `path` atomically and durably, and keeps its mode and owner. A new file has mode 0600.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
-    write_text(path, &toml::to_string_pretty(value).map_err(|error| FileError::new(path, error))?)
+    write_text(path, &encode_toml(path, value)?)
+}
+
+pub(crate) fn encode_toml(path: &Path, value: &impl Serialize) -> Result<String, FileError> {
+    toml::to_string_pretty(value).map_err(|error| FileError::new(path, error))
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
@@ -111,24 +127,46 @@ pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
 }
 
 pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), FileError> {
+    write_text_with_owner(path, text, None)
+}
+
+/// If the file is new and root writes it, it gets the user `owner_id`.
+pub(crate) fn write_text_with_owner(
+    path: &Path,
+    text: &str,
+    owner_id: Option<u32>,
+) -> Result<(), FileError> {
     let replace_file = || {
         let path = std::path::absolute(path)?;
         let directory = path.parent().expect("an absolute file path has a parent");
         fs::create_dir_all(directory)?;
         let mut file = NamedTempFile::new_in(directory)?;
         if let Ok(previous) = path.metadata() {
-            fchown(&file, Some(previous.uid()), None)?;
-            let mut mode = previous.mode();
-            // Only root may give a file to a group that it is not in.
-            if let Err(error) = fchown(&file, None, Some(previous.gid())) {
-                if overwrite_sector(&path, text.as_bytes()).unwrap_or(false) {
-                    return Ok(());
+            // Only root may give a file to another user, or to a group that it is not in.
+            let owner_error = fchown(&file, Some(previous.uid()), None).err();
+            let group_error = fchown(&file, None, Some(previous.gid())).err();
+            if (owner_error.is_some() || group_error.is_some())
+                && overwrite_sector(&path, text.as_bytes()).unwrap_or(false)
+            {
+                return Ok(());
+            }
+            if let Some(error) = owner_error {
+                // A user who only shares the directory must not take a file from its owner.
+                if directory.metadata()?.uid() != file.as_file().metadata()?.uid() {
+                    return Err(error);
                 }
+                tracing::warn!(path = %path.display(), %error, "the file loses its owner");
+            }
+            let mut mode = previous.mode();
+            if let Some(error) = group_error {
                 tracing::warn!(path = %path.display(), %error, "the file loses its group");
                 // The new group gets no more than everybody has.
                 mode &= !0o070 | (mode & 0o007) << 3;
             }
             file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+        } else {
+            // Any other user keeps the file.
+            let _ = fchown(&file, owner_id, None);
         }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
@@ -136,7 +174,7 @@ pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), FileError> {
         fs::File::open(directory)?.sync_all()
     };
     let result = replace_file().or_else(|error| match error.kind() {
-        std::io::ErrorKind::StorageFull
+        std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded
             if overwrite_sector(path, text.as_bytes()).unwrap_or(false) =>
         {
             Ok(())

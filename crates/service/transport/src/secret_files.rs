@@ -4,13 +4,14 @@
 //! atomically, so during a rotation `rotation.toml` overrides them.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster_directory::{read_text, write_text};
+use crate::cluster_directory::{encode_toml, read_text, write_text, write_text_with_owner};
 use crate::{
     Acceptor, ClusterDirectory, Connector, Credentials, FileError, Identity, Secrets, TlsIdentity,
-    Token, read_toml, write_toml,
+    Token, read_toml,
 };
 
 const CERTIFICATE_FILE: &str = "tls.crt";
@@ -109,7 +110,12 @@ impl ClusterDirectory {
     }
 
     pub fn store_rotation(&self, rotation: &Rotation) -> Result<(), FileError> {
-        write_toml(&self.path().join(ROTATION_FILE), rotation)?;
+        // Whoever reads the peer token as a server must be able to read this file too.
+        let peer_token_path =
+            self.path().join(get_token_file_name(Identity::Peer(Default::default())));
+        let owner_id = peer_token_path.metadata().ok().map(|file| file.uid());
+        let path = self.path().join(ROTATION_FILE);
+        write_text_with_owner(&path, &encode_toml(&path, rotation)?, owner_id)?;
         self.write_secret_files(rotation.active())
     }
 

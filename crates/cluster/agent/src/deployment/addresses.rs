@@ -1,5 +1,6 @@
 //! Finds the machines whose addresses have changed.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use flushline_transport::BlockingConnection;
@@ -25,9 +26,9 @@ impl Deployment {
         self.call_address(address, CheckOpen { machine_index, state: (*self.get_state()).clone() })
     }
 
-    /// Makes absent each agent from index `first_agent` on whose rotation is not the cluster's. Such
-    /// an agent left before the end of that rotation, and would accept the revoked secrets.
-    pub(super) fn exclude_stale_rotations(&mut self, first_agent: usize) {
+    /// Returns an error for each agent whose rotation is not the cluster's. Such an agent left before
+    /// the end of that rotation, and would accept the revoked secrets.
+    pub(super) fn find_stale_rotations(&self) -> BTreeMap<usize, AgentError> {
         let agents = self.list_secret_holders();
         let replies = self.start_calls(agents.iter().map(|&agent| (agent, IsRotating {})));
         let rotating = agents
@@ -39,12 +40,11 @@ impl Deployment {
             self.call_agent(agent, IdentifyMachine { state: (*state).clone() }) == Ok(Some(agent))
         };
         if rotating == agents || rotating.iter().any(is_member) {
-            return;
+            return BTreeMap::new();
         }
-        for agent in rotating.into_iter().filter(|&agent| agent >= first_agent) {
-            self.absent_agents
-                .insert(agent, build_stale_rotation_error(state.machines[agent].agent.address));
-        }
+        let build_error =
+            |agent: usize| build_stale_rotation_error(state.machines[agent].agent.address);
+        rotating.into_iter().map(|agent| (agent, build_error(agent))).collect()
     }
 
     fn call_address<R: Request>(

@@ -14,7 +14,7 @@ use flushline_transport::read_running_clock;
 
 use super::Deployment;
 use crate::message::{BRIEF_TIMEOUT, CommitChange, LockState, MergeState, UnlockState};
-use crate::{AgentError, ClusterState, MachineStatus, Request};
+use crate::{AgentError, ClusterState, MachineStatus, Request, state_files};
 
 /// Limits the wait for a majority. An agent whose filesystem hangs grants the lock, but stores nothing.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,7 +27,7 @@ type Replies<T> = BTreeMap<usize, Result<T, AgentError>>;
 
 impl Deployment {
     /// Applies an operator's change, which has taken effect when this returns. It needs a majority of
-    /// the active server machines. While the cluster is down, the next `cluster up` applies it.
+    /// the active server machines.
     pub fn commit_change<T>(
         &self,
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
@@ -57,9 +57,7 @@ impl Deployment {
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
     ) -> Result<T, AgentError> {
         let commit = || {
-            let Some(holders) = self.lock_state(&needs_majority)? else {
-                return self.change_state(change);
-            };
+            let holders = self.lock_state(&needs_majority)?;
             let base = self.get_state();
             let mut changed = (*base).clone();
             let output = change(&mut changed)?;
@@ -72,11 +70,12 @@ impl Deployment {
             let mut states = vec![(*base).clone(), changed, confirmed.clone()];
             states.dedup();
             for state in states {
-                let is_complete = |replies: &Replies<()>, _| {
+                let is_complete = |replies: &Replies<bool>, _| {
                     let machines = list_successes(replies);
                     has_majority(&base, &machines) || machines == holders
                 };
-                let replies = self.poll_agents(&holders, CommitChange { state }, is_complete);
+                let replies =
+                    self.poll_agents(&holders, CommitChange { state: state.clone() }, is_complete);
                 if !is_sufficient(&list_successes(&replies)) {
                     let reason = replies.into_values().find_map(Result::err);
                     return Err(AgentError::Failed(format!(
@@ -84,6 +83,14 @@ impl Deployment {
                          so repeat the command",
                         reason.map_or("timeout".into(), |error| error.to_string())
                     )));
+                }
+                // A majority would rule out `add-machine` on full filesystems, which it is to relieve.
+                if state != *base && !replies.values().any(|reply| *reply == Ok(true)) {
+                    state_files::store_state(&state, &self.directory).map_err(|error| {
+                        AgentError::Failed(format!(
+                            "the change lasts only until the agents restart, because no file has it: {error}"
+                        ))
+                    })?;
                 }
             }
             self.merge_state(&confirmed)?;
@@ -95,12 +102,11 @@ impl Deployment {
         commit().inspect_err(|_| self.unlock_state())
     }
 
-    /// Merges the states of the machines that grant the lock, and returns those machines. The result
-    /// is `None` if all answer that the cluster is down.
+    /// Merges the states of the machines that grant the lock, and returns those machines.
     fn lock_state(
         &self,
         needs_majority: impl Fn(&BTreeSet<usize>) -> bool,
-    ) -> Result<Option<BTreeSet<usize>>, AgentError> {
+    ) -> Result<BTreeSet<usize>, AgentError> {
         let start_time = read_running_clock();
         loop {
             let (state, machines) = (self.get_state(), self.list_contacted_servers());
@@ -109,7 +115,7 @@ impl Deployment {
             });
             let is_down = |reply: &Result<_, _>| matches!(reply, Err(AgentError::NotRunning));
             if replies.len() == machines.len() && replies.values().all(is_down) {
-                return Ok(None);
+                return Err(AgentError::NotRunning);
             }
             let holders = list_successes(&replies);
             let is_contended = replies.values().any(|reply| matches!(reply, Ok(None)));
@@ -119,7 +125,7 @@ impl Deployment {
             let has_quorum = has_majority(&self.get_state(), &holders)
                 || !holders.is_empty() && !needs_majority(&holders);
             if has_quorum && !is_contended {
-                return Ok(Some(holders));
+                return Ok(holders);
             }
             self.unlock_state();
             let elapsed_time = read_running_clock() - start_time;

@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use flushline_control::{Growth, GrowthStep};
-use flushline_protocol::ShardId;
+use flushline_protocol::{ReplicaId, ShardId};
 use flushline_transport::read_running_clock;
 
 use super::Deployment;
 use crate::message::{ApplyState, BRIEF_TIMEOUT, CommitShards, PrepareShards};
-use crate::{AgentError, ClusterState, state_files};
+use crate::{AgentError, ClusterState, MachineStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -63,6 +63,29 @@ impl Deployment {
         Ok(is_first)
     }
 
+    /// Gives the shard whose only member is `replica` a new disk on another machine than `host`, unless
+    /// that shard has been opened. It then holds nothing.
+    pub fn move_unopened_shard(&self, replica: ReplicaId, host: usize) -> Result<(), AgentError> {
+        let statuses = self.get_each_status();
+        self.commit_departure(host, |state| {
+            let is_reachable = |machine: &usize| statuses.get(machine).is_some_and(Result::is_ok);
+            let targets = state.list_eligible_machines(replica).filter(is_reachable);
+            let target = targets.min_by_key(|&target| state.list_hosted_replicas(target).count());
+            let is_movable = replica.shard.0 >= state.topology.open_shard_count()
+                && state.topology.list_members(replica.shard).eq([replica])
+                && replica.index.0 == 0
+                && state.find_host(replica) == Some(host);
+            let Some(target) = target.filter(|_| is_movable) else { return Ok(()) };
+            let request = PrepareShards { state: state.clone(), replicas: vec![replica] };
+            for (replica, address) in self.call_agent(target, request)? {
+                state.topology.map.set_address(replica, address);
+            }
+            state.machines[host].replicas.remove(&replica);
+            state.machines[target].replicas.insert(replica);
+            Ok(())
+        })
+    }
+
     fn distribute_state(&self) -> Result<(), AgentError> {
         self.call_server_machines(ApplyState { state: (*self.get_state()).clone() })
     }
@@ -84,12 +107,21 @@ impl Deployment {
                 growth.addresses.extend(addresses.concat());
             }
             &GrowthStep::Commit { arbiter, ref state, previous_shard_count } => {
-                self.call_agent(
-                    arbiter,
-                    CommitShards { state: state.clone(), previous_shard_count },
-                )?;
-                state_files::store_state(state, &self.directory)?;
-                self.merge_state(state)?;
+                self.commit_change(|current| {
+                    // A drain that began after the selection of the machines would miss these replicas.
+                    for (selected, machine) in state.machines.iter().zip(&current.machines) {
+                        if machine.status != MachineStatus::Active
+                            && selected.replicas.iter().any(|id| id.shard.0 >= previous_shard_count)
+                        {
+                            return Err(AgentError::Failed(format!(
+                                "{} is now {}, so no shard was added; repeat the command",
+                                machine.agent.address, machine.status
+                            )));
+                        }
+                    }
+                    let request = CommitShards { state: state.clone(), previous_shard_count };
+                    self.call_agent(arbiter, request).map(|()| _ = current.merge(state))
+                })?;
             }
             GrowthStep::Distribute => self.distribute_state()?,
             GrowthStep::AwaitLeaders { shards } => {

@@ -5,15 +5,15 @@ use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_protocol::ClusterId;
+use flushline_protocol::{ClusterId, ReplicaId};
 use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets, read_running_clock};
 
 use super::Deployment;
 use super::links::AgentLinks;
 use super::manifest::Manifest;
 use crate::message::{
-    BRIEF_TIMEOUT, CheckOpen, Close, Detach, ListDisks, Open, PrepareDisks, ReservePorts,
-    StartServers, StopServers,
+    BRIEF_TIMEOUT, CheckOpen, Close, Detach, IsRotating, ListDisks, Open, PrepareDisks,
+    ReservePorts, StartServers, StopServers,
 };
 use crate::process::{ChildProcess, ExitWatch};
 use crate::service::{OPEN_TIMEOUT, lock_directory};
@@ -108,7 +108,7 @@ impl Deployment {
         }
         if needs_upgrade {
             deployment.reserve_ports()?;
-            deployment.check_disks_exist()?;
+            deployment.check_disks_exist(deployment.call_all(ListDisks {})?, &BTreeMap::new())?;
             deployment.upgrade_disks()?;
         }
         deployment.resume_servers().map(|()| deployment)
@@ -124,7 +124,8 @@ impl Deployment {
             state.topology.map.set_address(replica, address);
         }
         self.merge_state(&state)?;
-        self.check_disks_exist()?;
+        let existing = self.call_and_record_failures(ListDisks {}, &mut failures)?;
+        self.check_disks_exist(existing, &failures)?;
         self.call_and_record_failures(PrepareDisks { is_new_cluster: false }, &mut failures)?;
         self.manifest.store(&self.directory)?;
         state_files::remove_restore_marker(&self.directory)?;
@@ -267,6 +268,11 @@ impl Deployment {
 
     /// Makes `agent`, which has no replicas, run the cluster. It may do so already.
     pub fn start_empty_machine(&self, agent: usize) -> Result<(), AgentError> {
+        if self.call_agent(agent, IsRotating {})?
+            && let Some(error) = self.find_stale_rotations().remove(&agent)
+        {
+            return Err(error);
+        }
         self.call_agent(agent, self.build_open_request(agent)?)?;
         self.call_agent(agent, StartServers { state: (*self.get_state()).clone() })?;
         self.detach_agents([agent])
@@ -350,7 +356,9 @@ impl Deployment {
             let (process, address) = ChildProcess::spawn(command, &log_path)?;
             manifest.agents[0].address = address.parse()?;
             state.machines[0].agent = manifest.agents[0].clone();
-            let has_space = rustix::fs::statvfs(directory.path())?.f_bavail > 0;
+            let usage = rustix::fs::statvfs(directory.path())?;
+            // A filesystem that allocates inodes on demand reports none.
+            let has_space = usage.f_bavail > 0 && (usage.f_favail > 0 || usage.f_files == 0);
             let min_version = if has_space { MIN_PRIVATE_VERSION } else { 0 };
             state.machines[0].version = min_version.max(state.machines[0].version + 1);
             private_agent = Some(process);
@@ -362,7 +370,8 @@ impl Deployment {
         let mut opened_count = 0;
         while opened_count < deployment.get_state().machines.len() {
             let mut replies = Vec::new();
-            deployment.exclude_stale_rotations(opened_count);
+            let stale_agents = deployment.find_stale_rotations();
+            deployment.absent_agents.extend(stale_agents);
             for agent in deployment.list_agents().into_iter().filter(|&agent| agent >= opened_count)
             {
                 replies.push((
@@ -405,10 +414,17 @@ impl Deployment {
 
     /// A missing file is created empty and catches up from its peers. If no peer has a file, as
     /// when a filesystem is not mounted, the shard would wait forever.
-    fn check_disks_exist(&self) -> Result<(), AgentError> {
-        let existing = self.call_all(ListDisks {})?;
+    fn check_disks_exist(
+        &self,
+        existing: Vec<Vec<ReplicaId>>,
+        failures: &BTreeMap<usize, AgentError>,
+    ) -> Result<(), AgentError> {
         let state = self.get_state();
-        let absent = self.absent_agents.keys().flat_map(|&agent| state.list_hosted_replicas(agent));
+        let absent = self
+            .absent_agents
+            .keys()
+            .chain(failures.keys())
+            .flat_map(|&agent| state.list_hosted_replicas(agent));
         let replicas = existing.into_iter().flatten().chain(absent);
         let shards: BTreeSet<_> = replicas.map(|replica| replica.shard).collect();
         match state.topology.config().list_shards().find(|shard| !shards.contains(shard)) {

@@ -93,8 +93,14 @@ impl Manifest {
             for (replica, &agent) in cluster.list_replicas().zip(&self.assignment) {
                 machines[agent].replicas.insert(replica);
             }
-            let stored_map = directory.load_topology().map(|topology| topology.map).ok();
-            let stored_map = stored_map.filter(|map| map.config() == cluster);
+            let stored = directory.load_topology().ok().filter(|topology| {
+                topology.config() == cluster
+                    && topology
+                        .cluster_id
+                        .zip(self.config.cluster_id)
+                        .is_none_or(|(found, own)| found == own)
+            });
+            let stored_map = stored.map(|topology| topology.map);
             let map = stored_map.unwrap_or_else(|| ClusterMap::without_addresses(cluster));
             let settings = ClusterSettings::new(self.config.store.capacity_bytes);
             ClusterState { topology: Topology { map, ..Default::default() }, machines, settings }
@@ -109,6 +115,10 @@ impl Manifest {
             return Err(FileError::new(directory.path(), message));
         }
         *cluster_id = self.config.cluster_id;
+        // A fresh copy of this file is newer than a cached `placement.toml`.
+        if !self.machines.is_empty() {
+            state.merge(&ClusterState { machines: self.machines.clone(), ..state.clone() });
+        }
         Ok(state)
     }
 

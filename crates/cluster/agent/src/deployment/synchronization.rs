@@ -11,7 +11,7 @@ use super::Deployment;
 use super::manifest::Manifest;
 use crate::message::{
     ApplyState, BRIEF_TIMEOUT, CheckDiskSize, ClassifySecrets, Close, FinishRotation, GetState,
-    GetStatus, IsRotating, MergeState, RestartAgent, StoreRotation,
+    GetStatus, IsRotating, MergeState, ReadStoredState, RestartAgent, StoreRotation,
 };
 use crate::{AgentError, ClusterState, MachineStatus, Request, SecretsRole, state_files};
 
@@ -42,16 +42,23 @@ impl Deployment {
     /// Returns the agents that did not answer.
     fn merge_agent_states(&self) -> Result<Vec<usize>, AgentError> {
         let request = GetState { known_digest: self.get_state().compute_digest() };
-        let mut failed_agents = Vec::new();
-        for (agent, reply) in self.call_briefly(request) {
-            match reply {
-                Ok(Some(state)) => self.merge_state(&state)?,
-                Ok(None) => {}
-                Err(_) => failed_agents.push(agent),
+        let replies = self.call_briefly(request);
+        replies.values().flatten().flatten().try_for_each(|state| self.merge_state(state))?;
+        if replies.values().any(Result::is_ok) {
+            self.cache_state();
+        } else if replies.values().any(|reply| *reply == Err(AgentError::NotRunning)) {
+            // These machines may have been removed, and know of those that run the cluster now.
+            let agents = self.list_agents();
+            self.merge_stored_states()?;
+            if self.list_agents() != agents {
+                return self.merge_agent_states();
             }
         }
-        self.cache_state();
-        Ok(failed_agents)
+        Ok(replies
+            .into_iter()
+            .filter(|(_, reply)| reply.is_err())
+            .map(|(agent, _)| agent)
+            .collect())
     }
 
     pub(super) fn cache_state(&self) {
@@ -63,6 +70,12 @@ impl Deployment {
         {
             tracing::debug!(%error, "cannot cache the cluster state");
         }
+    }
+
+    /// Merges the states that the agents have stored, so it also works while the cluster is down.
+    fn merge_stored_states(&self) -> Result<(), AgentError> {
+        let replies = self.call_briefly(ReadStoredState {});
+        replies.values().flatten().flatten().try_for_each(|state| self.merge_state(state))
     }
 
     /// Like [`Self::commit_change`], but it needs no agent and is not ordered with other commands. It is

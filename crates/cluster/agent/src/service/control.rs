@@ -40,6 +40,8 @@ impl Agent {
             ControlRequest::LockState(call) => {
                 call.answer_with(|_| Ok(self.get_deployment(id)?.machine.lock_state(connection)))
             }
+            ControlRequest::ReadStoredState(call) => call
+                .answer_with(|_| Ok(state_files::load_state(&self.get_deployment_directory(id))?)),
             ControlRequest::UnlockState(call) => call.answer_with(|_| {
                 self.get_deployment(id).map(|active| active.machine.unlock_state(connection))
             }),
@@ -61,6 +63,10 @@ impl Agent {
             }),
             ControlRequest::RestartAgent(call) => call.answer_with(|_| self.request_restart(id)),
             ControlRequest::Close(call) => call.answer_with(|_| {
+                // An earlier request may have failed to remove it.
+                if self.deployment.is_none() {
+                    self.remove_resume_file()?;
+                }
                 self.get_deployment(id).map(drop).and_then(|()| self.close_deployment())
             }),
             ControlRequest::Detach(call) => call.answer_with(|_| {

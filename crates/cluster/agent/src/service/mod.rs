@@ -407,10 +407,7 @@ impl Agent {
     fn close_deployment(&mut self) -> anyhow::Result<()> {
         let Some(active) = self.deployment.take() else { return Ok(()) };
         (self.has_ended_deployment, self.lacks_resume_file) = (true, false);
-        let removal = self.remove_resume_file().with_context(|| {
-            let address = self.address();
-            format!("{address} cannot remove resume.toml, so its next start resumes the cluster")
-        });
+        let removal = self.remove_resume_file();
         removal.and(active.machine.end_processes()).inspect(|()| tracing::info!("deployment ended"))
     }
 

@@ -64,11 +64,17 @@ impl Agent {
     }
 
     pub(super) fn remove_resume_file(&self) -> anyhow::Result<()> {
-        if self.get_resume_path().try_exists()? {
-            fs::remove_file(self.get_resume_path())?;
-            self.directory_lock.sync_all()?;
-        }
-        Ok(())
+        let remove_file = || -> std::io::Result<()> {
+            if self.get_resume_path().try_exists()? {
+                fs::remove_file(self.get_resume_path())?;
+                self.directory_lock.sync_all()?;
+            }
+            Ok(())
+        };
+        remove_file().with_context(|| {
+            let address = self.address();
+            format!("{address} cannot remove resume.toml, so its next start resumes the cluster")
+        })
     }
 
     pub(super) fn resume_deployment(&mut self) -> anyhow::Result<()> {
@@ -96,9 +102,11 @@ impl Agent {
             (own.agent.address, own.version) = (self.address(), own.version + 1);
         }
         let machine = self.open_machine(id, config, machine_index, state)?;
-        if let Err(error) = machine.context.prepare_disk_directory() {
-            tracing::error!("{error:#}");
-        }
+        // The volume of the disks may hang, and the agent must still answer.
+        let context = machine.context.clone();
+        std::thread::Builder::new().name("disk-directory".into()).spawn(move || {
+            context.prepare_disk_directory().unwrap_or_else(|error| tracing::error!("{error:#}"))
+        })?;
         // Each monitor starts its server, and retries with a delay if that fails. The reconciliation
         // starts those that are left out.
         for (replica, address) in machine.list_placed_replicas() {

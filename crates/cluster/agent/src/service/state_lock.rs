@@ -1,5 +1,6 @@
 //! The agent's side of [`Deployment::commit_change`](crate::Deployment::commit_change).
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -27,15 +28,16 @@ impl Machine {
         self.state_lock.lock().take_if(|(holder, _)| *holder == connection);
     }
 
-    /// After a success, every later holder of the lock reads `state`.
+    /// After a success, every later holder of the lock reads `state`. Returns whether it is durable.
     pub(super) fn commit_change(
         &self,
         connection: ConnectionId,
         state: &ClusterState,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
         self.renew_state_lock(connection)?;
         self.merge_state(state);
-        self.renew_state_lock(connection)
+        self.renew_state_lock(connection)?;
+        Ok(!self.context.has_unstored_state.load(Ordering::Relaxed))
     }
 
     fn renew_state_lock(&self, connection: ConnectionId) -> anyhow::Result<()> {
