@@ -9,7 +9,10 @@
 **Fix.** A restore stores the first number of its shard 0 in the configuration, and added shards start there. That is
 2^42 above where any added shard of the original started, also in a chain of restores.
 
-**Test.** The reproducer `restore-repeats-ids-of-added-shard.py`.
+A cluster of an earlier release lacks that number, and does not know whether it was restored. Its added shards start at a
+number from 2^40 to 2^41 that its cluster id determines, so a repetition is as unlikely as after an era.
 
-**Cost.** `deployment.toml` and `resume.toml` have format version 2. A cluster that an earlier release restored lacks
-the number.
+**Test.** The reproducers `restore-repeats-ids-of-added-shard.py` and `earlier-restore-repeats-ids-of-added-shard.py`.
+
+**Cost.** `deployment.toml` and `resume.toml` have format version 2. Ids that an earlier release has already
+repeated stay as they are.

@@ -329,7 +329,7 @@ fn write_empty_namespace(
             loader.add_record(&key, &value)?;
         }
     }
-    let next_number = config.first_inode_number.unwrap_or(inode_count + 1);
+    let next_number = config.get_first_inode_number().max(inode_count + 1);
     for (key, value) in encode_counters(next_number, inode_count) {
         loader.add_record(&key, &value)?;
     }
