@@ -12,16 +12,18 @@ answer that its own log would displace, and does not follow a conflicting leader
 the first entry of its era at once if a later labeled entry proves that it was committed. `AcceptRollback` first starts an era
 if the loss is in the current one.
 
+Samples cannot compare logs that do not overlap. So a shard whose [start records](LOSS-28-restored-shard-serves-before-check.md)
+show a copy now begins an era by itself before it serves.
+
 An era at every restart of a whole shard would make positions unique. It was rejected, because each restart would skip 2^38 ids
 and replace every lagging follower by a snapshot.
 
 **Test.** `unfenced_disk_with_reused_positions_neither_leads_nor_follows` and
 `restarted_leader_has_its_frontier_in_the_committed_era_before_any_acknowledgement` in
-crates/service/consensus/tests/replication/eras.rs; the rule `ForgetsCommittedEra` of the model;
+crates/service/consensus/tests/replication/eras.rs; the rules `ForgetsCommittedEra` and `ServesWithoutEra` of the model;
 `a_restored_shard_stops_until_the_operator_accepts_the_loss` in crates/service/replica/tests/replica/rollback.rs; and
-tests/reproducers/store/newer-disk-passes-log-matching.py.
+`newer-disk-passes-log-matching.py` and `newer-disk-without-overlap-wins-election.py` in tests/reproducers/store.
 
 **Cost.** About twenty hashes in two messages. A shard that restarts beside such a disk waits for an operator.
 
-**Limit.** Samples compare only positions that both logs retain with the same term. Histories without such an overlap are not
-compared, and Raft's order decides between them. Only `accept-rollback` fences a disk in every case.
+**Limit.** After a restore that [keeps a matching record](LOSS-23-unnoticed-restore.md), only the samples and `accept-rollback` apply.

@@ -1,20 +1,22 @@
 # LOSS-23: a restored shard served unnoticed
 
 **Found.** The design notes. It was then reproduced: a shard that had only saved an extended attribute since the copy served
-without it.
+without it, and a cluster whose shards were all restored granted ids again.
 
-**Cause.** Other shards learned a shard's LSNs only from its transactions and id grants.
+**Cause.** Other shards learned a shard's LSNs only from its transactions and id grants, and nothing else could reveal a restore.
 
 **Fix.** Each leader also reports its first mutation to the next shard, until that one has stored it. A copy is made while the
 shard is stopped, so every later mutation is at or after the first one of some leader.
 
-**Test.** `a_lost_mutation_is_detected_without_any_grant_or_transaction` in crates/service/replica/tests/replica/rollback.rs,
-and tests/reproducers/store/restored-shard-serves-unnoticed.py.
+If no other shard knows of a later entry, the [start records](LOSS-28-restored-shard-serves-before-check.md) still show the copy.
+The shard serves it, as a restore of all shards requires, but first begins an era, which skips the ids of the lost history.
 
-**Cost.** One message, and one entry on the next shard, for each term.
+**Test.** `a_lost_mutation_is_detected_without_any_grant_or_transaction` and
+`shards_that_are_restored_together_serve_in_a_new_era_and_repeat_no_id` in crates/service/replica/tests/replica/rollback.rs,
+and `restored-shard-serves-unnoticed.py` and `restored-cluster-repeats-ids.py` in tests/reproducers/store.
 
-**Limit.** No fix is possible if nothing outside the restored disks knows of a later entry: in a cluster of one shard, if all
-shards are restored, or if the next shard was unreachable for as long as the leader lasted. The disks and all messages then
-equal those of an ordinary restart. Delaying the mutation until its report is stored would close the last case, but one stopped
-shard would then stop another after every failover. `accept-rollback`, which the manual demands after every restore, skips the
-ids in these cases too.
+**Cost.** One message, and one entry on the next shard, for each term. A start on copies skips up to 2^39 ids.
+
+**Limit.** The rollback of a whole filesystem restores the record with its birth time. Every stored byte then equals that after a
+power loss, so no local fix is possible; `filesystem-rollback-repeats-ids.py` shows it. A copy of a running disk has the recorded id,
+and is noticed only if it replaces the file, or after another start. The manual forbids such copies.

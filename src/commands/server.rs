@@ -54,14 +54,15 @@ impl Arguments {
         let replica = ReplicaId { shard: ShardId(self.shard), index: ReplicaIndex(self.replica) };
         let directory = RunDirectory::new(&self.cluster);
         let initial_faults = serde_json::from_str(self.initial_faults.as_deref().unwrap_or("[]"));
+        let is_simulated = self.drive_socket.is_some();
         let config = ServerConfig {
             cluster_directory: self.cluster,
             replica,
+            is_disk_simulated: is_simulated,
             is_test: self.allow_faults,
             initial_faults: initial_faults.map_err(reject_input)?,
             override_restart_rule: self.override_restart_rule,
         };
-        let is_simulated = self.drive_socket.is_some();
         let path = self.drive_socket.unwrap_or(directory.disk_path(replica));
         let open = || open_disk(&path, is_simulated).map_err(|error| FileError::new(&path, error));
         let open_sink = || -> Result<Box<dyn EventSink>, StreamError> {

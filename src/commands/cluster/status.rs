@@ -45,7 +45,9 @@ fn describe_unavailable_shard(ShardReport { shard, replicas, .. }: &ShardReport)
     if 2 * replicas.iter().filter(lacks_data).count() > replicas.len() {
         text += ", and most of its disks are blank, old, damaged or foreign (see `cluster resume`)";
     } else if 2 * replicas.iter().filter(|replica| replica.role.is_some()).count() > replicas.len()
-        && replicas.iter().all(|replica| replica.rollback.is_none())
+        && replicas
+            .iter()
+            .all(|replica| replica.rollback.is_none() && replica.awaited_shards.is_empty())
     {
         text += ", although most of its members run (if that lasts, see `cluster resume`)";
     }
@@ -131,6 +133,14 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
     }
     if replica.integrity.is_low_on_space {
         details.push("is low on space; grow its disk, or free space on its filesystem".into());
+    }
+    if !replica.awaited_shards.is_empty() {
+        let shards = replica.awaited_shards.iter().map(|shard| format!("shard {shard}"));
+        details.push(format!(
+            "may run on an older copy of the shard's disks, and waits for {} to confirm that \
+             nothing is missing (see `cluster accept-rollback`)",
+            shards.collect::<Vec<_>>().join(" and ")
+        ));
     }
     details.extend(replica.rollback.iter().map(ToString::to_string));
     if replica.is_unfit_to_lead {

@@ -1,5 +1,4 @@
 # Bug: LOSS-22
-# Expected failure: stat of the saved file: ENOENT
 # Race: the replica on the newer disk must win the election
 # Seconds: 30
 # Cores: 1

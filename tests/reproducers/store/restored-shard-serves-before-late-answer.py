@@ -1,6 +1,5 @@
 # Bug: LOSS-28
-# Expected failure: the confirmed attribute: ENODATA
-# Seconds: 10
+# Seconds: 30
 # Cores: 0.5
 """A restored shard serves if the shard that knows of the loss does not answer within 1 s.
 

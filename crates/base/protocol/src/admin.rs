@@ -243,6 +243,8 @@ pub struct ReplicaStatus {
     pub session_count: u64,
     pub subscription_count: u64,
     pub rollback: Option<Rollback>,
+    /// The shards without whose answers this leader does not serve, because its disks may be copies.
+    pub awaited_shards: Vec<ShardId>,
     pub lock_waits: Vec<LockWait>,
     pub in_doubt: Vec<InDoubtTransaction>,
     /// How often this process has reached each crash point.

@@ -127,6 +127,8 @@ pub struct Append {
     pub read_round: ReadRound,
     /// The leader has damage, of which the receiver may hold the last good copy.
     pub is_repairing: bool,
+    /// The shard does not run on an older copy of its disks, or has begun an era since.
+    pub is_history_current: bool,
     /// Of the entries up to `previous`, until the receiver has acknowledged any.
     pub samples: Vec<EntrySample>,
 }
@@ -171,6 +173,8 @@ pub struct RestartResponse {
     pub has_data: bool,
     /// The disk is known to be old or empty, and the sender has not caught up yet.
     pub has_lost_data: bool,
+    /// The disk is known to be no older copy.
+    pub is_disk_current: bool,
     /// The last one that the sender has flushed or applied.
     pub configuration: Box<Configuration>,
     /// From a leader: the acknowledgement that it discarded. A querier behind it has an old disk.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flushline_protocol::{ClusterId, Era, ReplicaIndex, ShardId};
-use flushline_store::{DiskIdentity, StoreConfig};
+use flushline_store::{DiskIdentity, StartRecord, StoreConfig};
 use smart_default::SmartDefault;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -25,6 +25,8 @@ pub struct NodeConfig {
     /// disk known to be old or empty. In the first election, excluded members count. Can lose saved
     /// entries unless this disk is current. Applies only until the first join.
     pub override_restart_rule: bool,
+    /// The id of the last [`RecordStart`](crate::NodeOutput::RecordStart) of any earlier process.
+    pub start_record: StartRecord,
     /// A lower bound for an era that this process starts. A server passes its start time, which orders
     /// two eras even if no running replica knows of the earlier one.
     #[serde(skip)]
@@ -45,6 +47,7 @@ impl NodeConfig {
             store,
             timeouts: Timeouts::default(),
             override_restart_rule: false,
+            start_record: StartRecord::Missing,
             min_new_era: Era(0),
         }
     }

@@ -15,6 +15,7 @@ use crate::health::Health;
 use crate::integrity::PeerDamage;
 use crate::processes::ProcessTable;
 use crate::read_rounds::ReadRounds;
+use crate::restore_evidence::RestoreEvidence;
 use crate::{NodeConfig, NodeOutput};
 
 /// Further messages that would wait for the hard state are dropped, as the network may drop them.
@@ -41,6 +42,7 @@ pub struct Context {
     /// False while the disk has neither entries nor records. Bulk-loaded records precede the log,
     /// so such a replica cannot catch up from the log alone.
     pub has_data: bool,
+    pub restore_evidence: RestoreEvidence,
     /// What this process erased for space as a voter, until it rejoins.
     pub erased_state: Option<ErasedState>,
     /// The last request of an operator to override the restart rule.
@@ -64,6 +66,8 @@ impl Context {
     pub fn new(config: NodeConfig, now: Timestamp) -> Self {
         let seed = derive_seed(derive_seed(config.seed, now.0), config.index.0.into());
         let mut random = Random::new(seed);
+        let mut raft = RaftAdapter::new(&config);
+        raft.store_mut().track_starts(config.start_record, seed);
         Self {
             config,
             clock: Clock::new(now, config.timeouts.heartbeat),
@@ -72,10 +76,11 @@ impl Context {
             nonce: Nonce(random.next_u64()),
             reported_configuration: LogPosition::default(),
             random,
-            raft: RaftAdapter::new(&config),
+            raft,
             read_rounds: ReadRounds::new(&config),
             outputs: OutputQueue::default(),
             has_data: false,
+            restore_evidence: RestoreEvidence::default(),
             is_batching: false,
             erased_state: None,
             forced_start: None,
@@ -235,6 +240,7 @@ impl Context {
     /// Stops using the store. The flush that the held messages wait for will never complete.
     pub fn detach_store(&mut self) {
         self.held_messages.clear();
+        self.restore_evidence.is_disk_current = false;
         self.raft.detach_store();
     }
 

@@ -40,7 +40,7 @@ impl Follower {
     }
 
     pub fn handle_append(&mut self, context: &mut Context, append: Append) {
-        let Append { term, nonce, previous, read_round, .. } = append;
+        let Append { term, nonce, previous, read_round, is_history_current, .. } = append;
         if let Some(time) = self.last_append_time.replace(context.now()) {
             context.clock.record_gap(context.now() - time);
         }
@@ -62,6 +62,7 @@ impl Follower {
         }
         match context.raft.handle_append(self.leader, append) {
             AppendOutcome::Matched(lsn) => {
+                context.restore_evidence.is_history_current |= is_history_current;
                 (self.matched, self.lineage) = (self.matched.max(lsn), Lineage::Shared)
             }
             AppendOutcome::Rejected { hint } => context.send_message(

@@ -23,6 +23,7 @@ mod position;
 mod processes;
 mod read_rounds;
 mod restart;
+mod restore_evidence;
 mod snapshot;
 mod validation;
 

@@ -10,6 +10,7 @@ use crate::election::Election;
 use crate::follower::Follower;
 use crate::leader::{Leader, StepDownReason};
 use crate::restart::RestartQuery;
+use crate::restore_evidence::RestoreEvidence;
 use crate::{NodeError, NodeOutput};
 
 /// Bounds the time for which one call of `advance` delays heartbeats, and the memory of its outputs.
@@ -25,6 +26,9 @@ pub struct Member {
 
 impl Member {
     pub fn new(context: &mut Context, query: RestartQuery) -> Self {
+        context.restore_evidence.is_history_current |=
+            query.has_current_disk_in_every_quorum(context);
+        context.restore_evidence.restart_era = query.find_latest_era(context);
         Self { election: Election::new(context, query), leader: None, follower: None }
     }
 
@@ -221,6 +225,7 @@ impl Member {
                 break;
             }
         }
+        RestoreEvidence::advance(context, self.election.restriction.allows_campaign());
         if let Some(follower) = &mut self.follower {
             follower.advance(context);
         }

@@ -368,6 +368,11 @@ impl Node {
         self.is_store_open() && self.context.has_data
     }
 
+    /// Whether the shard is known not to run on an older copy of its disks, or has begun an era since.
+    pub fn is_history_current(&self) -> bool {
+        self.context.restore_evidence.is_history_current
+    }
+
     pub fn store(&self) -> &Store {
         self.context.raft.store()
     }

@@ -6,7 +6,7 @@ use flushline_faults::CrashPoint;
 use flushline_protocol::{
     Configuration, ConsensusMessage, LogPosition, Lsn, ProcessList, ReadRound, ReplicaIndex, Term,
 };
-use flushline_store::{ReadToken, StoreError};
+use flushline_store::{ReadToken, StartId, StoreError};
 
 use crate::SavedPosition;
 
@@ -44,6 +44,8 @@ pub enum NodeOutput {
     ConfigurationAdopted(Box<Configuration>),
     /// The second entry of a membership change is applied.
     MembershipChanged,
+    /// The driver stores the id durably outside the disk, before it acts on any later output.
+    RecordStart(StartId),
     /// The last output. The process must exit.
     Fatal(NodeError),
 }

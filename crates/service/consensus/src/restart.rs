@@ -216,6 +216,26 @@ impl RestartQuery {
                 && self.has_timed_out(context)
     }
 
+    pub fn has_current_disk_in_every_quorum(&self, context: &Context) -> bool {
+        let is_current = |voter: &&ReplicaIndex| match self.responses.get(voter) {
+            Some(peer) => peer.is_disk_current && !peer.has_lost_data,
+            None => {
+                **voter == self.own_index
+                    && context.restore_evidence.is_disk_current
+                    && !self.has_lost_data(context)
+            }
+        };
+        self.iter_memberships().all(|membership @ Membership { voters, .. }| {
+            voters.iter().filter(is_current).count() + membership.quorum_size() > voters.len()
+        })
+    }
+
+    /// Of the local log and the reported ones.
+    pub fn find_latest_era(&self, context: &Context) -> Era {
+        let own_era = context.raft.last_position().term.era();
+        self.responses.values().map(get_log_era).fold(own_era, Era::max)
+    }
+
     pub fn has_found_leader(&self) -> bool {
         self.responses.values().any(|response| response.acknowledged.is_some())
     }
@@ -440,6 +460,7 @@ mod tests {
                 position: last,
                 has_data: true,
                 has_lost_data: false,
+                is_disk_current: false,
                 configuration: Box::default(),
                 acknowledged: None,
                 samples: Vec::new(),

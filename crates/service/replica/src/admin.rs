@@ -86,7 +86,7 @@ impl Replica {
                 _ => refuse("this replica is not the serving leader"),
             },
             AdminRequest::AcceptRollback => match &mut self.leader {
-                Some(leader) if is_serving && leader.has_unfenced_rollback(host) => {
+                Some(leader) if host.node.is_serving() && leader.has_unfenced_rollback(host) => {
                     host.node.start_era(host.now);
                     refuse("the shard first elects a leader in a new era; repeat the request")
                 }

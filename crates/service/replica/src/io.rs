@@ -61,4 +61,6 @@ pub enum Output {
     Merge(#[serde(skip)] flushline_store::MergeStep),
     /// The driver may run it on another thread at once, or drop it.
     Search(#[serde(skip)] crate::Search),
+    /// See [`flushline_consensus::NodeOutput::RecordStart`].
+    RecordStart(flushline_store::StartId),
 }

@@ -154,6 +154,10 @@ impl Replica {
         }
         if let Some(leader) = &mut self.leader {
             leader.advance(&mut self.host);
+            if leader.is_era_due() && self.host.node.is_serving() {
+                self.host.node.start_era(now);
+                self.drain_node();
+            }
         }
         self.resume_deferred_inputs();
         self.backup_snapshots.release_expired(&self.host);
@@ -390,6 +394,7 @@ impl Replica {
                 NodeOutput::CrashPoint(crash_point) => {
                     host.gate.outbox.reach_crash_point(crash_point, CrashScope::default())
                 }
+                NodeOutput::RecordStart(id) => host.gate.record_start(id),
                 NodeOutput::Fatal(error) => host.gate.report_fatal_error(error),
             }
         }

@@ -20,6 +20,7 @@ use flushline_transport::{ClusterDirectory, FileError, UPGRADE_REQUIRED, read_cl
 use crate::merge_thread::MergeThread;
 use crate::network::{Network, Transfer};
 use crate::search_threads::SearchThreads;
+use crate::start_record::StartRecordFile;
 use crate::{EventSink, ServerConfig, ServerError, get_store_config_path};
 
 /// How often an idle server advances its history's watermark, and a busy one looks for a role
@@ -37,6 +38,7 @@ pub struct Server {
     is_batching: bool,
     network: Network,
     disk: Box<dyn AsyncDevice>,
+    start_record_file: StartRecordFile,
     disk_requests: Vec<IoRequest>,
     disk_completions: Vec<IoCompletion>,
     event_sink: Option<Box<dyn EventSink>>,
@@ -69,6 +71,12 @@ impl Server {
         let mut network = Network::open(replica, topology, &cluster, seed)?;
         let disk = open_disk()?;
         network.endpoint.register_descriptor(disk.as_fd())?;
+        let disk_path = (!config.is_disk_simulated).then(|| cluster.disk_path(replica));
+        let start_record_file = StartRecordFile::new(
+            cluster.start_record_path(replica),
+            cluster_id,
+            disk_path.as_deref(),
+        );
 
         let store = read_toml(&get_store_config_path(cluster.path()))?;
         let store = StoreConfig { capacity_bytes: disk.capacity_bytes(), ..store };
@@ -79,6 +87,7 @@ impl Server {
             is_sole_member,
             preferred_leader: replica.shard.get_preferred_leader(replica_count),
             override_restart_rule: config.override_restart_rule,
+            start_record: start_record_file.read_record(),
             ..NodeConfig::new(replica.index, replica_count, seed, store)
         };
         let mut replica_config =
@@ -101,6 +110,7 @@ impl Server {
             is_batching: false,
             network,
             disk,
+            start_record_file,
             disk_requests: Vec::new(),
             disk_completions: Vec::new(),
             event_sink,
@@ -232,6 +242,7 @@ impl Server {
                 }
                 Output::Admin { connection, reply } => self.send_admin_reply(connection, reply),
                 Output::Disk(request) => self.disk_requests.push(request),
+                Output::RecordStart(id) => self.start_record_file.write_record(id)?,
                 Output::Search(search) => self.search_threads.offer_search(search),
                 Output::Merge(step) => self.merge_thread.submit_step(step),
                 Output::Event(event) => {

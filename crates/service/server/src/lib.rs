@@ -7,6 +7,7 @@ mod io_threads;
 mod merge_thread;
 mod network;
 mod search_threads;
+mod start_record;
 
 use std::io;
 use std::net::SocketAddr;
@@ -26,6 +27,7 @@ pub fn get_store_config_path(cluster_directory: &Path) -> PathBuf {
 pub struct ServerConfig {
     pub cluster_directory: PathBuf,
     pub replica: ReplicaId,
+    pub is_disk_simulated: bool,
     /// Accept fault requests and emit history events.
     pub is_test: bool,
     /// Applied before recovery starts. Requires `is_test`.

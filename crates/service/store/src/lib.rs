@@ -37,6 +37,7 @@ mod record_map;
 mod recovery;
 mod scan;
 mod space;
+mod start_ids;
 mod store;
 mod table;
 mod tree;
@@ -54,6 +55,7 @@ pub use identity::{DiskIdentity, ForeignContent};
 pub use log::Log;
 pub use merge_step::MergeStep;
 pub use prefetch::{RunSearcher, SearchResults};
+pub use start_ids::{StartId, StartRecord};
 pub use store::{
     DiscardProgress, RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store, TICK_INTERVAL,
 };

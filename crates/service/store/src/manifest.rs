@@ -16,11 +16,12 @@ use crate::encoding::{append_checksum, verify_checksum};
 use crate::frame::{FrameLink, Ring};
 use crate::identity::{decode_sector, encode_sector};
 use crate::space::{ALIGNMENT_BYTES, Allocator, Extent};
+use crate::start_ids::StartIds;
 use crate::table::Run;
 use crate::{DiskIdentity, HardState, StoreConfig, StoreError};
 
 const MAGIC: [u8; 8] = *b"FLSTORE\0";
-/// Version 4 has no fragmented tables. Version 3 lacks the watermark, and its log has no invalidations.
+/// Version 4 has no start ids and no fragmented tables. Version 3 lacks the watermark, and its log has no invalidations.
 const FORMAT_VERSION: u32 = 5;
 /// Only offline tools open a disk of this version. It lacks the identity and the configuration.
 const VERSION_WITHOUT_IDENTITY: u32 = 2;
@@ -38,6 +39,8 @@ pub struct Superblock {
     /// The watermark: the log is flushed at least up to here. Before format version 4 the padding
     /// starts here, and decodes as 0.
     pub flushed_offset: u64,
+    /// Before format version 5 the padding starts here.
+    pub start_ids: StartIds,
 }
 
 impl Superblock {

@@ -40,6 +40,7 @@ use crate::log::{Log, LogChange};
 use crate::log_writer::LogWriter;
 use crate::recovery::Recovery;
 use crate::space::Allocator;
+use crate::start_ids::StartTracker;
 use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{
@@ -66,6 +67,7 @@ pub struct Store {
     committer: Committer,
     watermark: Watermark,
     fullness: Fullness,
+    start_tracker: StartTracker,
     install: Option<Install>,
     /// The configuration of the last manifest, and those applied since.
     configurations: Vec<Configuration>,
@@ -99,6 +101,7 @@ impl Store {
             committer: Committer::default(),
             watermark: Watermark::default(),
             fullness: Fullness::default(),
+            start_tracker: StartTracker::default(),
             install: None,
             configurations: Vec::new(),
             reservation: Reservation::default(),

@@ -52,6 +52,10 @@ impl ClusterDirectory {
         self.disk_directory().join(format!("{replica}.disk"))
     }
 
+    pub fn start_record_path(&self, replica: ReplicaId) -> PathBuf {
+        self.0.join("starts").join(format!("{replica}.toml"))
+    }
+
     pub fn log_directory(&self) -> PathBuf {
         self.0.join("logs")
     }

@@ -108,6 +108,7 @@ impl Peer {
                 frontier: context.raft.committed_lsn(),
                 read_round,
                 is_repairing: context.raft.store().is_repairing(),
+                is_history_current: context.restore_evidence.is_history_current,
                 samples: if is_matched {
                     Vec::new()
                 } else {

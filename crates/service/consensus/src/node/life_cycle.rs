@@ -11,6 +11,7 @@ use crate::context::ErasedState;
 use crate::integrity::VerificationQuery;
 use crate::member::Member;
 use crate::restart::RestartQuery;
+use crate::restore_evidence::RestoreEvidence;
 use crate::validation::is_valid_forced_start;
 use crate::{NodeError, NodeOutput};
 
@@ -107,6 +108,7 @@ impl Node {
         self.context.report_configuration();
         self.context.has_data =
             self.context.raft.last_position().lsn.0 > 0 || has_records(self.store_mut());
+        RestoreEvidence::handle_store_opened(&mut self.context);
         self.state = State::Restarting(RestartQuery::new(&mut self.context));
     }
 

@@ -116,6 +116,7 @@ impl Node {
                 State::Restarting(query) => query.has_lost_data(&self.context),
                 _ => true,
             },
+            is_disk_current: self.context.restore_evidence.is_disk_current,
             configuration: Box::new(raft.configurations().find_up_to(*raft.flushed_lsn()).clone()),
             acknowledged: self.state.as_leader().map(|leader| leader.get_discarded_lsn(from)),
             samples: if self.has_data() {

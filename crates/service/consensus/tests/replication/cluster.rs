@@ -410,6 +410,9 @@ impl Cluster {
             NodeOutput::RecordsDiffer(lsn) => {
                 assert!(self.oracle.allows_divergence, "safety: the replicas differ at {lsn}")
             }
+            NodeOutput::RecordStart(id) => {
+                replica.config.start_record = flushline_store::StartRecord::Valid(id)
+            }
             NodeOutput::BlockLoaded(_)
             | NodeOutput::ConfigurationAdopted(_)
             | NodeOutput::MembershipChanged

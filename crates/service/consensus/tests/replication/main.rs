@@ -11,4 +11,5 @@ mod membership;
 mod oracle;
 mod random_faults;
 mod restart;
+mod restores;
 mod resumption;

@@ -62,6 +62,7 @@ impl MessageGenerator<'_> {
                 position,
                 has_data: flag,
                 has_lost_data: !flag,
+                is_disk_current: flag,
                 configuration,
                 acknowledged: Some(lsn),
             }),
@@ -94,6 +95,7 @@ impl MessageGenerator<'_> {
                     frontier: lsn,
                     read_round,
                     is_repairing: flag,
+                    is_history_current: flag,
                     samples: Vec::new(),
                 })
             }

@@ -343,6 +343,10 @@ impl Gate {
         self.outbox.push(Output::Disk(request));
     }
 
+    pub fn record_start(&mut self, id: flushline_store::StartId) {
+        self.outbox.push(Output::RecordStart(id));
+    }
+
     pub fn record_event(&mut self, event: ServerEvent) {
         self.outbox.push(Output::Event(event));
     }

@@ -100,6 +100,10 @@ impl Leader {
         self.state.rollback_detector.is_delaying_service()
     }
 
+    pub fn is_era_due(&self) -> bool {
+        self.state.rollback_detector.is_era_due()
+    }
+
     pub fn advance_frontier(&mut self, frontier: SavedPosition) {
         self.state.overlay.advance_frontier(frontier.lsn);
         self.state.rollback_detector.advance_frontier(frontier.lsn);
@@ -450,6 +454,7 @@ impl Leader {
         status.session_count = self.state.sessions.cached_count() as u64;
         status.subscription_count = self.state.watches.subscription_count() as u64;
         status.rollback = self.state.rollback_detector.saved_rollback;
+        status.awaited_shards = self.state.rollback_detector.iter_awaited_shards().collect();
         status.is_serving &= self.state.rollback_detector.find_rollback().is_none();
         if with_details {
             status.lock_waits =

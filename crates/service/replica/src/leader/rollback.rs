@@ -6,6 +6,9 @@
 //!
 //! Invariant: while a peer's check is stored, that peer learns no LSN from after the restart. So if
 //! it knows one that high, this shard has lost saved entries.
+//!
+//! A shard that cannot prove that it runs on its current disks serves nothing until every check has
+//! passed, and then begins an era. An operator ends that wait by beginning the era earlier.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -29,8 +32,11 @@ use super::transaction::participant::Participant;
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
-/// The shard waits only this long for the checks, so that an absent peer does not stop it.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A shard whose history is current waits this long for the checks. Those reveal the rollback of a
+/// whole filesystem, which includes the start records.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(100);
+/// Grants wait this long for the checks, and then skip ids instead.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A new era, or a grant with a check pending, skips between this many ids and twice as many.
 const MIN_SKIPPED_IDS: u64 = 1 << 38;
 /// From this inode number on, grants wait for the checks instead, so skips never use up the ids.
@@ -44,6 +50,18 @@ enum PeerCheck {
     /// The LSN is above every entry that was saved before the restart.
     Pending(Lsn),
     Failed(Rollback),
+    /// Like `Pending`, but the shard serves nothing meanwhile.
+    Required(Lsn),
+}
+
+impl PeerCheck {
+    /// Returns `None` if the peer has answered.
+    fn get_restart_lsn(self) -> Option<Lsn> {
+        match self {
+            Self::Pending(lsn) | Self::Required(lsn) => Some(lsn),
+            Self::Failed(_) => None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -62,6 +80,8 @@ pub struct RollbackDetector {
     /// While present, the shard serves nothing unless every peer has answered.
     check_deadline: Option<Timestamp>,
     has_skipped_ids: bool,
+    /// The disks may be older copies, and no era has fenced the newer ones.
+    needs_era: bool,
 }
 
 fn build_key(table: Table, peer: ShardId) -> Key {
@@ -137,8 +157,23 @@ impl RollbackDetector {
     }
 
     pub fn is_delaying_service(&self) -> bool {
-        self.check_deadline.is_some()
-            && self.checks.values().any(|check| matches!(check, PeerCheck::Pending(_)))
+        self.is_era_due()
+            || self.iter_awaited_shards().next().is_some()
+            || self.check_deadline.is_some()
+                && self.checks.values().any(|check| matches!(check, PeerCheck::Pending(_)))
+    }
+
+    /// Yields none after a failed check, which no other answer can change.
+    pub fn iter_awaited_shards(&self) -> impl Iterator<Item = ShardId> {
+        let has_failed = self.find_rollback().is_some();
+        let checks = self.checks.iter();
+        checks
+            .filter(move |(_, check)| !has_failed && matches!(check, PeerCheck::Required(_)))
+            .map(|(peer, _)| *peer)
+    }
+
+    pub fn is_era_due(&self) -> bool {
+        self.needs_era && self.checks.is_empty()
     }
 
     pub fn handle_tick(&mut self, now: Timestamp) {
@@ -149,19 +184,21 @@ impl RollbackDetector {
         !self.checks.contains_key(&peer)
     }
 
-    /// Whether entries were lost in the current era, so that a disk that has them could return.
+    /// Whether entries may have been lost in the current era, so that a disk that has them could return.
     pub fn has_unfenced_rollback(&self, host: &Host) -> bool {
-        self.find_rollback().is_some_and(|rollback| {
-            let last_lsn = Lsn(rollback.restart_lsn.0.saturating_sub(1));
-            let last_term = host.node.store().log().get_term(last_lsn);
-            last_term.is_some_and(|term| term.era() == host.node.term().era())
-        })
+        self.needs_era
+            || self.checks.values().any(|check| matches!(check, PeerCheck::Required(_)))
+            || self.find_rollback().is_some_and(|rollback| {
+                let last_lsn = Lsn(rollback.restart_lsn.0.saturating_sub(1));
+                let last_term = host.node.store().log().get_term(last_lsn);
+                last_term.is_some_and(|term| term.era() == host.node.term().era())
+            })
     }
 
     /// Returns the rollback with the highest known LSN. While there is one, the shard serves nothing.
     pub fn find_rollback(&self) -> Option<Rollback> {
         let rollbacks = self.checks.values().filter_map(|check| match check {
-            PeerCheck::Pending(_) => None,
+            PeerCheck::Pending(_) | PeerCheck::Required(_) => None,
             PeerCheck::Failed(rollback) => Some(*rollback),
         });
         rollbacks.max_by_key(|rollback| rollback.known_lsn)
@@ -231,30 +268,36 @@ impl Participant<'_> {
         let mut checks = self.read_table(Table::PeerCheck)?;
         let (shard, shard_count) = (self.host.config.shard, self.host.config.shard_count);
         let is_new_era = self.state.find_new_era(self.host)?.is_some();
-        let service_time = self.host.first_service_time.filter(|_| !is_new_era);
+        let needs_era = !self.host.node.is_history_current();
+        let service_time = self.host.first_service_time.filter(|_| !is_new_era && !needs_era);
         if service_time.is_none() && shard_count > 1 {
             let mut draft = self.state.draft_entry(self.host, &[])?;
             let pending = PeerCheck::Pending(self.host.node.executed_position().lsn);
             for peer in (0..shard_count).map(ShardId).filter(|peer| *peer != shard) {
-                draft
-                    .put(&build_key(Table::PeerCheck, peer), checks.entry(peer).or_insert(pending));
+                let check = checks.entry(peer).or_insert(pending);
+                match check.get_restart_lsn() {
+                    Some(lsn) if needs_era => *check = PeerCheck::Required(lsn),
+                    Some(lsn) if is_new_era => *check = PeerCheck::Pending(lsn),
+                    _ => {}
+                }
+                draft.put(&build_key(Table::PeerCheck, peer), check);
             }
             self.state.append_entry(self.host, &EntryLabel::Internal, draft);
         }
-        for (&peer, _) in checks.iter().filter(|(_, check)| matches!(check, PeerCheck::Pending(_)))
-        {
+        for (&peer, _) in checks.iter().filter(|(_, check)| check.get_restart_lsn().is_some()) {
             let (exchange, query) = (Exchange::PeerCheck(peer), TransactionMessage::QueryKnownLsn);
             self.exchanges.send_until_answered(self.host, exchange, peer, Dependency::None, query);
         }
         // A later leader waits only for the remainder of the first one's timeout.
         let check_deadline = Some(service_time.unwrap_or(self.host.now) + CHECK_TIMEOUT)
             .filter(|deadline| self.host.now < *deadline);
-        let grant_time = Some(self.host.now + CHECK_TIMEOUT);
+        let grant_time = Some(self.host.now + GRANT_TIMEOUT);
         self.state.rollback_detector = RollbackDetector {
             peer_lsns,
             checks,
             grant_time,
             check_deadline,
+            needs_era,
             ..Default::default()
         };
         self.state.rollback_detector.report_rollback();
@@ -286,8 +329,8 @@ impl Participant<'_> {
 
     /// `known_lsn` is the last LSN of this shard that `peer` has seen.
     pub fn finish_peer_check(&mut self, peer: ShardId, known_lsn: Lsn) -> TaskResult {
-        let Some(&PeerCheck::Pending(restart_lsn)) = self.state.rollback_detector.checks.get(&peer)
-        else {
+        let check = self.state.rollback_detector.checks.get(&peer);
+        let Some(restart_lsn) = check.and_then(|check| check.get_restart_lsn()) else {
             return Ok(());
         };
         let mut draft = self.state.draft_entry(self.host, &[])?;

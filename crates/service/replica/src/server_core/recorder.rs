@@ -77,6 +77,7 @@ impl Recorder {
             | Output::Event(_)
             | Output::Fatal(_)
             | Output::Merge(_)
+            | Output::RecordStart(_)
             | Output::Search(_) => {}
         }
     }

@@ -9,7 +9,7 @@ use flushline_disk::{
 };
 use flushline_protocol::*;
 use flushline_replica::{Input, Output, Replica, ReplicaConfig};
-use flushline_store::{BlockingStore, StoreConfig};
+use flushline_store::{BlockingStore, StartRecord, StoreConfig};
 
 const CAPACITY_BYTES: u64 = 256 << 20;
 
@@ -160,6 +160,17 @@ impl Cluster {
         (*replica, *disk) = (Replica::new(*config, self.now), copy);
     }
 
+    /// Returns the disk and the start record, as a snapshot of their filesystem would.
+    pub fn copy_filesystem(&self, shard: u16) -> (DiskModel, StartRecord) {
+        (self.copy_disk(shard), self.shards[usize::from(shard)].config.node.start_record)
+    }
+
+    /// Starts a new process of `shard` on `disk` with `record`.
+    pub fn restore_filesystem(&mut self, shard: u16, (disk, record): (DiskModel, StartRecord)) {
+        self.shards[usize::from(shard)].config.node.start_record = record;
+        self.restore_disk(shard, disk);
+    }
+
     /// Replaces the process of `shard`, and waits for its election.
     pub fn restart_shard(&mut self, shard: u16) {
         self.restore_disk(shard, self.copy_disk(shard));
@@ -264,6 +275,10 @@ impl Cluster {
                 }
                 Output::Fatal(error) => panic!("shard {shard} failed: {error}"),
                 Output::Admin { reply, .. } => self.admin_reply = Some(reply),
+                Output::RecordStart(id) => {
+                    self.shards[usize::from(shard)].config.node.start_record =
+                        StartRecord::Valid(id)
+                }
                 Output::Event(_) | Output::Merge(_) | Output::Search(_) => {}
             }
         }

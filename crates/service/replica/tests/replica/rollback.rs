@@ -1,7 +1,9 @@
 use std::time::Duration;
 
+use flushline_disk::DiskModel;
 use flushline_protocol::*;
 use flushline_replica::Input;
+use flushline_store::StartRecord;
 
 use crate::fixture::{Cluster, build_request};
 use crate::{assert_succeeded, build_name};
@@ -79,12 +81,28 @@ fn a_peer_that_returns_late_still_reveals_the_restore() {
     assert!(cluster.get_status(1).rollback.is_some());
 }
 
+/// Like [`restore_old_disk`] for a copy of the stopped shard. Its peer does not answer.
+fn restore_stopped_disk(shard: u16) -> (Cluster, DiskModel) {
+    let mut cluster = Cluster::start(2);
+    let backup = cluster.copy_disk(shard);
+    cluster.restart_shard(shard);
+    create_directory(&mut cluster, 1);
+    cluster.run_for(Duration::from_secs(2));
+    let current_disk = cluster.copy_disk(shard);
+    cluster.is_dropped = |_| true;
+    cluster.restore_disk(shard, backup);
+    (cluster, current_disk)
+}
+
 /// LOSS-28 and WRONG-6.
 #[test]
 fn a_restored_shard_answers_no_request_before_its_peer_has_answered() {
-    let (mut cluster, _) = restore_old_disk(0);
-    cluster.is_dropped = |_| true;
-    cluster.run_for(Duration::from_millis(100));
+    let (mut cluster, _) = restore_stopped_disk(0);
+    for _ in 0..3 {
+        cluster.restart_shard(0);
+        cluster.run_for(Duration::from_secs(100));
+        assert_eq!(cluster.get_status(0).awaited_shards, [ShardId(1)]);
+    }
     assert_eq!(cluster.get_status(0).log.role, Role::Leader);
     cluster.send_request(build_request(2, 1, Operation::Statfs { shard: ShardId(0) }));
     let rmdir = Operation::Rmdir { parent: InodeId::ROOT, name: build_name("1") };
@@ -96,13 +114,70 @@ fn a_restored_shard_answers_no_request_before_its_peer_has_answered() {
 }
 
 #[test]
-fn a_restarted_shard_serves_after_one_second_without_its_peer() {
+fn a_restarted_shard_serves_without_its_peer() {
     let mut cluster = Cluster::start(2);
     cluster.is_dropped = |_| true;
     cluster.restore_disk(0, cluster.copy_disk(0));
-    cluster.run_for(Duration::from_millis(900));
-    cluster.send_request(build_request(2, 1, Operation::Statfs { shard: ShardId(0) }));
-    assert_succeeded(&cluster.run_for(Duration::from_millis(150)));
+    assert_serves_in_era(&mut cluster, Era(0));
+}
+
+fn assert_serves_in_era(cluster: &mut Cluster, era: Era) {
+    cluster.run_for(Duration::from_millis(200));
+    let statfs = build_request(9, 1, Operation::Statfs { shard: ShardId(0) });
+    assert_succeeded(&cluster.call(statfs));
+    assert_eq!(cluster.get_status(0).log.term.era(), era);
+}
+
+#[test]
+fn current_disk_that_replaces_a_waiting_copy_serves_without_its_peer() {
+    let (mut cluster, current_disk) = restore_stopped_disk(0);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.restore_disk(0, current_disk);
+    assert_serves_in_era(&mut cluster, Era(0));
+}
+
+#[test]
+fn crashes_between_the_superblock_and_the_start_record_are_no_restore() {
+    let mut cluster = Cluster::start(2);
+    let (_, record) = cluster.copy_filesystem(0);
+    cluster.is_dropped = |_| true;
+    for _ in 0..3 {
+        cluster.restore_filesystem(0, (cluster.copy_disk(0), record));
+        assert_serves_in_era(&mut cluster, Era(0));
+    }
+}
+
+#[test]
+fn operator_ends_the_wait_of_a_shard_without_a_start_record() {
+    let mut cluster = Cluster::start(2);
+    cluster.is_dropped = |_| true;
+    cluster.restore_filesystem(0, (cluster.copy_disk(0), StartRecord::Missing));
+    cluster.run_for(Duration::from_secs(5));
+    assert!(!cluster.get_status(0).is_serving);
+    cluster.call_admin(0, AdminRequest::AcceptRollback);
+    assert_serves_in_era(&mut cluster, Era(1));
+    cluster.restart_shard(0);
+    assert_serves_in_era(&mut cluster, Era(1));
+}
+
+/// LOSS-23 and LOSS-22.
+#[test]
+fn shards_that_are_restored_together_serve_in_a_new_era_and_repeat_no_id() {
+    for shard_count in [1, 2] {
+        let mut cluster = Cluster::start(shard_count);
+        let backups = Vec::from_iter((0..shard_count).map(|shard| cluster.copy_disk(shard)));
+        (0..shard_count).for_each(|shard| cluster.restart_shard(shard));
+        let grant = build_request(1, 1, Operation::GrantIds { shard: ShardId(0), count: 1 });
+        let mut answers = vec![cluster.call(grant.clone())];
+        for _ in 0..2 {
+            (0..).zip(backups.clone()).for_each(|(shard, disk)| cluster.restore_disk(shard, disk));
+            assert_serves_in_era(&mut cluster, Era(1));
+            let answer = cluster.call(grant.clone());
+            assert_succeeded(&answer);
+            assert!(!answers.contains(&answer), "{answer:?} was granted twice");
+            answers.push(answer);
+        }
+    }
 }
 
 /// LOSS-7: the process that leads a new era may have outlived the entries that the era abandons.
@@ -160,11 +235,11 @@ fn a_lost_mutation_is_detected_without_any_grant_or_transaction() {
 #[test]
 fn a_restored_shard_repeats_no_id_while_its_peer_is_absent() {
     let mut cluster = Cluster::start(2);
-    let backups = [cluster.copy_disk(1), cluster.copy_disk(1)];
+    let backups = [cluster.copy_filesystem(1), cluster.copy_filesystem(1)];
     let mut granted_ids = vec![request_id_grant(&mut cluster, 1)];
     cluster.is_dropped = |_| true;
     for (client, backup) in (2..).zip(backups) {
-        cluster.restore_disk(1, backup);
+        cluster.restore_filesystem(1, backup);
         cluster.run_for(Duration::from_secs(3));
         let id = request_id_grant(&mut cluster, client);
         assert!(!granted_ids.contains(&id), "{id:?} was granted twice");

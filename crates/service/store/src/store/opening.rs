@@ -20,7 +20,7 @@ use crate::manifest::Superblock;
 use crate::record_map::RecordMap;
 use crate::recovery::Recovery;
 use crate::tree::Tree;
-use crate::{DiskIdentity, StoreError};
+use crate::{DiskIdentity, StartId, StartRecord, StoreError};
 
 pub enum Phase {
     Reading(Box<Recovery>),
@@ -34,6 +34,21 @@ pub enum Phase {
 }
 
 impl Store {
+    /// Call it before the first completion. No two processes may share `seed`.
+    pub fn track_starts(&mut self, record: StartRecord, seed: u64) {
+        self.start_tracker.parameters = Some((record, seed));
+    }
+
+    /// Whether the opened disk matched the record of [`Self::track_starts`].
+    pub fn is_disk_current(&self) -> bool {
+        self.start_tracker.is_disk_current
+    }
+
+    /// The id that the last recovery or formatting has written.
+    pub fn start_id(&self) -> StartId {
+        self.start_tracker.start_id
+    }
+
     /// Discards all content, at any time after `Opened` or `Failed`; ends with `Opened`. `nonce` is
     /// a fresh random number. A foreign disk, or one with a newer format version, fails again
     /// instead. Earlier read tokens and snapshots become invalid.
@@ -100,6 +115,7 @@ impl Store {
             io.submit_write(header_offset, vec![0], Purpose::OpeningWrite);
         }
         superblock.incarnation += 1;
+        self.start_tracker.begin_start(&mut superblock);
         superblock.identity = self.owner.or(superblock.identity);
         io.submit_write(0, superblock.encode(), Purpose::OpeningWrite);
         io.mark_crash_point(CrashPoint::RecoveryIncarnationWritten);

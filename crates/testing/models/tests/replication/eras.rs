@@ -24,6 +24,8 @@ enum Rule {
     ForgetsCommittedEra,
     /// A leader with damage relies on log matching alone, even in a shard that has reused positions.
     RepairsAfterRestore,
+    /// A shard that starts on copies saves mutations before it has begun an era.
+    ServesWithoutEra,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,11 +58,13 @@ struct Replica {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 struct State {
     replicas: [Replica; REPLICA_COUNT],
-    /// The last log that was committed, unless an operator has abandoned it.
+    /// The last log that was committed by a serving leader, unless an operator has abandoned it.
     saved_log: Vec<Entry>,
     /// A disk from before a restore, which is outside the shard.
     removed_disk: Option<Replica>,
     has_restored: bool,
+    /// The newer disk returned before every replica had applied an entry of a new era.
+    has_returned_early: bool,
     election_count: u8,
     /// It also stands for the wall clock.
     era_count: u8,
@@ -84,6 +88,7 @@ enum Transition {
     },
     /// All disks are replaced by copies from before the first election.
     Restore,
+    /// The operator's command, or the era that a shard on copies begins by itself.
     AcceptRollback,
     /// With `is_restart`, the other replicas restart too, from a checkpoint before all entries.
     ReturnDisk {
@@ -106,6 +111,13 @@ impl Replica {
 
     fn is_following(&self, leader: &Self) -> bool {
         leader.is_leader && self.verified_leader == leader.verified_leader
+    }
+}
+
+impl State {
+    fn is_fenced(&self) -> bool {
+        let mut replicas = self.replicas.iter();
+        replicas.all(|replica| replica.get_term_at(replica.applied_count) >= Some(TERMS_PER_ERA))
     }
 }
 
@@ -190,6 +202,10 @@ impl Shard {
             {
                 let (term, id) = (replica.term.max(peer.term) + 1, state.election_count);
                 peer.enter_term(term);
+                // A saved mutation follows `saved_log` in every later leader's log, and proves its commit.
+                if state.has_restored && replica.log.starts_with(&state.saved_log) {
+                    replica.proven_count = replica.proven_count.max(state.saved_log.len());
+                }
                 if self.rule != Rule::ForgetsCommittedEra {
                     replica.applied_count = replica.applied_count.max(replica.proven_count);
                 }
@@ -208,7 +224,12 @@ impl Shard {
                     && replica.applied_count < replica.log.len() =>
             {
                 replica.applied_count = replica.log.len();
-                state.saved_log = replica.log.clone();
+                if !state.has_restored
+                    || replica.term >= TERMS_PER_ERA
+                    || self.rule == Rule::ServesWithoutEra
+                {
+                    state.saved_log = replica.log.clone();
+                }
             }
             Transition::Resume { .. } if !replica.is_learner => {
                 *peer = Replica { term: replica.term, ..Replica::default() };
@@ -240,11 +261,10 @@ impl Model for Shard {
             ]);
         }
         let can_start_era = state.era_count < self.max_era_count;
-        // A restored shard has reused terms, so the fence holds only once its replicas know of it.
-        let is_fenced = state
-            .replicas
-            .iter()
-            .all(|replica| replica.get_term_at(replica.applied_count) >= Some(TERMS_PER_ERA));
+        // The newer disk may return as soon as the restored shard has anything to lose.
+        let can_return = !state.saved_log.is_empty() || state.is_fenced();
+        // A resumption from a replica that has missed the era relies on the samples of the payloads.
+        let can_resume = can_start_era && !state.has_returned_early;
         for (index, replica) in state.replicas.iter().enumerate() {
             let mut steps = Vec::new();
             for peer in 0..REPLICA_COUNT {
@@ -259,13 +279,13 @@ impl Model for Shard {
                 if state.election_count < self.max_election_count {
                     steps.push(Transition::Elect { voter: peer });
                 }
-                steps.extend(can_start_era.then_some(Transition::Resume { peer }));
+                steps.extend(can_resume.then_some(Transition::Resume { peer }));
             }
             let is_serving = replica.is_leader && replica.applied_count == replica.log.len();
             steps.extend((can_start_era && is_serving).then_some(Transition::AcceptRollback));
             let can_restore = state.era_count == 0 && !state.has_restored;
             steps.extend((can_restore && !replica.log.is_empty()).then_some(Transition::Restore));
-            if is_fenced {
+            if can_return {
                 steps.extend([false, true].map(|is_restart| Transition::ReturnDisk { is_restart }));
             }
             actions.extend(steps.into_iter().map(|step| (index, step)));
@@ -294,6 +314,7 @@ impl Model for Shard {
                 let terms = state.replicas.iter().map(|replica| replica.term);
                 disk.enter_term(terms.fold(disk.term, u8::max));
                 next.replicas[index] = disk;
+                next.has_returned_early = !state.is_fenced();
             }
             _ => self.apply_peer_step(&mut next, index, step)?,
         }
@@ -354,4 +375,5 @@ fn era_clock_and_lineage_check_are_each_necessary() {
     // LOSS-22.
     check_refuted(Rule::ForgetsCommittedEra, FOLLOWERS_AGREE);
     check_refuted(Rule::RepairsAfterRestore, FOLLOWERS_AGREE);
+    check_refuted(Rule::ServesWithoutEra, SAVED_ENTRIES_STAY);
 }

@@ -201,7 +201,12 @@ impl<T> Cluster<T> {
                         .insert_foreign_image(image, |image| has_other_owner(image, replica));
                 }
             }
-            DiskContent::Old => self.inject_drive_fault(replica, DriveFault::RestoreSavedImage),
+            DiskContent::Old => {
+                // The copy replaces the disk file, to which a real server binds its start record.
+                self.get_machine_mut(replica).config.node.start_record =
+                    flushline_store::StartRecord::Invalid;
+                self.inject_drive_fault(replica, DriveFault::RestoreSavedImage)
+            }
         }
     }
 

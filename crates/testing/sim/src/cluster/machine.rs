@@ -11,6 +11,7 @@ use flushline_history::{Event as HistoryEvent, Source};
 use flushline_protocol::{ClusterMap, ReplicaId, Timestamp};
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
+use flushline_store::StartRecord;
 
 use super::consensus_audit::ConsensusAudit;
 use super::cpu::{Iteration, estimate_input_cost, estimate_output_cost};
@@ -217,6 +218,9 @@ impl<T> Cluster<T> {
                     self.recorder.trace_value(now, &(replica, &request));
                     self.get_machine_mut(replica).drive.submit(now, request);
                     self.record_disk_events(replica);
+                }
+                Some(Output::RecordStart(id)) => {
+                    self.get_machine_mut(replica).config.node.start_record = StartRecord::Valid(id)
                 }
                 Some(Output::Search(_)) => {}
                 Some(Output::Merge(_)) => self.schedule_merge_completion(replica),

@@ -147,6 +147,11 @@ impl FaultTarget<'_> {
                     self.extension
                         .get_drive(replica)?
                         .apply_fault(DriveFault::RestoreSavedImage)?;
+                    // The copy replaces the disk file, which invalidates the record of a real disk.
+                    let record_path = self.server.context.directory.start_record_path(replica);
+                    if record_path.exists() {
+                        std::fs::write(record_path, "")?;
+                    }
                 }
                 if disk == DiskContent::Foreign {
                     let drive = self.extension.get_drive(replica)?;

@@ -1,0 +1,60 @@
+//! Tells a restart of the shard on its current disks from a start on an older copy.
+//!
+//! A disk is *current* if it matches the start record that the driver keeps outside it, or once its
+//! replica has caught up with a current history. The shard's *history* is current if every quorum has
+//! a current disk, because the restart rule then elects a log with every saved entry. Any other history
+//! may lack saved entries and reuse their terms. It becomes current by a new era, which fences those.
+
+use flushline_protocol::{Era, Lsn};
+
+use crate::NodeOutput;
+use crate::context::Context;
+
+#[derive(Default)]
+pub struct RestoreEvidence {
+    pub is_disk_current: bool,
+    pub is_history_current: bool,
+    /// The latest era of any log that the restart rule has compared.
+    pub restart_era: Era,
+    /// The end of the log when it reached the floor in a current history.
+    catch_up_lsn: Option<Lsn>,
+}
+
+impl RestoreEvidence {
+    /// Must precede every message and every change of the opened disk.
+    pub fn handle_store_opened(context: &mut Context) {
+        context.restore_evidence.is_disk_current = false;
+        context.restore_evidence.catch_up_lsn = None;
+        if context.has_data && context.raft.store().is_disk_current() {
+            Self::record_start(context);
+        } else if context.has_data {
+            tracing::warn!("this disk may be a copy, because it does not match the start record");
+        }
+    }
+
+    /// Requires that the replica has joined. Until the disk is current, the record keeps matching the
+    /// disk that last ran, which the operator may put back.
+    pub fn advance(context: &mut Context, has_reached_floor: bool) {
+        let evidence = &context.restore_evidence;
+        if evidence.is_disk_current && evidence.is_history_current {
+            return;
+        }
+        let (era, forced_era) = (context.applied_era(), context.forced_era);
+        let evidence = &mut context.restore_evidence;
+        evidence.is_history_current |=
+            era > evidence.restart_era || forced_era > Era(0) && era >= forced_era;
+        if evidence.is_history_current && !evidence.is_disk_current && has_reached_floor {
+            let last = context.raft.last_position().lsn;
+            // A leader may have truncated the log since.
+            let catch_up_lsn = last.min(*evidence.catch_up_lsn.get_or_insert(last));
+            if *context.raft.flushed_lsn() >= catch_up_lsn {
+                Self::record_start(context);
+            }
+        }
+    }
+
+    fn record_start(context: &mut Context) {
+        context.restore_evidence.is_disk_current = true;
+        context.outputs.push_back(NodeOutput::RecordStart(context.raft.store().start_id()));
+    }
+}

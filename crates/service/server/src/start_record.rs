@@ -1,0 +1,164 @@
+//! The file that holds a replica's [`StartRecord`], outside the directory of the disks.
+//!
+//! A restore of the whole cluster directory brings back a matching pair of record and disk. So each
+//! record is a new file that names its own birth time, which no copy preserves, and that of the disk.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use flushline_device::{get_directory, sync_with_directory};
+use flushline_protocol::ClusterId;
+use flushline_store::{StartId, StartRecord};
+use flushline_transport::{FileError, read_toml};
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+
+/// The numbers have 16 hexadecimal digits, so that every record has the same length.
+#[derive(Serialize, Deserialize)]
+struct RecordContent {
+    format_version: u32,
+    cluster_id: ClusterId,
+    start_id: String,
+    record_identity: String,
+    disk_identity: String,
+}
+
+pub struct StartRecordFile {
+    path: PathBuf,
+    cluster_id: ClusterId,
+    /// 0 unless the disk is a regular file.
+    disk_identity: u64,
+    /// A simulated disk does not survive a power loss of its host either.
+    needs_sync: bool,
+}
+
+/// Returns the birth time in nanoseconds, or the inode number if the filesystem has none.
+fn get_file_identity(metadata: &Metadata) -> u64 {
+    let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    age.filter(|age| !age.is_zero()).map_or(metadata.ino(), |age| age.as_nanos() as u64)
+}
+
+fn format_number(number: u64) -> String {
+    format!("{number:016x}")
+}
+
+impl StartRecordFile {
+    /// A simulated disk has no `disk_path`.
+    pub fn new(path: PathBuf, cluster_id: ClusterId, disk_path: Option<&Path>) -> Self {
+        let metadata = disk_path.and_then(|path| path.metadata().ok()).filter(Metadata::is_file);
+        let disk_identity = metadata.as_ref().map_or(0, get_file_identity);
+        Self { path, cluster_id, disk_identity, needs_sync: disk_path.is_some() }
+    }
+
+    pub fn read_record(&self) -> StartRecord {
+        match (self.path.metadata(), read_toml::<RecordContent>(&self.path)) {
+            (Err(error), _) if error.kind() == ErrorKind::NotFound => StartRecord::Missing,
+            (_, Ok(content)) if content.cluster_id != self.cluster_id => StartRecord::Missing,
+            (Ok(metadata), Ok(content))
+                if content.format_version == FORMAT_VERSION
+                    && content.record_identity == format_number(get_file_identity(&metadata))
+                    && content.disk_identity == format_number(self.disk_identity) =>
+            {
+                let id = u64::from_str_radix(&content.start_id, 16);
+                id.map_or(StartRecord::Invalid, |id| StartRecord::Valid(StartId(id)))
+            }
+            _ => StartRecord::Invalid,
+        }
+    }
+
+    /// Fails only if the previous record stays valid, because an older copy would then match it.
+    pub fn write_record(&self, id: StartId) -> Result<(), FileError> {
+        // The second attempt needs no space.
+        let Err(error) = self.replace_file(id).or_else(|_| self.overwrite_file(id)) else {
+            return Ok(());
+        };
+        if matches!(self.read_record(), StartRecord::Valid(_)) {
+            let result = fs::remove_file(&self.path)
+                .and_then(|()| File::open(get_directory(&self.path))?.sync_all());
+            result.map_err(|error| FileError::new(&self.path, error))?;
+        }
+        let path = self.path.display();
+        tracing::error!(%path, %error, "cannot record this start, so the next one assumes a restore");
+        Ok(())
+    }
+
+    fn replace_file(&self, id: StartId) -> io::Result<()> {
+        let (directory, new_path) = (get_directory(&self.path), self.path.with_extension("new"));
+        if !directory.exists() {
+            fs::create_dir_all(directory)?;
+            self.needs_sync.then(|| sync_with_directory(directory)).transpose()?;
+        }
+        if new_path.exists() {
+            fs::remove_file(&new_path)?;
+        }
+        self.write_content(File::create_new(&new_path)?, id)?;
+        fs::rename(new_path, &self.path)?;
+        if self.needs_sync { File::open(directory)?.sync_all() } else { Ok(()) }
+    }
+
+    /// A record fits in one sector, so this is atomic too.
+    fn overwrite_file(&self, id: StartId) -> io::Result<()> {
+        self.write_content(File::options().write(true).open(&self.path)?, id)
+    }
+
+    fn write_content(&self, mut file: File, id: StartId) -> io::Result<()> {
+        let content = RecordContent {
+            format_version: FORMAT_VERSION,
+            cluster_id: self.cluster_id,
+            start_id: format_number(id.0),
+            record_identity: format_number(get_file_identity(&file.metadata()?)),
+            disk_identity: format_number(self.disk_identity),
+        };
+        file.write_all(toml::to_string(&content).map_err(io::Error::other)?.as_bytes())?;
+        if self.needs_sync { file.sync_all() } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// Returns a new file with the content of `source`, and another identity despite a coarse clock.
+    fn copy_file(source: &Path) -> PathBuf {
+        let get_identity = |path: &Path| get_file_identity(&path.metadata().unwrap());
+        let target = source.with_extension("copy");
+        while !target.exists() || get_identity(&target) == get_identity(source) {
+            let _ = fs::remove_file(&target);
+            fs::copy(source, &target).unwrap();
+        }
+        target
+    }
+
+    /// LOSS-28.
+    #[test]
+    fn record_is_invalid_after_a_restore_of_itself_or_of_the_disk_file() {
+        let directory = TempDir::new().unwrap();
+        let [path, disk_path] = ["starts/s0r0.toml", "disk"].map(|it| directory.path().join(it));
+        fs::write(&disk_path, "").unwrap();
+        let open_file = |id| StartRecordFile::new(path.clone(), ClusterId(id), Some(&disk_path));
+        assert_eq!(open_file(1).read_record(), StartRecord::Missing);
+        for restored_path in [&path, &disk_path] {
+            open_file(1).write_record(StartId(u64::MAX)).unwrap();
+            assert_eq!(open_file(1).read_record(), StartRecord::Valid(StartId(u64::MAX)));
+            fs::rename(copy_file(restored_path), restored_path).unwrap();
+            assert_eq!(open_file(1).read_record(), StartRecord::Invalid);
+        }
+        assert_eq!(open_file(2).read_record(), StartRecord::Missing);
+    }
+
+    #[test]
+    fn record_is_overwritten_if_no_file_can_be_created() {
+        let directory = TempDir::new().unwrap();
+        let file = StartRecordFile::new(directory.path().join("s0r0.toml"), ClusterId(1), None);
+        file.write_record(StartId(u64::MAX)).unwrap();
+        fs::create_dir(directory.path().join("s0r0.new")).unwrap();
+        file.write_record(StartId(2)).unwrap();
+        assert_eq!(file.read_record(), StartRecord::Valid(StartId(2)));
+    }
+}
