@@ -12,8 +12,12 @@ the map. The log's next member index already had a machine, so every rebuild was
 that the log has not added yet, the leader's agent adds them as learners again (`RebuildStep::Readmit`), and cancels
 those that the map has removed.
 
-**Test.** `restored_disk_of_a_moved_member_stays_until_the_shard_has_replaced_it` in `tests/cluster/disks.rs`, and
+If all members have moved, none has data. `cluster resume` then copies the most advanced disk of a removed member to the
+first member, and the forced start adopts the members of the map. The source stays until the shard has confirmed its removal.
+
+**Test.** `restored-disks-of-moved-members-never-serve.py`,
+`restored_disk_of_a_moved_member_stays_until_the_shard_has_replaced_it` in `tests/cluster/disks.rs`, and
 `restored_log_repeats_the_changes_that_the_map_has` in `control/src/rebuild/plan.rs`.
 
-**Cost.** The disk of a removed member stays while its shard has no leader. A removed member still never starts, so a
-copy whose majority has moved needs the agents' state files restored too.
+**Cost.** The disk of a removed member stays while its shard has no leader. A removed member never starts, so a
+copy from before a move needs `cluster resume`, or the agents' state files restored too. Agents have four more requests.

@@ -141,10 +141,10 @@ impl Command {
 }
 
 fn resume_shards(operator: &Operator, accepts_data_loss: bool) -> anyhow::Result<String> {
-    if accepts_data_loss {
-        operator.reopen_disks_of_stopped_shards()?;
-    }
-    let shards = operator.list_stopped_shards()?;
+    let shards = match accepts_data_loss {
+        true => operator.prepare_resumption()?,
+        false => operator.list_stopped_shards()?,
+    };
     shards.iter().for_each(|shard| println!("{shard}"));
     if !shards.is_empty() && !accepts_data_loss {
         return Err(reject_input("nothing was changed; pass --accept-data-loss to resume"));

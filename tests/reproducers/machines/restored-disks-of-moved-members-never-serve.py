@@ -1,5 +1,4 @@
 # Bug: LOSS-18
-# Expected failure: stat of the restored directory exited with 1
 # Seconds: 60
 # Cores: 0.5
 """The restore of all disks from a copy leaves a shard stopped if all of its members have moved since.
@@ -28,6 +27,8 @@ def test_restore(testbed):
     testbed.run_command("cluster down")
     for machine in MACHINES:
         run_shell(f"rm -rf {directories[machine]}; mv copy{machine} {directories[machine]}")
+        # The agent would take another empty directory for the mountpoint of an absent volume.
+        run_shell(f"rmdir --ignore-fail-on-non-empty {directories[machine]}")
     testbed.run_command("cluster up --timeout 8", check=False)
     testbed.run_command("cluster resume --accept-data-loss --timeout 8", check=False)
     testbed.run_command("cluster status", check=False)

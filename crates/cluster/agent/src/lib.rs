@@ -16,7 +16,7 @@ mod state_files;
 
 pub use compatibility::format_wire_versions;
 pub use config::DeploymentConfig;
-pub use deployment::{Deployment, PendingReply};
+pub use deployment::{Deployment, PendingReply, RemovedDisk};
 pub use flushline_control::{
     AgentEntry, AgentRole, ClusterSettings, ClusterState, MachineRecord, MachineStatus,
     RebuildBlocker,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flushline_control::{Capacity, StateDigest};
 use flushline_faults::ProcessExit;
-use flushline_protocol::{ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
+use flushline_protocol::{LogPosition, ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
 use flushline_store::upgrade::DiskSummary;
 use flushline_transport::{
     BlockingConnection, Credentials, FileError, Rotation, Secrets, read_running_clock,
@@ -183,7 +183,7 @@ define_requests! {
     WorkRequest => AgentRequest::Work;
     /// Reserves a port for each replica of the machine: that in the map if it is free.
     ReservePorts { state: ClusterState } -> ServerAddresses;
-    /// Returns the replicas that have a disk file.
+    /// Returns the current and removed members that have a disk file.
     ListDisks {} -> Vec<ReplicaId>;
     /// Creates each disk that does not exist. It gets the initial namespace only if
     /// `is_new_cluster`.
@@ -219,6 +219,22 @@ define_requests! {
     CommitChange { state: ClusterState } -> bool;
     /// Restarts `replica` on a blank disk, if its shard permits that within `timeout`.
     ReplaceDisk { replica: ReplicaId, timeout: Duration } -> ();
+    /// Reads the disk file of a current or removed member. Returns `None` if it is blank.
+    ReadLogEnd { replica: ReplicaId } -> Option<LogPosition>;
+    /// Returns the next data of a removed member's disk, or `None` at its end.
+    ReadDiskChunk { replica: ReplicaId, offset: u64 } -> Option<DiskChunk>;
+    /// Writes to a copy beside the disk of `replica`.
+    WriteDiskChunk { replica: ReplicaId, chunk: DiskChunk } -> ();
+    /// Restarts `replica` on that copy, unless its own disk has entries.
+    InstallDiskCopy { replica: ReplicaId, source: ReplicaId, log_end: LogPosition } -> ();
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskChunk {
+    /// Of the whole disk.
+    pub capacity_bytes: u64,
+    pub offset: u64,
+    pub data: Bytes,
 }
 
 /// What a set of secrets is to an agent.
@@ -373,6 +389,8 @@ mod tests {
             Reply<ReserveReplica>,
             Reply<GetStatus>,
             Reply<ClassifySecrets>,
+            Reply<ReadLogEnd>,
+            Reply<ReadDiskChunk>,
         )>(include_str!("../tests/golden/replies.txt"));
     }
 

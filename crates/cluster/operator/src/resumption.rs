@@ -5,19 +5,24 @@
 //! result therefore depends on neither the order nor the timing of the requests.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fmt;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
-use flushline_agent::{AgentError, RestartMode, run_in_parallel};
+use flushline_agent::{AgentError, RemovedDisk, RestartMode, run_in_parallel};
 use flushline_protocol::{
     AdminRequest, Era, ForcedStart, LogPosition, LogStatus, ReplicaId, Role, ShardId,
 };
+use flushline_transport::read_running_clock;
 
 use crate::Operator;
 use crate::status::{Statuses, fetch_statuses, find_latest_membership, find_leader};
 
 /// Bounds the threads and file descriptors of a resumption.
 const MAX_PARALLEL_SHARDS: usize = 64;
+/// Longer than an election or an agent's restart of a server, after which a shard needs no forced start.
+const MIN_STOP_TIME: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A shard without a serving leader. Its text says what resuming it risks.
 pub struct StoppedShard {
@@ -30,6 +35,8 @@ pub struct StoppedShard {
     absent: Vec<ReplicaId>,
     /// Whether the cluster map has a new member beside the one that it replaces.
     is_rebuilding: bool,
+    /// The only data of the shard, after a restore of disks that predate all members.
+    removed_disk: Option<RemovedDisk>,
 }
 
 /// Ordered from the least useful disk for a resumption to the most advanced.
@@ -101,6 +108,12 @@ impl fmt::Display for StoppedShard {
         let members =
             present.chain(self.absent.iter().map(|replica| format!("{replica} is absent")));
         write!(formatter, "shard {}: {}. ", self.shard, Vec::from_iter(members).join(", "))?;
+        if let Some(RemovedDisk { replica, log_end, .. }) = self.removed_disk {
+            return write!(
+                formatter,
+                "It resumes from a copy of the disk of the removed member {replica}. Operations saved after {log_end} are lost."
+            );
+        }
         let Some(position) = self.iter_positions().next().filter(|_| self.can_resume()) else {
             let quorum_size = self.quorum_size;
             return write!(
@@ -151,13 +164,45 @@ impl Operator<'_> {
         let topology = &self.deployment.get_state().topology;
         let statuses = fetch_statuses(self.deployment, topology.list_replicas().map(|(id, _)| id))?;
         let shards = topology.config().list_shards().filter(|&shard| is_stopped(&statuses, shard));
-        Ok(shards.map(|shard| self.describe_shard(shard, &statuses)).collect())
+        let mut shards = Vec::from_iter(shards.map(|shard| self.describe_shard(shard, &statuses)));
+        for stopped in &mut shards {
+            if stopped.present.iter().all(|(_, disk)| *disk == DiskState::Empty) {
+                stopped.removed_disk = self.deployment.find_removed_disk(stopped.shard);
+            }
+        }
+        Ok(shards)
     }
 
-    /// Must precede the [`Self::list_stopped_shards`] whose result is resumed.
-    pub fn reopen_disks_of_stopped_shards(&self) -> Result<(), AgentError> {
-        let shards = self.list_stopped_shards()?;
-        run_for_each_shard(&shards, |stopped| self.reopen_disks(stopped.shard)).map(drop)
+    /// Reopens the disks of the stopped shards, and returns those that stay stopped for `MIN_STOP_TIME`.
+    pub fn prepare_resumption(&self) -> Result<Vec<StoppedShard>, AgentError> {
+        let mut shards = self.list_stopped_shards()?;
+        let deadline = read_running_clock() + MIN_STOP_TIME;
+        run_for_each_shard(&shards, |stopped| self.reopen_disks(stopped.shard))?;
+        loop {
+            let is_final = read_running_clock() >= deadline;
+            let earlier = BTreeSet::from_iter(shards.iter().map(|stopped| stopped.shard));
+            shards = self.list_stopped_shards()?;
+            shards.retain(|stopped| earlier.contains(&stopped.shard));
+            if is_final || shards.is_empty() {
+                return shards
+                    .into_iter()
+                    .map(|stopped| self.adopt_removed_disk(stopped))
+                    .collect();
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Copies the `removed_disk` of `stopped`, if any, to its first member. Returns the new state.
+    fn adopt_removed_disk(&self, stopped: StoppedShard) -> Result<StoppedShard, AgentError> {
+        let (shard, first_member) = (stopped.shard, self.list_replicas(stopped.shard).next());
+        let Some((disk, target)) = stopped.removed_disk.zip(first_member) else {
+            return Ok(stopped);
+        };
+        self.deployment.copy_removed_disk(disk, target)?;
+        self.wait_until(shard, &format!("{target} to open the copied disk"), |statuses| {
+            statuses.get(&target)?.log.has_data.then(|| self.describe_shard(shard, statuses))
+        })
     }
 
     /// Restarts the members whose disks did not open, because a read error may have been transient.
@@ -297,6 +342,32 @@ impl Operator<'_> {
             present,
             absent,
             is_rebuilding,
+            removed_disk: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::{Lsn, ReplicaIndex, Term};
+
+    use super::*;
+
+    /// LOSS-8.
+    #[test]
+    fn forced_start_has_the_most_advanced_log_as_its_floor() {
+        let build_position = |lsn| LogPosition { term: Term(1), lsn: Lsn(lsn) };
+        let disks = [9, 4].map(|lsn| DiskState::Flushed(build_position(lsn)));
+        let replicas = (0..).map(|it| ReplicaId { shard: ShardId(0), index: ReplicaIndex(it) });
+        let stopped = StoppedShard {
+            shard: ShardId(0),
+            quorum_size: 2,
+            era: Era(0),
+            present: replicas.zip(disks).collect(),
+            absent: Vec::new(),
+            is_rebuilding: false,
+            removed_disk: None,
+        };
+        assert_eq!(stopped.build_forced_start().min_position, build_position(9));
     }
 }

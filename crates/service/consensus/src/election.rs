@@ -69,7 +69,8 @@ impl Election {
     fn can_campaign(&self, context: &Context) -> bool {
         self.restriction.allows_campaign()
             && (context.configuration().is_voter(context.config.index)
-                || self.is_forced && context.membership().contains(context.config.index))
+                || self.is_forced && context.membership().contains(context.config.index)
+                || self.find_replacement_membership(context).is_some())
     }
 
     /// Returns the members that the operator has named, if the local log ends before the promotion of one.

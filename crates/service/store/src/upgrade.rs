@@ -26,7 +26,7 @@ pub struct DiskSummary {
     term: Term,
     /// The entries up to here are committed.
     checkpoint: Lsn,
-    last: LogPosition,
+    pub last: LogPosition,
     /// Terms and payload digests. The stride is a power of two, so overlapping logs share samples.
     samples: BTreeMap<Lsn, (Term, u64)>,
 }
@@ -39,7 +39,7 @@ pub enum Disagreement {
     NoMajority(ReplicaIndex),
 }
 
-/// Reads a disk of format version 2 or 3 without writing to it.
+/// Reads a disk of any supported format version without writing to it.
 pub fn inspect_disk(
     device: &mut dyn BlockDevice,
     config: StoreConfig,
@@ -118,6 +118,19 @@ pub fn upgrade_disk(
         write_padded(device, config, table.extent.offset, data.into())?;
     }
     commit_manifest(device, config, &mut allocator, superblock, &manifest).map(drop)
+}
+
+/// Gives a disk that belongs to `owner` to another `member` of its shard, atomically.
+pub fn reassign_disk(
+    device: &mut dyn BlockDevice,
+    config: StoreConfig,
+    owner: DiskIdentity,
+    member: ReplicaIndex,
+) -> Result<(), StoreError> {
+    let superblock = read_disk(device, config, Some(owner))?.superblock;
+    let identity = Some(DiskIdentity { member: Some(member), ..owner });
+    write_padded(device, config, 0, Superblock { identity, ..superblock }.encode())?;
+    Ok(device.execute_command(IoCommand::Flush).map(drop)?)
 }
 
 pub(crate) fn read_disk(

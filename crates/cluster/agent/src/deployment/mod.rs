@@ -8,6 +8,7 @@ mod growth;
 mod lifecycle;
 mod links;
 mod manifest;
+mod removed_disks;
 mod restore;
 mod servers;
 mod synchronization;
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 use self::links::AgentLinks;
 pub use self::links::PendingReply;
 use self::manifest::Manifest;
+pub use self::removed_disks::RemovedDisk;
 use crate::message::{
     GetStatus, ReadClock, ReplaceDisk, RestartServer, SetPollInterval, Subscribe,
 };

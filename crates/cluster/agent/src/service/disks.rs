@@ -3,6 +3,8 @@
 //! A creation never replaces a directory entry. A link whose target is missing may be the only trace
 //! of a disk on a volume that is not mounted.
 
+mod transfer;
+
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileTypeExt;

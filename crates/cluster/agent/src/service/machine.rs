@@ -113,7 +113,11 @@ impl Machine {
                 let mut servers = self.list_servers();
                 servers
                     .retain(|server| extension.has_volatile_disks() || server.disk_path().exists());
-                Ok(servers.iter().map(|server| server.replica).collect())
+                Ok(servers
+                    .iter()
+                    .map(|server| server.replica)
+                    .chain(self.list_removed_disks())
+                    .collect())
             }),
             WorkRequest::PrepareDisks(call) => {
                 let _guard = self.change_lock.lock();
@@ -162,6 +166,18 @@ impl Machine {
             WorkRequest::ContinueRestore(call) => {
                 call.answer_with(|call| self.continue_restore(call.shard, call.chunk))
             }
+            WorkRequest::ReadLogEnd(call) => {
+                call.answer_with(|call| self.read_log_end(call.replica))
+            }
+            WorkRequest::ReadDiskChunk(call) => {
+                call.answer_with(|call| self.read_disk_chunk(call.replica, call.offset))
+            }
+            WorkRequest::WriteDiskChunk(call) => {
+                call.answer_with(|call| self.write_disk_chunk(call.replica, call.chunk))
+            }
+            WorkRequest::InstallDiskCopy(call) => call.answer_with(|call| {
+                self.install_disk_copy(call.replica, call.source, call.log_end)
+            }),
             WorkRequest::CommitRestores(call) => call.answer_with(|_| self.commit_restores()),
         }
     }
