@@ -14,7 +14,28 @@
 - **Cost:** after such a discard, a pending mutation, or the next one of a client that was active within 30 s, can fail as
   evicted. Loading a session takes one more lookup. Earlier releases ignore the new record.
 
-Two losses have no fix, because the information is gone. The filter of a damaged block reports an older record as present both if the
-block replaced or deleted it, and by chance. The readable bytes are equal in both cases, so keeping that record would revive
-removed names and old permissions. Likewise, if the only record of a decision is destroyed, no shard knows which half of that
-transaction is right, and `fsck --repair` can only make the tree consistent.
+## Intact older records
+
+- **Cause:** only the Bloom filter told which keys a damaged block had, and it reports 1% of the others too.
+- **Fix:** each table with a filter also stores a 32-bit digest of every key, by block. A lookup reads them only if the data block or the index
+  is damaged, so it also stops waiting for the repair of a block that lacks its key. A false positive now needs both the filter and one of a few
+  hundred digests: about one record in 10^9.
+- **Test:** `key_digests.rs` in the store, and `store/discard-drops-intact-records.py`.
+- **Cost:** 4 bytes per record outside the oldest run, which is about half more for a run of tombstones. The manifest is unchanged: the digests
+  lie between the filter and the index.
+- **No fix:** a table that an earlier release wrote has no digests until it is compacted, and they can be damaged with the block. The readable
+  bytes are then equal whether or not the block replaced a record, and keeping it would revive removed names. The command lists those losses.
+
+## Half of a transaction
+
+- **Cause:** a deciding shard that had lost its decision decided again, on a state that already had its own effects. A participant that had lost
+  its prepare ignored the decision.
+- **Fix:** the command reads the records of transactions from the retained log of every replica, which normally has them: a shard whose
+  leader cannot load them appends nothing. It then compares them with the other shards' prepares and decisions, and names each
+  transaction whose record may be lost.
+- **Test:** `store/discard-loses-logged-transaction.py`.
+- **No fix:** if no log has the decision either, the other participants know only their votes. Those are equal after a commit, after an
+  abort and before any decision, and later calls may have changed the deciding shard's state in every way. The expected failure
+  `store/discarded-decision-splits-rename.py` shows that, and requires the command to name the rename.
+- **Not tried:** a lost prepare could be rebuilt from the effects in the other shard's decision, but only if its resolution is known not to
+  have been applied. Updates of a directory's size are not idempotent. The command names that transaction too.

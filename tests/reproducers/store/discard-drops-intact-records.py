@@ -1,5 +1,4 @@
 # Bug: LOSS-25
-# Expected failure: [1-9]\d* of \d+ intact names were lost
 # Race: the two checkpoints must stay separate runs
 # Seconds: 15
 # Cores: 1

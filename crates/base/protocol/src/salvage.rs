@@ -28,6 +28,8 @@ pub enum SalvageRequest {
     /// Exempts the replica from an [`Invalidation`] of this damaged range. `Done` means that the mark is
     /// durable.
     MarkLost(KeyRange),
+    /// Reads those records in a prefix of the range whose last write is an applied entry of the retained log.
+    ReadLoggedRecords(KeyRange),
 }
 
 /// A log entry. Each of `members` that applies it replaces its records in `keys` by those of a peer,

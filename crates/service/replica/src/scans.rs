@@ -184,6 +184,9 @@ fn run_salvage_step(node: &mut Node, request: &SalvageRequest) -> Result<AdminRe
         SalvageRequest::ReadSurvivors(keys) => {
             store.read_survivors(keys).map(SalvageReply::Survivors).map(AdminReply::Salvage)
         }
+        SalvageRequest::ReadLoggedRecords(keys) => {
+            Ok(AdminReply::Salvage(SalvageReply::Survivors(node.read_logged_records(keys))))
+        }
         SalvageRequest::WatchWrites(ranges) => {
             Ok(AdminReply::Salvage(SalvageReply::WatchStarted(store.watch_writes(ranges.clone()))))
         }

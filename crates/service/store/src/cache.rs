@@ -241,7 +241,7 @@ impl BlockCache {
         let id = if let Some(id) = self.loading.get(&first_id).or(limiting_id) {
             *id
         } else {
-            let is_data = handles[0] != table.index && Some(handles[0]) != table.filter;
+            let is_data = handles[0].offset < table.filter.unwrap_or(table.index).offset;
             self.submit_read(io, table.extent.clone(), handles, start_round, is_data)
         };
         CacheMiss(ReadToken(id.0))

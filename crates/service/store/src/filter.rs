@@ -1,4 +1,5 @@
 //! A Bloom filter whose probes for one key stay within one cache line. About 1% false positives.
+//! The key digests rule those out if a data block is damaged.
 
 use crate::cpu_cache::LINE_BYTES;
 
@@ -67,4 +68,37 @@ impl<'a> FilterLine<'a> {
 
 pub fn may_contain(filter: &[u8], hash: KeyHash) -> bool {
     FilterLine::new(filter, hash).may_contain(hash)
+}
+
+/// The offset of a data block, and the number of its keys.
+const SECTION_HEADER_BYTES: usize = 2 * size_of::<u32>();
+
+pub fn compute_digest_bytes(block_count: usize, key_count: usize) -> usize {
+    block_count * SECTION_HEADER_BYTES + key_count * size_of::<u32>()
+}
+
+/// Appends the section of one data block to the *key digests* of its table. They tell which keys a
+/// damaged block had, with one false positive in 2^32 for each of those keys.
+pub fn append_key_digests(output: &mut Vec<u8>, block_offset: u32, hashes: &[KeyHash]) {
+    let digests = hashes.iter().map(|hash| hash.to_u32());
+    let words = [block_offset, hashes.len() as u32].into_iter().chain(digests);
+    output.extend(words.flat_map(u32::to_le_bytes));
+}
+
+/// Searches the section of `block_offset`, or else all. Malformed `digests` exclude nothing.
+pub fn may_have_digest(digests: &[u8], block_offset: Option<u32>, hash: KeyHash) -> bool {
+    let mut words = digests.as_chunks().0;
+    while let [offset, count, rest @ ..] = words {
+        let Some((section, rest)) = rest.split_at_checked(u32::from_le_bytes(*count) as usize)
+        else {
+            return true;
+        };
+        if block_offset.is_none_or(|block_offset| block_offset == u32::from_le_bytes(*offset))
+            && section.contains(&hash.to_u32().to_le_bytes())
+        {
+            return true;
+        }
+        words = rest;
+    }
+    !words.is_empty()
 }

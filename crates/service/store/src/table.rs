@@ -1,7 +1,7 @@
 //! Immutable tables and sorted runs, and the builder of a table.
 //!
-//! A table is one extent: data blocks, an optional filter and an index, each followed by its
-//! checksum. The index maps the last key of each data block to its handle.
+//! A table is one extent: data blocks, an optional filter with key digests, and an index, each followed
+//! by its checksum. The index maps the last key of each data block to its handle.
 
 use std::sync::Arc;
 
@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::block::{BlockBuilder, RESTART_BYTES};
 use crate::cache::{BlockHandle, BlockId};
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, write_varint};
-use crate::filter::{KeyHash, append_filter, compute_filter_bytes};
+use crate::filter::{
+    KeyHash, append_filter, append_key_digests, compute_digest_bytes, compute_filter_bytes,
+};
 use crate::key::{KeyPrefix, PrefixedKey, compare_keys};
 use crate::space::{ALIGNMENT_BYTES, Allocator, Extent};
 use crate::{StoreConfig, StoreError};
@@ -29,6 +31,20 @@ pub struct Table {
     pub last_key: PrefixedKey,
     pub index: BlockHandle,
     pub filter: Option<BlockHandle>,
+}
+
+impl Table {
+    /// The key digests lie between the filter and the index. Earlier disk formats have none.
+    pub fn locate_key_digests(&self) -> Option<BlockHandle> {
+        let offset = self.filter?.to_range().end as u32;
+        (offset < self.index.offset)
+            .then(|| BlockHandle { offset, length: self.index.offset - offset })
+    }
+
+    /// Yields the blocks that hold no records and are not the index.
+    pub fn iter_filter_blocks(&self) -> impl Iterator<Item = BlockHandle> {
+        self.filter.into_iter().chain(self.locate_key_digests())
+    }
 }
 
 /// Tables with disjoint key ranges, in key order.
@@ -94,6 +110,9 @@ pub struct TableBuilder {
     block: BlockBuilder,
     index: BlockBuilder,
     hashes: Vec<KeyHash>,
+    /// The index in `hashes` of the first key of `block`.
+    first_block_key: usize,
+    key_digests: Vec<u8>,
     has_records: bool,
 }
 
@@ -113,6 +132,8 @@ impl TableBuilder {
             block: BlockBuilder::default(),
             index: BlockBuilder::default(),
             hashes: Vec::new(),
+            first_block_key: 0,
+            key_digests: Vec::new(),
             has_records: false,
         }
     }
@@ -143,8 +164,10 @@ impl TableBuilder {
 
     /// Returns an upper bound of the table's size if this record were its last.
     pub fn compute_bytes_with(&self, key: &[u8], value: Option<&[u8]>) -> u64 {
+        let key_count = self.hashes.len() + 1;
+        let digest_bytes = compute_digest_bytes(self.handles.len() + 1, key_count) + CHECKSUM_BYTES;
         let filter_bytes =
-            if self.is_oldest_run { 0 } else { compute_filter_bytes(self.hashes.len() + 1) };
+            if self.is_oldest_run { 0 } else { compute_filter_bytes(key_count) + digest_bytes };
         let block_bytes = self.data.len()
             + self.block.compute_encoded_bytes(key)
             + self.index.compute_encoded_bytes(key);
@@ -169,6 +192,10 @@ impl TableBuilder {
         }
         self.block.finish_into(&mut self.data);
         let handle = self.seal_block();
+        if !self.is_oldest_run {
+            let first = std::mem::replace(&mut self.first_block_key, self.hashes.len());
+            append_key_digests(&mut self.key_digests, handle.offset, &self.hashes[first..]);
+        }
         let mut value = Vec::new();
         write_varint(&mut value, handle.offset as usize);
         write_varint(&mut value, handle.length as usize);
@@ -196,10 +223,16 @@ impl TableBuilder {
         let filter = (!self.is_oldest_run).then(|| {
             append_filter(&mut self.data, &self.hashes);
             self.hashes.clear();
+            self.first_block_key = 0;
+            self.seal_block()
+        });
+        let key_digests = filter.map(|_| {
+            self.data.append(&mut self.key_digests);
             self.seal_block()
         });
         self.index.finish_into(&mut self.data);
         let index = self.seal_block();
+        self.handles.retain(|handle| Some(*handle) != key_digests);
         let data = std::mem::take(&mut self.data);
         let cached_blocks = self.handles.drain(..).filter(|_| should_cache).map(|handle| {
             let range = handle.to_range();

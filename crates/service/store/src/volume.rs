@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::block::{BlockCursor, find_successor};
 use crate::cache::{BlockCache, BlockHandle, BlockId, BlockSet};
 use crate::encoding::read_varint;
-use crate::filter::{KeyHash, may_contain};
+use crate::filter::{KeyHash, may_contain, may_have_digest};
 use crate::io::IoQueue;
 use crate::space::Allocator;
 use crate::table::{BuiltTable, EncodedTable, Table, TableBuilder};
@@ -132,14 +132,37 @@ impl Volume {
         }
         let handle = self.inspect_undropped_block(table, table.index, dropped_blocks, |index| {
             Ok(find_successor(index, key)?.and_then(|entry| decode_handle(entry.value)))
-        })?;
+        });
+        let handle = self.bypass_damage(table, None, hash, handle)?;
         let Some(handle) = handle else { return Ok(None) };
         let handle = self.require_decoded(table, handle)?;
         let record = self.inspect_undropped_block(table, handle, dropped_blocks, |block| {
             let found = find_successor(block, key)?;
             Ok(found.map(|found| found.is_exact.then(|| found.value.map(Bytes::copy_from_slice))))
-        })?;
+        });
+        let record = self.bypass_damage(table, Some(handle), hash, record)?;
         record.map_or(Ok(None), |record| self.require_decoded(table, record))
+    }
+
+    /// Returns `result`, which is from a read of `data_block` or else of the index. If that block is
+    /// damaged, it counts as empty for each key that the key digests exclude.
+    #[inline]
+    fn bypass_damage<T>(
+        &mut self,
+        table: &Table,
+        data_block: Option<BlockHandle>,
+        hash: KeyHash,
+        result: Result<Option<T>, CacheMiss>,
+    ) -> Result<Option<T>, CacheMiss> {
+        if matches!(result, Err(CacheMiss(ReadToken::REPAIR)))
+            && let Some(handle) = table.locate_key_digests()
+            && !self.inspect_block(table, handle, |digests| {
+                may_have_digest(digests, data_block.map(|block| block.offset), hash)
+            })?
+        {
+            return Ok(None);
+        }
+        result
     }
 
     /// Unwraps something that a valid `table` contains. Otherwise the store fails, and the caller

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_agent::AgentError;
+use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     AdminReply, AdminRequest, KeyBound, KeyRange, LogPosition, Lsn, ReplicaId, SalvageReply,
     SalvageRequest, ShardId, StoredRecord,
@@ -26,7 +27,7 @@ pub struct ShardCopies {
     members: Vec<Member>,
     /// The member whose survivors stand for the lost ranges.
     source_index: usize,
-    /// The survivors in the lost ranges that only other members than the source have.
+    /// The survivors in the lost ranges that only a log or other members than the source have.
     other_survivors: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
@@ -69,9 +70,35 @@ impl Member {
         Ok(records)
     }
 
-    fn scan_survivors(&mut self, mut keys: KeyRange, visit: Visitor) -> Result<(), AgentError> {
+    /// Returns the records of transactions in `ranges` that the retained log has. Without one of them,
+    /// only a part of its transaction may take effect.
+    fn read_logged_transactions(
+        &mut self,
+        ranges: &[KeyRange],
+    ) -> Result<BTreeMap<Vec<u8>, Vec<u8>>, AgentError> {
+        let end = KeyBound::Before(vec![Table::ResolvedBelow as u8 + 1]);
+        let transaction_keys = KeyRange { start: Key::new(Table::Prepare).to_vec(), end };
+        let mut records = BTreeMap::new();
+        for keys in ranges.iter().filter_map(|keys| keys.intersect(&transaction_keys)) {
+            self.scan_pages(SalvageRequest::ReadLoggedRecords, keys, &mut |key, value| {
+                _ = records.insert(key.to_vec(), value.to_vec())
+            })?;
+        }
+        Ok(records)
+    }
+
+    fn scan_survivors(&mut self, keys: KeyRange, visit: Visitor) -> Result<(), AgentError> {
+        self.scan_pages(SalvageRequest::ReadSurvivors, keys, visit)
+    }
+
+    fn scan_pages(
+        &mut self,
+        build_request: fn(KeyRange) -> SalvageRequest,
+        mut keys: KeyRange,
+        visit: Visitor,
+    ) -> Result<(), AgentError> {
         while !keys.is_empty() {
-            let request = AdminRequest::Salvage(SalvageRequest::ReadSurvivors(keys.clone()));
+            let request = AdminRequest::Salvage(build_request(keys.clone()));
             let page = match self.connection.call(&request, READ_TIMEOUT) {
                 Ok(AdminReply::Salvage(SalvageReply::Survivors(page))) => page,
                 result => {
@@ -168,7 +195,7 @@ impl ShardCopies {
         }
     }
 
-    /// Returns the records in `lost_ranges` that another member can read, but the source cannot.
+    /// Returns the records in `lost_ranges` that a log or another member has, but the source cannot read.
     /// Damage in a newer table hides more keys than damage in an older one. Each is read at or above
     /// `min_lsn`.
     pub fn collect_other_survivors(
@@ -191,6 +218,13 @@ impl ShardCopies {
                 )));
             }
             self.other_survivors.extend(records);
+        }
+        for member in &mut self.members {
+            if member.has_applied(min_lsn) {
+                let records = member.read_logged_transactions(lost_ranges)?.into_iter();
+                self.other_survivors
+                    .extend(records.filter(|(key, _)| !source_records.contains_key(key)));
+            }
         }
         Ok(self.other_survivors.clone().into_iter().collect())
     }

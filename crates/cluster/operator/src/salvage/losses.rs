@@ -1,5 +1,7 @@
 //! Translates the lost key ranges of one shard into the files and directories that they affect.
 
+mod transactions;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fmt;
@@ -30,6 +32,12 @@ pub enum Loss {
     /// Inodes that no line can name, because their entries may be lost too.
     UnnamedInodes,
     InternalRecords,
+    /// A transaction whose prepare or decision may be lost, with what it changes.
+    Transaction {
+        paths: Vec<String>,
+    },
+    /// The transactions with a shard whose records cannot be read.
+    UnknownTransactions(ShardId),
 }
 
 impl fmt::Display for Loss {
@@ -48,6 +56,13 @@ impl fmt::Display for Loss {
             }
             Self::InternalRecords => formatter.write_str(
                 "may have lost open handles, replies or transactions; restart all clients",
+            ),
+            Self::Transaction { paths } => {
+                write!(formatter, "may leave half of a transaction on {}", paths.join(", "))
+            }
+            Self::UnknownTransactions(shard) => write!(
+                formatter,
+                "may leave half of a transaction with shard {shard}, which cannot be read"
             ),
         }
     }
@@ -139,6 +154,7 @@ impl<'a> LossSurvey<'a> {
         let internal_keys =
             KeyRange { start: Key::new(Table::Handle).to_vec(), ..Default::default() };
         losses.extend(self.overlaps_loss(&internal_keys).then_some(Loss::InternalRecords));
+        losses.extend(self.list_split_transactions()?);
         Ok(losses)
     }
 

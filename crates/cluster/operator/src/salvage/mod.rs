@@ -30,7 +30,7 @@ pub struct DiscardPlan {
     ranges: Vec<KeyRange>,
     /// The position since which `source` records the writes to `ranges`. It precedes the reads below.
     watch_start: LogPosition,
-    /// The records that only other members than `source` can read.
+    /// The records that only a log or other members than `source` have.
     other_survivors: Vec<StoredRecord>,
     rebuilt_counters: Vec<StoredRecord>,
     pub losses: Vec<Loss>,

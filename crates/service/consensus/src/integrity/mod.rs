@@ -6,6 +6,7 @@
 
 mod comparison;
 mod fullness;
+mod logged_records;
 mod peer_damage;
 mod repair;
 mod scrub;

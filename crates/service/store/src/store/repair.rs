@@ -379,7 +379,7 @@ impl Store {
     fn find_block_range(&mut self, block: &BlockReport) -> Result<Option<KeyRange>, CacheMiss> {
         let Some((run, index)) = self.tree.find_table(block.extent.id) else { return Ok(None) };
         let table = &run.tables[index];
-        if table.filter == Some(block.handle) {
+        if table.iter_filter_blocks().any(|handle| handle == block.handle) {
             return Ok(None);
         }
         let mut previous_key = run.tables[..index].last().map(|table| table.last_key.to_vec());

@@ -145,7 +145,7 @@ impl Store {
         }
         let mut handles = Vec::new();
         volume.visit_index(table, |_, handle| handles.push(handle))?;
-        handles.extend(table.filter.into_iter().chain([table.index]));
+        handles.extend(table.iter_filter_blocks().chain([table.index]));
         let bad_blocks = &volume.cache.bad_blocks;
         handles.retain(|handle| !bad_blocks.contains(&BlockId::new(&table.extent, *handle)));
         for adjacent in

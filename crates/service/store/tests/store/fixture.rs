@@ -13,9 +13,12 @@ pub fn build_config() -> StoreConfig {
 
 /// Returns a disk with the keys `0..record_count`.
 pub fn load_image(record_count: u64) -> Image {
-    let mut image = Image::new(CAPACITY_BYTES);
-    let mut loader =
-        BulkLoader::new(&mut image, build_config(), Default::default(), Default::default());
+    load_image_with_config(record_count, build_config())
+}
+
+pub fn load_image_with_config(record_count: u64, config: StoreConfig) -> Image {
+    let mut image = Image::new(config.capacity_bytes);
+    let mut loader = BulkLoader::new(&mut image, config, Default::default(), Default::default());
     (0..record_count).for_each(|key| loader.add_record(&key.to_be_bytes(), &VALUE).unwrap());
     loader.finish().unwrap();
     image

@@ -3,6 +3,7 @@
 mod corruption;
 mod discard_crashes;
 mod fixture;
+mod key_digests;
 mod limits;
 mod log_tail;
 mod lookups;

@@ -5,14 +5,15 @@ use std::ops::{ControlFlow, Range};
 use flushline_disk::Image;
 use flushline_store::{BlockingStore, CacheMiss, ReadToken, StoreConfig, WriteBatchBuilder};
 
-use crate::fixture::{apply_batch, build_config, list_keys, load_image, put_record};
+use crate::fixture::{apply_batch, list_keys, load_image_with_config, put_record};
 
 const RECORD_COUNT: u64 = 40_000;
 
-/// The checkpoints are so large that no compaction is due.
+/// The disk and the checkpoints are so large that no compaction is due.
 fn delete_records(keys: Range<u64>) -> (BlockingStore<Image>, StoreConfig) {
-    let config = StoreConfig { checkpoint_bytes: 200 << 10, ..build_config() };
-    let mut store = BlockingStore::open(load_image(RECORD_COUNT), config).unwrap();
+    let config = StoreConfig { checkpoint_bytes: 200 << 10, ..StoreConfig::tiny(9 << 20, 512) };
+    let mut store =
+        BlockingStore::open(load_image_with_config(RECORD_COUNT, config), config).unwrap();
     for keys in Vec::from_iter(keys).chunks(1000) {
         let mut batch = WriteBatchBuilder::default();
         keys.iter().for_each(|key| batch.delete(&key.to_be_bytes()));
