@@ -1,6 +1,6 @@
 # HANG-25: nothing bounded the use of a full shard's reserve
 
-**Found.** A review of the journal, by argument. It has three parts, of which one is reproduced and partly fixed.
+**Found.** A review of the journal, by argument. It has several parts.
 
 **Reply records.** In the simulator, 30,000 clients sent creates and `setattr` to a full 4 MiB shard. After about 19,000 calls every mutation timed out.
 Each client's first mutation got a reply record even if it failed, so the records used up the reserve, and the log filled.
@@ -16,9 +16,22 @@ run above therefore still violates liveness with its creates, but the shard no l
 **Test.** `reply_records_of_many_clients_leave_space_for_removals` in the replica crate. The remaining timeouts are the expected failure
 `simulation/many-clients-time-out-on-full-shard.py`.
 
-**Still open, and not tried.**
+**Removals without an effect.** Failed and cancelled removals of 120,000 new clients took a reply record each, until the shard refused every removal.
+Under the condition above they are now refused as overloaded too, so they can time out instead of giving `ENOENT`. The test is
+`removals_without_effect_of_many_clients_leave_space_for_removals`.
 
-- Removals that fail still take a reply record each, if they come from new clients. Refusing them would stop a shard whose own data fills the reserve.
-  Nothing bounds the decisions that peers cannot resolve either.
-- The rings of three followers of five could fill if leaders that never commit overwrite each other's tails about four times.
-- A follower that formats for a snapshot and restarts before its end abstains, so one more fault makes the shard wait for `cluster resume`.
+**Rebuilds.** A tester of the fixes read that after one failed transfer, a second one was cancelled after `--rebuild-delay` although it made
+progress. The time of an accepted transfer now counts only once it has failed too. The test is
+`running_transfer_does_not_count_as_failed_after_an_earlier_failure`.
+
+**Full rings.** Leaders that never commit were thought to fill the rings of three followers of five with overwritten tails. By the code they cannot:
+a leader proposes only after it has committed its first entry, which rules out every other long tail, and a follower applies that entry without
+a flush, so its checkpoint frees the overwritten frames. This was not run.
+
+**Still open.**
+
+- A reply without a record would end the timeouts, but a late copy of the request could then execute after its caller got `ENOSPC`. A shard-wide
+  watermark against such copies would also reject every concurrent removal, each time that it rises.
+- A follower that formats for a snapshot and restarts before its end abstains, so the loss of another disk makes a shard of three wait for
+  `cluster resume`. The format would have to store the erased position. That was not tried.
+- One prepare in doubt keeps all later decisions of its shard from retiring, also on healthy shards.

@@ -44,6 +44,7 @@ pub struct SnapshotSender {
     next_index: Option<u64>,
     window: VecDeque<SnapshotChunk>,
     awaited_read: Option<ReadToken>,
+    pub start_time: Timestamp,
     last_progress_time: Timestamp,
     last_send_time: Timestamp,
     /// Whether the receiver has responded. It does not while it waits to format its disk.
@@ -51,7 +52,12 @@ pub struct SnapshotSender {
 }
 
 impl SnapshotSender {
-    pub fn new(snapshot: Snapshot, configuration: Configuration, transfer_number: u64) -> Self {
+    pub fn new(
+        snapshot: Snapshot,
+        configuration: Configuration,
+        transfer_number: u64,
+        start_time: Timestamp,
+    ) -> Self {
         Self {
             source: Source::Pinned(Box::new(snapshot)),
             configuration,
@@ -59,6 +65,7 @@ impl SnapshotSender {
             next_index: Some(0),
             window: VecDeque::new(),
             awaited_read: None,
+            start_time,
             last_progress_time: Timestamp(0),
             last_send_time: Timestamp(0),
             is_accepted: false,

@@ -153,8 +153,12 @@ impl Leader {
             index: peer.index,
             silence_ms: (context.now() - peer.last_response_time).as_millis() as u64,
             acknowledged: context.raft.get_acknowledged_lsn(peer.index),
-            failed_snapshot_ms: (peer.snapshot_end_time)
-                .map_or(0, |time| (context.now() - time).as_millis() as u64),
+            failed_snapshot_ms: peer.snapshot_end_time.map_or(0, |time| {
+                // A transfer that the peer has accepted counts only once it has failed too.
+                let running = peer.snapshot.as_ref().filter(|sender| sender.is_accepted);
+                (running.map_or(context.now(), |sender| sender.start_time) - time).as_millis()
+                    as u64
+            }),
         };
         self.peers.iter().map(describe_peer).collect()
     }
@@ -371,8 +375,12 @@ impl Leader {
                 self.snapshot_count += 1;
                 let snapshot = context.raft.start_snapshot(peer.index);
                 let configuration = context.raft.configurations().applied().clone();
-                peer.snapshot =
-                    Some(SnapshotSender::new(snapshot, configuration, self.snapshot_count));
+                peer.snapshot = Some(SnapshotSender::new(
+                    snapshot,
+                    configuration,
+                    self.snapshot_count,
+                    context.now(),
+                ));
             }
             if let Some(sender) = &mut peer.snapshot {
                 sender.advance(context, peer.index);

@@ -1,5 +1,7 @@
 //! Scrubs, repairs from peers, comparisons of digests and the verification before an erasure.
 
+use std::time::Duration;
+
 use flushline_drive::{DriveFault, SectorDamage};
 use flushline_protocol::{IntegrityStatus, KeyBound, KeyRange, RangeContent};
 
@@ -172,16 +174,22 @@ fn transfer_that_awaits_a_format_does_not_block_the_checkpoint_of_a_repair() {
     cluster.run_for(millis(6000));
     // The follower has no space for two trees, and cannot format until both peers have answered.
     cluster.network.blocked_links.remove(&(leader, follower));
-    cluster.wait_until("the leader needs to compact the pinned tables", |cluster| {
-        cluster.get_node(leader).store().needs_compaction()
-            && cluster.get_sent_count("snapshot-chunk") > 0
+    // The checkpoints must be blocked before the leader drops the snapshot of the stalled transfer.
+    let load_interval = cluster.load_interval.replace(Duration::from_micros(500));
+    cluster.wait_until("the pinned tables block the leader's checkpoints", |cluster| {
+        cluster.get_node(leader).store().is_waiting_for_space()
     });
+    assert!(cluster.get_sent_count("snapshot-chunk") > 0);
+    cluster.load_interval = load_interval;
     let range = KeyRange {
         start: b"initial1000"[..].into(),
         end: KeyBound::Before(b"initial1001"[..].into()),
     };
     cluster.get_node(leader).store_mut().report_missing_records(range);
+    let start_time = cluster.now;
     wait_for_repairs(&mut cluster, &[leader]);
+    // After 2 s the transfer would also end as stalled.
+    assert!(cluster.now - start_time < millis(1000), "the repair has waited for the transfer");
     cluster.network.blocked_links.clear();
     cluster.check_convergence();
 }
@@ -334,6 +342,33 @@ fn empty_replica_catches_up_once_its_host_has_space_again() {
     cluster.apply_disk_fault(3, DriveFault::SetFull(false));
     cluster.wait_until("the learner has data", |cluster| cluster.get_node(3).has_data());
     cluster.check_convergence();
+}
+
+/// HANG-25: a rebuild is cancelled once `failed_snapshot_ms` reaches its delay.
+#[test]
+fn running_transfer_does_not_count_as_failed_after_an_earlier_failure() {
+    let mut cluster = Cluster::new(11, 3, RECORD_COUNT);
+    let leader = cluster.wait_for_leader();
+    cluster.network.blocked_links.extend((0..3).map(|index| (index, 3)));
+    cluster.wait_until("the leader adds a learner", |cluster| cluster.add_learner(None).is_ok());
+    cluster.run_for(millis(500));
+    cluster.apply_disk_fault(3, DriveFault::FillHost);
+    cluster.network.blocked_links.clear();
+    let get_failed_ms = |cluster: &mut Cluster| {
+        cluster.get_node(leader).get_status().followers.last().unwrap().failed_snapshot_ms
+    };
+    cluster.wait_until("the transfer has failed for 1 s", |cluster| get_failed_ms(cluster) >= 1000);
+    cluster.network.send_delays.insert(3, millis(60));
+    cluster.apply_disk_fault(3, DriveFault::SetFull(false));
+    let response_count = cluster.get_sent_count("snapshot-response");
+    cluster.wait_until("another transfer runs", |cluster| {
+        cluster.get_sent_count("snapshot-response") > response_count
+    });
+    cluster.run_for(millis(100));
+    let failed_ms = get_failed_ms(&mut cluster);
+    cluster.run_for(millis(100));
+    assert!(!cluster.get_node(3).has_data(), "the transfer has ended");
+    assert_eq!(get_failed_ms(&mut cluster), failed_ms);
 }
 
 /// OTHER-7

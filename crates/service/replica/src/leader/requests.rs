@@ -134,6 +134,8 @@ impl RequestExecutor<'_> {
             }
         }
 
+        let must_succeed =
+            is_mutation && session.lacks_reserve_for(self.host, &task.request, session_count);
         let (mut predecessor, mut is_lost) = (None, false);
         if let Some(sequence) = after.filter(|sequence| !session.is_acknowledged(*sequence)) {
             if let Some(record) = session.get_reply(sequence) {
@@ -167,9 +169,9 @@ impl RequestExecutor<'_> {
             }
             (Operation::GrantIds { .. }, _) => {
                 self.state.prepare_grant(self.host)?;
-                self.run_mutation(task_id, task, dependency)
+                self.run_mutation(task_id, task, dependency, must_succeed)
             }
-            _ => self.run_mutation(task_id, task, dependency),
+            _ => self.run_mutation(task_id, task, dependency, must_succeed),
         }
     }
 
@@ -189,11 +191,13 @@ impl RequestExecutor<'_> {
         task.refuse(self.host, Refusal::PredecessorMissing)
     }
 
+    /// With `must_succeed`, a failure is refused as overloaded: it frees nothing for its reply record.
     fn run_mutation(
         &mut self,
         task_id: TaskId,
         task: &mut RequestTask,
         predecessor: Dependency,
+        must_succeed: bool,
     ) -> TaskResult {
         if task.prediction.is_awaiting_message() {
             return Err(Stop::Wait(Wait::Message));
@@ -201,6 +205,9 @@ impl RequestExecutor<'_> {
         let (request, facts) = (&task.request, task.prediction.facts());
         let evaluation =
             self.state.evaluate_call(self.host, request.id, &request.call, facts, true)?;
+        if must_succeed && evaluation.execution.as_ref().is_ok_and(|it| it.result.is_err()) {
+            return task.refuse(self.host, Refusal::Overloaded);
+        }
         let is_local =
             evaluation.locks.iter().all(|lock| lock.object.shard() == self.host.config.shard);
         let is_lost =

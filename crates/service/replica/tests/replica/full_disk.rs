@@ -205,6 +205,27 @@ fn reply_records_of_many_clients_leave_space_for_removals() {
     assert_eq!(client.send_request(build_request(70_000, 1, create)), Ok(()));
 }
 
+/// HANG-25
+#[test]
+fn removals_without_effect_of_many_clients_leave_space_for_removals() {
+    for mode in [ReplyMode::Sync, ReplyMode::Cancel] {
+        let (mut client, parent, names) = start_full_shard(1);
+        let unlink = Operation::Unlink { parent, name: build_name("absent") };
+        for first_id in (2..80_000).step_by(64) {
+            for id in first_id..first_id + 64 {
+                let request =
+                    Request { mode: mode.clone(), ..build_request(id, 1, unlink.clone()) };
+                client.cluster.send_request(request);
+            }
+            client.cluster.run_for(Duration::from_millis(10));
+        }
+        for name in names.into_iter().take(150) {
+            client.run_operation(Operation::Unlink { parent, name }).unwrap();
+        }
+        assert_eq!(client.send_request(build_request(200_000, 1, unlink)), Err(Errno::ENOENT));
+    }
+}
+
 #[test]
 fn full_shard_limits_its_prepares_for_each_deciding_shard() {
     let (mut client, parent, names) = start_full_shard(3);

@@ -3,6 +3,7 @@
 mod admission;
 mod announcements;
 mod contention;
+mod entry_sizes;
 mod fixture;
 mod full_disk;
 mod imports;

@@ -22,11 +22,42 @@ use crate::leader::state::ExecutedState;
 const MAX_RECLAIM_STEPS: Limit<usize> = Limit::new(LimitName::ReclaimSteps, 256);
 
 #[derive(Clone, Copy, Debug)]
-enum Cause {
+pub enum Cause {
     /// Only this eviction is permanent.
     Operator,
-    /// The client has open handles, and has been silent for [`SESSION_TIMEOUT`].
+    /// The client has been silent for [`SESSION_TIMEOUT`], and has open handles or too many reply slots.
     Timeout,
+}
+
+impl ExecutedState {
+    pub fn evict_client(&mut self, host: &mut Host, client: ClientId, cause: Cause) -> TaskResult {
+        let session = self.load_session(host, client)?;
+        let label = match (session.is_evicted, session.eviction_number, cause) {
+            (false, ..) => EntryLabel::Evicted(client),
+            (true, Some(_), Cause::Operator) => EntryLabel::Internal,
+            (true, ..) => return self.delete_remaining_slots(host, client),
+        };
+        let eviction_number = match cause {
+            Cause::Operator => None,
+            Cause::Timeout => Some(read_eviction_count(host, &self.overlay)? + 1),
+        };
+        let mut draft = self.draft_entry(host, &[])?;
+        self.sessions.record_eviction(&mut draft, client, eviction_number);
+        self.append_entry(host, &label, draft);
+        self.watches.remove_client(client);
+        tracing::info!(%client, ?cause, "evicted a client");
+        self.delete_remaining_slots(host, client)
+    }
+
+    /// Requires that `client` is evicted.
+    fn delete_remaining_slots(&mut self, host: &mut Host, client: ClientId) -> TaskResult {
+        while self.load_session(host, client)?.count_slots() > 0 {
+            let mut draft = self.draft_entry(host, &[])?;
+            self.load_session(host, client)?.delete_slots(&mut draft, client);
+            self.append_entry(host, &EntryLabel::Internal, draft);
+        }
+        Ok(())
+    }
 }
 
 pub struct Evictor<'a> {
@@ -37,28 +68,9 @@ pub struct Evictor<'a> {
 
 impl Evictor<'_> {
     pub fn run_eviction(&mut self, connection: ConnectionId, client: ClientId) -> TaskResult {
-        self.evict_client(client, Cause::Operator)?;
+        self.state.evict_client(self.host, client, Cause::Operator)?;
         self.host.send_when_all_saved(Message::AdminDone(connection));
         self.scheduler.start_reclaiming();
-        Ok(())
-    }
-
-    fn evict_client(&mut self, client: ClientId, cause: Cause) -> TaskResult {
-        let session = self.state.load_session(self.host, client)?;
-        let label = match (session.is_evicted, session.eviction_number, cause) {
-            (false, ..) => EntryLabel::Evicted(client),
-            (true, Some(_), Cause::Operator) => EntryLabel::Internal,
-            (true, ..) => return Ok(()),
-        };
-        let eviction_number = match cause {
-            Cause::Operator => None,
-            Cause::Timeout => Some(read_eviction_count(self.host, &self.state.overlay)? + 1),
-        };
-        let mut draft = self.state.draft_entry(self.host, &[])?;
-        self.state.sessions.record_eviction(&mut draft, client, eviction_number);
-        self.state.append_entry(self.host, &label, draft);
-        self.state.watches.remove_client(client);
-        tracing::info!(%client, ?cause, "evicted a client");
         Ok(())
     }
 
@@ -74,7 +86,7 @@ impl Evictor<'_> {
             let session = self.state.load_session(self.host, client)?;
             session.has_owned_handles = true;
             if session.is_evicted || self.host.now - session.active_at >= SESSION_TIMEOUT {
-                self.evict_client(client, Cause::Timeout)?;
+                self.state.evict_client(self.host, client, Cause::Timeout)?;
                 let inode_prefix = prefix.clone().with_integer(client.0).with_integer(inode.0);
                 let lock = Lock { object: Object::Inode(inode), mode: LockMode::Exclusive };
                 // The holder may wait for an outage, so the handle is left to a later sweep.

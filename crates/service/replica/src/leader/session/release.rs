@@ -14,7 +14,8 @@ use flushline_protocol::{
     ClientId, EntryLabel, Lsn, RETAINED_EVICTIONS, SESSION_RELEASE_TIMEOUT, Timestamp,
 };
 
-use super::replies::{Session, read_eviction_count, read_release_watermark};
+use super::eviction::Cause;
+use super::replies::{MAX_SLOTS_PER_ENTRY, Session, read_eviction_count, read_release_watermark};
 use crate::host::Host;
 use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
@@ -55,13 +56,17 @@ pub fn release_sessions(
         })?;
         let Some(client) = next_client else { return Ok(()) };
         if !state.sessions.is_cached(client) {
-            let (session, last_lsn) = Session::read(host, &mut state.overlay, client)?;
+            let (mut session, last_lsn) = Session::read(host, &mut state.overlay, client)?;
             let eviction_count = read_eviction_count(host, &state.overlay)?;
             // A transaction that was in doubt can add a reply record to a permanent eviction.
             let is_retained = session.is_evicted
                 && (session.eviction_number)
                     .is_none_or(|number| number + RETAINED_EVICTIONS > eviction_count);
-            if let Some(last_lsn) = last_lsn.filter(|lsn| *lsn <= max_lsn && !is_retained) {
+            let last_lsn = last_lsn.filter(|lsn| *lsn <= max_lsn);
+            if last_lsn.is_some() && session.count_slots() > MAX_SLOTS_PER_ENTRY {
+                // A release must be one entry, or the remaining records would hide its watermark.
+                state.evict_client(host, client, Cause::Timeout)?;
+            } else if let Some(last_lsn) = last_lsn.filter(|_| !is_retained) {
                 let watermark = read_release_watermark(host, &state.overlay)?.max(last_lsn);
                 let mut draft = state.draft_entry(host, &[])?;
                 session.delete_all_records(&mut draft, client);

@@ -26,6 +26,9 @@ use crate::leader::state::overlay::Overlay;
 /// Above this many cached sessions, the next cleanup drops all that own no handles.
 const MAX_CACHED_SESSIONS: Limit<usize> = Limit::new(LimitName::CachedSessions, 1 << 17);
 const MAX_DELETED_SLOTS_PER_ENTRY: Limit<usize> = Limit::new(LimitName::DeletedSlots, 64);
+/// A client that ignores its window can get more slots than this, through concurrent transactions. A delete
+/// takes 19 bytes, so over half of the entry remains for the LSNs of peers.
+pub const MAX_SLOTS_PER_ENTRY: usize = 6144;
 /// A mutation may itself keep its client from acknowledging a predecessor, so it cannot wait for
 /// a free slot forever.
 const MAX_SLOT_DELAY_MS: u64 = 5000;
@@ -119,17 +122,23 @@ impl Session {
             || self.get_reply(sequence).is_some()
     }
 
+    /// Whether `request` needs a new slot, although many sessions have nearly used up the reserve.
+    pub fn lacks_reserve_for(&self, host: &Host, request: &Request, session_count: usize) -> bool {
+        self.free_slots.is_empty()
+            && session_count as u64 * RESERVE_BYTES_PER_SESSION
+                >= host.node.store().reserved_bytes()
+            && host.node.used_reserve_percent() >= MAX_SLOT_RESERVE_PERCENT
+            && !matches!(request.mode, ReplyMode::Replay { .. })
+    }
+
     /// Whether `request` may take a reply record. The oldest mutation always may, because the
     /// client can acknowledge nothing until it has that result. A shard that is out of space gives
     /// the others a new slot only after a delay, in which most find an acknowledged one. One whose
     /// reserve is nearly used up by many sessions gives new slots only to removals and replays.
     pub fn has_capacity_for(&self, host: &Host, request: &Request, session_count: usize) -> bool {
-        if self.free_slots.is_empty()
-            && session_count as u64 * RESERVE_BYTES_PER_SESSION
-                >= host.node.store().reserved_bytes()
-            && host.lacks_reply_space(&request.call.operation)
-            && host.node.used_reserve_percent() >= MAX_SLOT_RESERVE_PERCENT
-            && !matches!(request.mode, ReplyMode::Replay { .. })
+        if self.lacks_reserve_for(host, request, session_count)
+            && (host.lacks_reply_space(&request.call.operation)
+                || request.mode == ReplyMode::Cancel)
         {
             return false;
         }
@@ -141,13 +150,26 @@ impl Session {
             || request.id.sequence == self.acknowledged_below
     }
 
-    pub fn delete_all_records(&self, draft: &mut DraftEntry, client: ClientId) {
+    pub fn count_slots(&self) -> usize {
+        self.replies.len() + self.free_slots.len()
+    }
+
+    /// Requires at most [`MAX_SLOTS_PER_ENTRY`] slots.
+    pub fn delete_all_records(&mut self, draft: &mut DraftEntry, client: ClientId) {
         if self.is_evicted {
             draft.delete(&build_session_key(client));
         }
-        for slot in 0..self.replies.len() + self.free_slots.len() {
-            draft.delete(&build_session_key(client).with_integer(slot as u64));
+        self.delete_slots(draft, client);
+    }
+
+    /// Deletes the last [`MAX_SLOTS_PER_ENTRY`] slots of a session that has ended, and frees the others.
+    pub fn delete_slots(&mut self, draft: &mut DraftEntry, client: ClientId) {
+        let slot_count = self.count_slots() as u64;
+        let kept_count = slot_count.saturating_sub(MAX_SLOTS_PER_ENTRY as u64);
+        for slot in kept_count..slot_count {
+            draft.delete(&build_session_key(client).with_integer(slot));
         }
+        (self.replies, self.free_slots) = (VecDeque::new(), (0..kept_count).collect());
     }
 
     /// Deletes the free slots at the end, so that the others stay consecutive, and makes the lowest
@@ -310,7 +332,7 @@ impl Sessions {
         session.insert_reply(slot, record);
     }
 
-    /// Adds to `draft` the rejection of `client` and the removal of its reply records.
+    /// Adds to `draft` the rejection of `client` and the first [`Session::delete_slots`].
     pub fn record_eviction(
         &mut self,
         draft: &mut DraftEntry,
@@ -318,7 +340,7 @@ impl Sessions {
         eviction_number: Option<u64>,
     ) {
         let (session, key) = (self.get_loaded(client), build_session_key(client));
-        session.delete_all_records(draft, client);
+        session.delete_slots(draft, client);
         match eviction_number {
             Some(number) => {
                 draft.put(&key, &(number, draft.position.lsn));
@@ -326,8 +348,14 @@ impl Sessions {
             }
             None => _ = draft.put(&key, &()),
         }
-        let active_at = session.active_at;
-        *session = Session { is_evicted: true, eviction_number, active_at, ..Session::default() };
+        let (active_at, free_slots) = (session.active_at, std::mem::take(&mut session.free_slots));
+        *session = Session {
+            is_evicted: true,
+            eviction_number,
+            active_at,
+            free_slots,
+            ..Session::default()
+        };
     }
 
     /// Drops idle sessions from memory, but not before those with open handles can be evicted.

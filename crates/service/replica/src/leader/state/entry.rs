@@ -3,7 +3,7 @@
 //! An entry holds plain writes, so followers apply it without reading or executing anything. A task
 //! first drafts its entry, which may have to wait, and only then changes the leader's memory.
 
-use flushline_consensus::ExecutedPosition;
+use flushline_consensus::{ExecutedPosition, MAX_PROPOSAL_BYTES};
 use flushline_namespace::effects::{count_created_inodes, encode_effect};
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value;
@@ -19,6 +19,9 @@ use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use super::path_versions::changes_version;
 use crate::host::Host;
 use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
+
+/// The maximum encoded size of a record with one LSN of another shard, or of a `Prepare`.
+pub const BYTES_PER_SHARD: usize = 24;
 
 /// Passed from each entry to the next, so that they stay allocated and in the CPU cache.
 #[derive(Default)]
@@ -133,7 +136,13 @@ impl ExecutedState {
         label: &EntryLabel,
         mut draft: DraftEntry,
     ) -> ExecutedPosition {
-        self.rollback_detector.write_peer_lsns(&mut draft);
+        // Otherwise the LSNs wait for the next entry. That takes the decision of thousands of participants.
+        let entry_bytes = codec::compute_size(label) + draft.buffers.batch.as_bytes().len();
+        if entry_bytes + usize::from(host.config.shard_count) * BYTES_PER_SHARD
+            <= MAX_PROPOSAL_BYTES
+        {
+            self.rollback_detector.write_peer_lsns(&mut draft);
+        }
         draft.buffers.value.clear();
         codec::encode_into(label, &mut draft.buffers.value);
         let (position, batch) = host.node.propose(&draft.buffers.value, &draft.buffers.batch);

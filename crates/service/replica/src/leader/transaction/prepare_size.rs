@@ -7,11 +7,10 @@ use flushline_consensus::MAX_PROPOSAL_BYTES;
 use flushline_protocol::{Proposal, codec};
 
 use crate::host::Host;
+use crate::leader::state::entry::BYTES_PER_SHARD;
 
 /// The label of the entry and the key of the record.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
-/// The maximum encoded size of a peer's LSN record, which any entry may include, or of a `Prepare`.
-const BYTES_PER_SHARD: usize = 24;
 /// Covers the values that a prediction omits: those of objects that the call locks without reading.
 const PREDICTION_MARGIN_BYTES: usize = 8 << 10;
 

@@ -89,8 +89,9 @@ impl SlotAllocator {
     }
 }
 
-/// The most decisions that one entry retires.
-const MAX_RETIRED_PER_ENTRY: Limit<usize> = Limit::new(LimitName::RetiredDecisions, 8192);
+/// The most decisions that one entry retires. Each takes 11 bytes, and up to 21 for the bound of its
+/// shard, so half of the entry remains for the LSNs of peers.
+const MAX_RETIRED_PER_ENTRY: Limit<usize> = Limit::new(LimitName::RetiredDecisions, 4096);
 
 #[derive(Default)]
 pub struct Transactions {
