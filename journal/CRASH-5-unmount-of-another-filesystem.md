@@ -7,7 +7,12 @@ removed the new mount.
 inode number 1 for their root.
 
 **Fix.** The process records the device number after mounting, and compares it before each use of the path. If it differs,
-`mount` and `disk serve` exit without an unmount. A covered mount then remains, disconnected, because no path names it. Linux
-has no unmount by descriptor, so the few microseconds between the comparison and the unmount remain.
+`mount` and `disk serve` exit without an unmount. A covered mount then remains, disconnected, because no path names it.
 
-**Test.** tests/reproducers/mount/old-mount-unmounts-its-replacement.py.
+A privileged process compares a descriptor of the root, and unmounts `/proc/self/fd/N`, which cannot name a replacement.
+
+**Open.** `umount2` always descends to the topmost mount (`LOOKUP_MOUNTPOINT` in fs/namei.c), so it removes a filesystem that covers
+this one between the two steps. `fusermount3` takes only a path. tests/reproducers/mount/unmount-races-with-covering-mount.py is an
+expected failure.
+
+**Test.** tests/reproducers/mount/old-mount-unmounts-its-replacement.py and unmount-races-with-replacement.py.

@@ -9,6 +9,14 @@ need a getattr of that directory, which may also be a `stat` or precede `..`.
 **Fix.** That open now gets the root's recorded attributes. The other two waits remain, because no earlier reply is right
 (WRONG-7). The manual no longer promises a limit of 3 s.
 
-**Test.** tests/reproducers/mount/fstat-waits-for-unrelated-shard.py. cached-mount-blocks-on-stopped-stripe.py demanded a reply
-within 10 s. It now demands the wait, and the right result after it. So did in-doubt-move-blocks-working-directory.py, which now
-allows the wait and checks the results, also of `..`.
+**Further attempts.** None keeps both promises without reading more of the caller than the manual allows (OTHER-30):
+
+| Design | Result |
+|---|---|
+| Reply with the last known size and times if `/proc/PID/syscall` shows a call other than `stat` | Built. Opens, creates, renames and unlinks passed a stopped stripe, and `stat` of the directory stayed right. It breaks that promise, and does not help a `stat` of a path below. |
+| Tell a walk from a `stat` by the kernel's retries | `filename_lookup` (fs/namei.c) retries `ESTALE` and `ECHILD` of a walk once more than `vfs_statx` does, but only a call that has failed shows the difference. |
+| Return a symlink first, to see whether the name is the last | `stat` follows it in both positions. |
+
+**Test.** tests/reproducers/mount/fstat-waits-for-unrelated-shard.py. Four expected failures there demand a reply within 10 s, as
+their first versions did: path-waits-for-unneeded-stripe.py, cached-mount-blocks-on-stopped-stripe.py,
+in-doubt-move-blocks-working-directory.py and in-doubt-mkdir-blocks-all-paths.py. The last three also fail CI on a wrong result after the wait.

@@ -8,6 +8,9 @@ within 10 s.
 **Fix.** An unlink counts as applied once its reply is sent and its thread sleeps or has exited, because that thread does not
 sleep before the decrement.
 
-**Test.** tests/reproducers/mount/last-unlink-sends-no-delete-self.py.
+If that thread is still runnable or cannot be inspected, the next unlink corrects the count. Its caller holds the inode's lock, so
+the kernel has counted all earlier ones, and the mount refreshes the inode before it replies.
 
-**Limit.** The event is still missing if the first thread is runnable at the second lookup, or if the mount cannot inspect it.
+**Test.** tests/reproducers/mount/last-unlink-sends-no-delete-self.py and busy-unlinker-hides-delete-self.py.
+
+**Cost.** Such an unlink takes three more round trips.

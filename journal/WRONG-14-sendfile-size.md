@@ -9,5 +9,5 @@ reaches `i_size`. It sends no request, so a filesystem cannot even fail the call
 it with "use copy_splice_read() for FOPEN_DIRECT_IO splice read", which the mount's files qualify for. Debian's source of 6.12
 has that change, and the kernel of these tests behaves as without it.
 
-**Test.** tests/reproducers/mount/sendfile-uses-stale-size.py is an expected failure. On a kernel with that change it should
-pass, and then needs its mark removed.
+**Test.** tests/reproducers/mount/sendfile-uses-stale-size.py is an expected failure. Its mark names the result of `FIONREAD`, so it
+also holds on a kernel with that change.

@@ -5,9 +5,11 @@
 **Cause.** The mount refused the call until the kernel had the new group. With caching it only expires the kernel's copy, and
 `fchmod` never fetches a new one.
 
-**Fix.** The mount reads the mode argument of the `fchmod` from `/proc/PID/syscall`, and restores the setgid bit if the caller
-asked for it. The call needs no repetition.
+**Fix.** The mount refreshes the kernel's copy before it refuses the call, also with caching and without `CAP_DAC_READ_SEARCH`. The
+kernel repeats every kind of chmod but `fchmod` by itself.
 
-**Test.** tests/reproducers/mount/cached-mount-repeats-estale-for-fchmod.py.
+**Open.** The first `fchmod` gives `ESTALE`. `setattr_prepare` (fs/attr.c) removes the setgid bit before any request, so only the
+call's argument shows whether it was asked for. An earlier fix read that from `/proc/PID/syscall`, which the manual rules out (OTHER-30).
 
-**Limit.** If the mount may not trace the caller and cannot refresh the kernel's copy, the call still gives `ESTALE` until a `stat`.
+**Test.** In tests/reproducers/mount: cached-mount-repeats-estale-for-fchmod.py and unprivileged-fchmod-repeats-estale.py.
+fchmod-gives-estale-once.py is an expected failure.

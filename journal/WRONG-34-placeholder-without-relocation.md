@@ -6,9 +6,14 @@ was unmounted, the call failed each time and could detach a submount. With `--ca
 **Cause.** A placeholder keeps the kernel from moving the dentry, and uses up its only retry. The mount cannot move the dentry
 without its mountpoint, and with caching it does not see the second directory in time.
 
-**Fix.** In both states, a lookup returns the directory itself.
+**Fix.** There are no placeholders any more (WRONG-40, OTHER-30). A lookup that needs a move waits instead until the pending
+mutations that hold the rename lock or the old parent's lock have ended. That works with caching and without the mountpoint too.
 
-**Test.** tests/reproducers/mount/mkdir-below-moved-directory-gives-estale.py and mkdir-in-bind-mount-detaches-submount.py.
+**Open.** A rename that has the lock but has not yet sent its request is invisible to the mount. Beside two loops of renames, 34 of
+50 `mkdir` calls of a moved name gave `ESTALE`. The lookup of such a call looks like that of an `O_PATH` open, which must not get a
+placeholder. tests/reproducers/mount/mkdir-of-moved-name-races-with-renames.py is an expected failure.
 
-**Cost.** In those states, a `mkdir` of the moved name itself can give `ESTALE` in place of `EEXIST` while other calls lock the
-parents, as in the previous release.
+**Test.** tests/reproducers/mount/mkdir-below-moved-directory-gives-estale.py, mkdir-in-bind-mount-detaches-submount.py, and
+`mkdir_finds_a_moved_directory_during_a_rename`.
+
+**Cost.** That lookup holds the new parent's lock while it waits.

@@ -6,6 +6,8 @@ mod common;
 mod deleted_inodes;
 #[path = "mount/model.rs"]
 mod model;
+#[path = "mount/moved_directories.rs"]
+mod moved_directories;
 #[path = "mount/paths.rs"]
 mod paths;
 #[path = "mount/races.rs"]

@@ -51,7 +51,7 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         check_example_exists(&self.test)?;
         let config = read_toml(&self.test).map_err(reject_input)?;
-        ctrlc::set_handler(|| IS_INTERRUPTED.store(true, Ordering::Relaxed))?;
+        super::signals::set_termination_handler(|| IS_INTERRUPTED.store(true, Ordering::Relaxed))?;
         self.run_config(&config).map_err(|error| match error.downcast::<InvalidTest>() {
             Ok(error) => reject_input(format!("{}: {error}", self.test.display())),
             Err(error) => error,

@@ -14,14 +14,16 @@ pub fn serve_session(
 ) -> anyhow::Result<Exit> {
     let mut unmounter = session.unmount_callable();
     let mountpoint = Mountpoint::read_current(mountpoint)?;
-    ctrlc::set_handler(move || {
-        // An unmount names a path, and would remove whatever filesystem is there now.
-        if let Err(error) = mountpoint.verify_path() {
+    super::signals::set_termination_handler(move || {
+        let is_unmounted = mountpoint.unmount_by_descriptor().is_ok();
+        // `fusermount3` takes a path, and would remove whatever filesystem is there now.
+        if !is_unmounted && let Err(error) = mountpoint.verify_path() {
             tracing::warn!(%error, "exiting without an unmount");
             std::process::exit(Exit::Success as i32);
         }
         // Exiting ends the connection even if a process or a loop device still uses the mount.
-        let exit = if unmounter.unmount().is_ok() { Exit::Success } else { Exit::Error };
+        let exit =
+            if is_unmounted || unmounter.unmount().is_ok() { Exit::Success } else { Exit::Error };
         std::process::exit(exit as i32);
     })?;
     eprintln!("{ready_message}");

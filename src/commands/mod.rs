@@ -29,6 +29,7 @@ mod report_file;
 mod run;
 mod scenario;
 mod server;
+mod signals;
 mod sim;
 mod transfer;
 

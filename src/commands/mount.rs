@@ -44,6 +44,7 @@ impl Arguments {
         let options = MountOptions {
             cache_timeout: self.cache_timeout.unwrap_or_default(),
             has_local_locks: self.local_locks,
+            operation_timeout: self.options.timeout,
         };
         let path = self.mountpoint.canonicalize()?;
         let session = mount_namespace(client, &path, options)

@@ -156,7 +156,7 @@ fn create_numbered_directory(parent: &Path) -> io::Result<RunDirectory> {
 fn install_signal_handler() -> anyhow::Result<Arc<AtomicBool>> {
     let is_interrupted = Arc::new(AtomicBool::new(false));
     let flag = is_interrupted.clone();
-    ctrlc::set_handler(move || {
+    super::signals::set_termination_handler(move || {
         if flag.swap(true, Ordering::Relaxed) {
             std::process::exit(Exit::Error as i32);
         }

@@ -49,30 +49,6 @@ fn inode_that_a_former_leader_deleted_is_stale() {
     assert_eq!(system::fstat(directory).err(), Some(Errno::STALE));
 }
 
-/// WRONG-17. The rename keeps the kernel's rename lock while it waits for shard 2.
-#[test]
-fn mkdir_finds_a_moved_directory_during_a_rename() {
-    let Some(mounts) = Mounts::start("--shards 3 --replicas 1 --disk simulated", &[]) else {
-        return;
-    };
-    mounts.cluster.run("fs mkdir -p --shard 0 /old/moved /new");
-    mounts.cluster.run("fs mkdir -p --shard 2 /left /right");
-    mounts.run_script("touch a/left/file");
-    let locate = |path| mounts.path().join(path);
-    let _moved = File::open(locate("a/old/moved")).unwrap();
-    mounts.cluster.run("fs mv /old/moved /new/moved");
-    mounts.cluster.run("fault stall-flush --shard 2 --replica all");
-    std::thread::scope(|scope| {
-        let rename = scope.spawn(|| fs::rename(locate("a/left/file"), locate("a/right/file")));
-        // If the rename has not begun by then, the mkdir must have the same result.
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        let result = system::mkdir(locate("a/new/moved"), Mode::RWXU);
-        mounts.cluster.run("fault resume-flush --shard 2 --replica all");
-        rename.join().unwrap().unwrap();
-        assert_eq!(result, Err(Errno::EXIST));
-    });
-}
-
 /// WRONG-3, LOSS-15 and SECURITY-11.
 #[test]
 fn service_checks_the_operations_of_a_mount() {

@@ -1,7 +1,7 @@
 //! Compares calls on descriptors with a local tree, while the other mount moves and removes directories.
 //!
-//! No calls overlap, so each has one right result. Only a removed directory has two: it may be stale
-//! if the other mount had moved it.
+//! No calls overlap, so each has one right result. A removed directory may become stale if the other mount
+//! has changed its parent since mount `a` last used it. Every later call must then find it so, and otherwise none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -9,7 +9,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
 
 use flushline_random::Random;
-use rustix::fs::{AtFlags, Mode, OFlags, Stat, fstat, open, renameat, statat};
+use rustix::fs::{AtFlags, Mode, OFlags, fstat, open, renameat, statat};
 use rustix::io::{Errno, Result};
 
 use crate::Mounts;
@@ -29,8 +29,10 @@ struct Trees {
     directories: Vec<[OwnedFd; 2]>,
     /// The mount's inode number for each local one.
     inode_numbers: BTreeMap<u64, u64>,
-    /// The local inode numbers of the directories that mount `b` has moved.
+    /// The local inode numbers of the directories whose parent mount `b` has changed since their last use on `a`.
     moved_directories: BTreeSet<u64>,
+    /// Whether each removed directory is stale, by its local inode number.
+    removed_directories: BTreeMap<u64, bool>,
 }
 
 impl Trees {
@@ -44,6 +46,7 @@ impl Trees {
             directories: Vec::new(),
             inode_numbers: BTreeMap::new(),
             moved_directories: BTreeSet::new(),
+            removed_directories: BTreeMap::new(),
         };
         trees.create_directory(PathBuf::new());
         trees
@@ -85,26 +88,33 @@ impl Trees {
         });
         assert_eq!(remote, local, "{path:?} to {new_path:?} on the other mount");
         if local.is_ok() {
+            let new_path = new_path.filter(|new_path| new_path.parent() != path.parent());
             let moved = new_path.map(|path| rustix::fs::stat(self.local_root.join(path)).unwrap());
             self.moved_directories.extend(moved.map(|stat| stat.st_ino));
         }
     }
 
-    fn may_be_stale(&self, local: &Stat) -> bool {
-        local.st_nlink == 0 && self.moved_directories.contains(&local.st_ino)
+    fn classify_removed_directories(&mut self) {
+        for [local, mounted] in &self.directories {
+            let local = fstat(local).unwrap();
+            if local.st_nlink == 0 && !self.removed_directories.contains_key(&local.st_ino) {
+                let result = fstat(mounted).map(|stat| stat.st_nlink);
+                let is_stale =
+                    result == Err(Errno::STALE) && self.moved_directories.contains(&local.st_ino);
+                assert!(
+                    is_stale || result == Ok(0),
+                    "fstat of a removed directory gave {result:?}"
+                );
+                self.removed_directories.insert(local.st_ino, is_stale);
+            }
+        }
     }
 
-    /// Includes `directory` itself.
-    fn may_have_stale_ancestor(&self, directory: &OwnedFd) -> bool {
-        (0..)
-            .map(|depth| {
-                statat(directory, format!("./{}", "../".repeat(depth)), AtFlags::empty()).unwrap()
-            })
-            .take_while(|stat| stat.st_nlink == 0)
-            .any(|stat| self.may_be_stale(&stat))
+    fn is_stale(&self, local_inode_number: u64) -> bool {
+        self.removed_directories.get(&local_inode_number) == Some(&true)
     }
 
-    fn compare_rename(&self, random: &mut Random) -> [Result<()>; 2] {
+    fn compare_rename(&mut self, random: &mut Random) -> [Result<()>; 2] {
         let [from, to] = [(); 2].map(|()| self.sample_directory(random));
         let [name, new_name] = [(); 2].map(|()| random.sample_choice(&NAMES));
         let rename_side = |side: usize| renameat(&from[side], name, &to[side], new_name);
@@ -113,18 +123,11 @@ impl Trees {
             Err(Errno::STALE) => rename_side(side),
             result => result,
         });
-        if results[MOUNTED] == Err(Errno::STALE)
-            && [from, to].iter().any(|pair| self.may_have_stale_ancestor(&pair[LOCAL]))
-        {
-            return [Err(Errno::STALE); 2];
+        let parents = [from, to].map(|pair| fstat(&pair[LOCAL]).unwrap().st_ino);
+        if parents.iter().any(|parent| self.is_stale(*parent)) {
+            return [Err(Errno::STALE), results[MOUNTED]];
         }
-        // Both errors apply to the move of a directory into a removed one below it. The kernel
-        // prefers `ENOENT` only if it knows of the removal.
-        if results == [Err(Errno::NOENT), Err(Errno::INVAL)]
-            && fstat(&to[LOCAL]).unwrap().st_nlink == 0
-        {
-            return [Err(Errno::INVAL); 2];
-        }
+        self.moved_directories.retain(|directory| !parents.contains(directory));
         results
     }
 
@@ -137,7 +140,7 @@ impl Trees {
             let stat_side = |side: usize| statat(&start[side], &path, AtFlags::empty());
             let local = stat_side(LOCAL).unwrap();
             let actual = || stat_side(MOUNTED).map(|stat| stat.st_ino);
-            if self.may_be_stale(&local) && actual() == Err(Errno::STALE) {
+            if self.is_stale(local.st_ino) {
                 return [Err(Errno::STALE), actual()];
             }
             if local.st_ino == root_number || random.sample_index(3) == 0 {
@@ -155,6 +158,7 @@ fn renames_and_parents_match_a_local_tree() {
         let (mut trees, random) = (Trees::create(&mounts, seed), &mut Random::new(seed));
         for step in 0..STEP_COUNT {
             let [path, new_path] = [(); 2].map(|()| trees.sample_path(random));
+            trees.classify_removed_directories();
             match random.sample_index(16) {
                 0 => trees.create_directory(path),
                 1 => trees.change_remotely(path, None),

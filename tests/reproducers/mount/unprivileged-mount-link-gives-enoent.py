@@ -1,5 +1,4 @@
 # Bug: WRONG-35
-# Expected failure: [1-9][0-9]* of [0-9]+ links failed
 # Race: a getattr reply with a new size must come between an unlink and the kernel's decrement of the link count
 # Seconds: 25
 # Cores: 3

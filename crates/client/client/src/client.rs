@@ -101,6 +101,11 @@ impl Client {
         Self { session, ..self.leave_scope() }
     }
 
+    /// Whether every call of this session fails with [`Error::Stopped`](crate::Error::Stopped).
+    pub fn is_stopped(&self) -> bool {
+        self.session.io_thread.is_stopped()
+    }
+
     /// The id that `flushline cluster evict` takes.
     pub fn session_id(&self) -> ClientId {
         self.session.id

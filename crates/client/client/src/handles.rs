@@ -62,6 +62,11 @@ impl OpenFile {
         self.inode
     }
 
+    /// Whether the file's session has stopped, so that nothing renews its handle.
+    pub fn is_stopped(&self) -> bool {
+        self.client.as_ref().is_some_and(Client::is_stopped)
+    }
+
     /// Sets the `durability` of the close, which is otherwise that of the open.
     pub fn with_durability(mut self, durability: Durability) -> Self {
         self.client = self.client.as_ref().map(|client| client.with_durability(durability));

@@ -92,6 +92,10 @@ impl IoThread {
         })
     }
 
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.stop_state.get().is_some()
+    }
+
     pub(crate) fn shard_count(&self) -> u16 {
         self.shard_count.load(Ordering::Relaxed)
     }

@@ -13,9 +13,10 @@ use flushline_client::{
 use flushline_protocol::CAPABILITY_XATTR;
 use fuser::{INodeNo, RequestId};
 
+use crate::callers::read_status;
 use crate::convert::to_inode;
 use crate::state::{MountState, ignore_missing};
-use crate::threads::ThreadId;
+use crate::threads::{CAP_SETFCAP, ThreadId};
 
 const SETGID: u16 = libc::S_ISGID as u16;
 
@@ -37,17 +38,21 @@ impl MountState {
         client: &Client,
         request: RequestId,
         node: INodeNo,
-        mut changes: AttributeChanges,
+        changes: AttributeChanges,
         is_open: bool,
     ) -> Result<Attributes, Error> {
-        let inode = to_inode(node);
-        if let Some(mode) = changes.mode.as_mut().filter(|mode| **mode & SETGID == 0) {
-            *mode |= self.recover_setgid(client.caller(), request, node).await?;
+        let (inode, thread) = (to_inode(node), self.get_request_thread(request));
+        // An internal call only waits for the inode's lock.
+        if self.get_purpose(thread).is_some() {
+            return Err(Errno::EPERM.into());
         }
-        self.begin_forced_reply(request, node);
-        let thread = self.get_request_thread(request);
         let remover = self.update_node(node, |node| node.capability_remover.take());
         let removes_capability = remover.is_ok_and(|remover| remover == Some(thread));
+        self.check_root_setattr(client, thread, inode, &changes).await?;
+        if changes.mode.is_some_and(|mode| mode & SETGID == 0) {
+            self.check_kernel_group(client.caller(), thread, node).await?;
+        }
+        self.begin_forced_reply(request, node);
         let operation = match changes.size {
             _ if removes_capability => Operation::RemoveCapability { inode, changes, is_open },
             // The kernel adds no other change to a truncation than that of the mtime.
@@ -67,38 +72,32 @@ impl MountState {
                             .retain(|name, _| !removes_capability || name != CAPABILITY_XATTR);
                     })
                 });
-                Ok(self.record_attributes(attributes.await??))
+                Ok(self.finish_forced_reply(attributes.await??))
             }
-            Ok(Success::Attributes(attributes)) => Ok(self.record_attributes(attributes)),
+            Ok(Success::Attributes(attributes)) => Ok(self.finish_forced_reply(attributes)),
             Ok(_) => Err(Error::UnexpectedReply(kind)),
             Err(error) => Err(error),
         }
     }
 
     /// The kernel removes setgid from a new mode unless `caller` is in the group that it last saw.
-    /// If the present group would have kept that bit, returns it from the argument of an `fchmod`, which
-    /// the kernel does not repeat. Other calls then fail with `ENOENT`, which becomes `ESTALE`.
-    async fn recover_setgid(
+    /// If the present group would have kept that bit, fails with `ENOENT`, which becomes `ESTALE`. The
+    /// kernel then has that group, and repeats any call other than `fchmod`.
+    async fn check_kernel_group(
         &self,
         caller: &Credentials,
-        request: RequestId,
+        thread: ThreadId,
         node: INodeNo,
-    ) -> Result<u16, Error> {
+    ) -> Result<(), Error> {
         let is_member = |gid| caller.uid == 0 || caller.gid == gid || caller.groups.contains(&gid);
         if is_member(self.update_node(node, |node| node.last_attributes.gid)?) {
-            return Ok(0);
+            return Ok(());
         }
         let permissions = self.get_root_client().get_permissions(to_inode(node)).await;
         if ignore_missing(permissions)?.is_none_or(|permissions| !is_member(permissions.gid)) {
-            return Ok(0);
+            return Ok(());
         }
-        let thread = self.get_request_thread(request);
-        if let Some((libc::SYS_fchmod, arguments)) = thread.read_system_call(self).await
-            && let Some(&mode) = arguments.get(1)
-        {
-            return Ok(mode as u16 & SETGID);
-        }
-        self.force_kernel_refresh(node).await;
+        self.force_kernel_refresh(thread, node).await;
         Err(Errno::ENOENT.into())
     }
 
@@ -144,12 +143,14 @@ impl MountState {
         name: Bytes,
     ) -> Result<(), Error> {
         let inode = to_inode(node);
-        let result = if name != CAPABILITY_XATTR || client.caller().uid == 0 {
-            client.removexattr(inode, name.clone()).await.map(drop)
-        } else if thread.read_status().is_ok_and(|status| status.lacks_setfcap()) {
+        let is_capability = name == CAPABILITY_XATTR;
+        if is_capability && read_status(thread)?.lacks_capabilities(CAP_SETFCAP) {
             // The kernel refuses such a caller's own removal, so this one is the first step of a setattr.
-            // That may have been checked against an earlier owner, and the service may refuse it.
+            // That may have been checked against an earlier owner, and may yet be refused.
             return self.update_node(node, |node| node.capability_remover = Some(thread));
+        }
+        let result = if !is_capability || client.caller().uid == 0 {
+            client.removexattr(inode, name.clone()).await.map(drop)
         } else {
             self.get_xattr(node, name.clone()).await?;
             let changes = AttributeChanges::default();

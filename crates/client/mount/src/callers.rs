@@ -31,9 +31,13 @@ fn read_caller(request: &Request) -> Result<(Credentials, ThreadStatus), Error> 
     let (uid, gid) = (request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID));
     let status = match uid {
         0 => ThreadStatus::default(),
-        _ => ThreadId::from(request).read_status().map_err(report_proc_error)?,
+        _ => read_status(request.into())?,
     };
     Ok((Credentials { uid, gid, groups: status.list_groups() }, status))
+}
+
+pub(crate) fn read_status(thread: ThreadId) -> Result<ThreadStatus, Error> {
+    thread.read_status().map_err(report_proc_error)
 }
 
 /// The request has not been sent, so it fails with `EAGAIN`.

@@ -7,7 +7,6 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
-use std::time::Duration;
 
 use bytes::Bytes;
 use flushline_client::{Attributes, Client, Error, InodeId, Mutation, Name, XattrMode};
@@ -21,15 +20,16 @@ use fuser::{
 use tokio::runtime::{self, Runtime};
 
 use crate::MountOptions;
-use crate::callers::{read_credentials, read_open_credentials};
+use crate::callers::{read_credentials, read_open_credentials, read_status};
 use crate::convert::{
     BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
     to_location, to_saved_attributes,
 };
+use crate::lock_waits::HeldLock;
 use crate::open::to_access_mask;
-use crate::placeholders::is_placeholder;
 use crate::requests::Target;
-use crate::state::MountState;
+use crate::state::{MountState, ignore_missing};
+use crate::threads::CAP_SYS_ADMIN;
 
 /// Direct I/O makes a write or a shared mapping fail at once, instead of in a later writeback.
 const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_NOFLUSH);
@@ -54,8 +54,8 @@ impl Filesystem {
             .worker_threads(thread_count.div_ceil(4))
             .enable_time()
             .build()?;
-        let state =
-            MountState::new(client, mountpoint, options.cache_timeout, runtime.handle().clone());
+        let state = MountState::new(client, mountpoint, options, runtime.handle().clone());
+        runtime.spawn(state.clone().keep_files_open());
         Ok(Self { state, options, runtime })
     }
 
@@ -85,9 +85,7 @@ impl Filesystem {
         let timeout = self.options.cache_timeout;
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, entry| {
             let Some(attributes) = entry else { return reply.error(fuser::Errno::ESTALE) };
-            let attributes = to_file_attr(&attributes);
-            let timeout = if is_placeholder(attributes.ino) { Duration::ZERO } else { timeout };
-            reply.entry(&timeout, &attributes, GENERATION);
+            reply.entry(&timeout, &to_file_attr(&attributes), GENERATION);
         });
     }
 
@@ -109,20 +107,24 @@ impl Filesystem {
             let added = add_name(client?, to_inode(parent), location.name.clone()).await?;
             Ok(Some(state.add_entry(location, added.value)))
         });
+        self.state.record_held_lock(request.request_id(), HeldLock::Inode(parent));
     }
 
     /// `operation` returns false if the kernel must resolve the path again.
     fn spawn_removal(
         &self,
         request: &Request,
+        lock: HeldLock,
         reply: ReplyEmpty,
         operation: impl Future<Output = Result<bool, Error>> + Send + 'static,
     ) {
         self.state.spawn_request(request, Target::Name, reply, operation, |reply, is_done| {
             if is_done { reply.ok() } else { reply.error(fuser::Errno::ESTALE) }
         });
+        self.state.record_held_lock(request.request_id(), lock);
     }
 
+    /// `operation` returns `None` if the kernel must resolve the path again.
     fn spawn_attributes(
         &self,
         request: &Request,
@@ -130,7 +132,7 @@ impl Filesystem {
         operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
         let timeout = self.options.cache_timeout;
-        self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, value| {
+        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, value| {
             let Some(value) = value else { return reply.error(fuser::Errno::ESTALE) };
             reply.attr(&timeout, &to_file_attr(&value));
         });
@@ -218,7 +220,9 @@ impl fuser::Filesystem for Filesystem {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (id, changes) = (request.request_id(), to_changes(&changes));
         self.spawn_attributes(request, reply, async move {
-            state.set_attributes(&client?, id, node, changes, handle.is_some()).await.map(Some)
+            ignore_missing(
+                state.set_attributes(&client?, id, node, changes, handle.is_some()).await,
+            )
         });
     }
 
@@ -283,14 +287,14 @@ impl fuser::Filesystem for Filesystem {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
         let operation = async move { state.unlink_entry(&client?, thread, location?).await };
-        self.spawn_removal(request, reply, operation);
+        self.spawn_removal(request, HeldLock::Inode(parent), reply, operation);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
         let operation = async move { state.remove_directory(&client?, thread, location?).await };
-        self.spawn_removal(request, reply, operation);
+        self.spawn_removal(request, HeldLock::Inode(parent), reply, operation);
     }
 
     fn symlink(
@@ -331,7 +335,8 @@ impl fuser::Filesystem for Filesystem {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let thread = request.into();
         let (from, to) = (to_location(parent, name), to_location(new_parent, new_name));
-        self.spawn_removal(request, reply, async move {
+        let lock = if parent == new_parent { HeldLock::Inode(parent) } else { HeldLock::Rename };
+        self.spawn_removal(request, lock, reply, async move {
             state.rename_entry(&client?, thread, from?, to?, no_replace).await
         });
     }
@@ -352,7 +357,9 @@ impl fuser::Filesystem for Filesystem {
             reply,
             move |client, parent, name| async move {
                 state.begin_forced_reply(id, node);
-                client.link(parent, name, inode).await.map(to_saved_attributes)
+                let linked = to_saved_attributes(client.link(parent, name, inode).await?);
+                state.finish_forced_reply(linked.value);
+                Ok(linked)
             },
         );
     }
@@ -380,6 +387,7 @@ impl fuser::Filesystem for Filesystem {
             let attributes = to_file_attr(&attributes);
             reply.created(&timeout, &attributes, GENERATION, handle, OPEN_FLAGS);
         });
+        self.state.record_held_lock(request.request_id(), HeldLock::Inode(parent));
     }
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
@@ -594,9 +602,15 @@ impl fuser::Filesystem for Filesystem {
 
     fn listxattr(&self, request: &Request, node: INodeNo, capacity: u32, reply: ReplyXattr) {
         let (state, is_root) = (self.state.clone(), request.uid() == Some(0));
+        let thread = request.into();
         self.spawn_xattr(request, reply, capacity, async move {
             let mut names = state.list_xattrs(node).await?;
-            names.retain(|name| is_root || !name.starts_with(b"trusted."));
+            let is_trusted = |name: &Bytes| name.starts_with(b"trusted.");
+            if names.iter().any(is_trusted)
+                && (!is_root || read_status(thread)?.lacks_capabilities(CAP_SYS_ADMIN))
+            {
+                names.retain(|name| !is_trusted(name));
+            }
             Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
         });
     }

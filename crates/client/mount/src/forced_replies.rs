@@ -1,20 +1,26 @@
 //! Waits until the kernel has applied the reply to a setattr or a link.
 //!
 //! It applies those replies even if they are older than its copy of the inode, so a caller that is
-//! preempted before that can bring back an old mode. The kernel does not report the step, but the
-//! caller neither sleeps nor uses a whole clock tick between its wakeup and that step.
+//! preempted before that can bring back an old mode. The kernel does not report the step, but until then
+//! the caller does not sleep, and holds the inode's lock.
 
+use std::fs::File;
+use std::io;
 use std::sync::Weak;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use flushline_client::Attributes;
 use fuser::{INodeNo, RequestId};
+use rustix::fs::{AtFlags, Timespec, Timestamps, UTIME_NOW, utimensat};
 
+use crate::convert::to_node;
+use crate::kernel_attributes::has_relevant_change;
 use crate::state::MountState;
 use crate::threads::ThreadId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// A counter of clock ticks that has advanced this far spans at least one whole tick.
-const MIN_ELAPSED_TICKS: u64 = 2;
+/// Counts from the reply. It ends the wait for a lock that the waiting caller itself holds.
+const APPLY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The latest setattr or link of an inode. Its caller holds the inode's lock, so the kernel has applied
 /// all earlier ones.
@@ -23,6 +29,8 @@ pub(crate) struct ForcedReply {
     thread: ThreadId,
     /// Has no strong reference once the reply is sent.
     reply_token: Weak<()>,
+    /// The content and the time of the reply, if it is a success.
+    success: Option<(Attributes, Instant)>,
 }
 
 impl MountState {
@@ -34,23 +42,57 @@ impl MountState {
         {
             let (thread, reply_token) = (request.thread, request.reply_token.clone());
             node.kernel_attributes.add_reader(thread);
-            node.forced_reply = Some(ForcedReply { thread, reply_token });
+            node.forced_reply = Some(ForcedReply { thread, reply_token, success: None });
         }
     }
 
-    /// Returns once the kernel has applied the forced replies for `node` that have begun so far.
-    pub async fn wait_for_forced_reply(&self, node: INodeNo) {
-        let get_latest = || self.update_node(node, |node| node.forced_reply.clone()).ok().flatten();
-        let Some(ForcedReply { thread, reply_token }) = get_latest() else { return };
-        let mut first_tick_count = None;
-        while get_latest().is_some_and(|latest| latest.reply_token.ptr_eq(&reply_token)) {
-            if reply_token.strong_count() == 0 {
-                let Some(tick_count) = thread.read_ticks_if_runnable() else { return };
-                if tick_count >= *first_tick_count.get_or_insert(tick_count) + MIN_ELAPSED_TICKS {
-                    return;
-                }
+    /// Records `attributes` as the reply to the latest setattr or link of their inode.
+    pub fn finish_forced_reply(&self, attributes: Attributes) -> Attributes {
+        _ = self.update_node(to_node(attributes.id), |node| {
+            if let Some(reply) = &mut node.forced_reply {
+                reply.success = Some((attributes, Instant::now()));
             }
+        });
+        self.record_attributes(attributes)
+    }
+
+    /// Returns once the kernel has applied the forced replies for `node` that have begun so far.
+    pub async fn wait_for_forced_reply(&self, waiter: ThreadId, node: INodeNo) {
+        let get_latest = || self.update_node(node, |node| node.forced_reply.clone()).ok().flatten();
+        let Some(ForcedReply { thread, reply_token, .. }) = get_latest() else { return };
+        let get_reply = || get_latest().filter(|latest| latest.reply_token.ptr_eq(&reply_token));
+        while reply_token.strong_count() > 0 && get_reply().is_some() {
             self.sleep_for(POLL_INTERVAL).await;
         }
+        let Some((attributes, reply_time)) = get_reply().and_then(|reply| reply.success) else {
+            return;
+        };
+        let is_outdated =
+            self.update_node(node, |node| has_relevant_change(&attributes, &node.last_attributes));
+        let is_over = || {
+            get_reply().is_none()
+                || reply_time.elapsed() >= APPLY_TIMEOUT
+                || thread.is_descheduled()
+        };
+        if !is_outdated.unwrap_or(false) || is_over() {
+            return;
+        }
+        let poll_reply = async {
+            while !is_over() {
+                self.sleep_for(POLL_INTERVAL).await;
+            }
+        };
+        let mut wait = self.begin_lock_wait(waiter, APPLY_TIMEOUT);
+        tokio::select! {
+            _ = self.run_on_node(node, &mut wait, APPLY_TIMEOUT, lock_inode) => {}
+            () = poll_reply => {}
+        }
     }
+}
+
+/// Takes and releases the lock of `file`, with a setattr that the mount refuses.
+fn lock_inode(file: &File) -> io::Result<()> {
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    let times = Timestamps { last_access: now, last_modification: now };
+    Ok(utimensat(file, "", &times, AtFlags::EMPTY_PATH)?)
 }

@@ -5,12 +5,16 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
+    fsopen,
+};
 use tokio::sync::oneshot;
 
 use crate::convert::GENERATION;
@@ -20,7 +24,6 @@ use crate::threads::ThreadId;
 
 /// The type of a FUSE file handle without a parent: `FILEID_INO64_GEN`.
 const FILE_HANDLE_TYPE: i32 = 0x81;
-const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -32,10 +35,11 @@ pub(crate) struct InternalThread {
     pub purpose: Purpose,
     /// `None` while the thread waits for a reply of the mount.
     pub last_reply_time: Option<Instant>,
+    pub has_alias: bool,
 }
 
 impl MountState {
-    /// Runs `call` with the mountpoint. It must neither use nor return a descriptor of another thread.
+    /// Runs `call` with a path of the root. It must neither use nor return a descriptor of another thread.
     pub async fn run_internal_call<T: Send + 'static>(
         &self,
         purpose: Purpose,
@@ -45,11 +49,27 @@ impl MountState {
         // `sender` continues the request on the sending thread, which needs the shared descriptors.
         thread::Builder::new().spawn(move || {
             let run_call = || {
-                unshare_descriptors()?;
+                let (mountpoint, device) = state.get_connection();
+                let device = unshare_descriptors(device)?;
+                let (path, _detached_mount) = match mountpoint.verify_path() {
+                    Ok(path) => (path.to_owned(), None),
+                    Err(error) => {
+                        let mount = create_detached_mount(&device).map_err(|_| error)?;
+                        (
+                            format!("/proc/thread-self/fd/{}/.", mount.as_raw_fd()).into(),
+                            Some(mount),
+                        )
+                    }
+                };
+                drop(device);
                 let id = ThreadId::get_current();
-                let thread = InternalThread { purpose, last_reply_time: Some(Instant::now()) };
+                let thread = InternalThread {
+                    purpose,
+                    last_reply_time: Some(Instant::now()),
+                    has_alias: false,
+                };
                 state.lock_tables().internal_threads.insert(id, thread);
-                let result = state.verify_mountpoint().and_then(call);
+                let result = call(&path);
                 state.lock_tables().internal_threads.remove(&id);
                 result
             };
@@ -66,32 +86,56 @@ impl MountState {
         self.lock_tables().internal_threads.get(&thread).map(|thread| thread.purpose)
     }
 
-    /// Returns once a call with `purpose` has waited `timeout` in the kernel, and not for the mount.
-    pub async fn wait_until_blocked(&self, purpose: Purpose, timeout: Duration) {
-        let is_blocked = |thread: &InternalThread| {
+    /// Whether a call with `purpose` has waited `duration` in the kernel, and not for the mount.
+    pub fn is_blocked(&self, purpose: Purpose, duration: Duration) -> bool {
+        self.lock_tables().internal_threads.values().any(|thread| {
             thread.purpose == purpose
-                && thread.last_reply_time.is_some_and(|time| time.elapsed() >= timeout)
-        };
-        self.sleep_for(timeout).await;
-        while !self.lock_tables().internal_threads.values().any(is_blocked) {
-            self.sleep_for(PROGRESS_POLL_INTERVAL).await;
-        }
+                && thread.last_reply_time.is_some_and(|time| time.elapsed() >= duration)
+        })
     }
 }
 
-/// Leaves the current thread with only the standard streams. Needs Linux 5.9.
+/// Leaves the current thread with only the standard streams and the returned copy of `device`, which it must
+/// close before it uses the filesystem. Needs Linux 5.9.
 #[expect(unsafe_code, reason = "no safe wrapper of close_range exists")]
-fn unshare_descriptors() -> io::Result<()> {
-    let (first, flags) = (libc::STDERR_FILENO + 1, libc::CLOSE_RANGE_UNSHARE);
-    // SAFETY: Only this thread loses the descriptors, and it uses none that it has not opened itself.
-    let result = unsafe { libc::syscall(libc::SYS_close_range, first, u32::MAX, flags) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+fn unshare_descriptors(device: RawFd) -> io::Result<OwnedFd> {
+    let close_range = |first: RawFd, last: RawFd| {
+        // SAFETY: Only this thread loses the descriptors, and it uses none that it has not opened itself.
+        let result =
+            unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) };
+        if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    };
+    close_range(device + 1, RawFd::MAX)?;
+    if device > libc::STDERR_FILENO + 1 {
+        close_range(libc::STDERR_FILENO + 1, device - 1)?;
+    }
+    // SAFETY: This only tests whether the descriptor is open, which it is not after the end of the session.
+    if unsafe { libc::fcntl(device, libc::F_GETFD) } == -1 {
+        return Err(io::Error::last_os_error());
+    }
+    // SAFETY: The descriptor is open in this thread's own table, where it has no other owner.
+    Ok(unsafe { OwnedFd::from_raw_fd(device) })
+}
+
+/// Mounts the filesystem of the connection `device` once more, at no path, until the result is closed. Needs
+/// `CAP_SYS_ADMIN` and Linux 5.15.
+fn create_detached_mount(device: &OwnedFd) -> io::Result<OwnedFd> {
+    let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    // The kernel demands all four options, and uses only the descriptor.
+    let descriptor = device.as_raw_fd().to_string();
+    for (key, value) in
+        [("fd", &*descriptor), ("rootmode", "40000"), ("user_id", "0"), ("group_id", "0")]
+    {
+        fsconfig_set_string(&context, key, value)?;
+    }
+    fsconfig_create(&context)?;
+    Ok(fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
 }
 
 /// Returns an `O_PATH` descriptor of `node`, without taking a directory lock. Needs
 /// `CAP_DAC_READ_SEARCH`, and fails with `ESTALE` unless the kernel has the inode.
 #[expect(unsafe_code, reason = "no safe wrapper of open_by_handle_at exists")]
-pub(crate) fn open_node(mountpoint: &Path, node: INodeNo) -> io::Result<File> {
+pub(crate) fn open_by_handle(mountpoint: &Path, node: INodeNo) -> io::Result<File> {
     #[repr(C)]
     struct FileHandle {
         byte_count: u32,

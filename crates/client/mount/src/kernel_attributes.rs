@@ -11,7 +11,7 @@
 //! The kernel also decrements its link count after an unlink, and refuses a `link` at 0. It must not
 //! apply a reply before that whose count already lacks the removed link.
 
-use std::path::Path;
+use std::fs::File;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -20,13 +20,22 @@ use fuser::INodeNo;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::convert::to_node;
-use crate::internal_calls::{Purpose, open_node};
+use crate::internal_calls::Purpose;
+use crate::lock_waits::LOCK_TIMEOUT;
 use crate::state::MountState;
 use crate::threads::ThreadId;
 
 /// The kernel does not report that it has applied the reply to an unlink. This covers the time for
 /// which the caller may wait for a core.
 const UNLINK_APPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than a failover. The caller may not need the shards and locks on the way to the inode.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReplyKind {
+    Lookup,
+    Getattr,
+}
 
 /// An unlink or a replacing rename that the kernel may not have counted yet. It holds the inode's lock
 /// until then, so there is at most one.
@@ -67,6 +76,8 @@ pub(crate) struct KernelAttributes {
     needs_refresh: bool,
     refresh_lock: Arc<Mutex<()>>,
     pending_unlink: Option<PendingUnlink>,
+    /// Whether the kernel may count a link that it had already subtracted.
+    has_extra_link: bool,
 }
 
 impl KernelAttributes {
@@ -89,38 +100,55 @@ impl KernelAttributes {
     }
 
     pub fn record_change(&mut self, old: &Attributes, new: &Attributes) {
-        self.needs_refresh |= (old.mode, old.uid, old.gid) != (new.mode, new.uid, new.gid)
-            || (new.kind == FileKind::File && old.size != new.size);
+        self.needs_refresh |= has_relevant_change(old, new);
     }
 }
 
+/// Whether `new` differs from `old` in a field that the kernel uses from its copy.
+pub(crate) fn has_relevant_change(old: &Attributes, new: &Attributes) -> bool {
+    (old.mode, old.uid, old.gid) != (new.mode, new.uid, new.gid)
+        || (new.kind == FileKind::File && old.size != new.size)
+}
+
 impl MountState {
-    /// Returns what a reply to `thread` must contain for the recorded `attributes`. `is_visible` says
-    /// whether `stat` can return that reply.
+    /// Returns what a reply to `thread` must contain for the recorded `attributes`.
     pub async fn prepare_reply(
         &self,
         thread: ThreadId,
         attributes: Attributes,
-        is_visible: bool,
+        kind: ReplyKind,
     ) -> Attributes {
-        let node = to_node(attributes.id);
-        let is_internal = self.get_purpose(thread) == Some(Purpose::RefreshAttributes(node));
+        let (node, purpose) = (to_node(attributes.id), self.get_purpose(thread));
+        let is_internal = matches!(purpose, Some(Purpose::RefreshAttributes(_)));
+        // A walk to the directory would wait for this lookup. A getattr precedes its permission check.
+        let needs_own_lookup = kind == ReplyKind::Lookup
+            && attributes.kind == FileKind::Directory
+            && !self.can_open_nodes();
+        if !self.is_caching() && purpose != Some(Purpose::RefreshAttributes(node)) {
+            _ = self.update_node(node, |node| node.kernel_attributes.add_reader(thread));
+        }
         // The lock keeps `expire_attributes` from discarding the replies of a refresh.
-        let _guard =
-            if is_internal { None } else { self.refresh_kernel_attributes(thread, node).await };
+        let _guard = if is_internal || needs_own_lookup || self.is_caching() {
+            None
+        } else {
+            self.refresh_kernel_attributes(thread, node).await
+        };
         self.clear_applied_unlink(node);
+        let is_visible = !is_internal && (kind == ReplyKind::Getattr || self.is_caching());
         let Ok((has_pending_unlink, has_changed)) = self.update_node(node, |node| {
             let kernel = &mut node.kernel_attributes;
             let has_changed = kernel.needs_refresh;
-            kernel.needs_refresh &= self.can_refresh();
-            (kernel.has_pending_unlink(thread), has_changed)
+            kernel.needs_refresh &= !self.is_caching();
+            let has_pending_unlink = kernel.has_pending_unlink(thread) && attributes.link_count > 0;
+            kernel.has_extra_link |= has_pending_unlink && !is_visible;
+            (has_pending_unlink, has_changed)
         }) else {
             return attributes;
         };
-        if !has_pending_unlink || attributes.link_count == 0 {
+        if !has_pending_unlink {
             return attributes;
         }
-        if is_internal || !is_visible {
+        if !is_visible {
             return Attributes { link_count: attributes.link_count + 1, ..attributes };
         }
         // The caller still gets a reply that the kernel discards, but a permission check does not.
@@ -128,6 +156,25 @@ impl MountState {
             self.expire_attributes(node);
         }
         attributes
+    }
+
+    /// Makes the kernel's link count of `node` exact, because only a count of 0 gives `IN_DELETE_SELF`.
+    /// `thread` must hold the inode's lock, which proves that the kernel has counted all other unlinks.
+    /// `is_unlinked` says that the service has already removed the link of `thread`.
+    pub async fn remove_extra_link(&self, thread: ThreadId, node: INodeNo, is_unlinked: bool) {
+        let has_extra_link = self.update_node(node, |node| node.kernel_attributes.has_extra_link);
+        if has_extra_link.unwrap_or(false) {
+            let _guard = is_unlinked.then(|| self.begin_unlink(thread, node));
+            self.force_kernel_refresh(thread, node).await;
+            _ = self.update_node(node, |node| node.kernel_attributes.has_extra_link = false);
+        }
+    }
+
+    /// Like [`Self::begin_unlink`], for a `thread` that is known to hold the lock of `node`.
+    pub async fn begin_locked_unlink(&self, thread: ThreadId, node: INodeNo) -> UnlinkGuard {
+        _ = self.update_node(node, |node| node.kernel_attributes.pending_unlink = None);
+        self.remove_extra_link(thread, node, false).await;
+        self.begin_unlink(thread, node)
     }
 
     /// Must precede the request that removes a link of the non-directory `node` for `thread`.
@@ -157,28 +204,30 @@ impl MountState {
         }
     }
 
-    /// Updates the kernel's copy of `node` without a reply, if the mount is able to.
-    pub async fn force_kernel_refresh(&self, node: INodeNo) {
-        if self.can_refresh() {
-            self.replace_needs_refresh(node, true);
-            self.refresh_kernel_attributes(ThreadId::UNKNOWN, node).await;
-        } else {
+    /// Updates the kernel's copy of `node` without a reply. `thread` must hold the inode's lock.
+    pub async fn force_kernel_refresh(&self, thread: ThreadId, node: INodeNo) {
+        if self.is_caching() {
             self.expire_attributes(node);
         }
+        _ = self.update_node(node, |node| {
+            node.forced_reply = None;
+            node.kernel_attributes.add_reader(ThreadId::UNKNOWN);
+        });
+        self.replace_needs_refresh(node, true);
+        self.refresh_kernel_attributes(thread, node).await;
     }
 
     /// Returns the recorded attributes of the root if `thread` only opens the mountpoint to refresh
     /// another inode, which must not wait for the shards of the root.
     pub fn get_root_for_refresh(&self, thread: ThreadId) -> Option<Attributes> {
         let Purpose::RefreshAttributes(node) = self.get_purpose(thread)? else { return None };
-        let nodes = &mut self.lock_tables().nodes;
-        let root = nodes.get_node(INodeNo::ROOT).filter(|_| node != INodeNo::ROOT)?;
+        let tables = &mut *self.lock_tables();
+        let root = tables
+            .nodes
+            .get_node(INodeNo::ROOT)
+            .filter(|_| node != INodeNo::ROOT && !self.is_caching())?;
         root.kernel_attributes.add_reader(thread);
         Some(root.last_attributes)
-    }
-
-    fn can_refresh(&self) -> bool {
-        !self.is_caching() && self.can_open_nodes()
     }
 
     /// Returns a lock that prevents another refresh.
@@ -187,29 +236,32 @@ impl MountState {
         thread: ThreadId,
         node: INodeNo,
     ) -> Option<OwnedMutexGuard<()>> {
-        if !self.can_refresh() {
-            return None;
-        }
-        let lock = self.update_node(node, |node| {
-            node.kernel_attributes.add_reader(thread);
-            Arc::clone(&node.kernel_attributes.refresh_lock)
-        });
-        let guard = lock.ok()?.lock_owned().await;
+        let lock = self.update_node(node, |node| Arc::clone(&node.kernel_attributes.refresh_lock));
+        let lock = lock.ok()?;
+        let guard = match Arc::clone(&lock).try_lock_owned() {
+            Ok(guard) => guard,
+            Err(_) => {
+                self.mark_kernel_wait(thread);
+                lock.lock_owned().await
+            }
+        };
         if !self.replace_needs_refresh(node, false) {
             return Some(guard);
         }
-        let purpose = Purpose::RefreshAttributes(node);
         // A task of its own keeps the lock if the request is aborted.
         let state = self.clone();
         let task = self.get_runtime().spawn(async move {
-            state.wait_for_forced_reply(node).await;
-            let stat_twice = move |mountpoint: &Path| {
-                let file = open_node(mountpoint, node)?;
-                file.metadata().and_then(|_| file.metadata())
-            };
-            if let Err(error) = state.run_internal_call(purpose, stat_twice).await {
+            state.mark_kernel_wait(thread);
+            state.wait_for_forced_reply(thread, node).await;
+            let stat_twice = |file: &File| file.metadata().and_then(|_| file.metadata()).map(drop);
+            let mut wait = state.begin_lock_wait(thread, LOCK_TIMEOUT);
+            if let Err(error) = state.run_on_node(node, &mut wait, LOOKUP_TIMEOUT, stat_twice).await
+            {
                 tracing::debug!(inode = node.0, %error, "cannot refresh the kernel's attributes");
-                state.replace_needs_refresh(node, true);
+                // After a wait for a stopped shard, every further request would wait as long.
+                if error.kind() != std::io::ErrorKind::TimedOut || state.can_open_nodes() {
+                    state.replace_needs_refresh(node, true);
+                }
             }
             guard
         });

@@ -3,6 +3,7 @@
 //! A few threads read requests from the kernel and start a task for each. A task continues and
 //! replies on the client's I/O thread, so a request that waits for a failover holds no thread.
 
+mod aliases;
 mod attributes;
 mod callers;
 mod convert;
@@ -12,21 +13,23 @@ mod filesystem;
 mod forced_replies;
 mod internal_calls;
 mod kernel_attributes;
+mod lock_waits;
 mod lookup;
 mod mountpoint;
 mod name_log;
 mod nodes;
 mod open;
-mod placeholders;
 mod relocation;
 mod removal;
 mod repeated_walks;
 mod requests;
+mod restricted_root;
 mod state;
 mod threads;
 mod traversal;
 
 use std::io;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
 use std::time::Duration;
 
@@ -39,14 +42,15 @@ pub use self::mountpoint::Mountpoint;
 const MIN_THREAD_COUNT: usize = 4;
 const MAX_THREAD_COUNT: usize = 16;
 
-/// The defaults give POSIX results across all mounts of a cluster.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct MountOptions {
     /// For how long the kernel caches names and attributes. Only with zero does every system call
     /// see the completed operations of other clients.
     pub cache_timeout: Duration,
     /// Grants file locks that exclude only the users of this mount, instead of `ENOLCK`.
     pub has_local_locks: bool,
+    /// That of the client. It also limits a wait behind another call that holds a lock of the kernel.
+    pub operation_timeout: Duration,
 }
 
 /// Mounts the namespace. Call `run` on the result to serve it until it is unmounted.
@@ -79,6 +83,10 @@ pub fn mount_namespace(
     let filesystem = Filesystem::new(client, &mountpoint, options, thread_count)?;
     let state = filesystem.state.clone();
     let session = Session::new(filesystem, &mountpoint, &config)?;
-    state.attach_session(session.notifier(), Mountpoint::read_current(mountpoint)?);
+    state.attach_session(
+        session.notifier(),
+        Mountpoint::read_current(mountpoint)?,
+        session.as_fd().as_raw_fd(),
+    );
     Ok(session)
 }

@@ -12,6 +12,7 @@ use flushline_client::{Attributes, Child, Client, Errno, Error, FileKind, InodeI
 use fuser::INodeNo;
 
 use crate::convert::{to_inode, to_node};
+use crate::kernel_attributes::ReplyKind;
 use crate::nodes::Location;
 use crate::state::{MountState, Tables, ignore_missing};
 use crate::threads::ThreadId;
@@ -45,6 +46,9 @@ impl MountState {
         thread: ThreadId,
         location: Location,
     ) -> Result<Option<Attributes>, Error> {
+        if let Some(result) = self.lookup_alias(thread, &location).await {
+            return result.map(Some);
+        }
         let result = self.resolve_entry(thread, location.clone()).await;
         let tables = &mut *self.lock_tables();
         if matches!(result, Err(Error::Errno(Errno::ENOENT))) {
@@ -72,15 +76,29 @@ impl MountState {
         }
         let source = self.find_rename_source(thread, &location);
         if let Some(source) = &source
+            && self.is_move_into_removed_descendant(source, location.parent).await?
+        {
+            self.lock_tables().removed_rename_parents.insert(thread, location.parent);
+            return Ok(None);
+        }
+        if let Some(source) = &source
             && let Some((node, parent)) = self.find_stale_ancestor(source, &location).await?
         {
             self.lock_tables().relocate_before_retry(thread, node, parent);
             return Ok(None);
         }
         let client = self.get_root_client();
+        let mut may_wait = source.is_none() && self.get_purpose(thread).is_none();
         // A symlink's target is read now, because the link may be replaced before the readlink.
         let (attributes, symlink_target) = loop {
             let attributes = self.lookup_attributes(&location).await?;
+            if may_wait
+                && self.wait_for_move_locks(thread, to_node(attributes.id), location.parent).await
+            {
+                // The name may have changed meanwhile.
+                may_wait = false;
+                continue;
+            }
             if !self.lacks_symlink_target(&attributes) {
                 break (attributes, None);
             }
@@ -97,21 +115,11 @@ impl MountState {
         {
             return Err(Errno::ENOENT.into());
         }
-        let may_need_move = {
-            let nodes = &self.lock_tables().nodes;
-            nodes.get_parent(node).is_some() && !nodes.is_child_of(node, parent)
-        };
-        if may_need_move
-            && let Some(placeholder) = self.create_placeholder(thread, attributes).await
-        {
-            self.lock_tables().relocate_before_retry(thread, node, parent);
-            return Ok(Some(placeholder));
-        }
         if has_moved && self.is_caching() {
             self.expire_attributes(parent);
         }
         self.record_attributes(attributes);
-        let reply = self.prepare_reply(thread, attributes, self.is_caching()).await;
+        let reply = self.prepare_reply(thread, attributes, ReplyKind::Lookup).await;
 
         let tables = &mut *self.lock_tables();
         if attributes.kind == FileKind::Directory {
@@ -148,16 +156,16 @@ impl MountState {
         no_replace: bool,
     ) -> Result<bool, Error> {
         self.lock_tables().skipped_relocations.remove(&thread);
-        let Some(moved_inode) = self.move_entry(client, thread, &from, &to, no_replace).await?
-        else {
-            return Ok(false);
-        };
+        let result = self.move_entry(client, thread, &from, &to, no_replace).await;
+        if from.parent != to.parent {
+            self.lock_tables().yield_rename_lock(thread);
+        }
+        let Some(moved_inode) = result? else { return Ok(false) };
         // The kernel moves the dentry that it looked up, even if the name has since been replaced.
         let tables = &mut *self.lock_tables();
         let source = tables.rename_sources.remove(&thread).filter(|source| source.location == from);
         let inode = source.map_or(moved_inode, |source| source.inode);
         tables.nodes.set_location(to_node(inode), to);
-        tables.yield_rename_lock(thread);
         Ok(true)
     }
 
@@ -174,6 +182,24 @@ impl MountState {
             sources.insert(thread, source.clone());
         }
         Some(source)
+    }
+
+    /// The kernel would refuse such a rename with `EINVAL`, because it does not know of the removal. The
+    /// permission check of `new_parent` in the repeated call gives `ENOENT` instead.
+    async fn is_move_into_removed_descendant(
+        &self,
+        source: &RenameSource,
+        new_parent: INodeNo,
+    ) -> Result<bool, Error> {
+        let is_descendant =
+            self.lock_tables().nodes.is_ancestor_of(to_node(source.inode), new_parent);
+        Ok(is_descendant && !self.is_live_directory(to_inode(new_parent)).await?)
+    }
+
+    /// Whether the getattr of `node` belongs to the repetition of a rename into that removed directory.
+    pub fn is_removed_rename_parent(&self, thread: ThreadId, node: INodeNo) -> bool {
+        let parents = &mut self.lock_tables().removed_rename_parents;
+        parents.get(&thread) == Some(node) && parents.remove(&thread).is_some()
     }
 
     /// The kernel refuses a rename if, by its dentries, one operand is an ancestor of the other.

@@ -126,6 +126,11 @@ impl NodeTable {
         node
     }
 
+    /// Counts a reply that shows the kernel the non-directory `id` under an alias.
+    pub fn add_alias_lookup(&mut self, id: INodeNo) -> Option<()> {
+        self.get_node(id).map(|node| node.lookup_count += 1)
+    }
+
     pub fn remove_lookups(&mut self, id: INodeNo, lookup_count: u64) {
         match self.nodes.get_mut(&id) {
             Some(node) if node.lookup_count > lookup_count => node.lookup_count -= lookup_count,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use flushline_client::{AttributeChanges, Attributes, Client, Errno, Error, FileKind, OpenFile};
 use fuser::{FileHandle, INodeNo, OpenFlags};
+use futures_util::{StreamExt, stream};
 
 use crate::convert::{to_inode, to_node, to_saved_attributes};
 use crate::directory::DirectoryStream;
@@ -20,6 +21,8 @@ use crate::threads::ThreadId;
 const EXECUTE_FLAG: i32 = 0x20;
 
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const SESSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_REOPENS: usize = 256;
 
 impl MountState {
     /// Returns `None` if the kernel must resolve the path again.
@@ -123,6 +126,39 @@ impl MountState {
             }
         }
         self.prefetch_deleted_inode(node);
+    }
+
+    /// Opens the files of each session that stops again in a new one, before their handles expire.
+    pub async fn keep_files_open(self) {
+        let mut watched_client = self.get_root_client();
+        loop {
+            tokio::time::sleep(SESSION_POLL_INTERVAL).await;
+            if !watched_client.is_stopped() {
+                continue;
+            }
+            if self.get_root_client().is_stopped() {
+                self.replace_session();
+            }
+            let client = self.get_root_client();
+            match self.reopen_stopped_files(&client).await {
+                Ok(()) => watched_client = client,
+                Err(error) => _ = self.handle_error(&error),
+            }
+        }
+    }
+
+    async fn reopen_stopped_files(&self, client: &Client) -> Result<(), Error> {
+        let reopen_file = |(handle, inode)| async move {
+            if let Some(file) = ignore_missing(client.open(inode, 0).await)? {
+                self.attach_file(handle, file.value);
+            }
+            Ok(())
+        };
+        let files = stream::iter(self.list_stopped_files());
+        // A stopped shard must not keep the files of other shards from being opened.
+        let results: Vec<_> =
+            files.map(reopen_file).buffer_unordered(MAX_CONCURRENT_REOPENS).collect().await;
+        results.into_iter().collect()
     }
 
     /// Returns false if `thread` may have used up the kernel's single retry after `ESTALE`.

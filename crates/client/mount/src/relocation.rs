@@ -2,7 +2,7 @@
 //!
 //! The kernel resolves `..` from its own dentries, and moves one only when a lookup returns the
 //! directory under another parent. That lookup fails with `ESTALE` if a lock is taken, and the
-//! kernel then repeats the system call once.
+//! kernel then repeats the system call at least once.
 //!
 //! A path walk requests the attributes of each directory before it leaves it, and holds no lock
 //! meanwhile. The mount delays that reply until it has looked up the directory's new path itself.
@@ -16,30 +16,21 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use flushline_client::{Attributes, Client, Errno, Error, InodeId, Name};
+use flushline_client::{Attributes, Client, Errno, Error, Failure, InodeId, Name};
 use fuser::INodeNo;
 use rustix::fs::{CWD, Mode, OFlags, openat};
 
 use crate::convert::{to_inode, to_node};
 use crate::internal_calls::Purpose;
+use crate::lock_waits::{LOCK_TIMEOUT, LockWait};
 use crate::nodes::Location;
 use crate::state::{MountState, Tables, ignore_missing};
 use crate::threads::ThreadId;
 
-/// For a request whose caller may hold the lock that the move needs.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(250);
 /// For the first request of a repeated system call, which has released its locks.
 const RETRY_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
-/// These hold no lock while they wait for a getattr.
-const STAT_CALLS: &[libc::c_long] = &[
-    libc::SYS_statx,
-    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
-    libc::SYS_newfstatat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_stat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_lstat,
-];
+/// On an overloaded machine, a timeout can pass in one attempt.
+const MIN_ATTEMPT_COUNT: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_DEFERRED_CHECKS: usize = 4;
 
@@ -60,6 +51,14 @@ pub(crate) struct Relocation {
     destination: Destination,
 }
 
+enum Attempt {
+    Moved,
+    /// The kernel could not take a lock.
+    Refused,
+    /// The path led to another directory, or to none.
+    Missed,
+}
+
 impl Tables {
     /// Must accompany a lookup that shows `thread` the directory `node` in `parent`. The kernel may
     /// refuse that reply, or apply it after a newer one.
@@ -74,6 +73,7 @@ impl Tables {
     /// Keeps `thread`, which has renamed an entry, from taking the kernel's rename lock again while
     /// a move fails to get it.
     pub fn yield_rename_lock(&mut self, thread: ThreadId) {
+        self.last_rename_time = Some(Instant::now());
         if let Some((node, parent)) = self.refused_move {
             self.check_location_later(thread, node, parent);
         }
@@ -105,7 +105,7 @@ impl MountState {
                 || self.lock_tables().nodes.get_parent(node) == Some(parent)
             {
                 // If the call needs this directory, a later request of it reports the failure.
-                _ = self.relocate_directory(check, RETRY_LOCK_TIMEOUT).await;
+                _ = self.relocate_directory(thread, check, RETRY_LOCK_TIMEOUT).await;
                 moved_directory.get_or_insert(node);
             }
         }
@@ -131,30 +131,34 @@ impl MountState {
         node: INodeNo,
         parent: INodeNo,
         is_rename_source: bool,
-    ) -> bool {
+    ) -> Result<bool, Error> {
         if node == INodeNo::ROOT
             || self.lock_tables().nodes.is_child_of(node, parent)
             || self.get_purpose(thread).is_some()
         {
-            return true;
+            return Ok(true);
         }
         // A rename does not resolve `..`, and holds the locks that the move needs.
         if is_rename_source {
             self.lock_tables().skipped_relocations.insert(thread, ());
-            return true;
+            return Ok(true);
         }
         let Err(error) = self.relocate_during_request(thread, node, parent).await else {
-            return true;
+            return Ok(true);
         };
         tracing::debug!(directory = node.0, %error, "cannot move the dentry of a directory");
+        if self.is_caching() {
+            return Ok(true);
+        }
+        report_timeout(&error)?;
         let tables = &mut *self.lock_tables();
         // If the mount cannot reach the new path, a caller's own lookup of it has to suffice.
         let is_unreachable = error.kind() != io::ErrorKind::ResourceBusy;
-        if self.is_caching() || (is_unreachable && tables.nodes.get_parent(node) == Some(parent)) {
-            return true;
+        if is_unreachable && tables.nodes.get_parent(node) == Some(parent) {
+            return Ok(true);
         }
         tables.relocate_before_retry(thread, node, parent);
-        false
+        Ok(false)
     }
 
     pub async fn relocate_during_request(
@@ -164,39 +168,54 @@ impl MountState {
         parent: INodeNo,
     ) -> io::Result<()> {
         let relocation = Relocation { node, parent, destination: Destination::Current };
-        let holds_no_lock = thread.is_in_system_call(STAT_CALLS, self).await;
-        let timeout = if holds_no_lock { RETRY_LOCK_TIMEOUT } else { LOCK_TIMEOUT };
-        self.relocate_directory(relocation, timeout).await
+        self.relocate_directory(thread, relocation, LOCK_TIMEOUT).await
     }
 
-    /// Fails with `ResourceBusy` if locks or further moves prevent it for `lock_timeout`.
+    /// Fails as a [`LockWait`] with `lock_timeout` does, and with `ResourceBusy` if the path keeps leading
+    /// elsewhere.
     async fn relocate_directory(
         &self,
+        thread: ThreadId,
         Relocation { node, parent, destination }: Relocation,
         lock_timeout: Duration,
     ) -> io::Result<()> {
-        let mut first_failure_time = None;
+        let mut wait = self.begin_lock_wait(thread, lock_timeout);
+        let (mut attempt_count, mut first_miss_time) = (0, None);
         let result = loop {
-            match self.try_relocation(node, destination, lock_timeout).await {
-                Ok(false) => self.lock_tables().refused_move = Some((node, parent)),
-                result => break result.map(drop),
+            attempt_count += 1;
+            let result = match self.try_relocation(node, destination, &mut wait).await {
+                Ok(Attempt::Moved) => break Ok(()),
+                Ok(Attempt::Refused) => {
+                    first_miss_time = None;
+                    wait.extend_for_renames();
+                    wait.check_timeouts()
+                }
+                Ok(Attempt::Missed) => {
+                    let duration = first_miss_time.get_or_insert_with(Instant::now).elapsed();
+                    if duration < lock_timeout {
+                        wait.check_deadline()
+                    } else {
+                        Err(io::ErrorKind::ResourceBusy.into())
+                    }
+                }
+                Err(error) => break Err(error),
+            };
+            if result.is_err() && attempt_count >= MIN_ATTEMPT_COUNT {
+                break result;
             }
-            if first_failure_time.get_or_insert_with(Instant::now).elapsed() >= lock_timeout {
-                break Err(io::ErrorKind::ResourceBusy.into());
-            }
+            self.lock_tables().refused_move = Some((node, parent));
             self.sleep_for(RETRY_INTERVAL).await;
         };
         self.lock_tables().refused_move.take_if(|(refused_node, _)| *refused_node == node);
         result
     }
 
-    /// Returns false if a lock was taken or a directory on the path moved.
     async fn try_relocation(
         &self,
         node: INodeNo,
         destination: Destination,
-        lock_timeout: Duration,
-    ) -> io::Result<bool> {
+        wait: &mut LockWait,
+    ) -> io::Result<Attempt> {
         let location = self.lock_tables().nodes.get_location(node).cloned();
         let (directory, last_name) =
             match location.filter(|_| destination == Destination::LastLookup) {
@@ -204,31 +223,37 @@ impl MountState {
                 None => (to_inode(node), None),
             };
         let names = ignore_missing(self.find_path(directory).await);
-        let Some(mut names) = names.map_err(io::Error::other)? else {
+        let Some(mut names) = names.map_err(to_io_error)? else {
             // A removed directory has no parent, so it keeps its dentry.
             let parent = self.get_root_client().lookup_parent(directory).await;
-            return Ok(ignore_missing(parent).map_err(io::Error::other)?.is_none());
+            let is_removed = ignore_missing(parent).map_err(to_io_error)?.is_none();
+            return Ok(if is_removed { Attempt::Moved } else { Attempt::Missed });
         };
         names.extend(last_name);
         let purpose = Purpose::Relocate(node, destination);
-        let walk = self.run_internal_call(purpose, move |root| walk_path(root, &names));
-        let found = tokio::select! {
-            found = walk => found?,
-            () = self.wait_until_blocked(purpose, lock_timeout) => {
-                return Err(io::ErrorKind::ResourceBusy.into());
+        let walk = move |root: &Path| {
+            let [parent, directory] = walk_path(root, &names)?;
+            Ok([INodeNo(parent.metadata()?.ino()), INodeNo(directory.metadata()?.ino())])
+        };
+        let found = match wait.run_internal_call(purpose, walk).await {
+            Ok(found) => found,
+            Err(error) => {
+                return match error.raw_os_error() {
+                    Some(libc::ESTALE) => Ok(Attempt::Refused),
+                    Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP) => Ok(Attempt::Missed),
+                    _ => Err(error),
+                };
             }
         };
         let nodes = &mut self.lock_tables().nodes;
-        let expected = nodes.get_parent(node).map(|parent| [parent, node]);
-        let is_moved = found.is_some() && found == expected;
-        Ok(nodes.get_node(node).is_none_or(|node| {
-            node.is_location_uncertain &= !is_moved;
-            is_moved
-        }))
+        let is_moved = Some(found) == nodes.get_parent(node).map(|parent| [parent, node]);
+        let Some(node) = nodes.get_node(node) else { return Ok(Attempt::Moved) };
+        node.is_location_uncertain &= !is_moved;
+        Ok(if is_moved { Attempt::Moved } else { Attempt::Missed })
     }
 
     /// Returns the names from the root to `directory`. A concurrent move can give `ENOENT`.
-    async fn find_path(&self, mut directory: InodeId) -> Result<Vec<Name>, Error> {
+    pub async fn find_path(&self, mut directory: InodeId) -> Result<Vec<Name>, Error> {
         let (client, mut names) = (self.get_root_client(), Vec::new());
         while directory != InodeId::ROOT {
             let parent = client.lookup_parent(directory).await?;
@@ -263,9 +288,8 @@ impl MountState {
     }
 }
 
-/// Returns the last two directories on the path `names`, or `None` if the walk lost a race.
-fn walk_path(mountpoint: &Path, names: &[Name]) -> io::Result<Option<[INodeNo; 2]>> {
-    use rustix::io::Errno;
+/// Returns `O_PATH` descriptors of the last two directories on the path `names`.
+pub(crate) fn walk_path(mountpoint: &Path, names: &[Name]) -> io::Result<[File; 2]> {
     let open_directory = |parent: BorrowedFd, path: &OsStr| {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW;
         openat(parent, path, flags, Mode::empty()).map(File::from)
@@ -273,10 +297,21 @@ fn walk_path(mountpoint: &Path, names: &[Name]) -> io::Result<Option<[INodeNo; 2
     let mut directory = open_directory(CWD, mountpoint.as_os_str())?;
     let mut parent = directory.try_clone()?;
     for name in names {
-        match open_directory(directory.as_fd(), OsStr::from_bytes(name.as_bytes())) {
-            Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(None),
-            result => parent = std::mem::replace(&mut directory, result?),
-        }
+        let child = open_directory(directory.as_fd(), OsStr::from_bytes(name.as_bytes()))?;
+        parent = std::mem::replace(&mut directory, child);
     }
-    Ok(Some([INodeNo(parent.metadata()?.ino()), INodeNo(directory.metadata()?.ino())]))
+    Ok([parent, directory])
+}
+
+fn to_io_error(error: Error) -> io::Error {
+    io::Error::from_raw_os_error(error.to_posix().1)
+}
+
+/// Fails if `error` means that a shard did not answer, which a repeated walk would not change.
+fn report_timeout(error: &io::Error) -> Result<(), Error> {
+    match error.kind() {
+        io::ErrorKind::TimedOut => Err(Failure::TimedOut.into()),
+        io::ErrorKind::WouldBlock => Err(Failure::Unavailable.into()),
+        _ => Ok(()),
+    }
 }

@@ -8,6 +8,7 @@ use flushline_client::{Child, Client, Errno, Error, FileKind, InodeId, Operation
 use flushline_protocol::OperationKind;
 
 use crate::convert::{to_inode, to_node};
+use crate::kernel_attributes::UnlinkGuard;
 use crate::nodes::Location;
 use crate::state::{MountState, ignore_missing};
 use crate::threads::ThreadId;
@@ -21,9 +22,12 @@ impl MountState {
         location: Location,
     ) -> Result<bool, Error> {
         let expected = self.find_kernel_child(thread, &location);
-        let _guard = expected.map(|child| self.begin_unlink(thread, to_node(child.id)));
+        let _guard = self.begin_unlink_of_child(thread, expected).await;
         let removed = client.unlink(to_inode(location.parent), location.name).await?.value;
         let node = to_node(expected.map_or(removed, |child| child.id));
+        if expected.is_none() {
+            self.remove_extra_link(thread, node, true).await;
+        }
         drop(self.begin_unlink(thread, node));
         self.prefetch_deleted_inode(node);
         Ok(true)
@@ -64,9 +68,10 @@ impl MountState {
         let (parent, name) = (to_inode(from.parent), from.name.clone());
         let (new_parent, new_name) = (to_inode(to.parent), to.name.clone());
         let target = self.find_kernel_child(thread, to).filter(|_| !no_replace);
-        let _guard = target
-            .filter(|child| child.kind != FileKind::Directory)
-            .map(|child| self.begin_unlink(thread, to_node(child.id)));
+        if target.is_none() && !no_replace {
+            self.check_root_replacement(client, thread, to).await?;
+        }
+        let _guard = self.begin_unlink_of_child(thread, target).await;
         if let Some(Child { id: expected, kind: FileKind::Directory }) = target {
             let replace = Operation::ReplaceExpected {
                 parent,
@@ -76,7 +81,7 @@ impl MountState {
                 expected,
             };
             if let Some(response) = ignore_missing(client.execute(replace).await)? {
-                return self.finish_move(response.success);
+                return self.finish_move(thread, response.success, target).await;
             }
             if self.is_live_directory(expected).await? {
                 self.get_root_client().lookup(parent, name).await?;
@@ -84,14 +89,31 @@ impl MountState {
             }
         }
         let rename = Operation::Rename { parent, name, new_parent, new_name, no_replace };
-        self.finish_move(client.execute(rename).await?.success)
+        self.finish_move(thread, client.execute(rename).await?.success, target).await
     }
 
-    fn finish_move(&self, success: Success) -> Result<Option<InodeId>, Error> {
+    async fn begin_unlink_of_child(
+        &self,
+        thread: ThreadId,
+        child: Option<Child>,
+    ) -> Option<UnlinkGuard> {
+        let child = child.filter(|child| child.kind != FileKind::Directory)?;
+        Some(self.begin_locked_unlink(thread, to_node(child.id)).await)
+    }
+
+    async fn finish_move(
+        &self,
+        thread: ThreadId,
+        success: Success,
+        target: Option<Child>,
+    ) -> Result<Option<InodeId>, Error> {
         let Success::Renamed { moved, replaced } = success else {
             return Err(Error::UnexpectedReply(OperationKind::Rename));
         };
         if let Some(replaced) = replaced {
+            if target.is_none() {
+                self.remove_extra_link(thread, to_node(replaced), true).await;
+            }
             self.prefetch_deleted_inode(to_node(replaced));
         }
         Ok(Some(moved))
@@ -114,7 +136,7 @@ impl MountState {
         Some(child)
     }
 
-    async fn is_live_directory(&self, id: InodeId) -> Result<bool, Error> {
+    pub async fn is_live_directory(&self, id: InodeId) -> Result<bool, Error> {
         Ok(ignore_missing(self.get_root_client().lookup_parent(id).await)?.is_some())
     }
 }

@@ -14,6 +14,7 @@ use fuser::{
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 
+use crate::lock_waits::HeldLock;
 use crate::state::{MountState, Tables};
 use crate::threads::ThreadId;
 
@@ -38,6 +39,10 @@ pub(crate) struct PendingRequest {
     pub thread: ThreadId,
     /// Its strong reference is dropped after the reply.
     pub reply_token: Weak<()>,
+    pub start_time: Instant,
+    /// Whether it has begun to wait for an internal call.
+    pub waits_for_kernel: bool,
+    pub held_lock: Option<HeldLock>,
     task: AbortHandle,
 }
 
@@ -110,8 +115,17 @@ impl MountState {
         let (operation, task) = abortable(Box::pin(operation));
         let token = Arc::new(());
         let reply_token = Arc::downgrade(&token);
-        self.lock_tables()
-            .insert_request(id, PendingRequest { thread: request.into(), reply_token, task });
+        self.lock_tables().insert_request(
+            id,
+            PendingRequest {
+                thread: request.into(),
+                reply_token,
+                start_time: Instant::now(),
+                waits_for_kernel: false,
+                held_lock: None,
+                task,
+            },
+        );
         IS_RECEIVING_THREAD.set(true);
         spawn_detached(async move {
             let result = operation.await;

@@ -1,17 +1,20 @@
 //! What the requests of a mount share: its session, nodes and open handles.
 
-use std::io;
+use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use flushline_client::{Attributes, Child, Client, Credentials, Errno, Error, Failure, OpenFile};
+use flushline_client::{
+    Attributes, Child, Client, Credentials, Errno, Error, Failure, InodeId, OpenFile,
+};
 use fuser::{FileHandle, INodeNo, Notifier, RequestId};
 use rustc_hash::FxHashMap;
 use tokio::runtime;
 use tokio::sync::Semaphore;
 
+use crate::MountOptions;
 use crate::directory::DirectoryStream;
 use crate::internal_calls::InternalThread;
 use crate::lookup::RenameSource;
@@ -25,7 +28,7 @@ use crate::threads::{ThreadId, ThreadMap, ThreadStatus};
 
 pub(crate) enum Handle {
     /// `None` if the service deleted the file before it was opened, or has not opened it yet.
-    File(#[expect(dead_code, reason = "dropping it closes the file")] Option<OpenFile>),
+    File(Option<OpenFile>),
     Directory(Arc<tokio::sync::Mutex<DirectoryStream>>),
 }
 
@@ -33,9 +36,9 @@ pub(crate) enum Handle {
 pub(crate) struct MountState(Arc<Shared>);
 
 struct Shared {
-    cache_timeout: Duration,
+    options: MountOptions,
     runtime: runtime::Handle,
-    session: OnceLock<(Notifier, Mountpoint)>,
+    session: OnceLock<(Notifier, Mountpoint, RawFd)>,
     /// One for each temporary file that the listings may have.
     file_permits: Arc<Semaphore>,
     can_open_nodes: bool,
@@ -52,13 +55,16 @@ pub(crate) struct Tables {
     pub internal_threads: FxHashMap<ThreadId, InternalThread>,
     /// What the latest lookup of each thread showed the kernel.
     pub last_lookups: ThreadMap<(Location, Option<Child>)>,
-    pub placeholder_count: u64,
+    /// When the latest rename between directories ended.
+    pub last_rename_time: Option<Instant>,
     pub deferred_checks: ThreadMap<Vec<Relocation>>,
     /// A directory whose dentry the mount is still trying to move, and its new parent.
     pub refused_move: Option<(INodeNo, INodeNo)>,
     /// The threads that may have resolved a stale `..`, unless their next request is a rename.
     pub skipped_relocations: ThreadMap<()>,
     pub repeated_walks: ThreadMap<RepeatedWalk>,
+    /// The removed directory into which each thread's rename, which got `ESTALE`, leads.
+    pub removed_rename_parents: ThreadMap<INodeNo>,
     pub rename_sources: ThreadMap<RenameSource>,
     /// The threads whose last open got `ESTALE`.
     pub retried_opens: ThreadMap<()>,
@@ -68,12 +74,12 @@ impl MountState {
     pub fn new(
         client: Client,
         mountpoint: &Path,
-        cache_timeout: Duration,
+        options: MountOptions,
         runtime: runtime::Handle,
     ) -> Self {
         let (client, tables) = (Mutex::new(client), Mutex::default());
         Self(Arc::new(Shared {
-            cache_timeout,
+            options,
             runtime,
             session: OnceLock::new(),
             file_permits: create_file_permits(mountpoint),
@@ -83,9 +89,10 @@ impl MountState {
         }))
     }
 
-    /// Fails if the mountpoint no longer leads to this mount.
-    pub fn verify_mountpoint(&self) -> io::Result<&Path> {
-        self.0.session.get().expect("requests follow the start of the session").1.verify_path()
+    /// Returns the mountpoint, and the descriptor of the FUSE device.
+    pub fn get_connection(&self) -> (&Mountpoint, RawFd) {
+        let session = self.0.session.get().expect("requests follow the start of the session");
+        (&session.1, session.2)
     }
 
     pub fn get_file_permits(&self) -> Arc<Semaphore> {
@@ -93,7 +100,11 @@ impl MountState {
     }
 
     pub fn is_caching(&self) -> bool {
-        !self.0.cache_timeout.is_zero()
+        !self.0.options.cache_timeout.is_zero()
+    }
+
+    pub fn get_operation_timeout(&self) -> Duration {
+        self.0.options.operation_timeout
     }
 
     pub fn get_runtime(&self) -> &runtime::Handle {
@@ -110,14 +121,17 @@ impl MountState {
         tokio::time::sleep(duration)
     }
 
-    pub fn attach_session(&self, notifier: Notifier, mountpoint: Mountpoint) {
-        assert!(self.0.session.set((notifier, mountpoint)).is_ok(), "a mount has one FUSE session");
+    pub fn attach_session(&self, notifier: Notifier, mountpoint: Mountpoint, device: RawFd) {
+        assert!(
+            self.0.session.set((notifier, mountpoint, device)).is_ok(),
+            "a mount has one FUSE session"
+        );
     }
 
     /// Makes the kernel discard the attributes of `node`, also those in replies to pending requests.
     pub fn expire_attributes(&self, node: INodeNo) {
         // It fails only if the kernel no longer has the node. A negative offset keeps the pages.
-        _ = self.0.session.get().map(|(notifier, _)| notifier.inval_inode(node, -1, 0));
+        _ = self.0.session.get().map(|(notifier, ..)| notifier.inval_inode(node, -1, 0));
     }
 
     pub fn get_client(&self, caller: Credentials) -> Client {
@@ -134,11 +148,27 @@ impl MountState {
             tracing::warn!(%error, "a filesystem operation failed");
         }
         if matches!(error, Error::Failed(Failure::Evicted) | Error::Stopped(_)) {
-            let mut client = lock_mutex(&self.0.client);
-            *client = client.open_session();
-            tracing::warn!(client = %client.session_id(), "the mount continues in a new session");
+            self.replace_session();
         }
         fuser::Errno::from_i32(error.to_posix().1)
+    }
+
+    pub fn replace_session(&self) {
+        let mut client = lock_mutex(&self.0.client);
+        *client = client.open_session();
+        tracing::warn!(client = %client.session_id(), "the mount continues in a new session");
+    }
+
+    /// Returns the open files whose sessions have stopped.
+    pub fn list_stopped_files(&self) -> Vec<(FileHandle, InodeId)> {
+        Vec::from_iter(self.lock_tables().handles.iter().filter_map(
+            |(number, handle)| match handle {
+                Handle::File(Some(file)) if file.is_stopped() => {
+                    Some((FileHandle(*number), file.inode()))
+                }
+                _ => None,
+            },
+        ))
     }
 
     pub fn lock_tables(&self) -> MutexGuard<'_, Tables> {

@@ -3,22 +3,19 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use flushline_client_core::RecentMap;
 use fuser::Request;
 
-use crate::state::MountState;
-
 /// A [`ThreadMap`] keeps an entry until at least this many other threads have got one.
 const MIN_RETAINED_THREADS: usize = 16_384;
 const TYPICAL_STATUS_BYTES: usize = 2048;
-/// A caller can be preempted between its request and its sleep.
-const SLEEP_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_SLEEP_POLL_COUNT: usize = 1000;
+pub(crate) const CAP_CHOWN: u64 = 1 << 0;
 const CAP_DAC_OVERRIDE: u64 = 1 << 1;
 const CAP_DAC_READ_SEARCH: u64 = 1 << 2;
-const CAP_SETFCAP: u64 = 1 << 31;
+pub(crate) const CAP_FOWNER: u64 = 1 << 3;
+pub(crate) const CAP_SYS_ADMIN: u64 = 1 << 21;
+pub(crate) const CAP_SETFCAP: u64 = 1 << 31;
 /// The signals whose default action does not end a process.
 const NONFATAL_SIGNALS: [i32; 8] = [
     libc::SIGCHLD,
@@ -64,52 +61,16 @@ impl ThreadId {
         Ok(self.read_proc_file("uid_map")? == read_visible_file("/proc/self/uid_map")?)
     }
 
-    /// Whether the number of the thread's system call is in `numbers`. Returns false if the mount may
-    /// not inspect the thread.
-    pub async fn is_in_system_call(self, numbers: &[libc::c_long], state: &MountState) -> bool {
-        self.read_system_call(state).await.is_some_and(|(number, _)| numbers.contains(&number))
-    }
-
-    /// Returns the number and the arguments of the thread's system call, or `None` if the mount may not
-    /// inspect the thread.
-    pub async fn read_system_call(self, state: &MountState) -> Option<(libc::c_long, Vec<u64>)> {
-        for _ in 0..MAX_SLEEP_POLL_COUNT {
-            let Ok(Some(text)) = self.read_proc_file("syscall") else { break };
-            // The kernel names the call only of a thread that sleeps.
-            let mut fields = text.split_whitespace();
-            match fields.next()? {
-                "running" => state.sleep_for(SLEEP_POLL_INTERVAL).await,
-                number => {
-                    let arguments =
-                        fields.map(|field| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok());
-                    return number.parse().ok().zip(arguments.collect());
-                }
-            }
-        }
-        None
-    }
-
     /// Whether the thread is known to sleep or to have exited.
     pub fn is_descheduled(self) -> bool {
-        match self.read_proc_file(&format!("task/{}/stat", self.0)) {
-            Ok(Some(text)) => {
-                text.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with('R'))
-            }
+        match self.read_proc_file("status") {
+            Ok(Some(text)) => !ThreadStatus(text).get_field("State:").starts_with('R'),
             // `/proc` may only hide the thread.
             Ok(None) => rustix::process::Pid::from_raw(self.0.cast_signed()).is_some_and(|pid| {
                 rustix::process::test_kill_process(pid) == Err(rustix::io::Errno::SRCH)
             }),
             Err(_) => false,
         }
-    }
-
-    /// Returns the thread's CPU time in clock ticks, or `None` if it sleeps or is unknown.
-    pub fn read_ticks_if_runnable(self) -> Option<u64> {
-        let text = self.read_proc_file(&format!("task/{}/stat", self.0)).ok()??;
-        // These are fields 3, 14 and 15 in proc_pid_stat(5). The name before them may contain anything.
-        let mut fields = text.rsplit_once(')')?.1.split_whitespace();
-        fields.next().filter(|state| *state == "R")?;
-        fields.skip(10).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum()
     }
 
     fn read_proc_file(self, file_name: &str) -> io::Result<Option<String>> {
@@ -165,9 +126,9 @@ impl ThreadStatus {
         self.get_mask("CapEff:").is_some_and(|capabilities| capabilities & mask != 0)
     }
 
-    /// Returns false for an unknown thread.
-    pub fn lacks_setfcap(&self) -> bool {
-        self.get_mask("CapEff:").is_some_and(|capabilities| capabilities & CAP_SETFCAP == 0)
+    /// Whether the thread lacks one of the capabilities in `mask`. Returns false for an unknown thread.
+    pub fn lacks_capabilities(&self, mask: u64) -> bool {
+        self.get_mask("CapEff:").is_some_and(|capabilities| capabilities & mask != mask)
     }
 
     pub fn can_open_by_handle(&self) -> bool {

@@ -6,14 +6,15 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use flushline_client::{Attributes, Error, Failure, Permissions};
+use flushline_client::{Attributes, Errno, Error, Failure, Permissions};
 use fuser::INodeNo;
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 
+use crate::aliases::get_alias_directory;
 use crate::convert::{to_inode, to_node};
+use crate::kernel_attributes::ReplyKind;
 use crate::nodes::Location;
-use crate::placeholders::is_placeholder;
 use crate::state::{MountState, ignore_missing};
 use crate::threads::ThreadId;
 
@@ -62,13 +63,17 @@ impl MountState {
         thread: ThreadId,
         node: INodeNo,
     ) -> Result<Option<Attributes>, Error> {
-        if is_placeholder(node) {
-            return Ok(None);
+        if let Some(attributes) = get_alias_directory(node) {
+            return Ok(Some(attributes));
         }
         if node == INodeNo::ROOT
             && let Some(attributes) = self.get_root_for_refresh(thread)
         {
             return Ok(Some(attributes));
+        }
+        if self.is_removed_rename_parent(thread, node) {
+            self.lock_tables().record_getattr(thread, node);
+            return Err(Errno::ENOENT.into());
         }
         let creator =
             self.update_node(node, |node| node.creator.take_if(|creator| *creator == thread));
@@ -84,9 +89,10 @@ impl MountState {
                 }
                 self.update_node(node, |node| node.last_attributes)?
             }
+            Err(Error::Errno(Errno::ENOENT)) => return Ok(None),
             Err(error) => return Err(error),
         };
-        Ok(Some(self.prepare_reply(thread, attributes, true).await))
+        Ok(Some(self.prepare_reply(thread, attributes, ReplyKind::Getattr).await))
     }
 
     async fn resolve_attributes(
@@ -114,7 +120,7 @@ impl MountState {
             let parent = self.get_root_client().lookup_parent(to_inode(node)).await;
             let has_right_parent = match ignore_missing(parent)? {
                 Some(parent) => {
-                    self.update_parent(thread, node, to_node(parent), is_rename_source).await
+                    self.update_parent(thread, node, to_node(parent), is_rename_source).await?
                 }
                 // No lookup can move the dentry of a removed directory, and a stale `..` could leave a chroot.
                 None => {
