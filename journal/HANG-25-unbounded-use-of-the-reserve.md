@@ -20,6 +20,12 @@ run above therefore still violates liveness with its creates, but the shard no l
 Under the condition above they are now refused as overloaded too, so they can time out instead of giving `ENOENT`. The test is
 `removals_without_effect_of_many_clients_leave_space_for_removals`.
 
+**Decisions.** A participant reported its oldest prepare to every deciding shard. One prepare in doubt therefore kept all later decisions of
+healthy shards, without a bound: 1,000 of 1,000 in the test. It now reports its oldest prepare that the asking shard decides. If that one waits for
+a middle participant, it is wounded after 5 s and 1,024 entries, and its call starts again. The test is
+`prepare_in_doubt_keeps_no_decisions_of_other_transactions`. The checker's rule `wrong-retirement` now takes the deciding shard
+from the decision, and judges only the reports to that shard.
+
 **Rebuilds.** A tester of the fixes read that after one failed transfer, a second one was cancelled after `--rebuild-delay` although it made
 progress. The time of an accepted transfer now counts only once it has failed too. The test is
 `running_transfer_does_not_count_as_failed_after_an_earlier_failure`.
@@ -34,4 +40,3 @@ a flush, so its checkpoint frees the overwritten frames. This was not run.
   watermark against such copies would also reject every concurrent removal, each time that it rises.
 - A follower that formats for a snapshot and restarts before its end abstains, so the loss of another disk makes a shard of three wait for
   `cluster resume`. The format would have to store the erased position. That was not tried.
-- One prepare in doubt keeps all later decisions of its shard from retiring, also on healthy shards.

@@ -57,7 +57,8 @@ pub enum TransactionMessage {
     /// still names it came from a repeated vote.
     Retired(TransactionId),
     QueryResolved,
-    /// Every prepare of the sender below `lsn` is resolved, as of its saved entry `position`.
+    /// Every prepare of the sender below `lsn` that the receiver decides is resolved, as of the sender's
+    /// saved entry `position`.
     ResolvedBelow {
         lsn: Lsn,
         position: LogPosition,

@@ -49,7 +49,7 @@ pub enum Sent {
         read_round: ReadRound,
         frontier: Lsn,
     },
-    /// Every prepare of the sender below `lsn` is resolved, as of `position`.
+    /// Every prepare of the sender below `lsn` is resolved, as of `position`. Only stored histories have it.
     PreparesResolved {
         lsn: Lsn,
         position: LogPosition,
@@ -87,6 +87,12 @@ pub enum Sent {
     Fetch {
         to: ShardId,
         request: RequestId,
+    },
+    /// Like `PreparesResolved`, for the prepares that `to` decides.
+    PreparesResolvedFor {
+        to: ShardId,
+        lsn: Lsn,
+        position: LogPosition,
     },
 }
 
@@ -201,7 +207,7 @@ impl Sent {
                 Self::Decision { to, request: decision.request, position: decision.position }
             }
             &TransactionMessage::ResolvedBelow { lsn, position } => {
-                Self::PreparesResolved { lsn, position }
+                Self::PreparesResolvedFor { to, lsn, position }
             }
             &TransactionMessage::Retired(transaction) => Self::Retired { to, transaction },
             TransactionMessage::StripeResponse(StripeResponse { stripe, snapshot, result }) => {

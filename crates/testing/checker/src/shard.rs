@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{
-    CommittedLog, Entry, ForcedStartAudit, ProvisionalSend, ResolutionAudit, RetirementAudit,
-    SentFacts, ShardEvent, TransactionAudit,
+    CommittedLog, Entry, ForcedStartAudit, ProvisionalSend, ResolutionAudit, ResolutionReport,
+    RetirementAudit, SentFacts, ShardEvent, TransactionAudit,
 };
 use crate::cluster::Horizon;
 use crate::execution::{Executor, SnapshotAudit, WatchTransition};
@@ -86,6 +86,7 @@ impl ShardChecker {
 
     /// Returns each new decision for each of its participants.
     pub fn process_inbox(&mut self, horizon: Horizon) -> Vec<(ShardId, Entry)> {
+        self.resolutions.forget_resolved_prepares();
         let mut inbox = std::mem::take(&mut self.inbox);
         merge_batches(&mut inbox, |time, input| self.handle_input(time, input));
         self.log.check_acknowledgements(&mut self.findings);
@@ -107,6 +108,7 @@ impl ShardChecker {
     }
 
     pub fn receive_decision(&mut self, decision: Entry) {
+        self.resolutions.add_decision(self.get_id(), &decision, &mut self.findings);
         self.executor.add_decision(&decision);
         self.transactions.add_entry(decision);
     }
@@ -210,22 +212,10 @@ impl ShardChecker {
             ShardEvent::OutOfSpace(position) => {
                 self.executor.log.out_of_space.insert(position);
             }
-            ShardEvent::PreparesResolved { lsn, position } => {
-                let prepare = self.resolutions.find_first_unresolved(position.lsn);
-                if let Some(prepare) =
-                    prepare.filter(|&prepare| prepare < lsn && position.lsn <= self.log.last_lsn)
-                {
-                    let text =
-                        format!("reports that {position} resolves its prepares below LSN {lsn}");
-                    let step = Step::new(time, Actor::Server(replica), text);
-                    let reason = format!("but the one at LSN {prepare} is unresolved there");
-                    self.findings.report_step(
-                        Rule::WrongRetirement,
-                        replica.shard,
-                        step,
-                        &reason,
-                        [],
-                    );
+            ShardEvent::PreparesResolved { to, lsn, position } => {
+                if position.lsn <= self.log.last_lsn {
+                    let report = ResolutionReport { time, replica, lsn, position };
+                    self.resolutions.check_report(to, report, &mut self.findings);
                 }
             }
             ShardEvent::Retired(transaction) => {

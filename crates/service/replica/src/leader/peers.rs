@@ -136,9 +136,10 @@ impl Leader {
             TransactionMessage::Retired(id) => self.as_participant(host).handle_decision(id, None),
             TransactionMessage::QueryResolved => {
                 let (position, next) = (*host.node.executed_position(), host.node.next_position());
-                let lsn = self.transactions.find_oldest_prepare().unwrap_or(next.lsn);
+                let lsn = self.transactions.find_oldest_prepare(from.shard).unwrap_or(next.lsn);
                 let answer = Box::new(TransactionMessage::ResolvedBelow { lsn, position });
                 host.send_when_all_saved(Message::Transaction(from, answer));
+                self.as_participant(host).wound_prepares_that_retain_decisions(from.shard);
             }
             TransactionMessage::ResolvedBelow { lsn, position } => {
                 detector.record_peer_lsn(from.shard, position.lsn);

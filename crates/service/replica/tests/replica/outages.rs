@@ -68,6 +68,47 @@ fn transaction_wounds_a_prepare_that_waits_for_a_middle_participant() {
     assert_succeeded(&cluster.run_for(Duration::from_secs(5)));
 }
 
+/// HANG-25: shard 0 has a prepare that waits for a frozen shard, which decides or is a middle participant.
+#[test]
+fn prepare_in_doubt_keeps_no_decisions_of_other_transactions() {
+    for (frozen_shard, target_parent) in [(3, InodeId::new(ShardId(3), 10)), (1, LAST)] {
+        let mut cluster = Cluster::start(4);
+        let operations = [
+            build_mkdir("middle", MIDDLE),
+            build_mkdir("target", target_parent),
+            build_create(ROOT, "source", 11),
+            build_create(MIDDLE, "file", 11),
+            Operation::Link {
+                parent: target_parent,
+                name: build_name("target"),
+                inode: InodeId::new(ShardId(1), 11),
+            },
+        ];
+        for (sequence, operation) in (1..).zip(operations) {
+            assert_succeeded(&cluster.call(build_request(1, sequence, operation)));
+        }
+        let (name, new_name) = (build_name("source"), build_name("target"));
+        let rename = Operation::Rename {
+            parent: ROOT,
+            name,
+            new_parent: target_parent,
+            new_name,
+            no_replace: false,
+        };
+        cluster.stall_flushes(frozen_shard);
+        assert_eq!(cluster.call(build_request(2, 1, rename)), []);
+        cluster.inject_fault(frozen_shard, ServerFault::Freeze);
+        assert_eq!(cluster.get_status(0).in_doubt_count, 1);
+        for number in 100..1100 {
+            let mkdir = build_mkdir(&number.to_string(), InodeId::new(ShardId(2), number));
+            assert_succeeded(&cluster.call(build_request(number, 1, mkdir)));
+        }
+        cluster.run_for(Duration::from_secs(2));
+        let decision_count = cluster.get_status(2).decision_count;
+        assert!(decision_count <= 1, "{decision_count} decisions without shard {frozen_shard}");
+    }
+}
+
 /// HANG-12
 #[test]
 fn wound_needs_no_check_of_an_absent_participant_and_causes_no_false_rollback() {

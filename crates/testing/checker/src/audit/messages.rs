@@ -87,7 +87,9 @@ pub(super) fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -
         Sent::Retired { to, transaction } => {
             (Some(Actor::Shard(to)), format!("the report that {transaction} is retired"))
         }
-        Sent::ResolvedBelow { position } | Sent::PreparesResolved { position, .. } => {
+        Sent::ResolvedBelow { position }
+        | Sent::PreparesResolved { position, .. }
+        | Sent::PreparesResolvedFor { position, .. } => {
             (None, format!("a report of the prepares resolved at {position}"))
         }
         Sent::Facts { position } => (None, format!("the values of records at {position}")),

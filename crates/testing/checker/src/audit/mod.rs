@@ -25,7 +25,7 @@ pub(crate) use self::freezes::FreezeAudit;
 pub(crate) use self::log::{CommittedLog, Entry};
 pub(crate) use self::output::ProvisionalSend;
 pub(crate) use self::replica::{AuditEvent, AuditSummary, ClusterEvent, ReplicaAudit, ShardEvent};
-pub(crate) use self::resolutions::ResolutionAudit;
+pub(crate) use self::resolutions::{ResolutionAudit, ResolutionReport};
 pub(crate) use self::retirements::RetirementAudit;
 pub(crate) use self::transactions::TransactionAudit;
 pub use disk::find_flushed_positions;

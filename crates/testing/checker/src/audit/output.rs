@@ -486,6 +486,7 @@ impl OutputAudit {
                 position
             }
             Sent::PreparesResolved { position, .. }
+            | Sent::PreparesResolvedFor { position, .. }
             | Sent::Facts { position }
             | Sent::Notice { position, .. }
             | Sent::Vote { position, .. }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use flushline_history::{DiskEvent, EntryLabel, ReplyClass, Sent, ServerEvent};
 use flushline_protocol::{
-    ClientId, ConsensusClaim, InodeId, LogPosition, Lsn, Received, RecordKey, ReplicaId, Term,
-    Timestamp, TransactionId,
+    ClientId, ConsensusClaim, InodeId, LogPosition, Lsn, Received, RecordKey, ReplicaId, ShardId,
+    Term, Timestamp, TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub(crate) enum ShardEvent {
     /// A failed write, the first one beyond `min_full_sector`, or `ENOSPC` without a disk trace.
     DiskMayBeFull,
     PreparesResolved {
+        /// Limits the report to the prepares that this shard decides.
+        to: Option<ShardId>,
         lsn: Lsn,
         position: LogPosition,
     },
@@ -274,7 +276,10 @@ impl ReplicaAudit {
                 }
             }
             Sent::PreparesResolved { lsn, position } => {
-                emit_to_shard(ShardEvent::PreparesResolved { lsn, position })
+                emit_to_shard(ShardEvent::PreparesResolved { to: None, lsn, position })
+            }
+            Sent::PreparesResolvedFor { to, lsn, position } => {
+                emit_to_shard(ShardEvent::PreparesResolved { to: Some(to), lsn, position })
             }
             Sent::Retired { transaction, .. } => emit_to_shard(ShardEvent::Retired(transaction)),
             _ => {}

@@ -1,28 +1,56 @@
 //! Verifies a shard's reports that its prepares are resolved, which let other shards delete decisions.
+//!
+//! A report covers the prepares that its receiver decides. Only the decision reveals that shard, so a
+//! report that passes an unresolved prepare is kept until then.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use flushline_history::EntryLabel;
-use flushline_protocol::{Lsn, TransactionId};
-use rustc_hash::FxHashMap;
+use flushline_protocol::{LogPosition, Lsn, ReplicaId, ShardId, Timestamp, TransactionId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Entry;
+use crate::rule::Findings;
+use crate::{Actor, Rule, Step};
 
 /// A report is sent as soon as its position is saved, so few resolutions follow that position.
 const RECENT_RESOLUTION_COUNT: usize = 256;
 
+#[derive(Clone, Copy)]
+pub(crate) struct ResolutionReport {
+    pub time: Timestamp,
+    pub replica: ReplicaId,
+    pub lsn: Lsn,
+    pub position: LogPosition,
+}
+
 #[derive(Default)]
 pub(crate) struct ResolutionAudit {
-    unresolved: FxHashMap<TransactionId, Lsn>,
-    /// The LSNs of a prepare and of its resolution, in the order of the latter.
-    recent: VecDeque<(Lsn, Lsn)>,
+    unresolved: FxHashMap<TransactionId, LogPosition>,
+    /// A prepare and the LSN of its resolution, in the order of the latter.
+    recent: VecDeque<(LogPosition, Lsn)>,
+    last_prepare: LogPosition,
+    deciding_shards: FxHashMap<LogPosition, ShardId>,
+    /// By prepare and receiver: the first report that has passed a prepare without a known decision.
+    passing_reports: BTreeMap<(LogPosition, ShardId), ResolutionReport>,
+}
+
+impl ResolutionReport {
+    fn report_violation(self, prepare: LogPosition, findings: &mut Findings) {
+        let Self { time, replica, lsn, position } = self;
+        let text = format!("reports that {position} resolves its prepares below LSN {lsn}");
+        let step = Step::new(time, Actor::Server(replica), text);
+        let reason = format!("but the one at LSN {} is unresolved there", prepare.lsn);
+        findings.report_step(Rule::WrongRetirement, replica.shard, step, &reason, []);
+    }
 }
 
 impl ResolutionAudit {
     pub fn add_entry(&mut self, entry: &Entry) {
         match entry.label {
             EntryLabel::Prepared { transaction, .. } => {
-                _ = self.unresolved.insert(transaction, entry.position.lsn)
+                self.unresolved.insert(transaction, entry.position);
+                self.last_prepare = entry.position;
             }
             EntryLabel::Resolved { transaction, .. } => {
                 if self.recent.len() == RECENT_RESOLUTION_COUNT {
@@ -35,9 +63,47 @@ impl ResolutionAudit {
         }
     }
 
-    /// Returns the LSN of the first prepare that the log up to `end` does not resolve.
-    pub fn find_first_unresolved(&self, end: Lsn) -> Option<Lsn> {
-        let later = self.recent.iter().rev().take_while(|(_, resolution)| *resolution > end);
-        later.map(|(prepare, _)| prepare).chain(self.unresolved.values()).copied().min()
+    /// Without `receiver`, the report covers all prepares.
+    pub fn check_report(
+        &mut self,
+        receiver: Option<ShardId>,
+        report: ResolutionReport,
+        findings: &mut Findings,
+    ) {
+        let later = self.recent.iter().rev().take_while(|(_, lsn)| *lsn > report.position.lsn);
+        let unresolved = later.map(|(prepare, _)| prepare).chain(self.unresolved.values());
+        let mut covered = Vec::new();
+        for &prepare in unresolved.filter(|prepare| prepare.lsn < report.lsn) {
+            match (receiver, self.deciding_shards.get(&prepare)) {
+                (Some(to), None) => _ = self.passing_reports.entry((prepare, to)).or_insert(report),
+                (Some(to), Some(&deciding_shard)) if to != deciding_shard => {}
+                _ => covered.push(prepare),
+            }
+        }
+        if let Some(prepare) = covered.into_iter().min() {
+            report.report_violation(prepare, findings);
+        }
+    }
+
+    /// `decision` is an entry of another shard, which names a prepare of `shard`.
+    pub fn add_decision(&mut self, shard: ShardId, decision: &Entry, findings: &mut Findings) {
+        let EntryLabel::Decided { prepares, .. } = &decision.label else { return };
+        for prepare in prepares.iter().filter(|prepare| prepare.shard == shard) {
+            let (prepare, deciding_shard) = (prepare.position, decision.replica.shard);
+            self.deciding_shards.insert(prepare, deciding_shard);
+            if let Some(report) = self.passing_reports.remove(&(prepare, deciding_shard)) {
+                report.report_violation(prepare, findings);
+            }
+        }
+    }
+
+    /// Call it between windows, once the decisions of the last one have arrived.
+    pub fn forget_resolved_prepares(&mut self) {
+        let recent = self.recent.iter().map(|(prepare, _)| prepare);
+        let tracked = FxHashSet::from_iter(recent.chain(self.unresolved.values()));
+        let is_kept =
+            |prepare: &LogPosition| *prepare > self.last_prepare || tracked.contains(prepare);
+        self.deciding_shards.retain(|prepare, _| is_kept(prepare));
+        self.passing_reports.retain(|(prepare, _), _| is_kept(prepare));
     }
 }

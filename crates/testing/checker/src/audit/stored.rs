@@ -139,7 +139,7 @@ impl StoredShardEvent {
             Self::StartedLeading(term, process_number) => StartedLeading { term, process_number },
             Self::OutOfSpace(position) => OutOfSpace(position),
             Self::DiskMayBeFull => DiskMayBeFull,
-            Self::PreparesResolved(lsn, position) => PreparesResolved { lsn, position },
+            Self::PreparesResolved(lsn, position) => PreparesResolved { to: None, lsn, position },
             Self::Retired(transaction) => Retired(transaction),
             Self::FactsSent(lsn, facts) => FactsSent(lsn, facts),
             Self::EvictionRequested(client) => EvictionRequested(client),

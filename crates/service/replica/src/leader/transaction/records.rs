@@ -11,6 +11,7 @@ use flushline_protocol::{
     Decision, Lsn, Prepare, Proposal, RequestId, ShardId, Timestamp, TransactionId, codec,
 };
 
+use super::route::find_deciding_shard;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult};
 use crate::leader::state::entry::DraftEntry;
 
@@ -100,7 +101,7 @@ pub struct Transactions {
     /// The votes so far of each undecided parallel route. Their senders repeat them for a new leader.
     pub merged_votes: BTreeMap<TransactionId, Proposal>,
     ids_by_task: BTreeMap<TaskId, TransactionId>,
-    /// For each other shard, an LSN below which all its prepares are resolved.
+    /// For each other shard, an LSN below which all its prepares that this shard decides are resolved.
     resolved_below: BTreeMap<ShardId, Lsn>,
     /// The values of `resolved_below` that are in this shard's log.
     retired_below: BTreeMap<ShardId, Lsn>,
@@ -185,8 +186,10 @@ impl Transactions {
         Some((id, self.prepared.get(&id)?))
     }
 
-    pub fn find_oldest_prepare(&self) -> Option<Lsn> {
-        self.prepared.values().map(|prepared| prepared.own_prepare().position.lsn).min()
+    pub fn find_oldest_prepare(&self, deciding_shard: ShardId) -> Option<Lsn> {
+        let prepares = self.prepared.values();
+        let prepares = prepares.filter(|it| find_deciding_shard(&it.proposal) == deciding_shard);
+        prepares.map(|prepared| prepared.own_prepare().position.lsn).min()
     }
 
     pub fn advance_resolved(&mut self, shard: ShardId, lsn: Lsn) {

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Decision, Lock, Proposal, RequestId, Route, TransactionId, TransactionMessage,
+    Decision, Lock, Proposal, RequestId, Route, ShardId, TransactionId, TransactionMessage,
 };
 
 use super::origin::resume_request;
 use super::participant::Participant;
 use super::records::PreparedTransaction;
-use super::route::{count_remaining_stages, find_deciding_shard, list_next_shards};
+use super::route::{
+    count_remaining_stages, find_deciding_shard, list_next_shards, list_participants,
+};
 use crate::gate::Dependency;
 use crate::leader::exchanges::Exchange;
 use crate::leader::scheduler::locks::{LockDuration, LockSet, have_conflict};
@@ -26,6 +28,11 @@ const STAGE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// On the default route, a prepare that blocks only other transactions gets this many timeouts.
 const QUEUE_TIMEOUT_FACTOR: u32 = 10;
+
+/// A prepare that waits for a middle participant is wounded once it has this age for each attempt, and
+/// this many entries follow it.
+const MAX_RETENTION_AGE: Duration = Duration::from_secs(5);
+const MAX_RETENTION_ENTRIES: u64 = 1024;
 
 /// Added to the age of a delayed time change at its first prepare.
 const PRIORITY_AGE_MS: u64 = 3_600_000;
@@ -83,6 +90,19 @@ impl Participant<'_> {
 
     pub fn wound_blocking_prepares(&mut self) {
         self.wound_prepares_if(Self::needs_wound);
+    }
+
+    /// `deciding_shard` retires no decision on a prepare that follows an unresolved one, so the outage of a
+    /// middle participant would fill its memory and its disk.
+    pub fn wound_prepares_that_retain_decisions(&mut self, deciding_shard: ShardId) {
+        let (now, next_lsn) = (self.host.now, self.host.node.next_position().lsn);
+        self.wound_prepares_if(|_, prepared @ PreparedTransaction { proposal, .. }| {
+            let max_age = MAX_RETENTION_AGE.saturating_mul(proposal.attempt.saturating_add(1));
+            now - prepared.prepared_at >= max_age
+                && next_lsn.0 - prepared.own_prepare().position.lsn.0 >= MAX_RETENTION_ENTRIES
+                && find_deciding_shard(proposal) == deciding_shard
+                && list_participants(proposal).len() > 2
+        });
     }
 
     fn needs_wound(&self, prepared: &PreparedTransaction) -> bool {

@@ -2,7 +2,7 @@
 
 use flushline_history::{EntryLabel, Sent};
 use flushline_protocol::{
-    Child, DirectoryEntry, Errno, InodeId, Lsn, Operation, Success, TransactionId,
+    Child, DirectoryEntry, Errno, InodeId, Lsn, Operation, Prepare, Success, TransactionId,
 };
 
 use crate::builder::{History, LEADER, to_position, to_replica};
@@ -19,6 +19,8 @@ super::define_scenarios! {
     MissingParticipant: rename_without_destination_shard,
     WrongRetirement: retire_unresolved_transaction,
     WrongRetirement: report_resolution_at_earlier_position,
+    WrongRetirement: report_resolution_to_deciding_shard,
+    WrongRetirement: report_resolution_before_decision,
     TreeShape: move_directory_below_itself,
 }
 
@@ -114,6 +116,30 @@ fn retire_unresolved_transaction(history: &mut History, is_faulty: bool) {
     let transaction = history.decide_transaction(id);
     history.send_message(to_replica(S1, 0), Sent::Retired { to: S0, transaction });
     history.resolve_transaction(id, transaction, MOVED);
+}
+
+/// Shard 0 stands for any shard that does not decide the transaction.
+fn report_first_prepare_as_resolved(history: &mut History, is_faulty: bool) {
+    let (to, position) = (if is_faulty { S1 } else { S0 }, to_position(1, 2));
+    history.send_message(LEADER, Sent::PreparesResolvedFor { to, lsn: Lsn(3), position });
+}
+
+fn report_resolution_to_deciding_shard(history: &mut History, is_faulty: bool) {
+    history.run_transaction(build_rename(A, "f", B, "g"), MOVED);
+    report_first_prepare_as_resolved(history, is_faulty);
+}
+
+fn report_resolution_before_decision(history: &mut History, is_faulty: bool) {
+    let request = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = TransactionId { shard: S0, lsn: Lsn(2) };
+    let position = history.commit_entry(S0, EntryLabel::Prepared { transaction, request });
+    report_first_prepare_as_resolved(history, is_faulty);
+    let prepares = vec![Prepare { shard: S0, position }];
+    history.commit_entry(
+        S1,
+        EntryLabel::Decided { transaction, request, prepares, is_executed: true },
+    );
+    history.resolve_transaction(request, transaction, MOVED);
 }
 
 fn report_resolution_at_earlier_position(history: &mut History, is_faulty: bool) {
