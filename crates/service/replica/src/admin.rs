@@ -70,6 +70,7 @@ impl Replica {
             AdminRequest::ForceStart(start) => {
                 if host.node.force_start(host.now, &start) {
                     host.config.node.override_restart_rule = true;
+                    host.resumption_lsn = None;
                     host.record_event(ServerEvent::Received(Received::ForcedStart));
                     AdminReply::Done
                 } else {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use flushline_consensus::{Node, NodeConfig};
 use flushline_faults::CrashPoint;
 use flushline_namespace::{can_grow_shard, needs_space};
-use flushline_protocol::{ClusterMap, LeaderHint, Operation, ServerEvent, ShardId, Timestamp};
+use flushline_protocol::{ClusterMap, LeaderHint, Lsn, Operation, ServerEvent, ShardId, Timestamp};
 
 use crate::gate::{CrashScope, Dependency, Gate, Message};
 use crate::leader::DraftBuffers;
@@ -39,6 +39,8 @@ pub struct Host {
     /// When this process first applied an entry of a running leader. Until it has, all replicas may
     /// have restarted together.
     pub first_service_time: Option<Timestamp>,
+    /// The first labeled entry of a running leader that this process applied after its last forced start.
+    pub resumption_lsn: Option<Lsn>,
     pub draft_buffers: DraftBuffers,
     /// Until then the leader appends nothing, so that a backup can cut all shards at one instant.
     pub pause_deadline: Option<Timestamp>,

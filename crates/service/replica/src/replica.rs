@@ -80,6 +80,7 @@ impl Replica {
                 gate: Gate::default(),
                 cluster_map: ClusterMap::without_addresses(cluster).into(),
                 first_service_time: None,
+                resumption_lsn: None,
                 draft_buffers: Default::default(),
                 pause_deadline: None,
             },
@@ -346,6 +347,7 @@ impl Replica {
                         && host.node.leader().is_some()
                     {
                         host.first_service_time.get_or_insert(host.now);
+                        host.resumption_lsn.get_or_insert(position.lsn);
                     }
                     if EntryLabel::is_backup_cut(&label) {
                         self.backup_snapshots.pin_snapshot(host, *position);

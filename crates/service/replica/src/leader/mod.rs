@@ -239,8 +239,7 @@ impl Leader {
                 self.state.sessions.drop_idle(host.now);
                 self.scheduler.start_reclaiming();
                 self.scheduler.wake_waiters(Wait::PeerCheck);
-                // The operator who forced this start has accepted a loss already.
-                if host.config.node.override_restart_rule {
+                if self.state.rollback_detector.is_rollback_accepted(host) {
                     self.accept_rollback(host, None);
                 }
                 if let Some(max_lsn) =

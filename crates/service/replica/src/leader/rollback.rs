@@ -195,6 +195,14 @@ impl RollbackDetector {
             })
     }
 
+    /// Whether the operator who forced this process to start has accepted the loss with that.
+    pub fn is_rollback_accepted(&self, host: &Host) -> bool {
+        host.config.node.override_restart_rule
+            && self.find_rollback().is_some_and(|rollback| {
+                host.resumption_lsn.is_none_or(|lsn| rollback.restart_lsn <= lsn)
+            })
+    }
+
     /// Returns the rollback with the highest known LSN. While there is one, the shard serves nothing.
     pub fn find_rollback(&self) -> Option<Rollback> {
         let rollbacks = self.checks.values().filter_map(|check| match check {

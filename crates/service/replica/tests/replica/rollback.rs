@@ -196,6 +196,23 @@ fn the_first_leader_of_an_era_checks_its_peers_without_a_restart() {
     assert!(status.is_serving && status.log.appended > known_lsn, "{status:?}");
 }
 
+/// LOSS-39.
+#[test]
+fn a_forced_start_accepts_no_later_rollback() {
+    let mut cluster = Cluster::start(2);
+    let start = ForcedStart { era: Era(1), ..ForcedStart::default() };
+    assert_eq!(cluster.call_admin(1, AdminRequest::ForceStart(start)), Some(AdminReply::Done));
+    cluster.run_for(Duration::from_secs(1));
+    let known_lsn = Lsn(cluster.get_status(1).log.appended.0 + 100);
+    let position = LogPosition { term: Era(1).first_term(), lsn: known_lsn };
+    let message = TransactionMessage::ResolvedBelow { lsn: known_lsn, position };
+    let from = ReplicaId { shard: ShardId(1), index: ReplicaIndex(0) };
+    cluster.send_input(0, Input::Peer { from, message: PeerMessage::Transaction(message.into()) });
+    cluster.call_admin(1, AdminRequest::StartEra { after: Era(1) });
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.get_status(1).rollback.map(|rollback| rollback.known_lsn), Some(known_lsn));
+}
+
 #[test]
 fn a_restart_on_current_disks_is_no_rollback() {
     let mut cluster = Cluster::start(2);
