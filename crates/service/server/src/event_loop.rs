@@ -125,7 +125,15 @@ impl Server {
     }
 
     /// Serves until an error. There is no orderly shutdown: every reply is safe against a crash.
+    /// The caller must then end the process, which holds the disk until then.
     pub fn run(mut self) -> Result<Infallible, ServerError> {
+        let result = self.run_until_error();
+        // Dropping the disk waits for its commands, which a failing drive may never complete.
+        std::mem::forget(self.disk);
+        result
+    }
+
+    fn run_until_error(&mut self) -> Result<Infallible, ServerError> {
         for fault in std::mem::take(&mut self.config.initial_faults) {
             let request = AdminRequest::InjectFault(fault);
             self.handle_input(ServerInput::Local(Input::Admin {
