@@ -242,7 +242,7 @@ impl OperationKind {
         )
     }
 
-    /// Whether only a mount sends it. No workload of the harness does.
+    /// Whether only a mount sends it. A workload does only with `mount_call_percent`.
     pub fn is_mount_only(self) -> bool {
         matches!(
             self,

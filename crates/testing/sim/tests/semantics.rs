@@ -40,6 +40,22 @@ fn servers_and_model_agree_on_random_calls() {
     assert_eq!(errnos.len(), 16, "expected every errno but EMLINK and ELOOP: {errnos:?}");
 }
 
+/// VERDICT-20: the model's arms for these operations had never run.
+#[test]
+fn servers_and_model_agree_on_the_calls_of_a_mount() {
+    let text = "
+        namespace.files = 10
+        load = { random_call_percent = 100, mount_call_percent = 30, striped_mkdir_percent = 30 }
+        phases = [{ duration_s = 3 }]
+        faults = [{ kind = 'power-loss', at_s = 1 }]
+    ";
+    let reports: Vec<_> = (0..20).into_par_iter().map(|seed| run_campaign(text, seed)).collect();
+    for kind in OperationKind::iter().filter(|kind| kind.is_mount_only()) {
+        let success_count: u64 = reports.iter().map(|report| count_successes(report, kind)).sum();
+        assert!(success_count >= 20, "only {success_count} of {kind} succeeded");
+    }
+}
+
 #[test]
 fn nest_job_moves_a_directory_to_both_sides_of_the_depth_limit() {
     let report = run_campaign("phases = [{ duration_s = 15, ops_per_s = 0, jobs.nest = 1 }]", 1);

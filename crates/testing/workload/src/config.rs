@@ -49,8 +49,12 @@ pub struct LoadConfig {
     pub conflict_percent: f64,
     /// Of arrivals: any operation by any caller, with arguments at and beyond their limits.
     pub random_call_percent: f64,
+    /// Of random calls: an operation that only a mount sends.
+    pub mount_call_percent: f64,
     /// Of arrivals: an operation by path, in a tree that all clients change.
     pub path_percent: f64,
+    /// Of the mkdirs of path operations: the new directory is striped.
+    pub striped_path_percent: f64,
     /// Of choices of a directory: the one directory that all clients share, striped over all shards.
     pub striped_directory_percent: f64,
     /// Of setattr and setxattr in a striped directory: a transaction changes the directory itself.
@@ -251,11 +255,13 @@ define_overriding_sections! {
     negative_lookup_percent: f64,
     conflict_percent: f64,
     random_call_percent: f64,
+    mount_call_percent: f64,
     striped_directory_percent: f64,
     striped_change_percent: f64,
     striped_mkdir_percent: f64,
     stripe_skew_percent: f64,
     path_percent: f64,
+    striped_path_percent: f64,
     mix_percent: BTreeMap<MixOperation, f64>,
     rename_pattern_percent: BTreeMap<RenamePattern, f64>,
     chain_depth: u32,
@@ -346,7 +352,9 @@ impl LoadConfig {
         check_percent("negative_lookup_percent", self.negative_lookup_percent)?;
         check_percent("conflict_percent", self.conflict_percent)?;
         check_percent("random_call_percent", self.random_call_percent)?;
+        check_percent("mount_call_percent", self.mount_call_percent)?;
         check_percent("path_percent", self.path_percent)?;
+        check_percent("striped_path_percent", self.striped_path_percent)?;
         check_percent("striped_directory_percent", self.striped_directory_percent)?;
         check_percent("striped_change_percent", self.striped_change_percent)?;
         check_percent("striped_mkdir_percent", self.striped_mkdir_percent)?;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use flushline_client_core::{AUTOMATIC_ID, Failure, StepId, select_shard};
 use flushline_dataset::Owner;
 use flushline_protocol::{
-    AttributeChanges, Attributes, ClientId, Credentials, Errno, FileKind, InodeId, Operation,
+    AttributeChanges, Attributes, ClientId, Credentials, Errno, FileKind, InodeId, Name, Operation,
     RequestId, ResolutionId, ShardId, Success, TimeChange, XattrMode,
 };
 
@@ -66,6 +66,8 @@ pub(crate) enum Effect {
     Xattr(OwnedInode),
     Handle(InodeId),
     RandomCall,
+    /// A random call whose result shows the inode of this parent and name.
+    RandomEntry(InodeId, Name),
     SharedDirectory,
     Job(WorkerId),
     Path(Box<PathOperation>),
@@ -159,6 +161,9 @@ impl Generator {
             }
             (Effect::SharedDirectory, result) => self.targets.shared_directory.apply_result(result),
             (Effect::RandomCall, Ok(success)) => self.random_calls.apply_success(success),
+            (Effect::RandomEntry(parent, name), Ok(success)) => {
+                self.random_calls.apply_entry(parent, name, success)
+            }
             _ => {}
         }
     }

@@ -142,7 +142,8 @@ impl Generator {
         } else if name == to_name(FILE_NAME) {
             Operation::Create { parent, name, id, kind: FileKind::File, mode: 0o644, device: 0 }
         } else {
-            Operation::Mkdir { parent, name, id, mode: 0o755 }
+            let striped_id = self.targets.sample_stripes(self.targets.config.striped_path_percent);
+            Operation::Mkdir { parent, name, id: striped_id.unwrap_or(id), mode: 0o755 }
         })
     }
 }

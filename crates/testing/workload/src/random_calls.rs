@@ -27,8 +27,12 @@ const RECENT_INODE_COUNT: usize = 6;
 const UNGRANTED_NUMBER: u64 = (1 << InodeId::NUMBER_BITS) - 1;
 /// User and group ids. With so few, a caller is often the owner, a group member or a stranger.
 const OWNER_IDS: [u32; 4] = [0, 1, 2, u32::MAX];
+const FILE_SIZES: [u64; 4] = [0, 5, MAX_FILE_BYTES, MAX_FILE_BYTES + 1];
 const RARE_NAMES: [&[u8]; 4] = [b"\x01", b"a\x01", b"...", b"A"];
 const PERMISSIVE_MODES: [u16; 8] = [0o777, 0o777, 0o1777, 0o1777, 0o2777, 0o6777, 0o6767, 0o775];
+
+/// A parent, a name and its inode.
+type Entry = (InodeId, Name, InodeId);
 
 /// What one workload knows for its random calls.
 pub(crate) struct RandomCalls {
@@ -36,6 +40,8 @@ pub(crate) struct RandomCalls {
     weights: Vec<(OperationKind, f64)>,
     directories: VecDeque<InodeId>,
     inodes: VecDeque<InodeId>,
+    /// Only with `mount_call_percent`.
+    entries: VecDeque<Entry>,
     /// An id that a random call was granted, and that no call has used.
     granted_id: Option<InodeId>,
 }
@@ -61,6 +67,7 @@ impl RandomCalls {
                 .collect(),
             directories: [InodeId::ROOT].into(),
             inodes: [InodeId::ROOT].into(),
+            entries: VecDeque::new(),
             granted_id: None,
         }
     }
@@ -85,6 +92,18 @@ impl RandomCalls {
         }
     }
 
+    /// `success` is that of a lookup or a mkdir of `name`.
+    pub fn apply_entry(&mut self, parent: InodeId, name: Name, success: Success) {
+        if let Success::Attributes(Attributes { id, .. })
+        | Success::Changed(Child { id, .. })
+        | Success::Found { child: Child { id, .. }, .. } = success
+        {
+            self.entries.push_front((parent, name, id));
+            self.entries.truncate(RECENT_INODE_COUNT);
+        }
+        self.apply_success(success);
+    }
+
     fn add_inode(&mut self, Child { id, kind }: Child) {
         let directories = (kind == FileKind::Directory).then_some(&mut self.directories);
         for recent in directories.into_iter().chain([&mut self.inodes]) {
@@ -98,9 +117,16 @@ impl RandomCalls {
 
 impl Generator {
     pub fn build_random_call(&mut self) -> Submission {
+        let percent = self.targets.config.mount_call_percent;
+        let is_mount_call = percent > 0.0 && self.targets.sample_percent(percent);
         let random = &mut self.targets.random;
         let mut caller = sample_caller(random);
-        let kind = sample_weighted(random, self.random_calls.weights.iter().copied());
+        let kind = if is_mount_call {
+            let kinds = OperationKind::iter().filter(|kind| kind.is_mount_only());
+            random.sample_choice(&Vec::from_iter(kinds))
+        } else {
+            sample_weighted(random, self.random_calls.weights.iter().copied())
+        };
         let is_valid_close = kind == OperationKind::Close && random.sample_bool(0.8);
         let submission = is_valid_close.then(|| self.build_close(Owner::default())).flatten();
         let submission = submission.unwrap_or_else(|| {
@@ -110,6 +136,12 @@ impl Generator {
                 caller.uid = 0;
             }
             let effect = match operation {
+                Operation::Lookup { parent, ref name }
+                | Operation::Mkdir { parent, ref name, .. }
+                    if percent > 0.0 =>
+                {
+                    Effect::RandomEntry(parent, name.clone())
+                }
                 Operation::Open { inode, .. } => Effect::Handle(inode),
                 // The directories of the mix must keep their permissions.
                 Operation::LookupParent { .. } => Effect::None,
@@ -187,17 +219,35 @@ impl Generator {
                 true => self.sample_large_import(parent),
                 false => self.sample_import(parent),
             },
-            Kind::GetDeleted
-            | Kind::RmdirExpected
-            | Kind::ReplaceExpected
-            | Kind::Ftruncate
-            | Kind::RemoveCapability => {
-                unreachable!("{kind} has no weight")
+            Kind::GetDeleted => GetDeleted { inode },
+            Kind::RmdirExpected => {
+                let (parent, name, expected) = self.sample_expectation((parent, name, inode));
+                RmdirExpected { parent, name, expected }
+            }
+            Kind::ReplaceExpected => {
+                let target = (new_parent, sample_name(random), inode);
+                let (new_parent, new_name, expected) = self.sample_expectation(target);
+                let (parent, name, _) = self.sample_expectation((parent, name, inode));
+                ReplaceExpected { parent, name, new_parent, new_name, expected }
+            }
+            Kind::Ftruncate => Ftruncate { inode, size: random.sample_choice(&FILE_SIZES) },
+            Kind::RemoveCapability => {
+                let (changes, is_open) = (sample_changes(random), random.sample_bool(0.5));
+                RemoveCapability { inode, changes, is_open }
             }
             Kind::GrantIds => {
                 GrantIds { shard, count: sample_count(random, MAX_GRANT_IDS as usize) as u32 }
             }
         }
+    }
+
+    /// Mostly returns a recent entry, which may have changed since, and otherwise `arbitrary`.
+    fn sample_expectation(&mut self, arbitrary: Entry) -> Entry {
+        let (random, entries) = (&mut self.targets.random, &self.random_calls.entries);
+        if entries.is_empty() || random.sample_bool(0.2) {
+            return arbitrary;
+        }
+        entries[random.sample_index(entries.len())].clone()
     }
 
     /// Most entries are in `first_parent`, and several may link the same inode.
@@ -401,7 +451,7 @@ fn sample_changes(random: &mut Random) -> AttributeChanges {
         mode: sample_field(random, &[mode]),
         uid: sample_field(random, &OWNER_IDS),
         gid: sample_field(random, &OWNER_IDS),
-        size: sample_field(random, &[0, 5, MAX_FILE_BYTES, MAX_FILE_BYTES + 1]),
+        size: sample_field(random, &FILE_SIZES),
         atime: sample_field(random, &times),
         mtime: sample_field(random, &times),
     }

@@ -73,7 +73,12 @@ impl Targets {
 
     /// Returns the `id` of a mkdir, if that is to create a striped directory.
     pub fn sample_striped_id(&mut self) -> Option<InodeId> {
-        let (percent, max_count) = (self.config.striped_mkdir_percent, self.get_max_stripe_count());
+        self.sample_stripes(self.config.striped_mkdir_percent)
+    }
+
+    /// Returns the `id` of a striped directory in `percent` of the calls.
+    pub fn sample_stripes(&mut self, percent: f64) -> Option<InodeId> {
+        let max_count = self.get_max_stripe_count();
         let is_striped = percent > 0.0 && max_count > 1 && self.sample_percent(percent);
         is_striped
             .then(|| select_stripes(self.random.sample_between(2, max_count.into()) as u16))?

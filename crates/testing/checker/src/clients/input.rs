@@ -48,7 +48,8 @@ impl Invocation {
         let shard = operation.origin_shard();
         let other_shard = match operation {
             Operation::Mkdir { id: inode, .. } | Operation::Link { inode, .. } => inode.shard(),
-            Operation::Rename { new_parent, new_name, .. } => {
+            Operation::Rename { new_parent, new_name, .. }
+            | Operation::ReplaceExpected { new_parent, new_name, .. } => {
                 new_parent.find_stripe(new_name).shard()
             }
             _ => shard,

@@ -61,10 +61,14 @@ impl StateView for Guess<'_> {
     fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
         let (id, kind) =
             match (&self.request.call.operation, get_result(self.request)?.as_ref().ok()?) {
-                (Operation::Rmdir { .. }, &Success::Removed(id)) => (id, FileKind::Directory),
+                (
+                    Operation::Rmdir { .. } | Operation::RmdirExpected { .. },
+                    &Success::Removed(id),
+                ) => (id, FileKind::Directory),
                 (_, &Success::Removed(id)) => (id, FileKind::File),
                 (
-                    Operation::Rename { parent: source, name: source_name, .. },
+                    Operation::Rename { parent: source, name: source_name, .. }
+                    | Operation::ReplaceExpected { parent: source, name: source_name, .. },
                     &Success::Renamed { moved, replaced },
                 ) => {
                     let is_source = (source.find_stripe(name), source_name) == (parent, name);

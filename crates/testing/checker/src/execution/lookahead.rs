@@ -353,7 +353,8 @@ fn read_named_records(operation: &Operation, local: &Excerpt) {
         is_local(stripe).then(|| local.get_entry(stripe, name)).flatten()
     };
     match *operation {
-        Operation::Rename { parent, ref name, new_parent, ref new_name, .. } => {
+        Operation::Rename { parent, ref name, new_parent, ref new_name, .. }
+        | Operation::ReplaceExpected { parent, ref name, new_parent, ref new_name, .. } => {
             read_entry(parent, name);
             read_entry(new_parent, new_name).into_iter().for_each(|target| read_inode(target.id));
         }

@@ -2,11 +2,12 @@
 
 use flushline_history::Completion;
 use flushline_protocol::{
-    Attributes, Errno, Operation, OperationKind, OperationResult, ShardId, Success, Timestamp,
-    Traversal,
+    Attributes, Errno, Inode, Operation, OperationKind, OperationResult, ShardId, Success,
+    Timestamp, Traversal,
 };
 use smallvec::SmallVec;
 
+use super::guess::get_result;
 use super::shard_model::ShardModel;
 use super::votes::Vote;
 use crate::describe::{describe_completion, describe_result, remove_equal_fields};
@@ -98,7 +99,7 @@ pub(super) fn check_result(
 }
 
 pub(super) fn compare_replies(request: &Request, expected: &Completion) -> Result<(), Mismatch> {
-    if request.is_snapshot {
+    if request.is_snapshot || is_valid_deleted_inode(request, expected) {
         return Ok(());
     }
     let is_provisional = request.provisional.is_some();
@@ -130,6 +131,19 @@ pub(super) fn compare_replies(request: &Request, expected: &Completion) -> Resul
         _ => Rule::WrongResult,
     };
     Err(Mismatch::new(rule, request, predicate))
+}
+
+/// Whether `request` is a get_deleted that returned its inode without links or handles, while the model
+/// lacks that inode. The model does not keep the other fields of a deleted inode.
+fn is_valid_deleted_inode(request: &Request, expected: &Completion) -> bool {
+    let (&Operation::GetDeleted { inode: id }, Some(Ok(Success::Deleted(deleted)))) =
+        (&request.call.operation, get_result(request))
+    else {
+        return false;
+    };
+    let Inode { attributes, open_count, .. } = &deleted.inode;
+    matches!(expected, Completion::Finished { result: Err(Errno::ENOENT), .. })
+        && (attributes.id, attributes.link_count, *open_count) == (id, 0, 0)
 }
 
 pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
@@ -191,7 +205,7 @@ fn is_expected(result: &OperationResult, expected: &Completion, is_provisional: 
 fn select_rule(kind: OperationKind, expected: &OperationResult, actual: Option<&Success>) -> Rule {
     match (kind, expected, actual) {
         (OperationKind::GrantIds, _, Some(_)) => Rule::WrongGrant,
-        (OperationKind::Rename, Err(Errno::EINVAL), Some(_))
+        (OperationKind::Rename | OperationKind::ReplaceExpected, Err(Errno::EINVAL), Some(_))
         | (_, Err(Errno::ENOTEMPTY), Some(_)) => Rule::TreeShape,
         (_, Ok(Success::Attributes(expected)), Some(Success::Attributes(actual)))
             if *expected == (Attributes { link_count: expected.link_count, ..*actual }) =>

@@ -93,9 +93,11 @@ fn compute_weight(request: &Request, stripe: InodeId, effect: &Effect) -> Option
         }
         (_, Effect::SetInode { .. }) if stripe.is_striped() => 1 - i64::from(stripe.stripe_count()),
         (_, Effect::SetInode { .. }) => 1,
-        (Operation::Rename { parent, name, new_parent, new_name, .. }, _)
-            if parent == new_parent =>
-        {
+        (
+            Operation::Rename { parent, name, new_parent, new_name, .. }
+            | Operation::ReplaceExpected { parent, name, new_parent, new_name, .. },
+            _,
+        ) if parent == new_parent => {
             i64::from(parent.find_stripe(new_name) == stripe)
                 - i64::from(parent.find_stripe(name) == stripe)
         }

@@ -128,7 +128,7 @@ impl<'a> Evaluation<'a> {
             Close { inode, handle } => self.close(*inode, *handle),
             Import { shard, entries } => self.import(*shard, entries),
             GrantIds { shard, count } => self.grant_ids(*shard, *count),
-            // The model keeps no deleted inodes, and no workload asks for them.
+            // The model keeps no deleted inodes, so `ENOENT` stands for their return too.
             GetDeleted { inode } => {
                 require_condition(self.is_root(), Errno::EPERM)?;
                 self.read_stripe(*inode)?;
