@@ -180,3 +180,20 @@ fn default_mix_repeats_no_state_of_a_large_window() {
     let states = fixture.run_command("disk sample large --count 300", 0);
     assert_eq!(BTreeSet::from_iter(states.lines()).len(), 300);
 }
+
+/// VERDICT-26: two servers gave their crashes the same ids, so one of each pair had no record.
+#[test]
+fn served_disk_refuses_an_output_directory_that_is_in_use() {
+    let directory = TempDir::new().unwrap();
+    let crash_directory = directory.path().join("crashes");
+    fs::create_dir(&crash_directory).unwrap();
+    let lock = fs::File::open(&crash_directory).unwrap();
+    lock.lock().unwrap();
+    // Without the refusal, the entry makes the command fail with another message instead of mounting.
+    fs::write(crash_directory.join("entry"), "").unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_flushline"));
+    command.current_dir(&directory).args(["disk", "serve", ".", "--output", "."]);
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("another `disk serve`"), "{output:?}");
+}

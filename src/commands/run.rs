@@ -84,6 +84,9 @@ impl Arguments {
         if campaign.schedule.external_faults && inventory.is_none() {
             return Err(reject_input("schedule.external_faults = true requires --inventory"));
         }
+        if let Some(inventory) = &inventory {
+            flushline_runner::check_foreign_disks(&campaign, inventory).map_err(reject_input)?;
+        }
         let mut command =
             format!("{} --seed {}", self.campaign.format_command("run"), campaign.seed);
         if let Some(path) = &self.inventory {

@@ -2,14 +2,16 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use flushline_agent::{announce_ready, exit_with_parent};
+use flushline_checker::Rule;
 use flushline_device::{AsyncDevice, AsyncFileDevice, FileDevice};
 use flushline_drive::DiskLink;
 use flushline_faults::Mutant;
 use flushline_history::{Event, RunDirectory, Source, StreamError, StreamWriter};
 use flushline_protocol::{ClusterMap, ReplicaId, ReplicaIndex, ServerEvent, ShardId, Timestamp};
-use flushline_replica::{Output, ReplicaConfig, ServerInput};
+use flushline_replica::{Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_server::{EventSink, Server, ServerConfig, ServerError};
-use flushline_transport::FileError;
+use flushline_sim::ConsensusAudit;
+use flushline_transport::{FileError, read_clock};
 use flushline_triage::reexecution::InputRecorder;
 
 use crate::exit::{Exit, reject_input};
@@ -40,6 +42,8 @@ pub struct Arguments {
     record_history: bool,
     #[arg(long, hide = true, requires = "record_history")]
     record_inputs: bool,
+    #[arg(long, hide = true, requires = "record_history")]
+    erased_disk: bool,
     #[arg(long, hide = true, requires = "allow_faults")]
     initial_faults: Option<String>,
     #[arg(long, hide = true)]
@@ -68,8 +72,13 @@ impl Arguments {
         let open_sink = || -> Result<Box<dyn EventSink>, StreamError> {
             let history = StreamWriter::open(&directory, Source::Server(replica))?;
             let open_inputs = || InputRecorder::open(&directory, replica, self.mutant);
+            let mut audit = ConsensusAudit::without_timing();
+            if self.erased_disk {
+                audit.record_empty_disk();
+            }
             Ok(Box::new(RunSink {
                 history,
+                audit,
                 inputs: self.record_inputs.then(open_inputs).transpose()?,
             }))
         };
@@ -100,6 +109,7 @@ fn open_disk(path: &Path, is_simulated: bool) -> io::Result<Box<dyn AsyncDevice>
 
 struct RunSink {
     history: StreamWriter,
+    audit: ConsensusAudit,
     inputs: Option<InputRecorder>,
 }
 
@@ -116,15 +126,27 @@ impl EventSink for RunSink {
             .map_err(io::Error::other)
     }
 
-    fn record_input(&mut self, time: Timestamp, input: &ServerInput) -> io::Result<()> {
+    fn record_input(
+        &mut self,
+        time: Timestamp,
+        input: &ServerInput,
+        core: &ServerCore,
+    ) -> io::Result<()> {
+        self.audit.record_input(time, input, core);
         self.inputs
             .iter_mut()
             .try_for_each(|recorder| recorder.record_input(time, input))
             .map_err(io::Error::other)
     }
 
-    fn record_output(&mut self, output: &Output) {
+    fn record_output(&mut self, output: &Output, core: &ServerCore) -> io::Result<()> {
         self.inputs.iter_mut().for_each(|inputs| inputs.record_output(output));
+        let Some((rule, description)) = self.audit.find_error(Timestamp(0), output, core) else {
+            return Ok(());
+        };
+        let is_membership = rule == Rule::WrongMembership;
+        let event = ServerEvent::AuditFailed { is_membership, description: description.into() };
+        self.record_event(read_clock(), event)
     }
 
     fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> io::Result<()> {

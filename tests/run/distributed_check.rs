@@ -189,3 +189,32 @@ fn interruption_ends_the_check_and_keeps_the_history() {
     let record_count: u64 = output.rsplit_once(' ').unwrap().1.parse().unwrap();
     assert!(record_count >= report.measurements.record_count.max(1), "{output}");
 }
+
+/// VERDICT-27: a run that had lost an agent did not note that its crash records stay there.
+#[test]
+fn replay_reaches_the_crashes_of_an_agent_that_the_run_lost() {
+    let agents = TestAgents::start(AGENT_COUNT);
+    let options = format!("--inventory {}", agents.inventory_path().display());
+    let text = "cluster.shards = 1\nnamespace.files = 100\nload.ops_per_s = 100\n\
+                faults = [{ kind = 'power-loss', target = 'shard', count = 1000 }]";
+    let run = TestRun::start(Some(text), &options);
+    let mut remote = RemoteRun { run, agents };
+    wait_until("agent 1 has recorded a second crash", || {
+        let history = remote.find_stream(Source::Disk(to_replica(0, 1)));
+        let crashes =
+            history.and_then(|(_, path)| path.ancestors().nth(2)?.join("crashes").read_dir().ok());
+        crashes.is_some_and(|entries| entries.count() > 2)
+    });
+    remote.agents.kill_agent(1);
+    remote.run.wait_for_report(4);
+    remote.agents.restart_agent(1);
+    run_command(&mut remote.run.build_command("replay"), 0);
+}
+
+/// VERDICT-28: the run started, and ended with an error at that fault.
+#[test]
+fn foreign_disk_on_a_machine_with_one_replica_is_invalid_input() {
+    let text = "cluster.shards = 1\nfaults = [{ kind = 'power-loss', disk = 'foreign' }]";
+    let message = RemoteRun::start(Some(text), "").run.wait_for_exit(2);
+    assert!(message.contains("needs a second replica"), "{message}");
+}

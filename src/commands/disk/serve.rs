@@ -1,3 +1,4 @@
+use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -45,14 +46,15 @@ impl Arguments {
         if !self.mountpoint.is_dir() {
             return Err(reject_input(format!("mountpoint {mountpoint} is not a directory")));
         }
-        let disk = self.create_disk().map_err(reject_input)?;
+        let (disk, _output_lock) = self.create_disk().map_err(reject_input)?;
         let path = self.mountpoint.canonicalize()?;
         let session =
             mount_disk(disk, &path).with_context(|| format!("cannot mount {mountpoint}"))?;
         serve_session(session, path, &format!("serving {mountpoint}/disk"))
     }
 
-    fn create_disk(&self) -> anyhow::Result<ServedDisk> {
+    /// Also returns the locked crash directory.
+    fn create_disk(&self) -> anyhow::Result<(ServedDisk, File)> {
         let unit = AtomicUnit::try_from(self.atomic_write_bytes)?;
         let image = match &self.base {
             Some(path) => Image::open_base(path)?,
@@ -66,11 +68,18 @@ impl Arguments {
         let directory = RunDirectory::new(&self.output).crash_directory();
         std::fs::create_dir_all(&directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
+        let lock = File::open(&directory)?;
+        // A filesystem without locks of directories still refuses the second record of one id.
+        anyhow::ensure!(
+            !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)),
+            "another `disk serve` uses {}",
+            directory.display()
+        );
         anyhow::ensure!(
             directory.read_dir()?.next().is_none(),
             "{} is not empty",
             directory.display()
         );
-        Ok(ServedDisk::new(DiskModel::new(image, unit), self.seed, &directory)?)
+        Ok((ServedDisk::new(DiskModel::new(image, unit), self.seed, &directory)?, lock))
     }
 }

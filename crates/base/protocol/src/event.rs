@@ -223,6 +223,12 @@ pub enum ServerEvent {
     RecordsDiffer {
         lsn: crate::Lsn,
     },
+    /// Recorded by the driver: the next output breaks a rule of the membership, or else of elections,
+    /// that needs more of the messages than the history has.
+    AuditFailed {
+        is_membership: bool,
+        description: Box<str>,
+    },
 }
 
 /// What a log entry claims to be. It carries no arguments or results: those come from the clients.

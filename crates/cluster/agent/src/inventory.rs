@@ -6,7 +6,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use flushline_control::{AgentEntry, AgentRole, check_reachability, list_default_roles};
-use flushline_protocol::ClusterConfig;
+use flushline_protocol::{ClusterConfig, ReplicaId};
 use flushline_transport::{ClusterDirectory, FileError, Secrets, read_toml};
 use serde::{Deserialize, Deserializer};
 
@@ -99,6 +99,20 @@ impl Inventory {
         let secrets =
             ClusterDirectory::new(path.with_file_name("").join(secrets)).load_secrets()?;
         Ok(Self { path: path.to_owned(), secrets, agents })
+    }
+
+    /// Returns the replicas of `cluster` that would be the only one on their machine.
+    pub fn list_solitary_replicas(
+        &self,
+        cluster: ClusterConfig,
+    ) -> Result<Vec<ReplicaId>, AgentError> {
+        let mut machines = BTreeMap::<_, Vec<_>>::new();
+        for (agent, replica) in
+            assign_replicas(&self.agents, cluster)?.into_iter().zip(cluster.list_replicas())
+        {
+            machines.entry(agent).or_default().push(replica);
+        }
+        Ok(machines.into_values().filter(|replicas| replicas.len() == 1).flatten().collect())
     }
 
     pub fn count_load_agents(&self) -> usize {

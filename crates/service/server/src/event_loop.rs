@@ -208,7 +208,7 @@ impl Server {
     fn deliver_input(&mut self, input: ServerInput) -> Result<(), ServerError> {
         let now = read_clock();
         if let Some(sink) = &mut self.event_sink {
-            sink.record_input(now, &input).map_err(ServerError::History)?;
+            sink.record_input(now, &input, &self.core).map_err(ServerError::History)?;
         }
         self.core.handle_input(now, input);
         Ok(())
@@ -240,7 +240,9 @@ impl Server {
 
     fn dispatch_outputs(&mut self) -> Result<(), ServerError> {
         while let Some(output) = self.core.poll_output() {
-            self.event_sink.iter_mut().for_each(|sink| sink.record_output(&output));
+            if let Some(sink) = &mut self.event_sink {
+                sink.record_output(&output, &self.core).map_err(ServerError::History)?;
+            }
             match output {
                 Output::Client { connection, message } => {
                     self.network.submit_transfer(Transfer::ToClient(connection, message));

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 pub use event_loop::Server;
 use flushline_consensus::NodeError;
 use flushline_protocol::{ClusterMap, ReplicaId, ServerEvent, ServerFault, Timestamp};
-use flushline_replica::{Output, ReplicaConfig, ServerInput};
+use flushline_replica::{Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_transport::FileError;
 
 /// The file in a cluster directory that holds its [`StoreConfig`](flushline_store::StoreConfig).
@@ -46,11 +46,16 @@ pub trait EventSink {
         map: &ClusterMap,
     ) -> io::Result<()>;
 
-    /// Called before the core gets `input`.
-    fn record_input(&mut self, time: Timestamp, input: &ServerInput) -> io::Result<()>;
+    /// Called before `core` gets `input`.
+    fn record_input(
+        &mut self,
+        time: Timestamp,
+        input: &ServerInput,
+        core: &ServerCore,
+    ) -> io::Result<()>;
 
-    /// Called before `output` takes effect.
-    fn record_output(&mut self, output: &Output);
+    /// Called before `output` of `core` takes effect.
+    fn record_output(&mut self, output: &Output, core: &ServerCore) -> io::Result<()>;
 
     /// Gets the history.
     fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> io::Result<()>;

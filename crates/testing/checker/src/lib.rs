@@ -41,6 +41,7 @@ mod workers;
 
 pub use audit::find_flushed_positions;
 pub use checker::{Checker, Config};
+pub use clients::UNSTABLE_HOP_TIME;
 pub use exchange::{Channel, Layout, Link, LinkError, NodeId};
 pub use measure::WaitGraph;
 pub use node::{Node, NodeError};

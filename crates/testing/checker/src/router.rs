@@ -242,7 +242,7 @@ impl Router {
             ServerEvent::StoppedLeading => {
                 self.waits.remove_waits(|other| other == replica);
                 if !self.faults.was_faulted(replica.shard, time) {
-                    self.clients.add_spurious_election(time);
+                    self.clients.add_spurious_election(time, replica.shard);
                 }
             }
             ServerEvent::Frozen { crash_point } => {

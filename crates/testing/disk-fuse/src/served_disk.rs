@@ -14,7 +14,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use flushline_disk::{
-    BlockDevice, CrashSummary, CrashWriter, DiskModel, IoCommand, IoError, SpillFile,
+    BlockDevice, Crash, CrashSummary, CrashWriter, DiskModel, IoCommand, IoError, SpillFile,
 };
 use flushline_random::derive_seed;
 
@@ -64,6 +64,8 @@ pub struct ServedDisk {
     /// A shorter write request is known to be the last one of its call.
     min_split_request_bytes: usize,
     last_crash: Option<CrashSummary>,
+    /// The last crash, if its record could not be written. The power stays off until it is.
+    unrecorded_crash: Option<Crash>,
     /// The offsets of the writes that failed for lack of power and have not been retried.
     failed_offsets: HashSet<u64>,
 }
@@ -83,6 +85,7 @@ impl ServedDisk {
             partial_sector: None,
             min_split_request_bytes: 0,
             last_crash: None,
+            unrecorded_crash: None,
             failed_offsets: HashSet::new(),
         })
     }
@@ -127,7 +130,10 @@ impl ServedDisk {
     pub fn handle_request(&mut self, request: ControlRequest) -> Result<(), IoError> {
         self.scheduled_power_off = None;
         match request {
-            ControlRequest::PowerOn => self.is_powered = true,
+            ControlRequest::PowerOn => {
+                self.record_crash()?;
+                self.is_powered = true;
+            }
             ControlRequest::PowerOff(_) if !self.is_powered => {}
             ControlRequest::PowerOff(request) if request.command_number.is_some() => {
                 self.scheduled_power_off = Some(request);
@@ -275,7 +281,16 @@ impl ServedDisk {
         let CrashSummary { strategy, pending_write_count, lost_write_count, .. } = crash.summary;
         tracing::info!(crash_id, %strategy, pending_write_count, lost_write_count, "power lost");
         self.last_crash = Some(crash.summary.clone());
-        self.crash_writer.write_crash(&crash).map(drop)
+        self.unrecorded_crash = Some(crash);
+        self.record_crash()
+    }
+
+    fn record_crash(&mut self) -> io::Result<()> {
+        if let Some(crash) = &self.unrecorded_crash {
+            self.crash_writer.write_crash(crash)?;
+        }
+        self.unrecorded_crash = None;
+        Ok(())
     }
 
     fn check_power(&self, cycle: PowerCycle) -> Result<(), IoError> {
@@ -353,6 +368,20 @@ mod tests {
         assert_eq!(results, [false, false, true], "only a retry without FUA succeeds");
         assert!(disk.flush_cache(cycle).is_err());
         assert_eq!(disk.read_bytes(disk.power_cycle(), 4095, 2).unwrap(), b"\0d"[..]);
+    }
+
+    /// VERDICT-26: the failure to record a scheduled power loss was only logged.
+    #[test]
+    fn power_stays_off_until_the_crash_is_recorded() {
+        let (mut disk, directory) = create_disk();
+        let path = flushline_disk::get_crash_path(directory.path(), 1);
+        std::fs::create_dir(&path).unwrap();
+        disk.handle_request("power-off at=1".parse().unwrap()).unwrap();
+        assert!(disk.flush_cache(disk.power_cycle()).is_err());
+        assert!(disk.handle_request(ControlRequest::PowerOn).is_err() && !disk.is_powered());
+        std::fs::remove_dir(&path).unwrap();
+        disk.handle_request(ControlRequest::PowerOn).unwrap();
+        assert_eq!(flushline_disk::read_crash(&path).unwrap().summary.id, 1);
     }
 
     /// Writes 8,192 bytes as requests of 1,500, and returns the number of new bytes in each sector

@@ -24,7 +24,7 @@ mod watchdog;
 
 pub use driver::ProcessDriver;
 pub use packing::Packing;
-pub use preflight::Resources;
+pub use preflight::{Resources, check_foreign_disks};
 pub use run::{RunOptions, run_campaign, run_script};
 pub use watchdog::RunLimits;
 

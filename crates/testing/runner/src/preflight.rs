@@ -6,8 +6,10 @@
 use std::io;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
-use flushline_campaign::Campaign;
+use anyhow::{Context, bail, ensure};
+use flushline_agent::Inventory;
+use flushline_campaign::{Campaign, DiskContent};
+use flushline_protocol::ReplicaId;
 use flushline_transport::raise_descriptor_limit;
 use flushline_workload::ConnectionMode;
 
@@ -97,6 +99,26 @@ impl Resources {
             )
         }))
     }
+}
+
+/// Fails if a fault of `campaign` may need a foreign disk on a machine of `inventory` that has no second
+/// disk to copy.
+pub fn check_foreign_disks(campaign: &Campaign, inventory: &Inventory) -> anyhow::Result<()> {
+    let faults = campaign.faults.iter().enumerate();
+    for (index, fault) in faults.filter(|(_, it)| it.get_returned_disk() == DiskContent::Foreign) {
+        let is_target = |replica: &ReplicaId| {
+            fault.shards.as_ref().is_none_or(|shards| shards.contains(&replica.shard.0))
+        };
+        if let Some(replica) =
+            inventory.list_solitary_replicas(campaign.cluster)?.into_iter().find(is_target)
+        {
+            bail!(
+                "faults[{index}].disk = \"foreign\" needs a second replica on each target's machine, \
+                 but {replica} would be the only one on its own"
+            );
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn read_free_bytes(path: &Path) -> io::Result<u64> {

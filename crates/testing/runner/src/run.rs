@@ -240,8 +240,12 @@ fn collect_results(
     let Some(inventory) = inventory else { return Ok(deployment.close()?) };
     save_results(results.clone());
     progress.print_line("collecting the files of the agents");
-    let collected =
-        deployment.collect_files(&inventory.path, process_count, options.max_download_bytes);
+    let collected = deployment.collect_files(
+        &inventory.path,
+        process_count,
+        &results.crashes,
+        options.max_download_bytes,
+    );
     collected.and(deployment.close().map_err(Into::into))
 }
 

@@ -18,6 +18,7 @@ mod watchdog;
 
 pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, record_inputs, run_seed};
 pub use cluster::Cluster;
+pub use cluster::consensus_audit::ConsensusAudit;
 pub use components::find_component_violation;
 pub use driver::{START_WALL_TIME, Simulation, run_script};
 pub use failures::build_failure_results;

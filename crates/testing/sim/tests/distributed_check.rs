@@ -33,8 +33,10 @@ impl History {
         let temporary = tempfile::tempdir().unwrap();
         let directory = RunDirectory::new(temporary.path());
         let output_directory = Some(directory.clone());
-        run_seed(campaign, seed, &RunOptions { mutant, output_directory, ..Default::default() })
-            .unwrap();
+        let options = RunOptions { mutant, output_directory, ..Default::default() };
+        // An error, such as a full filesystem, truncates the history before its violations.
+        let errors = run_seed(campaign, seed, &options).unwrap().errors;
+        assert_eq!(errors, [""; 0], "cannot record seed {seed} with the mutant {mutant:?}");
         let campaign = campaign.resolve(seed).unwrap();
         let config = campaign.build_checker_config(Duration::ZERO);
         let dataset = Dataset::new(&campaign.namespace, config.initial_shard_count, campaign.seed);
@@ -134,11 +136,12 @@ fn every_mutant_breaks_its_promise_within_500_seeds() {
             return Some(format!("no seed detects {mutant}"));
         };
         let history = History::record(&campaign, seed, Some(mutant));
-        let window = WINDOWS.into_iter().find(|&window| {
-            let violations = history.check_on_nodes(window, drop).violations;
-            violations.iter().all(|violation| violation.promise != mutant.violated_promise())
-        })?;
-        Some(format!("windows of {window:?} miss {mutant} in seed {seed}"))
+        WINDOWS.into_iter().find_map(|window| {
+            let CheckReport { violations, gaps, .. } = history.check_on_nodes(window, drop);
+            let is_missed = violations.iter().all(|it| it.promise != mutant.violated_promise());
+            is_missed
+                .then(|| format!("windows of {window:?} miss {mutant} in seed {seed}: {gaps:?}"))
+        })
     };
     assert_eq!(Mutant::iter().par_bridge().filter_map(find_miss).collect::<Vec<_>>(), [""; 0]);
 }

@@ -197,7 +197,7 @@ impl FaultConfig {
     }
 
     /// Returns the disk with which a minority of the targets returns.
-    pub(crate) fn get_returned_disk(&self) -> DiskContent {
+    pub fn get_returned_disk(&self) -> DiskContent {
         match self.kind {
             Fault::DivergentLog { disk, .. } | Fault::RandomSequence { disk, .. } => disk,
             _ => self.get_power_loss().disk.unwrap_or_default(),

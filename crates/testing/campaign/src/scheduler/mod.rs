@@ -101,6 +101,7 @@ pub struct Scheduler {
     /// The sum of the phases of the load.
     min_load_time: Duration,
     min_recovery_timeout: Duration,
+    expects_elections: bool,
     now: Timestamp,
     /// When a fault last ran, or none was waiting to start.
     activity_time: Timestamp,
@@ -123,11 +124,15 @@ impl Scheduler {
         let queue = build_queue(campaign, &placement, &mut random);
         let report =
             ScheduleReport { planned_fault_count: queue.len() as u64, ..ScheduleReport::default() };
-        let create_monitor = |shard| ShardMonitor::new(cluster.list_shard_replicas(shard), now);
+        let hop_time = campaign.build_checker_config(Duration::ZERO).hop_time;
+        let expects_elections = hop_time >= flushline_checker::UNSTABLE_HOP_TIME;
+        let create_monitor =
+            |shard| ShardMonitor::new(cluster.list_shard_replicas(shard), now, expects_elections);
         Self {
             cluster,
             config: campaign.schedule.clone(),
             has_started: false,
+            expects_elections,
             min_recovery_timeout: recovery::compute_min_recovery_timeout(campaign),
             min_load_time: sum_phase_durations(&campaign.phases),
             now,
@@ -326,11 +331,9 @@ impl Scheduler {
         if self.cluster != cluster {
             // The existing shards must stay available.
             shards = (cluster.shards..self.cluster.shards).map(ShardId).collect();
-            monitor.0.extend(
-                shards
-                    .iter()
-                    .map(|&shard| ShardMonitor::new(cluster.list_shard_replicas(shard), now)),
-            );
+            monitor.0.extend(shards.iter().map(|&shard| {
+                ShardMonitor::new(cluster.list_shard_replicas(shard), now, self.expects_elections)
+            }));
         }
         let (fault_id, description) = (record.id, record.description.clone());
         let event = HarnessEvent::FaultStarted { fault_id, description, shards };

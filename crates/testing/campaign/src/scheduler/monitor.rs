@@ -11,7 +11,7 @@ use crate::{Action, CatchUpTarget, rank_replicas};
 /// A crash point is frequent if two separate statuses within this window showed it advancing.
 const FREQUENT_POINT_WINDOW: Duration = Duration::from_secs(1);
 /// Further snapshots of one recovery count only beyond the last one's progress, so that endless
-/// elections end in a timeout.
+/// elections end in a timeout, unless the hardware explains them.
 const MAX_TRANSFER_COUNT: u32 = 8;
 
 #[derive(Debug, Default)]
@@ -49,10 +49,10 @@ impl ReplicaMonitor {
 
     /// Returns whether a counter has a new maximum. A transfer that keeps restarting within one term
     /// has none, but a new leader has to start its own.
-    fn record_progress(&mut self, status: &ReplicaStatus) -> bool {
+    fn record_progress(&mut self, status: &ReplicaStatus, expects_elections: bool) -> bool {
         let (term, chunk_count) = (status.log.term, status.log.installed_chunk_count);
         let is_new_transfer = chunk_count != self.max_progress[2] && term > self.progress_term;
-        if is_new_transfer && self.transfer_count < MAX_TRANSFER_COUNT {
+        if is_new_transfer && (expects_elections || self.transfer_count < MAX_TRANSFER_COUNT) {
             (self.progress_term, self.max_progress[2]) = (term, 0);
             self.transfer_count += 1;
         }
@@ -95,11 +95,18 @@ pub(super) struct ShardMonitor {
     /// When a replica that lagged last came closer to `catch_up_target`.
     pub progress_time: Timestamp,
     catch_up_target: CatchUpTarget,
+    /// The disks or the network are too slow for the failure timeout.
+    expects_elections: bool,
 }
 
 impl ShardMonitor {
-    pub fn new(replicas: impl Iterator<Item = ReplicaId>, now: Timestamp) -> Self {
+    pub fn new(
+        replicas: impl Iterator<Item = ReplicaId>,
+        now: Timestamp,
+        expects_elections: bool,
+    ) -> Self {
         Self {
+            expects_elections,
             replicas: replicas.map(|id| ReplicaMonitor { id, ..Default::default() }).collect(),
             removed_replicas: Vec::new(),
             is_reserved: false,
@@ -129,8 +136,9 @@ impl ShardMonitor {
         index: ReplicaIndex,
         status: Box<ReplicaStatus>,
     ) {
+        let expects_elections = self.expects_elections;
         if self.catch_up_target.is_ahead_of(&status)
-            && self.get_replica_mut(index).record_progress(&status)
+            && self.get_replica_mut(index).record_progress(&status, expects_elections)
         {
             self.progress_time = now;
         }
@@ -233,12 +241,25 @@ mod tests {
         let (mut monitor, mut status) = (ReplicaMonitor::default(), ReplicaStatus::default());
         let mut record_chunk = |term, chunk_count| {
             (status.log.term, status.log.installed_chunk_count) = (Term(term), chunk_count);
-            monitor.record_progress(&status)
+            monitor.record_progress(&status, false)
         };
         for term in 1..=u64::from(2 * MAX_TRANSFER_COUNT) {
             let expected = term <= MAX_TRANSFER_COUNT.into();
             let results = [1, 2, 1].map(|chunk_count| record_chunk(term, chunk_count));
             assert_eq!(results, [expected, expected, false], "term {term}");
+        }
+    }
+
+    /// VERDICT-21: a snapshot that advanced throughout the recovery timeout gave a violation.
+    #[test]
+    fn snapshot_of_every_new_leader_counts_on_slow_hardware() {
+        let (mut monitor, mut status) = (ReplicaMonitor::default(), ReplicaStatus::default());
+        for term in 1..=u64::from(2 * MAX_TRANSFER_COUNT) {
+            let results = [1, 2, 1].map(|chunk_count| {
+                (status.log.term, status.log.installed_chunk_count) = (Term(term), chunk_count);
+                monitor.record_progress(&status, true)
+            });
+            assert_eq!(results, [true, true, false], "term {term}");
         }
     }
 }

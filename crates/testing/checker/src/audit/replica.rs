@@ -241,6 +241,13 @@ impl ReplicaAudit {
                 let reason = "which no injected fault can cause";
                 self.findings.report_step(Rule::WrongScan, output.replica.shard, step, reason, []);
             }
+            ServerEvent::AuditFailed { is_membership, ref description } => {
+                let rule = if is_membership { Rule::WrongMembership } else { Rule::WrongElection };
+                let step = Step::new(time, Actor::Server(output.replica), &**description);
+                self.findings.report_violation(rule, time, output.replica.shard, || {
+                    (format!("{} {description}", output.replica), vec![step])
+                });
+            }
             ServerEvent::LockWaitStarted { .. }
             | ServerEvent::LockWaitEnded { .. }
             | ServerEvent::MessagesFiltered { .. }

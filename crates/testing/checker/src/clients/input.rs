@@ -125,17 +125,34 @@ impl CompletionSummary {
 /// A [`ClientEvent`] whose large part is already in the allocation that its shard receives. A
 /// lane never reads that allocation, which is in the cache of another core.
 pub(crate) enum ClientInput {
-    Invoked { invocation: Invocation, request: Box<Request> },
-    Provisional { id: RequestId, result: Box<ProvisionalResult> },
-    Completed { id: RequestId, summary: CompletionSummary, completion: Box<Completion> },
+    Invoked {
+        invocation: Invocation,
+        request: Box<Request>,
+    },
+    Provisional {
+        id: RequestId,
+        result: Box<ProvisionalResult>,
+    },
+    Completed {
+        id: RequestId,
+        summary: CompletionSummary,
+        completion: Box<Completion>,
+    },
     FsyncInvoked(Invocation),
     Refused(Invocation),
-    FsyncCompleted { id: RequestId, unsaved: Vec<Sequence> },
+    FsyncCompleted {
+        id: RequestId,
+        unsaved: Vec<Sequence>,
+    },
     NoticeReceived(Box<Notice>),
     Died(ClientId),
     IdAssigned(RequestId, InodeId),
     Watch(ClientId, InodeId, WatchTransition),
-    Stalled(Duration),
+    /// `process_index` counts among the processes of the lane.
+    Stalled {
+        duration: Duration,
+        process_index: u32,
+    },
     Resolved(RequestId, Box<Completion>),
     StripesRead(RequestId, Vec<LogPosition>),
     PathInvoked(ResolutionId, Box<PathCall>),
@@ -186,7 +203,7 @@ impl ClientInput {
                 Self::Watch(client, directory, WatchTransition::End)
             }
             ClientEvent::SentLate(id) => Self::SentLate(id),
-            ClientEvent::Stalled(duration) => Self::Stalled(duration),
+            ClientEvent::Stalled(duration) => Self::Stalled { duration, process_index: 0 },
             ClientEvent::PathInvoked { id, call } => Self::PathInvoked(id, call),
             ClientEvent::PathCompleted { id, completion } => Self::PathCompleted(id, completion),
             ClientEvent::StripesRead { id, positions } => Self::StripesRead(id, positions),

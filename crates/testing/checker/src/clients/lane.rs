@@ -46,7 +46,8 @@ pub(super) enum LaneEvent {
     RefusedLate(Box<PendingOperation>),
     /// A client died while its fsync waited for a shard of this fault.
     WaiterKilled(u32),
-    Starved,
+    /// The load process with this index was stopped or behind its schedule.
+    Starved(u32),
     /// With the index of the load process.
     Evicted(ClientId, u32),
 }
@@ -244,9 +245,9 @@ impl Lane {
                     operation.ready = operation.ready.max(result_time);
                 }
             }
-            ClientInput::Stalled(duration) => {
-                self.events
-                    .extend((duration > MAX_SCHEDULE_DELAY).then_some((time, LaneEvent::Starved)));
+            ClientInput::Stalled { duration, process_index } => {
+                let event = LaneEvent::Starved(process_index * MAX_LANE_COUNT + self.index);
+                self.events.extend((duration > MAX_SCHEDULE_DELAY).then_some((time, event)));
             }
             ClientInput::Died(client) => self.remove_client(now, client, faults),
         }
@@ -338,7 +339,7 @@ impl Lane {
         self.processes.entry(invocation.process_index).or_default().pending_count += 1;
         // In the first version, a mutation is also late if it waited for an id grant.
         if time - scheduled > MAX_SCHEDULE_DELAY && !is_mutation {
-            self.events.push((time, LaneEvent::Starved));
+            self.events.push((time, LaneEvent::Starved(invocation.process_index)));
         }
         let session = self.sessions.entry(id.client).or_default();
         if is_mutation && let Some(operation) = self.pending.get_mut(&id) {

@@ -64,11 +64,15 @@ impl Lanes {
     pub fn add_batch(&mut self, process_index: u32, mut batch: Batch<ClientInput>) {
         if process_index >= MAX_LANE_COUNT {
             for (_, input) in &mut batch {
-                if let ClientInput::Invoked { invocation, .. }
-                | ClientInput::FsyncInvoked(invocation)
-                | ClientInput::Refused(invocation) = input
+                if let ClientInput::Invoked {
+                    invocation: Invocation { process_index: index, .. },
+                    ..
+                }
+                | ClientInput::FsyncInvoked(Invocation { process_index: index, .. })
+                | ClientInput::Refused(Invocation { process_index: index, .. })
+                | ClientInput::Stalled { process_index: index, .. } = input
                 {
-                    invocation.process_index = process_index / MAX_LANE_COUNT;
+                    *index = process_index / MAX_LANE_COUNT;
                 }
             }
         }

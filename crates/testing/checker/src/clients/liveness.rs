@@ -1,12 +1,13 @@
 //! `liveness`: an operation without a result is a violation, unless a fault or the load explains it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_protocol::Timestamp;
+use flushline_protocol::{ShardId, Timestamp};
 
 use super::operation::PendingOperation;
 use super::overload::Backlog;
-use crate::faults::FaultTimeline;
+use crate::faults::{AFTERMATH, FaultTimeline};
 use crate::rule::Findings;
 use crate::{Expiry, Rule};
 
@@ -15,15 +16,16 @@ pub(super) const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
 /// The flushes of an election, of a call that is aborted a few times, and of the lock holders.
 const MAX_SERVICE_HOPS: u32 = 30;
 /// From this p99 of a flush and a message on, their worst cases exceed the failure timeout.
-const UNSTABLE_HOP_TIME: Duration = Duration::from_millis(50);
+pub const UNSTABLE_HOP_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct LivenessAudit {
     pub hop_time: Duration,
     pub max_backlog_time: Option<Duration>,
-    pub last_starved: Option<Timestamp>,
-    /// When a leader last stepped down although its shard had no fault.
-    pub last_spurious_election: Option<Timestamp>,
+    /// By load process.
+    pub last_starvations: BTreeMap<u32, Timestamp>,
+    /// When a leader of each shard last stepped down although that shard had no fault.
+    pub last_spurious_elections: BTreeMap<ShardId, Timestamp>,
     pub backlog: Backlog,
 }
 
@@ -84,11 +86,21 @@ impl LivenessAudit {
         let decision_time =
             self.backlog.find_last_older_decision(operation.invoked.time + age_error);
         let may_be_backlog = self.max_backlog_time.is_none_or(|max| available < required + max);
-        let cause = if self.last_starved >= Some(start) {
+        let load_process = operation.invocation.process_index;
+        // Like a fault, a disturbance that ended at `end` excuses no later period of full service.
+        let is_recent = |end| end >= start && measure_availability(end + AFTERMATH) < required;
+        let has_recent_election = || {
+            self.last_spurious_elections.iter().any(|(&other, &step_down)| {
+                shard.is_none_or(|shard| shard == other)
+                    && step_down >= start
+                    && is_recent(faults.find_service_start(other, step_down).unwrap_or(time))
+            })
+        };
+        let cause = if self.last_starvations.get(&load_process).copied().is_some_and(is_recent) {
             "while a load process was stopped or behind its schedule"
         } else if available < required {
             "after less time than the service may need with these disks and this network"
-        } else if self.hop_time >= UNSTABLE_HOP_TIME && self.last_spurious_election >= Some(start) {
+        } else if self.hop_time >= UNSTABLE_HOP_TIME && has_recent_election() {
             "while disks or a network that are too slow for the failure timeout caused elections"
         } else if may_be_backlog && measure_availability(operation.ready) < required {
             "while their clients were still getting the inode ids, the credits or the earlier results \
@@ -111,7 +123,6 @@ impl LivenessAudit {
                     vec![operation.explain_invocation(), operation.explain_event(time, predicate)],
                 )
             });
-            let load_process = operation.invocation.process_index;
             findings.add_expiry(rule, Expiry { time, load_process, shard });
             return None;
         };

@@ -30,6 +30,7 @@ pub(crate) use self::input::{ClientInput, Invocation};
 use self::lane::LaneEvent;
 pub(crate) use self::lanes::{LaneReport, LaneSummary, Lanes, OperationState};
 use self::liveness::LivenessAudit;
+pub use self::liveness::UNSTABLE_HOP_TIME;
 pub(crate) use self::operation::PendingOperation;
 use crate::faults::{FaultEvent, FaultTimeline};
 use crate::measure::{LatencyRecorder, LatencyTimeline};
@@ -41,7 +42,7 @@ use crate::{Config, FaultCoverage, Measurements, OperationCounts, Rule};
 enum Event {
     Lane(LaneEvent),
     Fault(FaultEvent),
-    SpuriousElection,
+    SpuriousElection(ShardId),
     /// Of a pending call that waited for a lock, and was invoked at this time.
     Decided(Timestamp),
     /// Of a call that is no longer pending.
@@ -124,7 +125,9 @@ impl Clients {
         merge_batches(&mut events, |time, event| match event {
             Event::Lane(event) => self.handle_lane_event(time, event, &mut acknowledge_term),
             Event::Fault(event) => self.faults.apply_event(time, event),
-            Event::SpuriousElection => self.liveness.last_spurious_election = Some(time),
+            Event::SpuriousElection(shard) => {
+                _ = self.liveness.last_spurious_elections.insert(shard, time)
+            }
             Event::Decided(invoked) => self.liveness.backlog.add_decision(invoked, time),
             Event::DecidedLate(id) => {
                 if let Some(invoked) = self.liveness.backlog.take_timeout(id) {
@@ -161,9 +164,10 @@ impl Clients {
             LaneEvent::WaiterKilled(fault_id) => {
                 self.fault_coverage.entry(fault_id).or_default().killed_waiters += 1
             }
-            LaneEvent::Starved => liveness.last_starved = Some(time),
+            LaneEvent::Starved(process) => _ = liveness.last_starvations.insert(process, time),
             LaneEvent::Evicted(client, load_process) => {
-                let disturbance = liveness.last_starved.max(faults.get_latest_end());
+                let last_starved = liveness.last_starvations.get(&load_process).copied();
+                let disturbance = last_starved.max(faults.get_latest_end());
                 let was_disturbed =
                     disturbance.is_some_and(|end| time - end < SESSION_RELEASE_TIMEOUT);
                 self.evictions.entry(client).or_insert(Eviction {
@@ -195,8 +199,8 @@ impl Clients {
         }
     }
 
-    pub fn add_spurious_election(&mut self, time: Timestamp) {
-        self.router_events.push((time, Event::SpuriousElection));
+    pub fn add_spurious_election(&mut self, time: Timestamp, shard: ShardId) {
+        self.router_events.push((time, Event::SpuriousElection(shard)));
     }
 
     /// Counts only calls that waited for a lock, and no repetition of a decision.

@@ -2,13 +2,16 @@
 
 use flushline_protocol::{ClientId, Lsn, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
+use super::cold_accesses::ColdAccesses;
 use crate::model::{Footprint, Object, PageRange};
+use crate::spill::SpillContext;
 
 const MIN_PRUNE_SIZE: usize = 1024;
 
 /// A read is placed after the entry at `lsn`. The default stands for no access.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Access {
     pub lsn: Lsn,
     pub request: RequestId,
@@ -37,12 +40,23 @@ pub(super) struct Conflict {
     pub is_write: bool,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PageRead {
+    pub access: Access,
+    /// Orders the reads of one LSN.
+    pub number: u64,
+    pub range: PageRange,
+}
+
 #[derive(Default)]
 pub(super) struct AccessTable {
     objects: FxHashMap<Object, ObjectAccesses>,
     /// In log order.
-    pages: Vec<(Access, PageRange)>,
+    pages: Vec<PageRead>,
+    page_count: u64,
     retained_count: usize,
+    /// Present while a prepare that needs them is open.
+    cold: Option<ColdAccesses>,
 }
 
 impl AccessTable {
@@ -71,8 +85,9 @@ impl AccessTable {
     /// Returns an access from `prepare` on that does not commute with `footprint`.
     pub fn find_conflict(&self, prepare: Lsn, footprint: &Footprint) -> Option<Conflict> {
         let find_access = |object: Object, is_write: bool| {
-            let accesses = self.objects.get(&object)?;
-            let access = if is_write { accesses.write } else { accesses.read };
+            let hot = self.objects.get(&object).map(|it| if is_write { it.write } else { it.read });
+            let cold = self.get_cold(prepare).and_then(|cold| cold.get_access(object, is_write));
+            let access = hot.max(cold)?;
             (access.lsn >= prepare).then_some(Conflict { object, access, is_write })
         };
         let find_for_write = |object: Object| match object {
@@ -85,20 +100,31 @@ impl AccessTable {
             .or_else(|| self.find_changed_page(prepare, footprint))
     }
 
+    fn get_cold(&self, prepare: Lsn) -> Option<&ColdAccesses> {
+        self.cold.as_ref().filter(|cold| prepare < cold.end)
+    }
+
     fn find_changed_page(&self, prepare: Lsn, footprint: &Footprint) -> Option<Conflict> {
-        let mut pages = self.pages.iter().rev().take_while(|(access, _)| access.lsn >= prepare);
-        pages.find_map(|&(access, ref page)| {
-            let effect = footprint.effects.iter().find(|effect| page.is_changed_by(effect))?;
-            Some(Conflict { object: effect.to_object()?, access, is_write: false })
-        })
+        let effects = &footprint.effects;
+        let find_effect = |page: &PageRead| effects.iter().find(|it| page.range.is_changed_by(it));
+        let mut pages = self.pages.iter().rev().take_while(|page| page.access.lsn >= prepare);
+        let hot = pages.find(|page| find_effect(page).is_some()).cloned();
+        let cold = self.get_cold(prepare).into_iter().flat_map(|cold| {
+            effects.iter().filter_map(|effect| cold.find_changed_page(prepare, effect))
+        });
+        let page = cold.chain(hot).max_by_key(|page| (page.access.lsn, page.number))?;
+        let object = find_effect(&page)?.to_object()?;
+        Some(Conflict { object, access: page.access, is_write: false })
     }
 
     pub fn record_reads(&mut self, access: Access, footprint: &Footprint) {
         for &object in &footprint.reads {
             match (object, &footprint.page) {
                 (Object::Contents(_), Some(page)) => {
-                    let index = self.pages.partition_point(|(other, _)| other.lsn <= access.lsn);
-                    self.pages.insert(index, (access, page.clone()));
+                    let index = self.pages.partition_point(|other| other.access.lsn <= access.lsn);
+                    self.page_count += 1;
+                    let (number, range) = (self.page_count, page.clone());
+                    self.pages.insert(index, PageRead { access, number, range });
                 }
                 _ => {
                     let read = &mut self.objects.entry(object).or_default().read;
@@ -126,7 +152,23 @@ impl AccessTable {
 
     pub fn prune_before(&mut self, lsn: Lsn) {
         self.objects.retain(|_, accesses| accesses.read.lsn.max(accesses.write.lsn) >= lsn);
-        self.pages.retain(|(access, _)| access.lsn >= lsn);
+        self.pages.retain(|page| page.access.lsn >= lsn);
+        self.cold.take_if(|cold| cold.end <= lsn);
+        self.release_memory();
+    }
+
+    /// Moves the accesses before `end` to a temporary file. They then count only for conflicts.
+    pub fn spill_before(&mut self, end: Lsn, spill: &SpillContext) {
+        let objects = self.objects.extract_if(|_, it| it.read.lsn.max(it.write.lsn) < end);
+        let accesses =
+            objects.flat_map(|(object, it)| [(object, false, it.read), (object, true, it.write)]);
+        let pages = self.pages.extract_if(.., |page| page.access.lsn < end);
+        let cold = self.cold.get_or_insert_with(|| ColdAccesses::new(spill.clone()));
+        cold.add_accesses(end, accesses, pages);
+        self.release_memory();
+    }
+
+    fn release_memory(&mut self) {
         self.retained_count = self.objects.len() + self.pages.len();
         self.objects.shrink_to(2 * (self.retained_count + MIN_PRUNE_SIZE));
     }

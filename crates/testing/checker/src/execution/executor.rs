@@ -56,6 +56,8 @@ pub(crate) struct Executor {
     abandoned_cuts: VecDeque<(Lsn, Entry)>,
     scratch_footprint: Footprint,
     spill_timer: SpillTimer,
+    /// When `prune_accesses` last looked for an old prepare.
+    access_spill_time: Timestamp,
 }
 
 impl Executor {
@@ -79,6 +81,7 @@ impl Executor {
             abandoned_cuts: VecDeque::new(),
             scratch_footprint: Footprint::default(),
             spill_timer: SpillTimer::new(spill),
+            access_spill_time: Timestamp(0),
         }
     }
 
@@ -229,6 +232,7 @@ impl Executor {
         }
         self.sessions.add_request(&request);
         self.own_writes.add_read(request, &footprint.reads);
+        self.prune_accesses(time);
     }
 
     pub fn find_request(&self, id: RequestId) -> Option<&Request> {
@@ -447,11 +451,30 @@ impl Executor {
             model.state.spill_records();
             self.notices.spill_changes();
         }
-        if model.accesses.needs_pruning() {
-            let prepares = self.prepares.values().map(OpenPrepare::get_lsn);
-            let lowest =
-                prepares.chain(dependencies.get_lowest_frontier()).fold(access.lsn, Ord::min);
-            model.accesses.prune_before(lowest);
+        self.prune_accesses(time);
+    }
+
+    /// Drops the accesses that no check needs, and spills those and the notices that wait for an old prepare.
+    fn prune_accesses(&mut self, now: Timestamp) {
+        let (spill, accesses) = (&self.spill_timer.context, &mut self.model.accesses);
+        let max_age = spill.get_config().interval / 4;
+        let is_due = now - self.access_spill_time >= max_age;
+        if !is_due && !accesses.needs_pruning() {
+            return;
+        }
+        let executed = self.log.executed.lsn;
+        let frontier = self.dependencies.get_lowest_frontier().unwrap_or(executed).min(executed);
+        let prepares = self.prepares.values();
+        let needs_spill = is_due && prepares.clone().any(|it| now - it.entry.time >= max_age);
+        if needs_spill || accesses.needs_pruning() {
+            accesses.prune_before(prepares.map(OpenPrepare::get_lsn).fold(frontier, Ord::min));
+        }
+        if needs_spill {
+            accesses.spill_before(frontier, spill);
+            self.notices.spill_observations(self.get_resolved_lsn());
+        }
+        if is_due {
+            self.access_spill_time = now;
         }
     }
 

@@ -11,6 +11,7 @@
 
 mod accesses;
 mod change_log;
+mod cold_accesses;
 mod cuts;
 mod deferred_reads;
 mod dependencies;
@@ -18,6 +19,7 @@ mod entry_queue;
 mod executor;
 mod guess;
 mod lookahead;
+mod lsn_queue;
 mod mutations;
 mod notices;
 mod own_writes;

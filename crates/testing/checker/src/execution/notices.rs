@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::change_log::{Change, ChangeLog};
-use super::executor::move_items;
+use super::lsn_queue::LsnQueue;
 use super::subscriptions::{Coverage, Subscriptions, WatchTransition};
 use crate::describe::{describe_child, describe_entry, describe_inode};
 use crate::request::{HistoryVersion, Request};
@@ -34,6 +34,7 @@ fn hash_change(name: &Name, child: Option<Child>) -> u64 {
     xxh3_64_with_seed(name.as_bytes(), FxBuildHasher.hash_one(child))
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 enum Observation {
     Notice(Timestamp, Notice, Option<Coverage>),
     Renewal { time: Timestamp, client: ClientId, directory: InodeId, coverage: Coverage },
@@ -52,7 +53,7 @@ pub(crate) struct NoticeAudit {
     /// Caches the number of `changes` before each subscription, which may be old and on disk.
     uncovered_counts: FxHashMap<(InodeId, Lsn), u64>,
     /// By the LSN that the model must reach first.
-    observations: BTreeMap<Lsn, Vec<Observation>>,
+    observations: LsnQueue<Observation>,
 }
 
 impl NoticeAudit {
@@ -62,9 +63,9 @@ impl NoticeAudit {
             clock_uncertainty,
             changes: ChangeLog::new(spill.clone(), |change| change.position.lsn),
             unsettled_changes: BTreeMap::new(),
-            settled_changes: ChangeLog::new(spill, |change| change.first_lsn),
+            settled_changes: ChangeLog::new(spill.clone(), |change| change.first_lsn),
             uncovered_counts: FxHashMap::default(),
-            observations: BTreeMap::new(),
+            observations: LsnQueue::new(spill),
         }
     }
 
@@ -117,7 +118,7 @@ impl NoticeAudit {
     }
 
     fn add_observation(&mut self, lsn: Lsn, observation: Observation) {
-        self.observations.entry(lsn).or_default().push(observation);
+        self.observations.push_item(lsn, observation);
     }
 
     pub fn add_change(
@@ -157,11 +158,16 @@ impl NoticeAudit {
     }
 
     pub fn move_observations(&mut self, end: Lsn) {
-        move_items(&mut self.observations, end);
+        self.observations.move_items(end);
     }
 
     pub fn discard_observations(&mut self) {
         self.observations.clear();
+    }
+
+    /// Spills the observations that wait for a prepare after `resolved_lsn`.
+    pub fn spill_observations(&mut self, resolved_lsn: Lsn) {
+        self.observations.spill_items(resolved_lsn);
     }
 
     pub fn spill_changes(&mut self) {
@@ -194,10 +200,7 @@ impl NoticeAudit {
 
     /// The model has executed `resolved_lsn`, and has resolved every prepare up to there.
     pub fn check_observations(&mut self, resolved_lsn: Lsn, findings: &mut Findings) {
-        while let Some(first) =
-            self.observations.first_entry().filter(|first| *first.key() <= resolved_lsn)
-        {
-            let (lsn, observations) = first.remove_entry();
+        while let Some((lsn, observations)) = self.observations.pop_items(resolved_lsn) {
             for observation in observations {
                 match observation {
                     Observation::Notice(time, notice, coverage) => {

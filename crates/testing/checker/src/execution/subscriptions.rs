@@ -16,7 +16,7 @@ pub(crate) enum WatchTransition {
 }
 
 /// What the application knows of a directory.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct Coverage {
     /// It needs no notice of a mutation that was invoked before this time.
     pub listed: Timestamp,

@@ -170,9 +170,9 @@ impl Effect {
 }
 
 /// The names on which the result of a readdir depends.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct PageRange {
-    directory: InodeId,
+    pub directory: InodeId,
     after: Option<Name>,
     /// The first name beyond the page, which shows that it is not the last one.
     next_name: Option<Name>,

@@ -19,9 +19,9 @@ pub(crate) use self::cold_table::{ColdKey, ColdTable, Row};
 /// When and where the checker moves its state to disk. Durations are in history time.
 #[derive(Clone, Debug)]
 pub struct SpillConfig {
-    /// From the first change of a table to its first spill. A shorter history creates no file.
+    /// From the first change of a table to its first spill.
     pub delay: Duration,
-    /// Between later spills.
+    /// Between later spills. What waits for a prepare moves in quarters of this, once that is as old.
     pub interval: Duration,
     /// Each file is created, without a name, in the first of these that allows it.
     pub directories: Vec<PathBuf>,
@@ -59,7 +59,7 @@ impl SpillContext {
         Self(Arc::new((config, OnceLock::new())))
     }
 
-    fn get_config(&self) -> &SpillConfig {
+    pub fn get_config(&self) -> &SpillConfig {
         &self.0.0
     }
 

@@ -2,6 +2,7 @@
 
 mod added_shards;
 mod builder;
+mod excuses;
 mod incomplete;
 mod measurements;
 mod namespace;

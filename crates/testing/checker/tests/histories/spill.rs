@@ -125,3 +125,24 @@ fn changes_of_a_watched_directory_move_to_a_file() {
     });
     assert_eq!(watched_count, unwatched_count + 1);
 }
+
+/// CRASH-4: the accesses since an unresolved prepare stayed in memory.
+#[test]
+fn accesses_since_an_old_prepare_need_a_file() {
+    let directories = vec![get_unusable_directory()];
+    let spill = SpillConfig { directories, ..SpillConfig::new(None) };
+    for (age, needs_file) in [(spill.interval / 10, false), (spill.interval, true)] {
+        let mut history = History::new();
+        history.spill = Some(spill.clone());
+        let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+        let transaction = history.decide_transaction(id);
+        for (name, number) in [("x", 5), ("y", 6)] {
+            let (operation, result) = build_create(name, number);
+            history.run_mutation(operation, result);
+            history.advance_time(age);
+        }
+        history.resolve_transaction(id, transaction, MOVED);
+        let gaps = history.check_history().gaps;
+        assert_eq!(gaps.iter().any(|gap| gap.contains("temporary file")), needs_file, "{gaps:?}");
+    }
+}

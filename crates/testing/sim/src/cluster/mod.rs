@@ -8,7 +8,7 @@ mod agents;
 mod backup;
 mod backup_audit;
 mod clients;
-mod consensus_audit;
+pub(crate) mod consensus_audit;
 mod cpu;
 mod datagrams;
 mod fabric;

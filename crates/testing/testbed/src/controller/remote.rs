@@ -53,11 +53,13 @@ impl Testbed {
     }
 
     /// Downloads the logs and the recorded inputs of a stopped run. Its history, and its crash
-    /// records with their base images, each follow if they take at most `max_bytes`.
+    /// records with their base images, each follow if they take at most `max_bytes`. If the record of
+    /// one of `crashes` does not arrive, later commands look for it on the agents.
     pub fn collect_files(
         &self,
         inventory_path: &Path,
         load_process_count: u32,
+        crashes: &[CrashSummary],
         max_bytes: u64,
     ) -> anyhow::Result<()> {
         use FileGroup::{Crashes, History, Images, Inputs, Logs};
@@ -67,7 +69,7 @@ impl Testbed {
         };
         let (has_history, has_crashes) =
             (exceeds_limit(&[History]), exceeds_limit(&[Crashes, Images]));
-        if has_history || has_crashes {
+        let write_manifest = |has_crashes| {
             let clocks = self.clocks.lock();
             let manifest = Manifest {
                 format_version: FORMAT_VERSION,
@@ -78,7 +80,10 @@ impl Testbed {
                 start_time: clocks.start,
                 clocks: clocks.estimates.iter().map(|estimate| estimate.map.clone()).collect(),
             };
-            manifest.write_file(&self.directory)?;
+            manifest.write_file(&self.directory)
+        };
+        if has_history || has_crashes {
+            write_manifest(has_crashes)?;
         }
         let mut result =
             self.download_history(self.list_checking_agents().filter(|_| !has_history), true);
@@ -86,6 +91,10 @@ impl Testbed {
             [Logs, Inputs].into_iter().chain([Crashes, Images].into_iter().filter(|_| !has_crashes))
         {
             result = result.and(self.download_files(group, self.list_files(group)));
+        }
+        let crash_directory = self.directory.crash_directory();
+        if crashes.iter().any(|crash| !get_crash_path(&crash_directory, crash.id).exists()) {
+            result = result.and(write_manifest(true));
         }
         result
     }

@@ -134,6 +134,7 @@ impl Extension for TestExtension {
         }
         command.args(self.config.mutant.map(|mutant| format!("--mutant={mutant}")));
         command.args(self.config.has_server_streams().then_some("--record-history"));
+        command.args((self.config.has_server_streams() && erases_disk).then_some("--erased-disk"));
         command.args(self.config.records_inputs.then_some("--record-inputs"));
         let crash_points = self.initial_crash_points.lock().remove(&server.replica);
         let faults = [

@@ -37,6 +37,8 @@ super::define_scenarios! {
     WrongScan: lose_untouched_inode,
     WrongScan: differ_in_internal_records,
     WrongScan: report_different_records,
+    WrongElection: fail_election_audit_of_driver,
+    WrongMembership: fail_membership_audit_of_driver,
     UnexplainedTimeout: time_out_on_healthy_shard,
     NoResult: leave_live_client_waiting,
     UnjustifiedEviction: evict_active_client,
@@ -239,6 +241,22 @@ fn report_different_records(history: &mut History, is_faulty: bool) {
     if is_faulty {
         history.record_server(FOLLOWER, ServerEvent::RecordsDiffer { lsn: to_position(1, 1).lsn });
     }
+}
+
+/// VERDICT-20
+fn fail_audit_of_driver(history: &mut History, is_membership: bool, is_faulty: bool) {
+    let event = ServerEvent::AuditFailed { is_membership, description: "breaks a rule".into() };
+    if is_faulty {
+        history.record_server(FOLLOWER, event);
+    }
+}
+
+fn fail_election_audit_of_driver(history: &mut History, is_faulty: bool) {
+    fail_audit_of_driver(history, false, is_faulty)
+}
+
+fn fail_membership_audit_of_driver(history: &mut History, is_faulty: bool) {
+    fail_audit_of_driver(history, true, is_faulty)
 }
 
 fn evict_client(history: &mut History, client: ClientId) {

@@ -16,6 +16,8 @@ super::define_scenarios! {
     InDoubtConflict: overwrite_source_of_committed_rename,
     InDoubtConflict: list_source_of_committed_rename,
     InDoubtConflict: end_page_before_source_of_committed_rename,
+    InDoubtConflict: read_source_before_spill,
+    InDoubtConflict: list_source_before_spill,
     MissingParticipant: rename_without_destination_shard,
     WrongRetirement: retire_unresolved_transaction,
     WrongRetirement: report_resolution_at_earlier_position,
@@ -146,4 +148,31 @@ fn report_resolution_at_earlier_position(history: &mut History, is_faulty: bool)
     history.run_transaction(build_rename(A, "f", B, "g"), MOVED);
     let position = to_position(1, 3 - u64::from(is_faulty));
     history.send_message(LEADER, Sent::PreparesResolved { lsn: Lsn(3), position });
+}
+
+/// CRASH-4: with immediate spills, a later mutation moves each access to a file before the resolution.
+fn access_source_before_spill(history: &mut History, access: impl FnOnce(&mut History)) {
+    let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = history.decide_transaction(id);
+    access(history);
+    for (name, number) in [("x", 5), ("y", 6)] {
+        let (operation, result) = build_create(name, number);
+        history.run_mutation(operation, result);
+    }
+    history.resolve_transaction(id, transaction, MOVED);
+}
+
+fn read_source_before_spill(history: &mut History, is_faulty: bool) {
+    let (name, result) = if is_faulty { ("f", build_found(A)) } else { ("e", Err(Errno::ENOENT)) };
+    access_source_before_spill(history, |history| history.run_read(build_lookup(A, name), result));
+}
+
+fn list_source_before_spill(history: &mut History, is_faulty: bool) {
+    let after = Some(to_name(if is_faulty { "e" } else { "f" }));
+    let entries =
+        Vec::from_iter(is_faulty.then(|| DirectoryEntry { name: to_name("f"), child: FILE }));
+    access_source_before_spill(history, |history| {
+        let page = Success::Page { entries, is_last: true };
+        history.run_read(Operation::Readdir { directory: A, after, limit: 1 }, Ok(page))
+    });
 }

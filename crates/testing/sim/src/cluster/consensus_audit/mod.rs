@@ -18,16 +18,30 @@ use self::pre_votes::PreVoteAudit;
 pub struct ConsensusAudit {
     lost_data: LostDataAudit,
     pre_votes: PreVoteAudit,
+    ignores_timing: bool,
     unanswered_changes: Vec<(ConnectionId, MembershipChange)>,
 }
 
 impl ConsensusAudit {
+    /// For a real process, whose timers need not follow the clock of the history. It omits the rule
+    /// for pre-votes, which is the only one that uses `now`.
+    pub fn without_timing() -> Self {
+        Self { ignores_timing: true, ..Self::default() }
+    }
+
     pub fn record_empty_disk(&mut self) {
         self.lost_data.has_no_data = true;
     }
 
     /// Must precede the delivery of `input` to `core`.
     pub fn record_input(&mut self, now: Timestamp, input: &ServerInput, core: &ServerCore) {
+        if let ServerInput::Local(
+            Input::Admin { connection, .. } | Input::ConnectionClosed(connection),
+        ) = input
+        {
+            // The next reply on `connection`, if there is one, may answer another request.
+            self.unanswered_changes.retain(|request| request.0 != *connection);
+        }
         match input {
             ServerInput::Peer {
                 from, message: PeerMessage::Consensus(message, processes), ..
@@ -57,7 +71,11 @@ impl ConsensusAudit {
         match output {
             Output::Peer { message: PeerMessage::Consensus(message, _), .. } => {
                 let error = self.lost_data.find_error(message).map(String::from);
-                Some((Rule::WrongElection, error.or(self.pre_votes.find_error(now, message))?))
+                let early_pre_vote = self.pre_votes.find_error(now, message);
+                Some((
+                    Rule::WrongElection,
+                    error.or(early_pre_vote.filter(|_| !self.ignores_timing))?,
+                ))
             }
             Output::Admin { connection, reply } => {
                 let error = self.find_reply_error(*connection, reply, core)?;
