@@ -1,7 +1,9 @@
-# HANG-49: reused machines stop client
+# HANG-49: reused machines stopped a client with the previous map
 
 - **Found by:** an independent tester of the clients.
-- **Symptom:** If two removed machines serve another cluster, a client with the previous map stops with `ESHUTDOWN`, although the third member would supply the map.
-- **Cause:** By the code, `handle_rejection` stops at a majority of TLS errors, before the remaining member has answered.
-- **Fix:** None yet. The bug is open.
-- **Test:** `tests/reproducers/machines/reused-machines-stop-client.py`, an expected failure.
+- **Symptom:** `ESHUTDOWN`, although the remaining member would have supplied the map.
+- **Cause:** The rejections of a shard's majority were final at once.
+- **Fix:** The client first asks up to 64 other servers for the map, and stops only if the majority still rejects it when
+  they have answered or 5 s have passed.
+- **Test:** `tests/reproducers/machines/reused-machines-stop-client.py`.
+- **Cost:** With a revoked token and a silent server, the error comes 5 s later.

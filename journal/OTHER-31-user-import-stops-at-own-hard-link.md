@@ -1,7 +1,8 @@
-# OTHER-31: user import stops at own hard link
+# OTHER-31: a user's import stopped at an own hard link
 
 - **Found by:** an independent tester of the clients.
-- **Symptom:** A user's import of a listing stops with `EACCES` at a hard link into an own directory without search permission.
-- **Cause:** By the code, `look_up_path` needs the search permission, which the import call does not.
-- **Fix:** None yet. The bug is open.
-- **Test:** `tests/reproducers/clients/user-import-stops-at-own-hard-link.py`, an expected failure.
+- **Symptom:** `EACCES` in each repetition, if the target was in a directory without search permission.
+- **Cause:** The lookup of a target needs a permission that the import call does not.
+- **Fix:** After `EACCES`, the lookup is an import call with a link to an id that no inode has. It reports the entry if that
+  exists, and changes nothing.
+- **Test:** `tests/reproducers/clients/user-import-stops-at-own-hard-link.py`.

@@ -1,7 +1,8 @@
-# OTHER-33: slow reader fails concurrent batch
+# OTHER-33: a slow reader failed the requests of a concurrent batch
 
 - **Found by:** an independent tester of the clients.
-- **Symptom:** `fs batch --concurrency` fails requests with `EAGAIN` on a healthy cluster if its reader pauses for longer than `--timeout`.
-- **Cause:** By the code, `print_reply` blocks the thread that continues the other calls while their timeouts run.
-- **Fix:** None yet. The bug is open.
-- **Test:** `tests/reproducers/clients/slow-reader-fails-concurrent-batch.py`, an expected failure.
+- **Symptom:** Mutations got `EAGAIN` on a healthy cluster.
+- **Cause:** A blocked write stopped the thread that continues the calls in flight, while their timeouts ran.
+- **Fix:** With `--concurrency`, a thread writes the replies. Unwritten replies count against the concurrency, so a slow
+  reader only delays new requests.
+- **Test:** `tests/reproducers/clients/slow-reader-fails-concurrent-batch.py`.

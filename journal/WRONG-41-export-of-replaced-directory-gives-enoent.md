@@ -1,7 +1,7 @@
-# WRONG-41: export of replaced directory gives enoent
+# WRONG-41: the export of a replaced directory gave ENOENT
 
 - **Found by:** an independent tester of the clients.
-- **Symptom:** `export PATH` can give `ENOENT` while renames replace that directory.
-- **Cause:** By the code, `export_tree` resolves the path and reads the inode without `call_on_path`.
-- **Fix:** None yet. The bug is open.
-- **Test:** `tests/reproducers/clients/export-of-replaced-directory-gives-enoent.py`, an expected failure.
+- **Symptom:** `export PATH` failed while renames replaced PATH.
+- **Cause:** It resolved the path once, and then read the inode.
+- **Fix:** It uses `call_on_path`.
+- **Test:** `tests/reproducers/clients/export-of-replaced-directory-gives-enoent.py`.

@@ -1,6 +1,8 @@
 //! `fs`, `fs batch`, `fsck`, `bench` and the Rust client on a real cluster.
 
 mod common;
+#[path = "fs/library.rs"]
+mod library;
 #[path = "fs/races.rs"]
 mod races;
 #[path = "fs/transfer.rs"]

@@ -95,6 +95,9 @@ impl ExportArguments {
         let mut report_time = start_time;
         let export = export_tree(&client, &self.path, |entry| {
             entry_count += 1;
+            if entry.is_unfinished_root() {
+                eprintln!("warning: {} holds an unfinished import", self.path.display());
+            }
             if report_time.elapsed() >= PROGRESS_INTERVAL {
                 report_time = Instant::now();
                 eprintln!("{}", format_progress("exported", entry_count, start_time));

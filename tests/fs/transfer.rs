@@ -493,3 +493,46 @@ fn import_reports_the_directory_that_a_renamed_entry_has_left() {
         "{output:?}"
     );
 }
+
+/// WRONG-46.
+#[test]
+fn another_tree_at_the_path_of_the_source_does_not_resume() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    run_script(cluster.path(), "mkdir tree other; touch tree/first other/second");
+    let source = cluster.path().join("tree").display().to_string();
+    let uid = rustix::process::geteuid().as_raw();
+    import_as_user(&cluster, uid + 1, &source, "/a").unwrap_err();
+    run_script(cluster.path(), "mv tree previous; mv other tree");
+    cluster.assert_fails(&format!("import {source} /a"), 1, "unfinished import");
+    run_script(cluster.path(), "mv tree other; mv previous tree; mv tree/first tree/renamed");
+    import_as_user(&cluster, 0, &source, "/a").unwrap();
+    assert_eq!(cluster.run("fs ls /a"), "renamed\n");
+}
+
+/// WRONG-48.
+#[test]
+fn export_of_an_unfinished_import_says_so() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let listing = r#"{"path":"a","kind":"file"}{"path":"b","kind":"hardlink","target":"c"}"#;
+    cluster.assert_fails(
+        &format!("import {} /a", store_listing(&cluster, listing)),
+        2,
+        "its target",
+    );
+    let output = cluster.build_command("export /a").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("unfinished import"), "{output:?}");
+    let source = store_listing(&cluster, str::from_utf8(&output.stdout).unwrap());
+    assert_eq!(list_omissions(&mut cluster.build_command(&format!("import {source} /b"))), ["."]);
+    assert_eq!([cluster.run("fs ls /b"), cluster.run("fs listxattr /b")], ["a\n", ""]);
+}
+
+/// OTHER-29.
+#[test]
+fn stripes_above_the_shard_count_are_an_invalid_record() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    for (index, path) in [".", "d"].into_iter().enumerate() {
+        let source =
+            store_listing(&cluster, &format_record(path, "directory", "755", r#","stripes":2"#));
+        cluster.assert_fails(&format!("import {source} /{index}"), 2, "`stripes`");
+    }
+}

@@ -1,7 +1,7 @@
 //! `fs batch`: one session, and exactly one reply line for each request line.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufRead, Read, Write, stdin, stdout};
+use std::io::{self, BufRead, Read, stdin};
 use std::time::Duration;
 
 use flushline_client::{
@@ -12,6 +12,7 @@ use futures_util::FutureExt;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
 use serde_json::{Value, json};
 
+use super::batch_output::ReplyWriter;
 use super::batch_request::{Line, Mode, Request, parse_line};
 use super::batch_window::{Footprint, Window};
 use super::format::{
@@ -41,17 +42,37 @@ type InputLine = io::Result<Result<Line, String>>;
 /// The replies carry the errors. The exit code is 1 only if the implicit fsync at the end fails.
 pub async fn run_batch(client: &Client, concurrency: usize) -> anyhow::Result<Exit> {
     client.prefetch_ids();
-    let mut input = open_input(concurrency);
-    let (mut handles, mut window) = (Handles::default(), Window::new());
+    let (mut handles, output) = (Handles::default(), ReplyWriter::new(concurrency));
+    let result = execute_lines(client, concurrency, &mut handles, &output).await;
+    output.finish_output().and(result)?;
+    if let Err(error) = handles.finish_session(client).await {
+        eprintln!("error: at the end of the input: {}", encode_error(&error));
+        return Ok(Exit::Failure);
+    }
+    Ok(Exit::Success)
+}
+
+/// Ends at the end of the input, or after a failed write.
+async fn execute_lines(
+    client: &Client,
+    concurrency: usize,
+    handles: &mut Handles,
+    output: &ReplyWriter,
+) -> io::Result<()> {
+    let print_reply = |reply: Reply| output.print_line(serde_json::to_string(&reply)? + "\n");
+    let (mut input, mut window) = (open_input(concurrency), Window::new());
     loop {
+        let read_line =
+            async { if output.wait_for_capacity().await { input.next().await } else { None } };
         let line = tokio::select! {
             biased;
-            line = input.next(), if window.request_count() < concurrency => line,
+            line = read_line => line,
             Some(reply) = window.pop_result() => {
                 print_reply(reply)?;
                 continue;
             }
         };
+        output.start_request();
         let footprint = match &line {
             Some(Ok(Ok(line))) => Footprint::from_request(&line.request),
             _ => None,
@@ -68,7 +89,7 @@ pub async fn run_batch(client: &Client, concurrency: usize) -> anyhow::Result<Ex
                 print_reply(Reply { ok: false, fields })?;
                 continue;
             }
-            None => break,
+            None => return Ok(()),
         };
         let caller = caller.unwrap_or_else(|| client.caller().clone());
         let client = client.with_caller(caller).with_durability(durability).with_call_scope();
@@ -79,15 +100,6 @@ pub async fn run_batch(client: &Client, concurrency: usize) -> anyhow::Result<Ex
             None => print_reply(handles.execute_request(&client, request).await.into())?,
         }
     }
-    if let Err(error) = handles.finish_session(client).await {
-        eprintln!("error: at the end of the input: {}", encode_error(&error));
-        return Ok(Exit::Failure);
-    }
-    Ok(Exit::Success)
-}
-
-fn print_reply(reply: Reply) -> io::Result<()> {
-    stdout().write_all((serde_json::to_string(&reply)? + "\n").as_bytes())
 }
 
 /// Replies must not wait for more input, so a thread reads it if requests can be in flight meanwhile.

@@ -83,10 +83,6 @@ impl<T> Window<T> {
         Self { results: FuturesOrdered::new(), requests: VecDeque::new() }
     }
 
-    pub fn request_count(&self) -> usize {
-        self.requests.len()
-    }
-
     pub fn push_request(
         &mut self,
         footprint: Footprint,

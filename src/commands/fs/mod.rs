@@ -1,4 +1,5 @@
 mod batch;
+mod batch_output;
 mod batch_request;
 mod batch_window;
 mod format;

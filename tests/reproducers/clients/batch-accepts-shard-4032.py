@@ -1,5 +1,4 @@
 # Bug: OTHER-35
-# Expected failure: 'ok': True
 # Seconds: 3
 # Cores: 0.5
 """A batch mkdir with "shard":4032 and two stripes succeeds on three shards, at an automatic position.

@@ -1,5 +1,4 @@
 # Bug: OTHER-29
-# Expected failure: exit codes \d and 1: .*(EEXIST|unfinished import)
 # Seconds: 5
 # Cores: 0.5
 """A piped import refuses its repetition if the correction, or the source, changes one of the first 128 inodes.

@@ -1,5 +1,4 @@
 # Bug: WRONG-41
-# Expected failure: ^[1-9]\d* of \d+ commands failed .*ENOENT
 # Race: a rename must replace PATH between the export's lookup and its getattr
 # Seconds: 10
 # Cores: 1

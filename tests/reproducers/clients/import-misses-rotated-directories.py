@@ -1,5 +1,4 @@
 # Bug: LOSS-35
-# Expected failure: files are missing without a report
 # Race: the rotation must fall within the listing of the first `data`
 # Seconds: 20
 # Cores: 2

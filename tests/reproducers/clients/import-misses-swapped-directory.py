@@ -1,5 +1,4 @@
 # Bug: LOSS-36
-# Expected failure: ^exit code 0, 0 omissions; [1-9]\d* files are missing
 # Race: the exchange must come before the import has listed every subdirectory
 # Seconds: 15
 # Cores: 1
@@ -7,7 +6,7 @@
 
 During the import, `current` is renamed to `previous` and a staged tree takes its name. The subdirectories that were not
 listed yet are then read from the staged tree, whose ctimes are old. Its names of mode-700 directories end up below the
-modes 755 of the previous ones. Expected (O35; LOSS-24 is reported fixed): an omission, and exit code 5.
+modes 755 of the previous ones. Expected (O35): all files or exit code 5, and no name of the staged tree.
 --control: nothing takes the name `current`.
 """
 
@@ -56,12 +55,11 @@ def main():
         missing_count = DIRECTORY_COUNT * FILE_COUNT - sum("public" in record["path"] for record in records)
         modes = {record["path"]: record["mode"] for record in records}
         exposed_count = sum("private" in path and modes[os.path.dirname(path)] == "755" for path in modes)
-        require(missing_count > 0, "the import had listed every directory")
         print(
             f"exit code {process.returncode}, {omission_count} omissions; {missing_count} files are missing, "
             f"and {exposed_count} private names are in directories of mode 755"
         )
-        return process.returncode == 0
+        return exposed_count > 0 or process.returncode not in ((5,) if missing_count else (0, 5))
 
 
 run_reproducer(main)

@@ -1,5 +1,4 @@
 # Bug: WRONG-36
-# Expected failure: removed file restored: True
 # Race: the first attempt must be suspended before its last checkpoint
 # Seconds: 10
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: OTHER-3
-# Expected failure: the create after the pause: ESHUTDOWN
 # Race: the shard must refuse the replay as expired
 # Seconds: 150
 # Cores: 0.5

@@ -1,5 +1,4 @@
 # Bug: OTHER-33
-# Expected failure: ^replies: .*'EAGAIN'
 # Race: the output must block while a call is between its two steps
 # Seconds: 15
 # Cores: 0.5

@@ -1,5 +1,4 @@
 # Bug: HANG-23
-# Expected failure: ^(export|import): exit code (1|none) after
 # Race: the retransmissions must outgrow the link's queue
 # Seconds: 90
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: OTHER-31
-# Expected failure: ^\[\(1, .*EACCES
 # Seconds: 3
 # Cores: 0.5
 """A user's import stops with EACCES, in each repetition, at a hard link into an own directory without search permission.

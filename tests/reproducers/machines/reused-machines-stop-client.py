@@ -1,5 +1,4 @@
 # Bug: HANG-49
-# Expected failure: ^[1-9]\d* of \d+ clients failed .*(ESHUTDOWN|certificate|TLS)
 # Race: both rejections must arrive before the remaining member's map
 # Seconds: 30
 # Cores: 0.5

@@ -22,7 +22,7 @@ const AUTOMATIC_SHARD: ShardId = ShardId(MAX_SHARD_COUNT - MAX_STRIPE_COUNT);
 
 /// Like [`AUTOMATIC_ID`], for a mkdir of a directory with `stripe_count` stripes. Returns `None` unless
 /// that is from 1 to [`MAX_STRIPE_COUNT`]. To choose the first shard, apply [`InodeId::to_striped`] to
-/// the result of [`select_shard`] instead.
+/// the result of [`select_shard`] instead, or to a granted id if that gives this same placeholder.
 pub fn select_stripes(stripe_count: u16) -> Option<InodeId> {
     match stripe_count {
         1 => Some(AUTOMATIC_ID),
@@ -157,7 +157,7 @@ pub enum Failure {
     TimedOut,
     /// Every later operation of the session fails in the same way without being sent, except for closes.
     /// A mutation that is so old that its reply record may be released fails in this way too, but
-    /// leaves the session usable unless it had returned provisionally.
+    /// leaves the session usable.
     #[error("the outcome is unknown: the session was evicted")]
     Evicted,
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use flushline_protocol::{
     Call, ClientId, ClientMessage, ClusterConfig, ClusterMap, Credentials, Durability, LeaderHint,
     MemberRecord, Operation, Outcome, Refusal, ReplicaId, RequestId, ServerMessage, ShardId,
-    Timestamp,
+    Success, Timestamp,
 };
 use flushline_random::derive_seed;
 use flushline_relay::{ClientRelay, ClientRelayAction};
@@ -215,6 +215,12 @@ impl<T> ClientCore<T> {
                     self.shared.leader_mut(sender.shard).credits.count_result(now, reply.grant);
                 }
                 if let Some(session) = self.sessions.get_mut(&client) {
+                    // An fsync is never pending, so its replies are no duplicates.
+                    if !session.is_pending(reply.id.sequence)
+                        && !matches!(reply.outcome, Outcome::Succeeded(Success::Done))
+                    {
+                        self.shared.leader_mut(sender.shard).link_queue.record_duplicate(now);
+                    }
                     session.handle_reply(&mut self.shared, reply);
                 }
             }

@@ -13,6 +13,7 @@ use flushline_protocol::{
 
 use crate::Config;
 use crate::credits::Credits;
+use crate::link_queue::LinkQueue;
 
 /// Probing starts once a shard with pending operations has sent no saved result for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -49,6 +50,7 @@ pub(crate) struct LeaderTracker {
     pub(crate) credits: Credits,
     /// The smoothed time from a request to its first answer.
     latency: Duration,
+    pub(crate) link_queue: LinkQueue,
     pub(crate) relay_delay: Duration,
     /// A saved LSN, and a time at which the frontier was not above it. The time is the driver's,
     /// because the shard goes on while this process is paused.
@@ -192,6 +194,7 @@ impl LeaderTracker {
             return None;
         }
         self.claim = hint;
+        self.link_queue = LinkQueue::default();
         self.is_confirmed = true;
         Some(if is_known { Confirmation::SameTerm } else { Confirmation::NewTerm })
     }

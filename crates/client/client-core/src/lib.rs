@@ -9,6 +9,7 @@ mod client_core;
 mod credits;
 mod id_pool;
 mod leader;
+mod link_queue;
 mod mutation_window;
 mod path;
 mod recent_map;

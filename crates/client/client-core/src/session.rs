@@ -113,6 +113,10 @@ struct PendingOperation<T> {
     has_priority: bool,
     /// The time of the only attempt, until that is answered or repeated.
     send_time: Option<Timestamp>,
+    /// The time of the first attempt of this term since the last answer.
+    unanswered_time: Option<Timestamp>,
+    /// The time of the latest attempt, unless that was refused.
+    attempt_time: Option<Timestamp>,
     provisional: Option<Box<ProvisionalReply>>,
 }
 
@@ -282,6 +286,8 @@ impl<T> Session<T> {
             credit: CreditState::None,
             has_priority: false,
             send_time: None,
+            unanswered_time: None,
+            attempt_time: None,
             provisional: None,
         };
         if let Some(failure) = rejection {

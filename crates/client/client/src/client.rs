@@ -14,6 +14,7 @@ use rustix::process::{getegid, geteuid, getgroups};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::executor::spawn_inline;
+use crate::fsync_result::UnreportedLosses;
 use crate::io_thread::{Command, IoThread, LazyScope, ResultSender, WatchSession};
 use crate::resolution::PathState;
 use crate::{Cluster, ConnectError, Error, Result, generate_client_id};
@@ -35,6 +36,7 @@ pub(crate) struct Session {
     id: ClientId,
     io_thread: Arc<IoThread>,
     path_state: Arc<PathState>,
+    unreported_losses: UnreportedLosses,
 }
 
 impl Session {
@@ -45,7 +47,7 @@ impl Session {
     ) -> Arc<Self> {
         let id = generate_client_id();
         io_thread.send_command(id, Command::OpenSession(watch));
-        Arc::new(Self { id, io_thread, path_state })
+        Arc::new(Self { id, io_thread, path_state, unreported_losses: Arc::default() })
     }
 }
 
@@ -153,9 +155,10 @@ impl Client {
     /// # Errors
     /// [`Error::Unsaved`] names those that are not. Every fsync names a mutation whose outcome is
     /// unknown. A loss is named by the next fsync and those that overlap it, and by no later one.
-    /// In an evicted session every fsync fails.
+    /// An fsync whose future is dropped leaves its losses to the next. In an evicted session every fsync fails.
     pub async fn fsync(&self) -> Result<()> {
-        self.call_io_thread(Command::Fsync).await?
+        let losses = Arc::clone(&self.session.unreported_losses);
+        self.call_io_thread(|sender| Command::Fsync((sender, losses))).await?.into_result()
     }
 
     /// Returns a handle in the scope of `self`, or else in a new one.

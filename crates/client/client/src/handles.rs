@@ -47,7 +47,7 @@ impl Client {
     /// An eviction of this session ends the watcher.
     pub async fn watch(&self, directory: InodeId) -> Result<Watcher> {
         // Only a request of this session waits for its provisional mutations, such as the mkdir.
-        self.get_permissions(directory).await?;
+        self.get_permissions(directory.to_directory()).await?;
         let (sender, events) = broadcast::channel(MAX_QUEUED_WATCH_EVENTS);
         // A session has one subscription per directory, so each watcher gets its own.
         let client = self.open_watch_session(sender);

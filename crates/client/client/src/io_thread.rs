@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{broadcast, oneshot};
 
 use crate::client::Session;
+use crate::fsync_result::{FsyncResult, UnreportedLosses};
 use crate::{Cluster, Driver, DriverError, Error, Result, generate_client_id};
 
 pub(crate) struct ResultSender {
@@ -25,7 +26,7 @@ pub(crate) struct ResultSender {
     pub(crate) _session: Arc<Session>,
 }
 
-type FsyncSender = oneshot::Sender<Result<()>>;
+type FsyncSender = (oneshot::Sender<FsyncResult>, UnreportedLosses);
 
 /// The scope of a compound call, which the I/O thread starts with the call's first operation.
 pub(crate) struct LazyScope {
@@ -202,15 +203,13 @@ impl Sessions {
                 _ = caller.sender.send(result);
             }
             Output::Settled { .. } | Output::Resolved { .. } => {}
-            Output::FsyncReturned { id, context: Context::Fsync(sender), unsaved } => {
-                _ = sender.send(if !unsaved.is_empty() {
-                    Err(Error::Unsaved(unsaved))
-                } else if core.is_evicted(id.client) {
-                    // A mutation whose path was not resolved has no operation that could be named.
-                    Err(Failure::Evicted.into())
-                } else {
-                    Ok(())
-                });
+            Output::FsyncReturned {
+                id,
+                context: Context::Fsync((sender, unreported_losses)),
+                unsaved,
+            } => {
+                let is_evicted = core.is_evicted(id.client);
+                _ = sender.send(FsyncResult { unsaved, is_evicted, unreported_losses });
             }
             Output::FsyncReturned { id, context: Context::CloseSession, unsaved } => {
                 for UnsavedOperation { operation, failure, .. } in unsaved {

@@ -40,6 +40,7 @@ mod client;
 mod driver;
 mod error;
 mod executor;
+mod fsync_result;
 mod handles;
 mod io_thread;
 mod operations;

@@ -383,7 +383,9 @@ impl Client {
 
     /// Resolves the last component of `path` itself, whatever slashes follow it.
     async fn resolve_entry(&self, path: &[u8]) -> Result<Child> {
-        self.resolve_bytes(trim_trailing_slashes(path), FinalSymlink::NoFollow).await
+        let trimmed = trim_trailing_slashes(path);
+        self.resolve_bytes(if trimmed.is_empty() { path } else { trimmed }, FinalSymlink::NoFollow)
+            .await
     }
 
     async fn resolve_bytes(&self, path: &[u8], symlink: FinalSymlink) -> Result<Child> {

@@ -1,8 +1,12 @@
 //! The creation of striped directories. Every other operation treats them like any directory.
 
 use flushline_client_core::{select_shard, select_stripes};
-use flushline_protocol::{Attributes, Errno, InodeId, MAX_SHARD_COUNT, Name, Operation, ShardId};
+use flushline_protocol::{
+    Attributes, Errno, InodeId, MAX_SHARD_COUNT, Name, Operation, STRIPED_ID_ALIGNMENT, ShardId,
+    Success,
+};
 
+use crate::operations::execute_typed;
 use crate::{Client, Failure, Mutation, Result};
 
 /// Where a new directory stores its entries.
@@ -41,7 +45,17 @@ impl Client {
         mode: u16,
         layout: Layout,
     ) -> Result<Mutation<Attributes>> {
-        let id = layout.to_placeholder()?;
+        let mut id = layout.to_placeholder()?;
+        // The placeholder of one shard stands for automatic placement, so that shard needs a granted id.
+        if let Some(shard) = layout.first_shard
+            && Some(id) == select_stripes(layout.stripe_count)
+        {
+            let operation = Operation::GrantIds { shard, count: STRIPED_ID_ALIGNMENT as u32 };
+            let first =
+                execute_typed!(self, operation, Success::Granted { first, .. } => first).value;
+            let granted = InodeId(first.0.next_multiple_of(STRIPED_ID_ALIGNMENT));
+            id = granted.to_striped(layout.stripe_count).ok_or(Errno::EINVAL)?;
+        }
         self.execute_for_attributes(Operation::Mkdir { parent, name, id, mode }).await
     }
 }

@@ -1,6 +1,8 @@
 use flushline_protocol::{Attributes, FileKind, FileTime, Inode, InodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::import::MARKER_XATTR;
+
 /// One name of a tree.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -29,6 +31,12 @@ impl Entry {
             }
             EntryContent::HardLink(_) | EntryContent::Omission(_) => false,
         }
+    }
+
+    /// Whether this is the root of a tree that an import has not finished filling.
+    pub fn is_unfinished_root(&self) -> bool {
+        self.path.is_empty()
+            && matches!(&self.content, EntryContent::Inode { inode, .. } if inode.xattrs.contains_key(MARKER_XATTR.as_bytes()))
     }
 
     pub(crate) fn from_omission(path: Vec<u8>, reason: impl ToString) -> Self {

@@ -10,6 +10,15 @@ pub enum TransferError {
 }
 
 impl TransferError {
+    /// Whether no operation with an unknown outcome has caused it.
+    pub(crate) fn is_definite(&self) -> bool {
+        matches!(
+            self,
+            Self::InvalidSource { .. }
+                | Self::Failed { error: flushline_client::Error::Errno(_), .. }
+        )
+    }
+
     pub(crate) fn from_source(location: impl ToString, message: impl ToString) -> Self {
         Self::InvalidSource { location: location.to_string(), message: message.to_string() }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 
-use flushline_client::{Child, Client, Errno, Error, FileKind, FinalSymlink, InodeId, Name};
+use flushline_client::{Client, Errno, Error, FileKind, FinalSymlink, InodeId, Name};
 use flushline_protocol::{Inode, MAX_PAGE_ENTRIES};
 use futures_util::StreamExt;
 use futures_util::future::{LocalBoxFuture, try_join, try_join_all};
@@ -11,11 +11,14 @@ use futures_util::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
 
 use crate::entry::{join_path, quote_path};
-use crate::import::MARKER_XATTR;
+use crate::flow_control::{RequestWindow, retry_refused_call};
 use crate::tree::LinkTracker;
 use crate::{Entry, TransferError};
 
 const MAX_PENDING_PAGES: usize = 256;
+/// Most directories are small, and a page takes its whole limit from the window.
+const FIRST_PAGE_ENTRIES: u32 = 64;
+const MIN_WINDOW_ENTRIES: usize = 4096;
 /// Beyond this many unconsumed entries, no page is read ahead.
 const MAX_BUFFERED_ENTRIES: usize = 1 << 20;
 const MAX_PENDING_ENTRIES: usize = 4 * MAX_PAGE_ENTRIES as usize;
@@ -47,28 +50,32 @@ struct PageReader<'a> {
     /// Every known page that is not consumed, with its result once that has arrived.
     pages: BTreeMap<PageKey, Option<PageResult>>,
     buffered_count: usize,
+    /// In entries.
+    window: RequestWindow,
 }
 
 type PageResult = Result<Page, Error>;
 
 /// Passes the directory `path` and everything below it to `emit`. It omits what is removed meanwhile.
+/// It needs a Tokio runtime.
 pub async fn export_tree(
     client: &Client,
     path: &Path,
     mut emit: impl FnMut(Entry) -> std::io::Result<()>,
 ) -> Result<(), TransferError> {
     let fail = |error| TransferError::from_operation(path.display(), error);
-    let root = client.resolve_path(path, FinalSymlink::Follow).await.map_err(fail)?;
-    if root.kind != FileKind::Directory {
-        return Err(fail(Errno::ENOTDIR.into()));
-    }
-    let mut inode = read_inode(client, root).await.map_err(fail)?;
-    inode.xattrs.remove(MARKER_XATTR.as_bytes());
-    let mut links = LinkTracker::new();
-    emit(links.build_entry(root.id, Vec::new(), inode))?;
+    let read_root = client.call_on_path(path, FinalSymlink::Follow, |client, id| async move {
+        match client.getattr(id).await?.kind {
+            FileKind::Directory => read_inode(&client, id).await,
+            _ => Err(Errno::ENOTDIR.into()),
+        }
+    });
+    let inode = read_root.await.map_err(fail)?;
+    let (root_id, mut links) = (inode.attributes.id, LinkTracker::new());
+    emit(links.build_entry(root_id, Vec::new(), inode))?;
 
     let permits = Semaphore::new(MAX_PENDING_ENTRIES);
-    let mut reader = PageReader::new(client, &permits, root.id);
+    let mut reader = PageReader::new(client, &permits, root_id);
     let mut stack = vec![reader.read_next_frame(Vec::new()).await?];
     while let Some(frame) = stack.last_mut() {
         if let Some((name, inode)) = frame.page.entries.pop_front() {
@@ -88,7 +95,9 @@ pub async fn export_tree(
 impl<'a> PageReader<'a> {
     fn new(client: &'a Client, permits: &'a Semaphore, root: InodeId) -> Self {
         let (unrequested, requests, pages) = Default::default();
-        let mut reader = Self { client, permits, unrequested, requests, pages, buffered_count: 0 };
+        let window = RequestWindow::new(MIN_WINDOW_ENTRIES);
+        let mut reader =
+            Self { client, permits, unrequested, requests, pages, buffered_count: 0, window };
         reader.add_page(vec![0], root, None);
         reader
     }
@@ -104,6 +113,8 @@ impl<'a> PageReader<'a> {
             }
             let (key, directory, result) =
                 self.requests.next().await.expect("the first page is requested");
+            let entry_count = result.as_ref().map_or(0, |page| page.entries.len());
+            self.window.finish_request(get_page_limit(&key) as usize, entry_count);
             if let Ok(page) = &result {
                 self.add_successors(&key, directory, page);
             }
@@ -118,9 +129,12 @@ impl<'a> PageReader<'a> {
     fn start_requests(&mut self) {
         let limit = if self.buffered_count < MAX_BUFFERED_ENTRIES { MAX_PENDING_PAGES } else { 1 };
         while self.requests.len() < limit
+            && self.window.has_capacity()
             && let Some((key, (directory, after))) = self.unrequested.pop_first()
         {
-            let request = read_page(self.client, self.permits, directory, after);
+            let page_limit = get_page_limit(&key);
+            self.window.start_request(page_limit as usize);
+            let request = read_page(self.client, self.permits, directory, after, page_limit);
             self.requests.push(Box::pin(async move { (key, directory, request.await) }));
         }
     }
@@ -147,29 +161,34 @@ impl<'a> PageReader<'a> {
     }
 }
 
+fn get_page_limit(key: &[usize]) -> u32 {
+    if key.last() == Some(&0) { FIRST_PAGE_ENTRIES } else { MAX_PAGE_ENTRIES }
+}
+
 async fn read_page(
     client: &Client,
     permits: &Semaphore,
     directory: InodeId,
     after: Option<Name>,
+    limit: u32,
 ) -> PageResult {
-    let page = client.readdir(directory, after, MAX_PAGE_ENTRIES).await;
+    let page = retry_refused_call(|| client.readdir(directory, after.clone(), limit)).await;
     let Some(page) = ignore_removal(page)? else { return Ok(Page::default()) };
     let cursor = page.entries.last().filter(|_| !page.is_last).map(|entry| entry.name.clone());
     let _permits = permits.acquire_many(page.entries.len() as u32).await;
     let reads = page.entries.into_iter().map(|entry| async move {
-        let inode = ignore_removal(
-            client.call_on_entry(directory, &entry, |child| read_inode(client, child)).await,
-        )?;
+        let read_entry =
+            || client.call_on_entry(directory, &entry, |child| read_inode(client, child.id));
+        let inode = ignore_removal(retry_refused_call(read_entry).await)?;
         Ok::<_, Error>(inode.map(|inode| (entry.name, inode)))
     });
     Ok(Page { entries: try_join_all(reads).await?.into_iter().flatten().collect(), cursor })
 }
 
-async fn read_inode(client: &Client, Child { id, kind }: Child) -> Result<Box<Inode>, Error> {
+async fn read_inode(client: &Client, id: InodeId) -> Result<Box<Inode>, Error> {
     let (attributes, names) = try_join(client.getattr(id), client.listxattr(id)).await?;
     let mut inode = Box::new(Inode::from(attributes));
-    if kind == FileKind::Symlink {
+    if attributes.kind == FileKind::Symlink {
         inode.symlink_target = client.readlink(id).await?;
     }
     for name in names {

@@ -7,6 +7,7 @@
 mod entry;
 mod error;
 mod export;
+mod flow_control;
 mod import;
 mod limits;
 pub mod listing;

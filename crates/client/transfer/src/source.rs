@@ -2,8 +2,10 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use flushline_client::to_file_time;
 use flushline_protocol::{Credentials, FileTime, codec};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -26,6 +28,8 @@ pub struct Source {
     input: Input,
     /// Equal for every attempt of one import. Every pipe has [`STREAM_NAME`].
     pub(crate) name: String,
+    /// The inode number and the birth time of the root of a tree.
+    pub(crate) root_identity: Option<(u64, Option<i64>)>,
     /// Imports an entry without the extended attributes whose names the cluster does not support.
     pub skips_unsupported_xattrs: bool,
     /// The format of a listing that is not JSON.
@@ -43,6 +47,7 @@ impl Source {
         let mut source = Self {
             input: Input::Listing(Box::new(io::stdin())),
             name: STREAM_NAME.to_owned(),
+            root_identity: None,
             skips_unsupported_xattrs: false,
             format: None,
         };
@@ -56,6 +61,8 @@ impl Source {
             source.name = path.canonicalize().map_err(reject)?.display().to_string();
         }
         source.input = if metadata.is_dir() {
+            let birth_time = metadata.created().ok().map(|time| to_file_time(time).0);
+            source.root_identity = Some((metadata.ino(), birth_time));
             Input::Tree(path.into())
         } else {
             Input::Listing(Box::new(file))
@@ -72,7 +79,7 @@ impl Source {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
         std::thread::spawn(move || {
             let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
-            let Self { input, name, skips_unsupported_xattrs, format } = self;
+            let Self { input, name, skips_unsupported_xattrs, format, .. } = self;
             let defaults = Defaults { uid: caller.uid, gid: caller.gid, time };
             let emit = |entry: Entry| {
                 chunk_bytes += count_entry_bytes(&entry);
@@ -90,7 +97,7 @@ impl Source {
             };
             let result = match input {
                 Input::Tree(ref root) => {
-                    TreeReader { root, skips_unsupported_xattrs }.read_entries(emit)
+                    TreeReader { root, name: &name, skips_unsupported_xattrs }.read_entries(emit)
                 }
                 Input::Listing(input) => {
                     let reader = ListingReader {
@@ -116,18 +123,20 @@ impl Source {
     }
 }
 
-/// Returns a digest of each inode in `first_chunk`, by which a listing without a path is recognized.
+/// Returns a digest of each inode below the root in `first_chunk`, by which a source is recognized.
 /// It leaves out access times, which listing a tree changes, and `default_time`, which differs in
 /// each attempt.
 pub(crate) fn digest_entries(first_chunk: &[Entry], default_time: FileTime) -> Vec<u32> {
-    let digests = first_chunk.iter().cloned().filter_map(|mut entry| {
-        let EntryContent::Inode { inode, .. } = &mut entry.content else { return None };
-        inode.attributes.atime = FileTime(0);
-        if inode.attributes.mtime == default_time {
-            inode.attributes.mtime = FileTime(0);
-        }
-        Some(xxh3_64(&codec::encode(&entry)) as u32)
-    });
+    let digests = first_chunk.iter().filter(|entry| !entry.path.is_empty()).cloned().filter_map(
+        |mut entry| {
+            let EntryContent::Inode { inode, .. } = &mut entry.content else { return None };
+            inode.attributes.atime = FileTime(0);
+            if inode.attributes.mtime == default_time {
+                inode.attributes.mtime = FileTime(0);
+            }
+            Some(xxh3_64(&codec::encode(&entry)) as u32)
+        },
+    );
     digests.collect()
 }
 

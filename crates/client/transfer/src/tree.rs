@@ -1,12 +1,11 @@
 //! Reads a local directory tree, without following symbolic links. The tree may change meanwhile.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
-use std::fs::{self, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,10 +15,11 @@ use bytes::Bytes;
 use flushline_protocol::{Attributes, FileKind, Inode};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use rustix::fs::{FileType, Mode, OFlags, lgetxattr, llistxattr, openat};
+use rustix::fs::{FileType, Mode, OFlags, getxattr, listxattr, openat, readlinkat};
 use rustix::io::Errno;
 
 use crate::entry::{BLANK_ATTRIBUTES, join_path, quote_path, split_path};
+use crate::import::is_destination;
 use crate::limits::SourceInode;
 use crate::{Entry, EntryContent, TransferError};
 
@@ -27,6 +27,8 @@ use crate::{Entry, EntryContent, TransferError};
 const NAMES_PER_ROUND: usize = 4096;
 /// Each takes a file descriptor.
 const DIRECTORIES_PER_ROUND: usize = 256;
+/// The directories that stay open only because their subdirectories are not listed yet.
+const MAX_RETAINED_PARENTS: usize = 128;
 /// For one value, and for the list of names.
 const MAX_LINUX_XATTR_BYTES: usize = 1 << 16;
 /// Two files that are created within this time can have the same birth time.
@@ -45,6 +47,8 @@ const FATAL_ERRORS: [Errno; 7] = [
 
 pub(crate) struct TreeReader<'a> {
     pub root: &'a Path,
+    /// The name that the marker of the destination gives the source.
+    pub name: &'a str,
     pub skips_unsupported_xattrs: bool,
 }
 
@@ -112,26 +116,85 @@ fn has_changed_since(metadata: &Metadata, time: SystemTime) -> bool {
         >= flushline_client::to_file_time(time).0.into()
 }
 
-/// Keeps a directory open, so that its entries are examined in it even if its path changes meanwhile.
-struct OpenDirectory(OwnedFd);
+/// Refers to one inode, even if its path changes meanwhile.
+struct OpenInode(File);
 
-impl OpenDirectory {
-    const FLAGS: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+impl OpenInode {
+    const FLAGS: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 
-    /// Fails if a symlink has replaced a component of `path`. Following it would copy the names of
-    /// another directory, with the owner and mode of this one.
-    fn list_descendant(&self, path: &[u8]) -> io::Result<(Arc<Self>, fs::ReadDir)> {
-        let mut directory = Self(self.0.try_clone()?);
-        for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
-            directory.0 =
-                openat(&directory.0, name, Self::FLAGS | OFlags::NOFOLLOW, Mode::empty())?;
+    /// Follows no symlink. `OFlags::DIRECTORY` in `flags` also triggers an automount.
+    fn open_child(&self, name: &[u8], flags: OFlags) -> io::Result<Self> {
+        if name.is_empty() {
+            return self.0.try_clone().map(Self);
         }
-        let names = directory.get_proc_path().read_dir()?;
-        Ok((Arc::new(directory), names))
+        let flags = Self::FLAGS | OFlags::NOFOLLOW | flags;
+        Ok(Self(openat(&self.0, name, flags, Mode::empty())?.into()))
     }
 
     fn get_proc_path(&self) -> PathBuf {
         format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
+    }
+}
+
+/// The device, the inode number and the birth time.
+type InodeIdentity = (u64, u64, Option<SystemTime>);
+
+fn get_identity(metadata: &Metadata) -> InodeIdentity {
+    (metadata.dev(), metadata.ino(), metadata.created().ok())
+}
+
+/// A directory that is emitted and not listed yet.
+struct PendingDirectory {
+    path: Vec<u8>,
+    identity: InodeIdentity,
+    /// `None` beyond [`MAX_RETAINED_PARENTS`].
+    parent: Option<Arc<OpenInode>>,
+}
+
+impl PendingDirectory {
+    /// Fails if another directory has taken the name. Its entries would get the owner and mode of this one.
+    fn open_listing(&self, root: &OpenInode) -> io::Result<(Arc<OpenInode>, fs::ReadDir)> {
+        let directory = match &self.parent {
+            Some(parent) => parent.open_child(split_path(&self.path).1, OFlags::DIRECTORY)?,
+            None => (self.path.split(|&byte| byte == b'/'))
+                .try_fold(OpenInode(root.0.try_clone()?), |parent, name| {
+                    parent.open_child(name, OFlags::DIRECTORY)
+                })?,
+        };
+        if get_identity(&directory.0.metadata()?) != self.identity {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let names = directory.get_proc_path().read_dir()?;
+        Ok((Arc::new(directory), names))
+    }
+}
+
+#[derive(Default)]
+struct DirectoryStack {
+    directories: Vec<PendingDirectory>,
+    /// The number of runs in `directories` that share an open parent.
+    retained_count: usize,
+}
+
+impl DirectoryStack {
+    fn push_directory(&mut self, path: Vec<u8>, metadata: &Metadata, parent: &Arc<OpenInode>) {
+        let is_retained = self.is_last_parent(parent);
+        let has_capacity = self.retained_count < MAX_RETAINED_PARENTS;
+        self.retained_count += usize::from(!is_retained && has_capacity);
+        let parent = (is_retained || has_capacity).then(|| Arc::clone(parent));
+        self.directories.push(PendingDirectory { path, identity: get_identity(metadata), parent });
+    }
+
+    fn pop_directory(&mut self) -> Option<PendingDirectory> {
+        let directory = self.directories.pop()?;
+        let ends_run = directory.parent.as_ref().is_some_and(|parent| !self.is_last_parent(parent));
+        self.retained_count -= usize::from(ends_run);
+        Some(directory)
+    }
+
+    fn is_last_parent(&self, parent: &Arc<OpenInode>) -> bool {
+        let last_parent = self.directories.last().and_then(|last| last.parent.as_ref());
+        last_parent.is_some_and(|last_parent| Arc::ptr_eq(last_parent, parent))
     }
 }
 
@@ -145,24 +208,28 @@ impl TreeReader<'_> {
     }
 
     fn walk_tree(&self, mut emit: impl FnMut(Entry) -> io::Result<()>) -> io::Result<()> {
-        let root = Arc::new(OpenDirectory(rustix::fs::open(
-            self.root,
-            OpenDirectory::FLAGS,
-            Mode::empty(),
-        )?));
+        let flags = OpenInode::FLAGS | OFlags::DIRECTORY;
+        let root = Arc::new(OpenInode(rustix::fs::open(self.root, flags, Mode::empty())?.into()));
         // Each path with the directory that holds it. The root holds itself, under an empty name.
         let (mut round, start_time) = (vec![(Vec::new(), Arc::clone(&root))], SystemTime::now());
         // A change from now on must get a later ctime than `start_time`, also from the kernel's coarse clock.
         std::thread::sleep(MAX_CLOCK_TICK);
-        let (mut links, mut directories, mut listing) = (LinkTracker::new(), Vec::new(), None);
-        while !round.is_empty() {
-            let read_inode = |(path, directory): &(Vec<u8>, Arc<OpenDirectory>)| {
-                self.read_inode(
-                    &directory.get_proc_path().join(OsStr::from_bytes(split_path(path).1)),
-                )
+        let (mut links, mut directories) = (LinkTracker::new(), DirectoryStack::default());
+        let (mut listing, mut listed) = (None, Vec::<(Vec<u8>, Arc<OpenInode>)>::new());
+        while !(round.is_empty() && listed.is_empty()) {
+            let read_inode = |(path, directory): &(Vec<u8>, Arc<OpenInode>)| {
+                self.read_inode(directory, split_path(path).1)
             };
             let inodes: Vec<_> = round.par_iter().map(read_inode).collect();
-            for ((path, _), result) in round.drain(..).zip(inodes) {
+            // An entry that a rename hides from the walk has left a directory before its last name was examined.
+            for (path, directory) in listed.drain(..) {
+                let metadata = directory.0.metadata();
+                if !metadata.is_ok_and(|metadata| !has_changed_since(&metadata, start_time)) {
+                    let reason = "it changed during the import, so a renamed entry may be missing; the rest of the directory is imported";
+                    emit(Entry::from_omission(path, reason))?;
+                }
+            }
+            for ((path, parent), result) in round.drain(..).zip(inodes) {
                 let (metadata, inode) = match result {
                     Ok(found) => found,
                     Err(error) => {
@@ -170,7 +237,13 @@ impl TreeReader<'_> {
                         continue;
                     }
                 };
-                directories.extend(metadata.is_dir().then(|| path.clone()));
+                if metadata.is_dir() {
+                    if !path.is_empty() && is_destination(&inode.inode, self.name) {
+                        emit(Entry::from_omission(path, "it is a destination of this import"))?;
+                        continue;
+                    }
+                    directories.push_directory(path.clone(), &metadata, &parent);
+                }
                 let (inode, omission) = inode.apply_limits(&path, self.skips_unsupported_xattrs);
                 let key = (metadata.dev(), metadata.ino(), Generation::new(&metadata, start_time));
                 let may_split = matches!(key.2, Generation::Attributes { .. })
@@ -189,16 +262,16 @@ impl TreeReader<'_> {
                 entry.into_iter().chain(omission).try_for_each(&mut emit)?;
             }
             let mut opened_count = 0;
-            while round.is_empty()
+            while round.is_empty() && listed.is_empty()
                 || round.len() < NAMES_PER_ROUND && opened_count < DIRECTORIES_PER_ROUND
             {
                 let (parent, opened) = match listing.take() {
                     Some((parent, opened)) => (parent, Ok(opened)),
                     None => {
-                        let Some(parent) = directories.pop() else { break };
+                        let Some(directory) = directories.pop_directory() else { break };
                         opened_count += 1;
-                        let opened = root.list_descendant(&parent);
-                        (parent, opened)
+                        let opened = directory.open_listing(&root);
+                        (directory.path, opened)
                     }
                 };
                 match opened.and_then(|(directory, mut names)| {
@@ -209,15 +282,7 @@ impl TreeReader<'_> {
                         round.push((path, Arc::clone(&directory)));
                         listing = Some((parent, (directory, names)));
                     }
-                    // An entry that a rename hides from the walk has left a directory before its listing ended.
-                    Ok((None, directory, _)) => {
-                        if !fs::metadata(directory.get_proc_path())
-                            .is_ok_and(|metadata| !has_changed_since(&metadata, start_time))
-                        {
-                            let reason = "it changed during the import, so a renamed entry may be missing; the rest of the directory is imported";
-                            emit(Entry::from_omission(parent, reason))?;
-                        }
-                    }
+                    Ok((None, directory, _)) => listed.push((parent, directory)),
                     Err(error) => emit(build_omission(parent, "cannot list its entries", error)?)?,
                 }
             }
@@ -225,11 +290,18 @@ impl TreeReader<'_> {
         Ok(())
     }
 
-    fn read_inode(&self, path: &Path) -> io::Result<(Metadata, SourceInode)> {
-        if path.file_name().is_some_and(|name| name.len() > flushline_protocol::MAX_NAME_BYTES) {
+    /// Reads everything through one descriptor, so that a rename cannot mix the attributes of two inodes.
+    fn read_inode(&self, parent: &OpenInode, name: &[u8]) -> io::Result<(Metadata, SourceInode)> {
+        if name.len() > flushline_protocol::MAX_NAME_BYTES {
             return Err(Errno::NAMETOOLONG.into());
         }
-        let metadata = fs::symlink_metadata(path)?;
+        let mut file = parent.open_child(name, OFlags::empty())?;
+        let mut metadata = file.0.metadata()?;
+        if metadata.is_dir() {
+            // The listing will open what an automount puts here.
+            file = parent.open_child(name, OFlags::DIRECTORY)?;
+            metadata = file.0.metadata()?;
+        }
         let kind = match FileType::from_raw_mode(metadata.mode()) {
             FileType::RegularFile => FileKind::File,
             FileType::Directory => FileKind::Directory,
@@ -254,9 +326,9 @@ impl TreeReader<'_> {
             ..BLANK_ATTRIBUTES
         }));
         if kind == FileKind::Symlink {
-            inode.symlink_target = fs::read_link(path)?.into_os_string().into_vec().into();
+            inode.symlink_target = readlinkat(&file.0, "", Vec::new())?.into_bytes().into();
         }
-        inode.xattrs = self.read_xattrs(path)?;
+        inode.xattrs = self.read_xattrs(&file.get_proc_path())?;
         let atime_ns = to_nanoseconds(metadata.atime(), metadata.atime_nsec());
         let mtime_ns = to_nanoseconds(metadata.mtime(), metadata.mtime_nsec());
         Ok((metadata, SourceInode { inode, atime_ns, mtime_ns }))
@@ -264,13 +336,13 @@ impl TreeReader<'_> {
 
     fn read_xattrs(&self, path: &Path) -> io::Result<BTreeMap<Bytes, Bytes>> {
         let mut buffer = [MaybeUninit::uninit(); MAX_LINUX_XATTR_BYTES];
-        let names = match llistxattr(path, &mut buffer) {
+        let names = match listxattr(path, &mut buffer) {
             Err(Errno::NOTSUP) => Vec::new(),
             result => result?.0.to_vec(),
         };
         let mut xattrs = BTreeMap::new();
         for name in names.split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
-            match lgetxattr(path, name, &mut buffer) {
+            match getxattr(path, name, &mut buffer) {
                 // It was removed after the listing.
                 Err(Errno::NODATA) => {}
                 result => {
@@ -314,7 +386,7 @@ mod tests {
         fs::create_dir_all(&listed).unwrap();
         fs::create_dir_all(private.join("secret")).unwrap();
         let mut paths = Vec::new();
-        let reader = TreeReader { root: &root, skips_unsupported_xattrs: true };
+        let reader = TreeReader { root: &root, name: "tree", skips_unsupported_xattrs: true };
         let mut omissions = Vec::new();
         let result = reader.read_entries(|entry| {
             if let EntryContent::Omission(reason) = entry.content {
@@ -341,7 +413,8 @@ mod tests {
         fs::create_dir(directory.path().join("late")).unwrap();
         fs::write(&first, "1").and_then(|()| fs::hard_link(&first, &second)).unwrap();
         let mut sizes = Vec::new();
-        let reader = TreeReader { root: directory.path(), skips_unsupported_xattrs: true };
+        let reader =
+            TreeReader { root: directory.path(), name: "tree", skips_unsupported_xattrs: true };
         let result = reader.read_entries(|entry| {
             if entry.path == b"first" {
                 [&first, &second].into_iter().try_for_each(fs::remove_file)?;
@@ -358,5 +431,76 @@ mod tests {
         });
         result.unwrap();
         assert_eq!(sizes, [1, 2]);
+    }
+
+    /// Reads `root`, and exchanges its entries `names` when `trigger_path` is emitted. Returns the paths
+    /// of the inodes and those of the omissions.
+    fn read_during_exchange(root: &Path, trigger_path: &str, names: [&str; 2]) -> [Vec<String>; 2] {
+        let mut paths = [Vec::new(), Vec::new()];
+        let reader = TreeReader { root, name: "tree", skips_unsupported_xattrs: true };
+        let result = reader.read_entries(|entry| {
+            let is_omission = matches!(entry.content, EntryContent::Omission(_));
+            if entry.path == trigger_path.as_bytes() && !is_omission {
+                for (old, new) in [(names[0], "old"), (names[1], names[0]), ("old", names[1])] {
+                    fs::rename(root.join(old), root.join(new))?;
+                }
+            }
+            paths[usize::from(is_omission)].push(String::from_utf8(entry.path).unwrap());
+            Ok(())
+        });
+        result.unwrap();
+        paths.iter_mut().for_each(|paths| paths.sort());
+        paths
+    }
+
+    /// LOSS-35 and LOSS-36.
+    #[test]
+    fn exchanged_directory_is_listed_by_descriptor_or_reported() {
+        let directory = tempfile::tempdir().unwrap();
+        for path in ["a/data/first", "b/data/second"] {
+            fs::create_dir_all(directory.path().join(path)).unwrap();
+        }
+        let [paths, omissions] = read_during_exchange(directory.path(), "a/data", ["a", "b"]);
+        assert_eq!(paths, ["", "a", "a/data", "a/data/first", "b", "b/data", "b/data/second"]);
+        assert!(omissions.is_empty(), "{omissions:?}");
+        let [paths, omissions] = read_during_exchange(directory.path(), "a", ["a", "b"]);
+        assert_eq!(paths, ["", "a", "b"]);
+        assert_eq!(omissions, ["a", "b"]);
+    }
+
+    #[test]
+    fn tree_with_more_parents_than_descriptors_is_complete() {
+        let directory = tempfile::tempdir().unwrap();
+        let parent_count = 3 * MAX_RETAINED_PARENTS;
+        for index in 0..parent_count {
+            fs::create_dir_all(directory.path().join(format!("{index}/a/b"))).unwrap();
+        }
+        let [paths, omissions] = read_during_exchange(directory.path(), "absent", ["", ""]);
+        assert_eq!((paths.len(), omissions.len()), (1 + 3 * parent_count, 0));
+    }
+
+    /// HANG-59: through a mount, a source can contain its destination.
+    #[test]
+    fn destination_inside_the_source_is_omitted() {
+        let directory = tempfile::tempdir().unwrap();
+        for source in ["tree", "other"] {
+            let (path, marker) = (directory.path().join(source), crate::import::MARKER_XATTR);
+            fs::create_dir_all(path.join("child")).unwrap();
+            let value = format!(r#"{{"source":"{source}","saved_count":0}}"#);
+            match rustix::fs::setxattr(
+                path,
+                marker,
+                value.as_bytes(),
+                rustix::fs::XattrFlags::empty(),
+            ) {
+                Err(Errno::NOTSUP) => {
+                    return eprintln!("SKIPPED: TMPDIR has no extended attributes");
+                }
+                result => result.unwrap(),
+            }
+        }
+        let [paths, omissions] = read_during_exchange(directory.path(), "absent", ["", ""]);
+        assert_eq!(paths, ["", "other", "other/child"]);
+        assert_eq!(omissions, ["tree"]);
     }
 }

@@ -11,6 +11,7 @@ use flushline_protocol::{
 
 use super::{PendingOperation, ProvisionalReply, Resolution, Session, Stage, needs_all_stripes};
 use crate::credits::{CreditState, QueueEntry};
+use crate::link_queue::MAX_LINK_DELAY;
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
 use crate::{Failure, Output, Route};
@@ -23,6 +24,8 @@ const RETRANSMIT_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(400), max: Duration::from_secs(2) };
 const REFUSAL_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(10), max: Duration::from_secs(1) };
+/// The leader cannot see the queue of a slow link. This halves the credits in one round trip.
+const SLOW_LINK_PERCENT: i8 = -50;
 
 struct Backoff {
     initial: Duration,
@@ -59,17 +62,23 @@ impl<T> PendingOperation<T> {
     }
 
     /// After a retransmission, an answer may be to either attempt. The queue delay is then the sample.
-    pub(super) fn handle_answer(&mut self, shared: &mut Shared<T>, grant: CreditGrant) {
+    pub(super) fn handle_answer(&mut self, shared: &mut Shared<T>, mut grant: CreditGrant) {
+        let (now, queue_delay) = (shared.now, Duration::from_millis(grant.queue_delay_ms.into()));
+        if let Some(time) = self.unanswered_time.take() {
+            shared.leader_mut(self.shard).link_queue.record_answer(now, time);
+            if now - time > queue_delay + MAX_LINK_DELAY {
+                grant.change_percent = grant.change_percent.min(SLOW_LINK_PERCENT);
+            }
+        }
         if let CreditState::Held { .. } = self.credit {
-            let queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
             let latency = self.send_time.take().map_or(queue_delay, |time| shared.now - time);
             shared.leader_mut(self.shard).record_latency(latency);
             shared.update_credits(self.shard, |credits| credits.apply_grant(grant));
         }
     }
 
-    fn schedule_retransmission(&mut self, shared: &mut Shared<T>) {
-        self.retry_time = shared.now
+    fn schedule_retransmission(&mut self, shared: &mut Shared<T>, start: Timestamp) {
+        self.retry_time = start
             + shared.leader_mut(self.shard).get_answer_delay()
             + RETRANSMIT_BACKOFF.compute_delay(self.attempt_count);
     }
@@ -146,7 +155,10 @@ impl<T> Session<T> {
             operation.sent_after = operation.sent_after.or(recent_lsn);
         }
         operation.send_time = (operation.attempt_count == 1).then_some(shared.now);
-        operation.schedule_retransmission(shared);
+        let unanswered_time = operation.unanswered_time.filter(|_| is_same_term);
+        (operation.unanswered_time, operation.attempt_time) =
+            (unanswered_time.or(Some(now)), Some(now));
+        operation.schedule_retransmission(shared, now);
         self.retransmissions.push((operation.retry_time, sequence));
         let mode = match (&operation.provisional, operation.durability) {
             _ if operation.is_sent_as_cancellation() => ReplyMode::Cancel,
@@ -252,12 +264,23 @@ impl<T> Session<T> {
     }
 
     pub(crate) fn retry_if_due(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
-        let Some(operation) = self.operations.get(&sequence) else { return };
+        let Some(operation) = self.operations.get_mut(&sequence) else { return };
         if operation.retry_time > shared.now {
             return;
         }
+        let leader = shared.leader_mut(operation.shard);
+        let max_silence = leader.get_answer_delay() + RETRANSMIT_BACKOFF.initial;
+        if let Some(progress_time) =
+            operation.attempt_time.and_then(|time| leader.link_queue.get_progress_time(time))
+            && let retry_time = progress_time + max_silence
+            && retry_time > shared.now
+        {
+            operation.retry_time = retry_time;
+            return self.retransmissions.push((retry_time, sequence));
+        }
         if operation.provisional.is_some() {
-            self.replay_mutations(shared, operation.shard);
+            let shard = operation.shard;
+            self.replay_mutations(shared, shard);
         } else {
             self.send_request(shared, sequence);
         }
@@ -271,6 +294,7 @@ impl<T> Session<T> {
         grant: CreditGrant,
     ) {
         let Some(operation) = self.operations.get_mut(&sequence) else { return };
+        operation.attempt_time = None;
         if reason == Refusal::Parked {
             // The leader delays an acknowledgement on purpose.
             operation.send_time = None;
@@ -292,7 +316,7 @@ impl<T> Session<T> {
             }
             Refusal::Parked => {
                 operation.attempt_count += 1;
-                operation.schedule_retransmission(shared);
+                operation.schedule_retransmission(shared, shared.now);
                 self.retransmissions.push((operation.retry_time, sequence));
             }
             Refusal::PositionRequired(lsn) => {
@@ -305,15 +329,14 @@ impl<T> Session<T> {
             Refusal::Expired(frontier) => {
                 shared.leader_mut(operation.shard).discard_saved_lsn();
                 let resolution = match operation.provisional.as_deref() {
-                    None => Resolution::Failed(Failure::Evicted),
                     // A leader never replaces its own entries.
                     Some(ProvisionalReply { position, success, .. })
                         if position.term == frontier.term && position.lsn <= frontier.lsn =>
                     {
                         Resolution::Finished(*position, Ok(success.clone()))
                     }
-                    // No later mutation could be ordered after this one.
-                    Some(_) => return self.evict_session(shared, sequence),
+                    // No copy can execute any more, so later mutations follow this one or its loss.
+                    _ => Resolution::Failed(Failure::Evicted),
                 };
                 self.resolve_operation(shared, sequence, resolution);
             }
@@ -366,7 +389,7 @@ impl<T> Session<T> {
         let time =
             start + Duration::from_nanos(shared.random.sample_between(max_delay / 2, max_delay));
         if time < operation.retry_time {
-            operation.retry_time = time;
+            (operation.retry_time, operation.attempt_time) = (time, None);
             self.retransmissions.push((time, sequence));
             shared.timers.insert((time, Timer::Retry(RequestId { client: self.client, sequence })));
         }

@@ -262,3 +262,22 @@ fn only_a_leader_without_spare_capacity_causes_refusals() {
         assert_eq!(refused_count > 0, expects_refusals, "{change_percent}%: {refused_count}");
     }
 }
+
+/// HANG-23: the link delivers one answer in 10 ms, so the last of 1,000 waits for 10 s.
+#[test]
+fn requests_in_the_queue_of_a_slow_link_are_not_repeated() {
+    let mut fixture = build_fixture(1000);
+    fixture.grant.change_percent = 100;
+    submit_reads(&mut fixture, 1000);
+    let [dropped, answered @ ..] = fixture.take_requests::<1000>();
+    for request in &answered {
+        fixture.advance_ms(10);
+        fixture.send_success(request);
+    }
+    assert_eq!(fixture.take_all_requests().len(), 0);
+    fixture.advance_ms(2600);
+    assert_eq!(fixture.take_requests().map(|request| request.id), [dropped.id]);
+    submit_reads(&mut fixture, 1000);
+    let request_count = fixture.take_all_requests().len();
+    assert!(request_count < 900, "late answers left {request_count} credits");
+}

@@ -267,6 +267,21 @@ fn expired_provisional_mutation_is_saved_only_if_the_frontier_of_its_term_covers
         let frontier = LogPosition { term: Term(term), lsn: Lsn(lsn) };
         fixture.send_refusal(&request, Refusal::Expired(frontier));
         assert_eq!(fixture.take_observed(), [Settled(request.id.sequence, expected)]);
-        assert_eq!(fixture.core.is_evicted(CLIENT), expected.is_err());
+        assert!(!fixture.core.is_evicted(CLIENT));
+        fixture.submit_sync(build_mutation(0));
+        assert_eq!(fixture.take_requests().map(|request| request.after), [None]);
     }
+}
+
+/// OTHER-3.
+#[test]
+fn dependents_of_an_expired_provisional_mutation_do_not_execute() {
+    let mut fixture = Fixture::new();
+    let request = fixture.execute_provisional(0);
+    let [_, unsent] = [0, 1].map(|shard| fixture.submit_sync(build_mutation(shard)));
+    let [dependent] = fixture.take_requests();
+    fixture.send_refusal(&request, Refusal::Expired(LogPosition { term: Term(2), lsn: Lsn(9) }));
+    assert!(fixture.take_observed().contains(&Failed(unsent, Failure::Evicted)));
+    let attempts = fixture.take_requests().map(|request| (request.id, request.mode));
+    assert_eq!(attempts, [(dependent.id, flushline_protocol::ReplyMode::Cancel)]);
 }

@@ -29,6 +29,11 @@ use rustc_hash::FxHashMap;
 use self::datagrams::Datagrams;
 use self::standby::StandbySchedule;
 
+/// After the majority of a shard has rejected the client, so many other servers are asked for the
+/// map, for at most so long.
+const MAX_REJECTION_QUERIES: usize = 64;
+const REJECTION_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The addresses of a cluster and the credentials of its clients.
 #[derive(Clone)]
 pub struct Cluster {
@@ -93,6 +98,8 @@ pub struct Driver<T, C = ClientCore<T>> {
     map_cache: Option<map_cache::MapCache>,
     /// The servers whose last answer was to reject a connection.
     rejecting_replicas: BTreeSet<ReplicaId>,
+    /// A rejection that completed a majority, and the time until which it waits for `map_queries`.
+    pending_rejection: Option<(ReplicaId, CloseReason, Timestamp)>,
     /// The connections that only fetch the map, each with the replica whose old address it uses.
     map_queries: FxHashMap<ConnectionId, ReplicaId>,
 }
@@ -138,6 +145,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             map_cache: map_cache::MapCache::new(&cluster),
             applied_map: Arc::clone(core.core_mut().cluster_map()),
             rejecting_replicas: BTreeSet::new(),
+            pending_rejection: None,
             map_queries: FxHashMap::default(),
             context: PhantomData,
             process_id,
@@ -299,7 +307,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                     if let Some(actual) = reason.find_actual_replica(&self.cluster.topology) {
                         self.query_moved_server(route.replica, actual);
                     } else if reason.is_permanent() {
-                        self.handle_rejection(now, route.replica, reason)?;
+                        self.handle_rejection(now, route.replica, reason);
                     }
                     if route.group == ConnectionGroup::default() {
                         self.standby.schedule_attempt(now, route);
@@ -313,6 +321,13 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         }
         if !Arc::ptr_eq(&self.applied_map, self.core.core_mut().cluster_map()) {
             self.apply_cluster_map();
+        }
+        let is_due =
+            |(.., deadline): &mut (_, _, _)| self.map_queries.is_empty() || now >= *deadline;
+        if let Some((replica, reason, _)) = self.pending_rejection.take_if(is_due)
+            && self.is_rejection_final(replica)
+        {
+            return Err(DriverError::Rejected { replica, reason });
         }
         Ok(())
     }
@@ -331,7 +346,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         }
     }
 
-    /// The address of `expected` now belongs to `actual`, which is asked for the current map.
+    /// Asks `actual`, which has the address of `expected`, for the current map.
     fn query_moved_server(&mut self, expected: ReplicaId, actual: ReplicaId) {
         let Cluster { topology, connector, .. } = &self.cluster;
         if let Some(address) = topology.get_address(expected)
@@ -345,14 +360,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
     }
 
     /// One rejection may come from an address that now belongs to another cluster. Those of a shard's
-    /// majority are final, unless the directory has newer credentials, or may get them before any
-    /// operation needs them.
-    fn handle_rejection(
-        &mut self,
-        now: Timestamp,
-        replica: ReplicaId,
-        reason: CloseReason,
-    ) -> Result<(), DriverError> {
+    /// majority are final, unless another server has a map with other members, or the directory has newer
+    /// credentials, or may get them before any operation needs them.
+    fn handle_rejection(&mut self, now: Timestamp, replica: ReplicaId, reason: CloseReason) {
         if let Some(directory) = &self.cluster.directory
             && let Ok(connector) = directory.load_connector(Identity::Client)
             && !connector.has_same_credentials(&self.cluster.connector)
@@ -361,17 +371,31 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             self.rejecting_replicas.clear();
             for route in self.close_routes(|_| true) {
                 self.core.core_mut().handle_disconnect(now, route);
+                if route.group == ConnectionGroup::default() {
+                    self.standby.schedule_attempt(now, route);
+                }
             }
-            return Ok(());
+            return;
         }
         self.rejecting_replicas.insert(replica);
+        if self.pending_rejection.is_none() && self.is_rejection_final(replica) {
+            self.pending_rejection = Some((replica, reason, now + REJECTION_QUERY_TIMEOUT));
+            let mut servers =
+                Vec::from_iter(self.cluster.topology.list_replicas().map(|(id, _)| id));
+            servers.retain(|server| !self.rejecting_replicas.contains(server));
+            servers.sort_by_key(|server| server.shard != replica.shard);
+            for server in servers.into_iter().take(MAX_REJECTION_QUERIES) {
+                self.query_moved_server(server, server);
+            }
+        }
+    }
+
+    /// Whether a caller waits, and the majority of the shard of `replica` rejects the client.
+    fn is_rejection_final(&mut self, replica: ReplicaId) -> bool {
         let members = self.cluster.topology.list_members(replica.shard);
         let rejection_count =
             members.clone().filter(|id| self.rejecting_replicas.contains(id)).count();
-        if 2 * rejection_count > members.count() && self.core.core_mut().has_waiting_caller() {
-            return Err(DriverError::Rejected { replica, reason });
-        }
-        Ok(())
+        2 * rejection_count > members.count() && self.core.core_mut().has_waiting_caller()
     }
 
     /// Returns whether `handler` got anything but records.

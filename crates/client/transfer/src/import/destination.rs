@@ -3,30 +3,18 @@
 use std::path::Path;
 
 use flushline_client::{
-    AttributeChanges, Attributes, Client, Errno, Error, FinalSymlink, InodeId, Layout, TimeChange,
-    XattrMode,
+    AttributeChanges, Attributes, Client, Errno, Error, Failure, FinalSymlink, InodeId, Layout,
+    TimeChange, XattrMode,
 };
 use flushline_protocol::{Inode, MAX_XATTR_BYTES};
-use serde::{Deserialize, Serialize};
 
+use super::marker::{MARKER_XATTR, Marker};
+use super::pipeline::reject_stripe_count;
+use crate::flow_control::retry_refused_call;
 use crate::{Entry, EntryContent, TransferError};
 
-pub(crate) const MARKER_XATTR: &str = "user.flushline.import";
 /// A caller other than root needs these bits to maintain the marker.
 const OWNER_PERMISSIONS: u16 = 0o700;
-
-/// Each takes up to 11 bytes of the marker.
-const MAX_MARKER_DIGESTS: usize = 128;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Marker {
-    source: String,
-    /// Those of the first inodes of a piped listing.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    digests: Vec<u32>,
-    /// Only for people who watch the import. Anybody may have removed those entries since.
-    saved_count: u64,
-}
 
 enum Claim {
     Created,
@@ -39,6 +27,10 @@ pub(super) struct Destination<'a> {
     client: &'a Client,
     path: &'a Path,
     marker: Marker,
+    /// The digests of all inodes in the first chunk.
+    digests: &'a [u32],
+    /// The final mode, if this attempt has restricted the mode.
+    final_mode: Option<u16>,
     pub id: InodeId,
     /// Whether the directory may hold entries of an earlier attempt.
     pub is_resumed: bool,
@@ -48,110 +40,174 @@ impl<'a> Destination<'a> {
     pub async fn open(
         client: &'a Client,
         path: &'a Path,
-        source: String,
-        digests: &[u32],
+        marker: Marker,
+        digests: &'a [u32],
         first_entry: &Entry,
     ) -> Result<Self, TransferError> {
         let fail = |error| TransferError::from_operation(path.display(), error);
-        let id = create_root(client, path, first_entry).await.map_err(fail)?;
-        let marker = Marker {
-            source,
-            digests: digests[..digests.len().min(MAX_MARKER_DIGESTS)].to_vec(),
-            saved_count: 0,
-        };
-        let mut destination = Self { client, path, marker, id, is_resumed: false };
-        let refuse = |reason: &str| {
-            TransferError::from_operation(format!("{} {reason}", path.display()), Errno::EEXIST)
-        };
-        let has_root = first_entry.path.is_empty();
-        match destination.claim_directory(has_root).await.map_err(fail)? {
-            Claim::Created => {}
-            Claim::NotEmpty => return Err(refuse("is not empty, and holds no unfinished import")),
-            // A correction may add entries, and remove duplicates and links.
-            Claim::Held(stored)
-                if stored.source == destination.marker.source
-                    && stored.digests.iter().all(|digest| digests.contains(digest)) =>
-            {
-                destination.is_resumed = true
+        let (root_mode, stripe_count) = match &first_entry.content {
+            EntryContent::Inode { inode, stripe_count } if first_entry.path.is_empty() => {
+                (Some(inode.attributes.mode), *stripe_count)
             }
-            // That import may be running, also if it has created nothing yet.
-            Claim::Held(Marker { source, .. }) => {
-                return Err(refuse(&format!(
-                    "holds an unfinished import of {source:?}; finish it, or remove the directory"
-                )));
+            _ => (None, 1),
+        };
+        let initial_mode = if root_mode.is_some() { OWNER_PERMISSIONS } else { 0o755 };
+        let id = match create_root(client, path, initial_mode, stripe_count).await {
+            Err(Error::Failed(Failure::NoSuchShard)) => {
+                return Err(reject_stripe_count(client, &[], stripe_count));
+            }
+            result => result.map_err(fail)?,
+        };
+        let mut destination =
+            Self { client, path, marker, digests, final_mode: None, id, is_resumed: false };
+        match destination.claim_directory(root_mode.is_some()).await.map_err(fail)? {
+            Claim::Created => {}
+            Claim::NotEmpty => {
+                return Err(
+                    destination.build_refusal("is not empty, and holds no unfinished import")
+                );
+            }
+            Claim::Held(stored) => {
+                destination.check_source(&stored)?;
+                destination.is_resumed = true
             }
         }
         // The final group and mode of the directory may be all that protects the entries below it.
-        if has_root {
-            destination.restrict_mode().await.map_err(fail)?;
+        if root_mode.is_some() && destination.get_mode().await.map_err(fail)? != OWNER_PERMISSIONS {
+            destination.set_mode(OWNER_PERMISSIONS).await.map_err(fail)?;
+            destination.final_mode = root_mode;
         }
         destination.store_checkpoint(0).await.map(|()| destination)
     }
 
+    fn build_refusal(&self, reason: &str) -> TransferError {
+        TransferError::from_operation(format!("{} {reason}", self.path.display()), Errno::EEXIST)
+    }
+
+    /// The import of `stored` may be running, also if it has created nothing yet.
+    fn check_source(&self, stored: &Marker) -> Result<(), TransferError> {
+        if stored.has_same_source(&self.marker, self.digests) {
+            return Ok(());
+        }
+        let detail =
+            if stored.source == self.marker.source { " that began with other entries" } else { "" };
+        Err(self.build_refusal(&format!(
+            "holds an unfinished import of {:?}{detail}; finish it, or remove the directory",
+            stored.source
+        )))
+    }
+
+    pub async fn is_empty(&self) -> Result<bool, Error> {
+        Ok(self.client.readdir(self.id, None, 1).await?.entries.is_empty())
+    }
+
     /// Creates the marker exclusively, so that only one source can fill the directory.
     async fn claim_directory(&self, mut may_change_mode: bool) -> Result<Claim, Error> {
-        let Self { client, id, .. } = *self;
-        let is_empty =
-            async || Ok::<_, Error>(client.readdir(id, None, 1).await?.entries.is_empty());
         loop {
             // In this order, the entries of an import that has just begun come with its marker.
-            let was_empty = is_empty().await;
-            match client.getxattr(id, MARKER_XATTR).await {
-                Err(Error::Errno(Errno::ENODATA)) => {}
-                result => {
-                    let value = result?;
-                    return Ok(Claim::Held(serde_json::from_slice(&value).unwrap_or_else(|_| {
-                        Marker {
-                            source: String::from_utf8_lossy(&value).into_owned(),
-                            ..Marker::default()
-                        }
-                    })));
-                }
-            }
-            if !was_empty? {
+            let was_empty = self.is_empty().await;
+            if let Some(stored) = self.read_marker().await? {
+                return Ok(Claim::Held(stored));
+            } else if !was_empty? {
                 return Ok(Claim::NotEmpty);
             }
             match self.write_marker(0, XattrMode::Create).await {
-                Ok(()) => break,
+                Ok(()) if self.is_empty().await? => return Ok(Claim::Created),
+                // A whole import may have run since the directory was seen empty.
+                Ok(()) => self.remove_own_marker().await?,
                 Err(Error::Errno(Errno::EEXIST)) => {}
                 Err(Error::Errno(Errno::EACCES)) if std::mem::take(&mut may_change_mode) => {
-                    self.restrict_mode().await?
+                    self.set_mode(OWNER_PERMISSIONS).await?
                 }
                 Err(error) => return Err(error),
             }
         }
-        // A whole import may have run since the directory was seen empty.
-        if !is_empty().await? {
-            return client.removexattr(id, MARKER_XATTR).await.map(|_| Claim::NotEmpty);
-        }
-        Ok(Claim::Created)
     }
 
-    async fn restrict_mode(&self) -> Result<(), Error> {
-        let changes = AttributeChanges { mode: Some(OWNER_PERMISSIONS), ..Default::default() };
+    /// Lets any source use the directory after a failed attempt that has no pending request.
+    pub async fn release_if_empty(&self) -> Result<(), Error> {
+        if !self.is_resumed && self.is_empty().await? {
+            self.remove_own_marker().await?;
+        }
+        Ok(())
+    }
+
+    /// An attempt that resumes rewrites the marker before it creates an entry, and the marker then stays.
+    async fn remove_own_marker(&self) -> Result<(), Error> {
+        match self.read_marker().await? {
+            Some(stored) if stored.attempt_id == self.marker.attempt_id => {
+                self.remove_marker().await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn remove_marker(&self) -> Result<(), Error> {
+        match self.client.removexattr(self.id, MARKER_XATTR).await {
+            // Another attempt has just finished too.
+            Err(Error::Errno(Errno::ENODATA)) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    async fn get_mode(&self) -> Result<u16, Error> {
+        Ok(self.client.get_permissions(self.id).await?.mode)
+    }
+
+    async fn set_mode(&self, mode: u16) -> Result<(), Error> {
+        let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
         self.client.setattr(self.id, changes).await.map(drop)
     }
 
-    async fn write_marker(&self, saved_count: u64, mode: XattrMode) -> Result<(), Error> {
-        let value = serde_json::to_vec(&Marker { saved_count, ..self.marker.clone() });
-        let value = value.expect("a marker is valid JSON");
-        self.client.setxattr(self.id, MARKER_XATTR, value, mode).await.map(drop)
+    async fn read_marker(&self) -> Result<Option<Marker>, Error> {
+        match retry_refused_call(|| self.client.getxattr(self.id, MARKER_XATTR)).await {
+            Err(Error::Errno(Errno::ENODATA)) => Ok(None),
+            result => Ok(Some(Marker::from_value(&result?))),
+        }
     }
 
+    async fn write_marker(&self, saved_count: u64, mode: XattrMode) -> Result<(), Error> {
+        let value = self.marker.to_value(saved_count);
+        let write = || self.client.setxattr(self.id, MARKER_XATTR, value.clone(), mode);
+        retry_refused_call(write).await.map(drop)
+    }
+
+    /// Fails once another attempt has finished the import.
     pub async fn store_checkpoint(&self, saved_count: u64) -> Result<(), TransferError> {
-        let result = self.write_marker(saved_count, XattrMode::CreateOrReplace).await;
-        result.map_err(|error| TransferError::from_operation(self.path.display(), error))
+        let fail = |error| TransferError::from_operation(self.path.display(), error);
+        if let Some(stored) = self.read_marker().await.map_err(fail)? {
+            self.check_source(&stored)?;
+            match self.write_marker(saved_count, XattrMode::Replace).await {
+                Err(Error::Errno(Errno::ENODATA)) => {}
+                result => return result.map_err(fail),
+            }
+        }
+        // The other attempt may have set the final mode before this one restricted it.
+        if let Some(mode) = self.final_mode
+            && self.is_resumed
+            && self.get_mode().await.map_err(fail)? == OWNER_PERMISSIONS
+        {
+            self.set_mode(mode).await.map_err(fail)?;
+        }
+        Err(self.build_refusal(
+            "no longer holds an unfinished import; another attempt may have finished it",
+        ))
     }
 
     /// Gives the directory the attributes of `root`, if the source has one, and removes the marker.
-    pub async fn finish_import(&self, root: Option<&Inode>) -> Result<(), TransferError> {
+    pub async fn finish_import(
+        &self,
+        root: Option<&Inode>,
+        saved_count: u64,
+    ) -> Result<(), TransferError> {
         let Self { client, id, path, .. } = *self;
+        self.store_checkpoint(saved_count).await?;
         let finish = async || {
             let Some(root) = root else {
-                return client.removexattr(id, MARKER_XATTR).await.map(drop);
+                return self.remove_marker().await;
             };
             let Attributes { mode, uid, gid, atime, mtime, .. } = root.attributes;
-            let marker_bytes = MARKER_XATTR.len() + client.getxattr(id, MARKER_XATTR).await?.len();
+            let marker_bytes = MARKER_XATTR.len() + self.marker.to_value(saved_count).len();
             let fits_beside_marker = root.count_xattr_bytes() + marker_bytes <= MAX_XATTR_BYTES;
             let mut deferred_xattrs = Vec::new();
             for (name, value) in root.xattrs.clone() {
@@ -177,7 +233,7 @@ impl<'a> Destination<'a> {
                 mtime: Some(TimeChange::To(mtime)),
             };
             client.setattr(id, changes).await?;
-            client.removexattr(id, MARKER_XATTR).await?;
+            self.remove_marker().await?;
             for (name, value) in deferred_xattrs {
                 client.setxattr(id, name, value, XattrMode::CreateOrReplace).await?;
             }
@@ -191,17 +247,16 @@ impl<'a> Destination<'a> {
 }
 
 /// Returns the directory `path`, which it creates unless it exists.
-async fn create_root(client: &Client, path: &Path, first_entry: &Entry) -> Result<InodeId, Error> {
+async fn create_root(
+    client: &Client,
+    path: &Path,
+    mode: u16,
+    stripe_count: u16,
+) -> Result<InodeId, Error> {
     match client.resolve_path(path, FinalSymlink::Follow).await {
         Err(Error::Errno(Errno::ENOENT)) => {}
         result => return Ok(result?.id),
     }
-    let (mode, stripe_count) = match &first_entry.content {
-        EntryContent::Inode { stripe_count, .. } if first_entry.path.is_empty() => {
-            (OWNER_PERMISSIONS, *stripe_count)
-        }
-        _ => (0o755, 1),
-    };
     let (parent, name) = client.resolve_parent(path).await?;
     let layout = Layout { stripe_count, first_shard: None };
     match client.mkdir_with_layout(parent, name, mode, layout).await {

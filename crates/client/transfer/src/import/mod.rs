@@ -2,6 +2,7 @@
 
 mod batches;
 mod destination;
+mod marker;
 mod pipeline;
 
 use std::path::{Path, PathBuf};
@@ -10,12 +11,15 @@ use std::time::{Duration, SystemTime};
 use flushline_client::{Client, to_file_time};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use itertools::Itertools;
 
 use self::destination::Destination;
-pub(crate) use self::destination::MARKER_XATTR;
+use self::marker::Marker;
+pub(crate) use self::marker::{MARKER_XATTR, is_destination};
 use self::pipeline::Pipeline;
+use crate::entry::quote_path;
 use crate::source::{ChunkReceiver, STREAM_NAME, digest_entries};
-use crate::{Entry, Source, TransferError};
+use crate::{Entry, EntryContent, Source, TransferError};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -47,28 +51,75 @@ pub async fn import_tree(
     path: &Path,
     mut report_event: impl FnMut(ImportEvent),
 ) -> Result<ImportProgress, TransferError> {
-    let (name, is_tree) = (source.name.clone(), source.is_tree());
-    let time = to_file_time(SystemTime::now());
+    let (name, root_identity, is_tree) =
+        (source.name.clone(), source.root_identity, source.is_tree());
+    let (time, is_stream) = (to_file_time(SystemTime::now()), name == STREAM_NAME);
     let mut chunks = source.spawn_reader(client.caller().clone(), time);
     // A source whose start is invalid changes nothing.
     let first_chunk = receive_chunk(&mut chunks).await?;
-    let digests = if name == STREAM_NAME { digest_entries(&first_chunk, time) } else { Vec::new() };
-    let destination = Destination::open(client, path, name, &digests, &first_chunk[0]).await?;
+    if !is_tree {
+        reject_duplicates(&first_chunk)?;
+    }
+    let digests =
+        if is_stream || is_tree { digest_entries(&first_chunk, time) } else { Vec::new() };
+    let marker = Marker::new(name, root_identity, &digests);
+    let destination = Destination::open(client, path, marker, &digests, &first_chunk[0]).await?;
     client.prefetch_ids();
 
     let mut pipeline = Pipeline::new(client, destination.id, destination.is_resumed, is_tree);
+    let result =
+        send_entries(&destination, &mut pipeline, first_chunk, chunks, &mut report_event).await;
+    // The correction of a pipe may change all the digests, so nothing else could resume this import.
+    if is_stream
+        && result.as_ref().is_err_and(TransferError::is_definite)
+        && destination.is_empty().await.is_ok_and(|is_empty| is_empty)
+        && pipeline.drain_requests().await
+    {
+        // The error of the import matters more, and a marker that remains is harmless.
+        _ = destination.release_if_empty().await;
+    }
+    result?;
+    pipeline.omissions.drain(..).for_each(report_event);
+    destination.finish_import(pipeline.root.as_deref(), pipeline.progress.saved_count).await?;
+    Ok(pipeline.progress)
+}
+
+fn reject_duplicates(entries: &[Entry]) -> Result<(), TransferError> {
+    let records = entries.iter().filter(|entry| {
+        matches!(entry.content, EntryContent::Inode { .. } | EntryContent::HardLink(_))
+    });
+    match records.map(|entry| &entry.path).duplicates().find(|path| !path.is_empty()) {
+        Some(path) => {
+            Err(TransferError::from_source(quote_path(path), "the source has this path twice"))
+        }
+        None => Ok(()),
+    }
+}
+
+async fn send_entries(
+    destination: &Destination<'_>,
+    pipeline: &mut Pipeline<'_>,
+    first_chunk: Vec<Entry>,
+    mut chunks: ChunkReceiver,
+    mut report_event: impl FnMut(ImportEvent),
+) -> Result<(), TransferError> {
     pipeline.add_chunk(first_chunk)?;
     let mut timer = tokio::time::interval(CHECKPOINT_INTERVAL);
+    timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     timer.reset();
     let (mut checkpoints, mut is_source_read) = (FuturesUnordered::new(), false);
     while !(is_source_read && pipeline.is_empty() && checkpoints.is_empty()) {
         pipeline.omissions.drain(..).for_each(&mut report_event);
         tokio::select! {
             biased;
-            _ = timer.tick() => {
+            due_time = timer.tick() => {
                 report_event(ImportEvent::Progress(pipeline.progress));
                 if checkpoints.is_empty() {
                     checkpoints.push(destination.store_checkpoint(pipeline.progress.saved_count));
+                }
+                // Another attempt may have finished while this process was suspended.
+                if due_time.elapsed() > CHECKPOINT_INTERVAL {
+                    checkpoints.next().await.transpose()?;
                 }
             }
             Some(result) = checkpoints.next() => result?,
@@ -80,9 +131,7 @@ pub async fn import_tree(
             result = pipeline.wait_for_results(), if !pipeline.is_empty() => result?,
         }
     }
-    pipeline.omissions.drain(..).for_each(report_event);
-    destination.finish_import(pipeline.root.as_deref()).await?;
-    Ok(pipeline.progress)
+    Ok(())
 }
 
 async fn receive_chunk(chunks: &mut ChunkReceiver) -> Result<Vec<Entry>, TransferError> {

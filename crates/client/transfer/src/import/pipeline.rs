@@ -19,9 +19,10 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::batches::{Batcher, Item, LaneKey};
-use super::{ImportEvent, ImportProgress};
+use super::batches::{Batcher, Item, PendingBatch};
+use super::{ImportEvent, ImportProgress, MARKER_XATTR};
 use crate::entry::{quote_path, split_path};
+use crate::flow_control::retry_refused_call;
 use crate::{Entry, EntryContent, TransferError};
 
 /// The window must last for as many transactions in turn as the tree is deep.
@@ -62,7 +63,7 @@ enum BatchResult {
 }
 
 enum Completion {
-    Batch(LaneKey, Vec<BatchResult>),
+    Batch(PendingBatch, Vec<BatchResult>),
     DirectoryLookup(Vec<u8>, InodeId),
     TargetLookup(Item),
 }
@@ -110,7 +111,7 @@ impl<'a> Pipeline<'a> {
             window: VecDeque::new(),
             first_chunk_number: 0,
             released_chunk_number: 0,
-            batcher: Batcher::default(),
+            batcher: Batcher::new(),
             queued_lookups: VecDeque::new(),
             pending_lookup_count: 0,
             requests: FuturesUnordered::new(),
@@ -137,15 +138,19 @@ impl<'a> Pipeline<'a> {
             let chunk = self.window.back_mut().expect("the chunk was added");
             let is_directory = entry.is_directory();
             match entry.content {
-                EntryContent::Inode { inode, stripe_count } if entry.path.is_empty() => {
+                EntryContent::Inode { mut inode, stripe_count } if entry.path.is_empty() => {
                     if stripe_count > 1 && stripe_count != self.root_id.stripe_count() {
                         let message = format!(
                             "expected a destination with {stripe_count} stripes, or this entry first and no destination"
                         );
                         return Err(TransferError::from_source(quote_path(&[]), message));
                     }
-                    self.root = Some(inode);
                     chunk.saved_count += 1;
+                    if inode.xattrs.remove(MARKER_XATTR.as_bytes()).is_some() {
+                        let reason = "it held an unfinished import, so entries may be missing";
+                        self.report_omission(entry.path, reason.to_owned());
+                    }
+                    self.root = Some(inode);
                 }
                 EntryContent::Omission(reason) => self.report_omission(entry.path, reason),
                 EntryContent::Ancestor(_) if self.directories.contains_key(&entry.path) => {}
@@ -175,6 +180,16 @@ impl<'a> Pipeline<'a> {
         self.advance_window()
     }
 
+    /// Waits for the pending requests, and starts no other. Returns false if one may still execute.
+    pub async fn drain_requests(&mut self) -> bool {
+        while let Some(result) = self.requests.next().await {
+            if result.is_err_and(|error| !error.is_definite()) {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Handles the available results, and starts every request that they allow.
     fn advance_window(&mut self) -> Result {
         while let Some(Some(completion)) = self.requests.next().now_or_never() {
@@ -198,9 +213,9 @@ impl<'a> Pipeline<'a> {
             self.queued_lookups.len().min(MAX_PENDING_LOOKUPS - self.pending_lookup_count);
         self.pending_lookup_count += lookup_count;
         self.requests.extend(self.queued_lookups.drain(..lookup_count));
-        self.batcher.take_batches(|key, items| {
-            let request =
-                send_batch(self.client, items).map(move |saved| Ok(Completion::Batch(key, saved?)));
+        self.batcher.take_batches(|batch, items| {
+            let request = send_batch(self.client, items)
+                .map(move |saved| Ok(Completion::Batch(batch, saved?)));
             self.requests.push(request.boxed_local());
         });
         Ok(())
@@ -316,7 +331,8 @@ impl<'a> Pipeline<'a> {
         async move {
             let mut child = Child { id, kind: FileKind::Directory };
             for name in remainder.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
-                child = client.lookup(child.id, Name::new(name)?).await?;
+                let name = Name::new(name)?;
+                child = retry_refused_call(|| look_up_entry(client, child.id, &name)).await?;
             }
             Ok(child)
         }
@@ -324,8 +340,8 @@ impl<'a> Pipeline<'a> {
 
     fn handle_completion(&mut self, completion: Completion) -> Result {
         match completion {
-            Completion::Batch(key, batches) => {
-                self.batcher.finish_batch(key);
+            Completion::Batch(batch, batches) => {
+                self.batcher.finish_batch(batch);
                 return batches.into_iter().try_for_each(|result| match result {
                     BatchResult::Saved(batch) => self.handle_saved_batch(batch),
                     BatchResult::TooManyLinks(Item { chunk_number, path, .. }) => {
@@ -398,13 +414,36 @@ impl<'a> Pipeline<'a> {
     }
 }
 
+/// Like an import, it needs no search permission in a directory of the caller.
+async fn look_up_entry(
+    client: &Client,
+    parent: InodeId,
+    name: &Name,
+) -> flushline_client::Result<Child> {
+    match client.lookup(parent, name.clone()).await {
+        Err(Error::Errno(Errno::EACCES)) => {}
+        result => return result,
+    }
+    // An import reports an existing entry. Otherwise it fails with ENOENT, because no inode has this id.
+    let shard = parent.find_stripe(name).shard();
+    let inode = ImportedInode::Link(select_shard(shard));
+    let entries = vec![ImportedEntry { parent, name: name.clone(), inode }];
+    match client.execute(Operation::Import { shard, entries }).await?.success {
+        Success::Imported { existing, .. } if existing.len() == 1 => Ok(existing[0].1),
+        _ => Err(Error::UnexpectedReply(OperationKind::Import)),
+    }
+}
+
 /// A call fails as a whole, so a failed one is halved until it fits or one entry is to blame.
 async fn send_batch(client: &Client, items: Vec<Item>) -> Result<Vec<BatchResult>> {
     let (mut parts, mut saved) = (vec![items], Vec::new());
     while let Some(mut items) = parts.pop() {
-        let entries = Vec::from_iter(items.iter().map(|item| item.entry.clone()));
-        let shard = entries[0].parent.find_stripe(&entries[0].name).shard();
-        let result = client.execute(Operation::Import { shard, entries }).await;
+        let shard = items[0].entry.parent.find_stripe(&items[0].entry.name).shard();
+        let result = retry_refused_call(|| {
+            let entries = Vec::from_iter(items.iter().map(|item| item.entry.clone()));
+            client.execute(Operation::Import { shard, entries })
+        })
+        .await;
         match result.map(|response| response.success) {
             Ok(Success::Imported { existing, directories }) => {
                 saved.push(BatchResult::Saved(SavedBatch { items, existing, directories }))
@@ -417,6 +456,10 @@ async fn send_batch(client: &Client, items: Vec<Item>) -> Result<Vec<BatchResult
             }
             Err(Error::Errno(Errno::EMLINK)) => {
                 saved.extend(items.pop().map(BatchResult::TooManyLinks))
+            }
+            Err(Error::Failed(flushline_client::Failure::NoSuchShard)) => {
+                let stripe_count = items[0].entry.inode.id().stripe_count();
+                return Err(reject_stripe_count(client, &items[0].path, stripe_count));
             }
             result => {
                 let error = result.err().unwrap_or(Error::UnexpectedReply(OperationKind::Import));
@@ -435,6 +478,18 @@ async fn send_batch(client: &Client, items: Vec<Item>) -> Result<Vec<BatchResult
         }
     }
     Ok(saved)
+}
+
+pub(super) fn reject_stripe_count(
+    client: &Client,
+    path: &[u8],
+    stripe_count: u16,
+) -> TransferError {
+    let message = format!(
+        "`stripes`: expected at most the shard count {}, found {stripe_count}",
+        client.shard_count()
+    );
+    TransferError::from_source(quote_path(path), message)
 }
 
 /// `result` is the lookup of the parent of the entry `path` if `is_parent`, and else of its target.

@@ -1,13 +1,18 @@
 //! The JSON forms of the values in a listing.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use flushline_protocol::{FileKind, parse_mode};
 use serde::de::value::{SeqAccessDeserializer, StrDeserializer};
 use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::Value;
+use serde_json::value::RawValue;
 
 const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
+/// Covers every value that a key can have, and bounds the digits that an exponent adds.
+const MAX_EXPONENT: u64 = 400;
 
 /// A string, or an array of bytes if they are not UTF-8.
 #[derive(Default)]
@@ -88,20 +93,42 @@ impl<'de> Visitor<'de> for TextVisitor {
     }
 }
 
-/// Converts a string, and with `takes_numbers` also the digits of a number.
+/// Converts a string.
 struct ParsingVisitor<T> {
     expected: &'static str,
-    takes_numbers: bool,
     parse: fn(&str) -> Option<T>,
 }
 
 impl<T> ParsingVisitor<T> {
-    fn visit_number<E: Error>(self, number: impl ToString) -> Result<T, E> {
-        match self.takes_numbers {
-            true => self.visit_str(&number.to_string()),
-            false => Err(E::invalid_type(Unexpected::Other("a number"), &self)),
+    /// Also converts a number, from its own digits. An `f64` would round them.
+    fn deserialize_numeric<'de, D: Deserializer<'de>>(
+        self,
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        let text = <&RawValue>::deserialize(deserializer)?.get();
+        if text.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
+            self.visit_str(&expand_exponent(text).unwrap_or(text.into()))
+        } else if let Ok(string) = serde_json::from_str(text) {
+            self.visit_str(string)
+        } else {
+            let value = serde_json::from_str::<Value>(text);
+            value.and_then(|value| value.deserialize_any(self)).map_err(D::Error::custom)
         }
     }
+}
+
+/// Returns the JSON number `text` in positional notation, or `None` if its exponent is out of range.
+fn expand_exponent(text: &str) -> Option<Cow<'_, str>> {
+    let Some((mantissa, exponent)) = text.split_once(['e', 'E']) else { return Some(text.into()) };
+    let exponent =
+        exponent.parse::<i64>().ok().filter(|value| value.unsigned_abs() <= MAX_EXPONENT)?;
+    let (sign, magnitude) = mantissa.strip_prefix('-').map_or(("", mantissa), |rest| ("-", rest));
+    let (whole, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
+    let padding = "0".repeat(exponent.unsigned_abs() as usize);
+    let digits = format!("{padding}{whole}{fraction}{padding}");
+    let (whole, fraction) =
+        digits.split_at(((padding.len() + whole.len()) as i64 + exponent) as usize);
+    Some(format!("{sign}{whole}.{fraction}").into())
 }
 
 impl<T> Visitor<'_> for ParsingVisitor<T> {
@@ -114,18 +141,6 @@ impl<T> Visitor<'_> for ParsingVisitor<T> {
     fn visit_str<E: Error>(self, text: &str) -> Result<T, E> {
         (self.parse)(text).ok_or_else(|| E::invalid_value(Unexpected::Str(text), &self))
     }
-
-    fn visit_u64<E: Error>(self, number: u64) -> Result<T, E> {
-        self.visit_number(number)
-    }
-
-    fn visit_i64<E: Error>(self, number: i64) -> Result<T, E> {
-        self.visit_number(number)
-    }
-
-    fn visit_f64<E: Error>(self, number: f64) -> Result<T, E> {
-        self.visit_number(number)
-    }
 }
 
 impl<'de> Deserialize<'de> for Text {
@@ -136,11 +151,14 @@ impl<'de> Deserialize<'de> for Text {
 
 impl<'de, T: std::str::FromStr> Deserialize<'de> for Integer<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ParsingVisitor {
+        let visitor = ParsingVisitor {
             expected: "a whole number in the range of its key",
-            takes_numbers: true,
-            parse: |text| text.strip_suffix(".0").unwrap_or(text).parse().ok().map(Self),
-        })
+            parse: |text| {
+                let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+                whole.parse().ok().filter(|_| fraction.bytes().all(|digit| digit == b'0')).map(Self)
+            },
+        };
+        visitor.deserialize_numeric(deserializer)
     }
 }
 
@@ -149,7 +167,6 @@ impl<'de> Deserialize<'de> for Kind {
         deserializer.deserialize_any(ParsingVisitor {
             expected: "`kind` to be file, directory, symlink, hardlink, fifo, socket, \
                        character-device or block-device",
-            takes_numbers: false,
             parse: |text| {
                 let kind = FileKind::deserialize(StrDeserializer::<serde_json::Error>::new(text));
                 kind.ok().map(Self::Inode).or((text == "hardlink").then_some(Self::HardLink))
@@ -162,7 +179,6 @@ impl<'de> Deserialize<'de> for Mode {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_any(ParsingVisitor {
             expected: "`mode` to be an octal string from \"0\" to \"7777\"",
-            takes_numbers: false,
             parse: |text| parse_mode(text).ok().map(Self),
         })
     }
@@ -170,11 +186,11 @@ impl<'de> Deserialize<'de> for Mode {
 
 impl<'de> Deserialize<'de> for Seconds {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ParsingVisitor {
+        let visitor = ParsingVisitor {
             expected: "a time in seconds since 1970",
-            takes_numbers: true,
             parse: |text| parse_seconds(text).map(Self),
-        })
+        };
+        visitor.deserialize_numeric(deserializer)
     }
 }
 

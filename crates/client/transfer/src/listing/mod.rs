@@ -318,6 +318,8 @@ impl Record {
         let stripe_count = self.stripes.map_or(1, |count| count.0);
         if needs_target == target.is_empty() {
             return Err("`target`: expected exactly for the kinds symlink and hardlink".into());
+        } else if target.contains(&0) {
+            return Err("`target`: expected no NUL".into());
         } else if path.is_empty() && !is_directory {
             return Err("`kind`: expected directory for the root of the tree".into());
         } else if !(1..=if is_directory { MAX_STRIPE_COUNT } else { 1 }).contains(&stripe_count) {
@@ -465,12 +467,30 @@ mod tests {
             (br#"{"path":"a","kind":"file","uid":null}"#, "null"),
             (br#"{"path":"a","kind":"dir"}"#, "hardlink"),
             (br#"{"path":"a","kind":"symlink"}"#, "`target`"),
+            (br#"{"path":"a","kind":"symlink","target":[0]}"#, "NUL"),
+            (br#"{"path":"a","kind":"file","size":9007199254740992.5}"#, "whole number"),
+            (br#"{"path":"a","kind":"file","size":1e999999}"#, "whole number"),
             (br#"{"path":"a","kind":"file""#, "EOF"),
             (b"{\"path\":\"\xe9\",\"kind\":\"file\"}", "UTF-8"),
             (&[b' '; MAX_RECORD_BYTES + 1], "at most"),
         ] {
             let message = rewrite_listing(&[LISTING.as_bytes(), line].concat()).unwrap_err();
             assert!(message.starts_with("list:4: ") && message.contains(expected), "{message}");
+        }
+    }
+
+    /// WRONG-47.
+    #[test]
+    fn numbers_keep_all_their_digits() {
+        for (size, mtime) in [
+            ("9007199254740993.0", "1700000000.123456789"),
+            ("9.007199254740993e15", "1.700000000123456789E+9"),
+            ("900719925474099300e-2", "1700000000123456789e-9"),
+        ] {
+            let record = format!(r#"{{"path":"a","kind":"file","size":{size},"mtime":{mtime}}}"#);
+            let output = rewrite_listing(record.as_bytes()).unwrap();
+            assert!(output.contains(r#""size":9007199254740993,"#), "{output}");
+            assert!(output.contains(r#""mtime":"1700000000.123456789""#), "{output}");
         }
     }
 }

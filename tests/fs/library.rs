@@ -1,0 +1,65 @@
+//! Corner cases of the Rust client.
+
+use std::sync::mpsc;
+
+use flushline_client::{Client, Durability, Errno, Error, Failure, Layout, spawn_detached};
+use futures_util::FutureExt;
+use rustix::process::Signal;
+
+use super::common::{TestCluster, send_signal};
+
+/// WRONG-49.
+#[test]
+fn hidden_stripe_can_be_watched_and_the_root_exists_for_a_link() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    let client = Client::connect(cluster.path()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let layout = Layout { stripe_count: 2, first_shard: None };
+        let id = client.create_directory_with_layout("/d", 0o755, layout).await.unwrap().value.id;
+        client.watch(id.last_stripe()).await.unwrap();
+        client.create_file("/file", 0o644).await.unwrap();
+        let result = client.create_hard_link("/file", "/").await;
+        assert!(matches!(result, Err(Error::Errno(Errno::EEXIST))), "{result:?}");
+    });
+}
+
+/// LOSS-38.
+#[test]
+fn fsync_names_the_loss_that_a_dropped_fsync_has_received() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1 --disk simulated");
+    let (client, runtime) =
+        (Client::connect(cluster.path()).unwrap(), tokio::runtime::Runtime::new().unwrap());
+    runtime.block_on(client.create_file("/saved", 0o644)).unwrap();
+    cluster.run("fault stall-flush --shard 0 --replica all");
+    let ((result_sender, results), (resume_sender, resumptions)) =
+        (mpsc::channel(), mpsc::channel());
+    let (writer, pid) = (
+        client.with_durability(Durability::Async),
+        cluster.get_replica_status(0, 0)["pid"].as_u64().unwrap(),
+    );
+    // The task continues on the I/O thread and blocks it, so that another client precedes the replay.
+    send_signal(pid, Signal::STOP);
+    spawn_detached(async move {
+        let result = writer.create_file("/lost", 0o644).await;
+        result_sender.send(result).unwrap();
+        resumptions.recv().unwrap()
+    });
+    send_signal(pid, Signal::CONT);
+    assert!(!results.recv().unwrap().unwrap().is_saved);
+    cluster.run("fault power-off --shard 0 --replica all --strategy lose-all");
+    cluster.run("fault power-on --shard 0 --replica all");
+    cluster.run("fs mkdir /lost");
+    assert!(client.fsync().now_or_never().is_none());
+    resume_sender.send(()).unwrap();
+    runtime.block_on(async {
+        // It depends on the create, so the dropped fsync has returned before it does.
+        _ = client.remove_file("/absent").await;
+        let result = client.fsync().await;
+        let Err(Error::Unsaved(unsaved)) = result else { panic!("fsync gave {result:?}") };
+        assert_eq!(
+            Vec::from_iter(unsaved.iter().map(|operation| operation.failure)),
+            [Failure::Lost]
+        );
+        client.fsync().await.unwrap();
+    });
+}
