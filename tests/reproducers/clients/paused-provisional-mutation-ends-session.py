@@ -1,6 +1,6 @@
 # Bug: OTHER-3
 # Race: the shard must refuse the replay as expired
-# Seconds: 150
+# Seconds: 165
 # Cores: 0.5
 """A session without open files ends if its provisional mutation expires during a pause and the leader has changed.
 
@@ -24,9 +24,15 @@ def detect_bug():
         session.process.send_signal(signal.SIGSTOP)
         cluster.inject_fault("power-loss", shard=0)
         cluster.inject_fault("power-on", shard=0)
-        time.sleep(5 if IS_CONTROL else 145)
+        # The release of this client's record raises the watermark above the paused mutation.
+        cluster.run_command("fs create /other")
+        time.sleep(5 if IS_CONTROL else 160)
         session.process.send_signal(signal.SIGCONT)
-        print("fsync:", session.execute_request("fsync"))
+        fsync = session.execute_request("fsync")
+        print("fsync:", fsync)
+        if fsync["ok"]:
+            session.require_success("stat", path="/provisional")
+        require(IS_CONTROL or not fsync["ok"], "the replay did not expire")
         error = session.execute_request("create", path="/later").get("error")
         print("the create after the pause:", error)
         return error is not None

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use flushline_protocol::{Attributes, FileKind, Inode};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{FileType, Mode, OFlags, getxattr, listxattr, openat, readlinkat};
 use rustix::io::Errno;
 
@@ -216,6 +216,8 @@ impl TreeReader<'_> {
         std::thread::sleep(MAX_CLOCK_TICK);
         let (mut links, mut directories) = (LinkTracker::new(), DirectoryStack::default());
         let (mut listing, mut listed) = (None, Vec::<(Vec<u8>, Arc<OpenInode>)>::new());
+        // The files with several names that a change can separate, even if it leaves them one name.
+        let mut separable_files = FxHashSet::default();
         while !(round.is_empty() && listed.is_empty()) {
             let read_inode = |(path, directory): &(Vec<u8>, Arc<OpenInode>)| {
                 self.read_inode(directory, split_path(path).1)
@@ -246,11 +248,15 @@ impl TreeReader<'_> {
                 }
                 let (inode, omission) = inode.apply_limits(&path, self.skips_unsupported_xattrs);
                 let key = (metadata.dev(), metadata.ino(), Generation::new(&metadata, start_time));
-                let may_split = matches!(key.2, Generation::Attributes { .. })
-                    && !metadata.is_dir()
-                    && metadata.nlink() > 1
-                    && has_changed_since(&metadata, start_time);
-                if may_split {
+                let is_separable =
+                    matches!(key.2, Generation::Attributes { .. }) && !metadata.is_dir();
+                if is_separable && metadata.nlink() > 1 {
+                    separable_files.insert(get_identity(&metadata));
+                }
+                if is_separable
+                    && has_changed_since(&metadata, start_time)
+                    && separable_files.contains(&get_identity(&metadata))
+                {
                     let (parent, name) = split_path(&path);
                     let reason = format!(
                         "{} changed during the import, so its hard links may be separate files",
@@ -502,5 +508,26 @@ mod tests {
         let [paths, omissions] = read_during_exchange(directory.path(), "absent", ["", ""]);
         assert_eq!(paths, ["", "other", "other/child"]);
         assert_eq!(omissions, ["tree"]);
+    }
+
+    /// WRONG-52.
+    #[test]
+    fn names_of_one_file_are_linked_or_reported_after_an_unlink() {
+        let directory = tempfile::tempdir().unwrap();
+        let [first, second] = ["first", "late/second"].map(|path| directory.path().join(path));
+        fs::create_dir(directory.path().join("late")).unwrap();
+        fs::write(&first, "").and_then(|()| fs::hard_link(&first, &second)).unwrap();
+        let mut is_linked_or_reported = false;
+        let reader =
+            TreeReader { root: directory.path(), name: "tree", skips_unsupported_xattrs: true };
+        let result = reader.read_entries(|entry| {
+            is_linked_or_reported |= match &entry.content {
+                EntryContent::Omission(reason) => reason.contains("hard links"),
+                content => matches!(content, EntryContent::HardLink(_)),
+            };
+            if entry.path == b"first" { fs::remove_file(&first) } else { Ok(()) }
+        });
+        result.unwrap();
+        assert!(is_linked_or_reported);
     }
 }

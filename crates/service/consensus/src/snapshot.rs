@@ -7,6 +7,7 @@
 //! progress, or when the leader's log is full. It starts again after that compaction.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use flushline_faults::{CrashPoint, Limit, LimitName};
 use flushline_protocol::{
@@ -22,6 +23,8 @@ const WINDOW_CHUNKS: Limit<u64> = Limit::new(LimitName::SnapshotWindowChunks, 8)
 const MAX_CHUNK_BYTES: Limit<usize> = Limit::new(LimitName::SnapshotChunkBytes, 256 << 10);
 /// In election timeouts: how long a transfer without progress may delay a compaction.
 const STALL_TIMEOUT_FACTOR: u32 = 8;
+/// In election timeouts: the longest wait before the window is repeated.
+const MAX_RETRANSMIT_FACTOR: u32 = 8;
 /// An unanswered transfer starts again once the tree has shrunk by this fraction, because it may fit then.
 const SHRINKAGE_DIVISOR: u64 = 8;
 
@@ -47,6 +50,10 @@ pub struct SnapshotSender {
     pub start_time: Timestamp,
     last_progress_time: Timestamp,
     last_send_time: Timestamp,
+    last_response_time: Option<Timestamp>,
+    has_new_response: bool,
+    /// It applies if it exceeds the election timeout.
+    retransmit_timeout: Duration,
     /// Whether the receiver has responded. It does not while it waits to format its disk.
     pub is_accepted: bool,
 }
@@ -68,6 +75,9 @@ impl SnapshotSender {
             start_time,
             last_progress_time: Timestamp(0),
             last_send_time: Timestamp(0),
+            last_response_time: None,
+            has_new_response: false,
+            retransmit_timeout: Duration::ZERO,
             is_accepted: false,
         }
     }
@@ -77,7 +87,7 @@ impl SnapshotSender {
     }
 
     pub fn release_chunks_below(&mut self, index: u64) {
-        self.is_accepted = true;
+        (self.is_accepted, self.has_new_response) = (true, true);
         self.window.retain(|chunk| chunk.index >= index);
     }
 
@@ -107,8 +117,22 @@ impl SnapshotSender {
         let is_stalled =
             !self.window.is_empty() && context.now() - self.last_progress_time >= stall_timeout;
         self.yield_to_compaction(context.raft.store(), is_stalled);
-        if context.now() - self.last_send_time >= context.config.timeouts.election {
-            self.last_send_time = context.now();
+        self.retransmit_if_due(context, peer);
+    }
+
+    /// On a slow link the window is still in the queue, and copies would delay every other message. So
+    /// each response restarts the timer, and the timeout follows their interval.
+    fn retransmit_if_due(&mut self, context: &mut Context, peer: ReplicaIndex) {
+        let (now, election) = (context.now(), context.config.timeouts.election);
+        if std::mem::take(&mut self.has_new_response) {
+            if let Some(previous_time) = self.last_response_time.replace(now) {
+                self.retransmit_timeout = 2 * (now - previous_time);
+            }
+            self.last_send_time = now;
+        }
+        let timeout = self.retransmit_timeout.clamp(election, MAX_RETRANSMIT_FACTOR * election);
+        if !self.window.is_empty() && now - self.last_send_time >= timeout {
+            (self.last_send_time, self.retransmit_timeout) = (now, 2 * timeout);
             for chunk in &self.window {
                 context.send_message(peer, ConsensusMessage::SnapshotChunk(chunk.clone()));
             }
