@@ -11,4 +11,5 @@
   and starting eight at once with a timer that ignored their steps timed out again.
 - **Test:** `crates/service/replica/tests/replica/contention.rs`.
 - **Cost:** one map entry for each cross-shard rename. A rename behind others that wait for a stopped shard is delayed by about 1
-  s for each doubling of their number. The queue caused HANG-44 and HANG-45, whose fixes change it.
+  s for each doubling of their number. The queue caused HANG-44 and HANG-45, whose fixes change it. A route that locks the name first has replaced it
+  ([HANG-52](HANG-52-renames-livelock-after-outage.md)).

@@ -1,7 +1,10 @@
-# HANG-55: polled stat blocks healthy stripes
+# HANG-55: a periodic stat blocks the healthy stripes
 
-- **Found by:** an independent tester of transactions and imports.
-- **Symptom:** While one stripe is down, a periodic `stat` with a short timeout blocks creates on the healthy stripes for seconds instead of 50 ms.
-- **Cause:** Each `stat` doubles the coordinator's lock timeout.
-- **Fix:** None yet. The bug is open.
-- **Test:** `tests/reproducers/transactions/polled-stat-blocks-healthy-stripes.py`, an expected failure.
+- **Found by:** an independent tester of transactions.
+- **Symptom:** while one stripe was down, a `stat` with a short timeout every 4.5 s blocked creates on the others twice as long each time.
+- **Cause:** a coordinator whose readers had gone stopped probing. For the next reader it locked at once, and took the same late stripe as
+  a slow one, which doubles the lock timeout. The same held for the timeout of a drain.
+- **Fix:** after a failed attempt, no attempt starts before every stripe has answered a probe.
+- **Tests:** `readers_that_give_up_do_not_lengthen_the_lock_timeout` in `crates/service/replica/tests/replica/stripes.rs`, and
+  `tests/reproducers/transactions/polled-stat-blocks-healthy-stripes.py`.
+- **Cost:** one round trip for the first read after such an attempt.

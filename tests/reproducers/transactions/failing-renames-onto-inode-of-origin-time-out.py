@@ -1,5 +1,4 @@
 # Bug: HANG-47
-# Expected failure: renames timed out
 # Seconds: 40
 # Cores: 0.5
 """Renames that cannot replace their target run one at a time, and time out although they do not conflict.

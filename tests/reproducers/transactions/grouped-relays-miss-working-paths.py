@@ -1,5 +1,4 @@
 # Bug: HANG-22
-# Expected failure: creates on shard 8: .*'E[A-Z]+'|to shard 8: \{'ok': False
 # Race: clients and leaders select their relays at random
 # Seconds: 70
 # Cores: 2

@@ -1,5 +1,4 @@
 # Bug: HANG-48
-# Expected failure: renames timed out
 # Seconds: 45
 # Cores: 0.5
 """Successful renames onto one name run one at a time although they outdate no prediction, and time out.

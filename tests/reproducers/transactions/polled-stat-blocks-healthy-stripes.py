@@ -1,5 +1,4 @@
 # Bug: HANG-55
-# Expected failure: creates on a healthy stripe were blocked
 # Seconds: 55
 # Cores: 0.5
 """A periodic stat with a short timeout blocks the healthy stripes twice as long each time, while one stripe is down.

@@ -1,5 +1,4 @@
 # Bug: HANG-52
-# Expected failure: renames timed out
 # Race: the pause must end while a large batch of a stall is running
 # Seconds: 100
 # Cores: 2

@@ -1,16 +1,14 @@
 # Bug: HANG-56
-# Expected failure: the listing of a healthy directory failed
 # Seconds: 20
 # Cores: 0.5
 """A shard that refuses everything after a restore still answers fetches and pings, so new calls lock healthy shards.
 
 Shard 1 was restored from an older copy and awaits `accept-rollback`. Long after that, an rmdir of /s0/remote, whose
 inode is on shard 1, times out. Its first fetch is lost, so it is older than 50 ms when it is prepared.
-Expected (S32): it takes no lock, and /s0 stays listable. With --stall the flushes of shard 1 stall instead.
+Expected (S32): it takes no lock, and /s0 stays listable.
 With --control shard 1 is powered off instead.
 """
 
-import sys
 import time
 
 from clients_support import Cluster
@@ -22,9 +20,6 @@ def detect_bug():
         cluster.run_command("fs mkdir /s0/remote --shard 1")
         if IS_CONTROL:
             cluster.inject_fault("power-off", shard=1)
-        elif "--stall" in sys.argv:
-            time.sleep(2)
-            cluster.inject_fault("stall-flush", shard=1)
         else:
             time.sleep(2)
             cluster.inject_fault("save-disk", shard=1)

@@ -1,5 +1,4 @@
 # Bug: HANG-53
-# Expected failure: calls on a healthy name were blocked
 # Seconds: 40
 # Cores: 0.5
 """One chmod or rmdir behind an in-doubt rename blocks the other names of its directory for ever longer.

@@ -38,6 +38,8 @@ pub enum TransactionMessage {
         objects: Vec<Object>,
         /// An attempt has aborted, so the answer waits while one of `objects` has an overdue holder.
         is_retry: bool,
+        /// The locks of that attempt on `objects`. The answer also waits for an overdue holder of these.
+        retried_locks: Vec<Lock>,
     },
     Fetched {
         request: RequestId,
@@ -78,6 +80,11 @@ pub enum TransactionMessage {
     /// Asks the deciding shard to abort the transaction unless it has decided. The sender's prepare, the
     /// last of `prepares`, is saved and blocks other calls.
     Wound(Proposal),
+    /// Answers a begin without preparing it. The origin predicts again.
+    Outdated {
+        request: RequestId,
+        attempt: u32,
+    },
 }
 
 /// A unit of locking and of dependency tracking.
@@ -148,6 +155,8 @@ pub struct Route {
     pub deciding_shard: Option<ShardId>,
     /// The participants between the first and the last one prepare at the same time.
     pub is_parallel: bool,
+    /// The participant that comes first instead of the lowest one. It may change the other participants.
+    pub first_shard: Option<ShardId>,
 }
 
 /// A transaction on its way through the shards of `locks`.

@@ -225,6 +225,7 @@ impl Sent {
             | TransactionMessage::Fetched { .. }
             | TransactionMessage::Begin(..)
             | TransactionMessage::GrantSaved(_)
+            | TransactionMessage::Outdated { .. }
             | TransactionMessage::Ping
             | TransactionMessage::Pong
             | TransactionMessage::QueryKnownLsn

@@ -46,13 +46,17 @@ impl Proposal {
         Record(self, self.request.sent_after, self.route)
     }
 
-    /// A record of release 0.2.0 ends before the route, and one of disk format 2 before `sent_after`.
+    /// A record of disk format 4 ends before `first_shard`, one of release 0.2.0 before the route, and
+    /// one of disk format 2 before `sent_after`.
     pub fn from_record(value: &[u8]) -> Result<Self, DecodeError> {
-        let decode_oldest =
-            |_| codec::decode(value).map(|stored| ((stored, None), Route::default()));
-        let ((StoredProposal(mut proposal), sent_after), route) =
-            codec::decode_extended(value).or_else(decode_oldest)?;
-        (proposal.request.sent_after, proposal.route) = (sent_after, route);
+        let decode_without_route = |_| {
+            codec::decode_extended(value)
+                .map(|(stored, sent_after)| ((stored, sent_after, None, false), None))
+        };
+        let ((StoredProposal(mut proposal), sent_after, deciding_shard, is_parallel), first_shard) =
+            codec::decode_extended(value).or_else(decode_without_route)?;
+        proposal.request.sent_after = sent_after;
+        proposal.route = Route { deciding_shard, is_parallel, first_shard };
         Ok(proposal)
     }
 }
@@ -74,13 +78,20 @@ mod tests {
             age_ms: 0,
             call: Call { caller: Default::default(), time: FileTime(0), operation },
         };
-        let route = Route { deciding_shard: Some(ShardId(3)), is_parallel: true };
+        let route = Route {
+            deciding_shard: Some(ShardId(3)),
+            is_parallel: true,
+            first_shard: Some(ShardId(2)),
+        };
         let (locks, facts, prepares) = Default::default();
         let mut proposal =
             Proposal { request, attempt: 0, locks, facts, prepares, lacks_space: false, route };
         let stored = StoredProposal(proposal.clone());
         let decode_record = |record: &[u8]| Proposal::from_record(record).unwrap();
         assert_eq!(decode_record(&codec::encode(&proposal.as_record())), proposal);
+        proposal.route.first_shard = None;
+        let record = codec::encode(&(&stored, Some(Lsn(7)), route.deciding_shard, true));
+        assert_eq!(decode_record(&record), proposal);
         proposal.route = Route::default();
         assert_eq!(decode_record(&codec::encode(&(&stored, Some(Lsn(7))))), proposal);
         proposal.request.sent_after = None;

@@ -150,6 +150,12 @@ impl Layout {
             let seconds = siblings.clone().chain([destination]);
             paths.extend(seconds.map(|second| self.build_path(&[first, second], destination)));
         }
+        // The dead links may separate the destination from its group, or the sender from that group.
+        if round >= OUTAGE_ROUND_COUNT && !Mutant::DeadRelayKept.is_active() {
+            paths.extend(self.list_mesh_candidates(destination, 1 + round % BACKUP_ROUND_COUNT));
+            let other_relay = self.select_relay(round as usize % self.group_count, 0, 0);
+            paths.push(self.build_path(&[other_relay], destination));
+        }
         if round > 0 && relay.is_silent() {
             let exits = self.iter_siblings(self.sender).map(|sibling| [sibling, relay.active()]);
             paths.extend(exits.map(|relays| self.build_path(&relays, destination)));
@@ -233,6 +239,26 @@ mod tests {
             }
         }
         neighbours.values().map(BTreeSet::len).max().unwrap()
+    }
+
+    /// HANG-22
+    #[test]
+    fn a_long_search_leaves_the_group_and_opens_few_links() {
+        let config = ClusterConfig { shards: 256, replicas: 3 };
+        let map = Arc::new(ClusterMap::without_addresses(config));
+        let layout = Layout::new(map.clone(), RelayConfig::default(), None, 3);
+        let destination = map.get_preferred_leader(ShardId(24));
+        let relay = GroupRelay::new(layout.select_relay(layout.get_group(destination.shard), 0, 0));
+        let list_first_hops = |rounds: Range<u32>| {
+            let paths =
+                rounds.flat_map(|round| layout.list_group_candidates(destination, round, &relay));
+            BTreeSet::from_iter(paths.map(|path| path.iter_relays().next().unwrap_or(destination)))
+        };
+        assert_eq!(list_first_hops(0..OUTAGE_ROUND_COUNT), [relay.active()].into());
+        let first_hops = list_first_hops(0..1000);
+        let mut expected = map.list_members(destination.shard).chain(layout.iter_home_relays());
+        assert!(expected.all(|server| first_hops.contains(&server)), "{first_hops:?}");
+        assert!(first_hops.len() <= 34, "{first_hops:?}");
     }
 
     #[test]

@@ -231,9 +231,8 @@ impl Leader {
         if host.now >= self.cleanup_deadline {
             self.cleanup_deadline = host.now + CLEANUP_INTERVAL;
             self.state.access_counts.halve_counts();
-            for task_id in self.scheduler.rename_queues.replace_stalled(host.now) {
-                self.scheduler.wake_task(task_id);
-            }
+            self.state.cleanup_lsns =
+                [self.state.cleanup_lsns[1], host.node.executed_position().lsn];
             if self.is_loaded {
                 self.as_participant(host).retire_decisions();
                 self.state.sessions.drop_idle(host.now);
@@ -360,9 +359,9 @@ impl Leader {
                     }
                 })
             }
-            Task::Fetch { from, request, objects, is_retry, .. } => {
-                self.as_participant(host).run_fetch(task_id, *from, *request, objects, *is_retry)
-            }
+            Task::Fetch { from, request, objects, is_retry, retried_locks, .. } => self
+                .as_participant(host)
+                .run_fetch(task_id, *from, *request, objects, *is_retry, retried_locks),
             Task::Abort(id, proposal) => self.as_participant(host).abort_transaction(*id, proposal),
             Task::Participate(proposal, checks) => {
                 self.as_participant(host).run_participant(task_id, proposal, checks)
@@ -407,12 +406,7 @@ impl Leader {
                 self.scheduler.parked_requests.remove(&task.request.id);
                 self.exchanges.end_exchange(Exchange::Request(task.request.id));
                 self.scheduler.wake_waiters(Wait::Completion(task_id));
-                let operation = &task.request.call.operation;
-                if let Some(next) =
-                    self.scheduler.rename_queues.remove_task(task_id, operation, host.now)
-                {
-                    self.scheduler.wake_task(next);
-                }
+                self.scheduler.rename_targets.remove_task(task_id, &task.request.call.operation);
             }
             Task::Participate(proposal, _) => {
                 self.scheduler.finish_proposal(host, task_id, proposal)

@@ -14,7 +14,7 @@ use super::requests::build_reply_lock;
 use super::scheduler::locks::DecisionDelay;
 use super::scheduler::tasks::{Task, Wait};
 use super::stripes::StripeTask;
-use super::transaction::origin::handle_fetched;
+use super::transaction::origin::{handle_fetched, handle_outdated};
 use super::transaction::participant::Participant;
 use super::transaction::records::get_transaction_id;
 use super::transaction::route::{find_deciding_shard, follows_route, list_next_shards};
@@ -61,9 +61,12 @@ impl Leader {
             TransactionMessage::Fetch { .. } | TransactionMessage::Begin(..) if is_overloaded => {}
             TransactionMessage::Retired(_) | TransactionMessage::QueryResolved
                 if !detector.is_checked(from.shard) => {}
+            // This shard prepares nothing before an operator accepts its loss, so it is not available.
+            TransactionMessage::Fetch { .. } | TransactionMessage::Ping
+                if detector.find_rollback().is_some() => {}
             TransactionMessage::Ping => {
                 let answer = TransactionMessage::Pong.into();
-                let dependency = Dependency::Entry(self.state.last_aborted_prepare);
+                let dependency = Dependency::Entry(self.state.get_overdue_lsn());
                 host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
             }
             TransactionMessage::Pong => {}
@@ -94,12 +97,13 @@ impl Leader {
                 }
                 self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))
             }
-            TransactionMessage::Fetch { request, objects, is_retry } => {
+            TransactionMessage::Fetch { request, objects, is_retry, retried_locks } => {
                 self.scheduler.spawn_task(Task::Fetch {
                     from,
                     request,
                     objects,
                     is_retry,
+                    retried_locks,
                     arrival_time: host.now,
                 })
             }
@@ -110,6 +114,9 @@ impl Leader {
                 facts,
                 access_count,
             ),
+            TransactionMessage::Outdated { request, attempt } => {
+                handle_outdated(&mut self.scheduler, &mut self.exchanges, request, attempt)
+            }
             TransactionMessage::Begin(proposal, _)
             | TransactionMessage::Vote(proposal)
             | TransactionMessage::Wound(proposal) => {

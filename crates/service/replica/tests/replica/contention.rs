@@ -24,6 +24,19 @@ fn start_cluster() -> Cluster {
     cluster
 }
 
+fn create_directory(
+    cluster: &mut Cluster,
+    parent: InodeId,
+    name: &str,
+    shard: u16,
+    number: u64,
+) -> InodeId {
+    let (name, id) = (build_name(name), InodeId::new(ShardId(shard), number));
+    let mkdir = Operation::Mkdir { parent, name, id, mode: 0o755 };
+    assert_succeeded(&cluster.call(build_request(number, 1, mkdir)));
+    id
+}
+
 fn build_rename(parent: InodeId, number: u64) -> Request {
     let (name, new_name) = (build_name(&number.to_string()), build_name("current"));
     let new_parent = get_directory(0);
@@ -34,27 +47,82 @@ fn build_rename(parent: InodeId, number: u64) -> Request {
     )
 }
 
-#[test]
-fn renames_onto_one_name_need_few_attempts() {
-    let mut cluster = start_cluster();
-    let numbers = 100..100 + RENAME_COUNT;
-    for number in numbers.clone() {
-        let create = build_create(get_directory(number % 4), &number.to_string(), number);
-        assert_succeeded(&cluster.call(build_request(number, 1, create)));
-    }
-    cluster.transaction_messages.clear();
-    numbers
-        .for_each(|number| cluster.send_request(build_rename(get_directory(number % 4), number)));
-    let answers = cluster.run_for(Duration::from_secs(20));
-    assert_eq!(answers.len() as u64, RENAME_COUNT);
-    answers.chunks(1).for_each(assert_succeeded);
+fn count_attempts(cluster: &Cluster) -> u64 {
     let attempts = cluster.transaction_messages.iter().filter_map(|envelope| {
         let PeerMessage::Transaction(message) = &envelope.message else { return None };
         let TransactionMessage::Decision(decision) = &**message else { return None };
         Some(decision.transaction)
     });
-    let attempt_count = BTreeSet::from_iter(attempts).len() as u64;
-    assert!(attempt_count < 3 * RENAME_COUNT, "{attempt_count} attempts");
+    BTreeSet::from_iter(attempts).len() as u64
+}
+
+/// Returns the most transactions that had sent a vote and no decision at one time.
+fn compute_max_concurrency(cluster: &Cluster) -> usize {
+    let (mut undecided, mut max_concurrency) = (BTreeSet::new(), 0);
+    for envelope in &cluster.transaction_messages {
+        let PeerMessage::Transaction(message) = &envelope.message else { continue };
+        match &**message {
+            TransactionMessage::Vote(proposal) => undecided.insert(proposal.request.id),
+            TransactionMessage::Decision(decision) => undecided.remove(&decision.request),
+            _ => continue,
+        };
+        max_concurrency = max_concurrency.max(undecided.len());
+    }
+    max_concurrency
+}
+
+/// HANG-52 is the case in which the target's shard pauses.
+#[test]
+fn renames_onto_one_name_need_few_attempts() {
+    for paused_shard in [None, Some(0), Some(2)] {
+        let mut cluster = start_cluster();
+        let numbers = 100..100 + RENAME_COUNT;
+        for number in numbers.clone() {
+            let create = build_create(get_directory(number % 4), &number.to_string(), number);
+            assert_succeeded(&cluster.call(build_request(number, 1, create)));
+        }
+        cluster.transaction_messages.clear();
+        for number in numbers {
+            cluster.send_request(build_rename(get_directory(number % 4), number));
+        }
+        let mut answers = Vec::new();
+        if let Some(shard) = paused_shard {
+            cluster.is_dropped = |message| matches!(message, TransactionMessage::Vote(_));
+            answers = cluster.run_for(Duration::from_millis(10));
+            cluster.inject_fault(shard, ServerFault::Freeze);
+            cluster.is_dropped = |_| false;
+            answers.extend(cluster.run_for(Duration::from_secs(8)));
+            cluster.inject_fault(shard, ServerFault::Thaw);
+        }
+        answers.extend(cluster.run_for(Duration::from_secs(20)));
+        assert_eq!(answers.len() as u64, RENAME_COUNT, "{paused_shard:?}");
+        answers.chunks(1).for_each(assert_succeeded);
+        let attempt_count = count_attempts(&cluster);
+        assert!(attempt_count < 3 * RENAME_COUNT / 2, "{paused_shard:?}: {attempt_count} attempts");
+    }
+}
+
+/// HANG-48. The first replaced inode is on the shard of the target, or on a third one.
+#[test]
+fn renames_that_outdate_no_lock_set_run_concurrently() {
+    for replaced_shard in [0, 2] {
+        let (mut cluster, parent) = (start_cluster(), get_directory(1));
+        let numbers = 100..100 + RENAME_COUNT;
+        create_directory(&mut cluster, get_directory(0), "current", replaced_shard, 99);
+        for number in numbers.clone() {
+            create_directory(&mut cluster, parent, &number.to_string(), 0, number);
+        }
+        cluster.transaction_messages.clear();
+        numbers.for_each(|number| cluster.send_request(build_rename(parent, number)));
+        let answers = cluster.run_for(Duration::from_secs(20));
+        assert_eq!(answers.len() as u64, RENAME_COUNT);
+        answers.chunks(1).for_each(assert_succeeded);
+        let max_concurrency = compute_max_concurrency(&cluster);
+        assert!(
+            max_concurrency >= 16,
+            "{replaced_shard}: {max_concurrency} concurrent transactions"
+        );
+    }
 }
 
 #[test]
@@ -90,7 +158,7 @@ fn interleaved_renames_overtake_those_that_wait_for_a_stopped_shard() {
         } else {
             cluster.inject_fault(2, ServerFault::Freeze);
         }
-        // The first two renames start at once, so they must not need shard 2.
+        // The first rename starts at once, so it must not need shard 2.
         numbers.skip(1).for_each(|number| cluster.send_request(build_rename(parent, number)));
         let mut answers = cluster.run_for(Duration::from_millis(100));
         if is_stopped_after_fetches {
@@ -103,35 +171,68 @@ fn interleaved_renames_overtake_those_that_wait_for_a_stopped_shard() {
     }
 }
 
-/// HANG-45. The first rename fills the target while the others are queued.
-/// Its inode is on the deciding shard, because the lock of a prepare would serialize the others.
+/// HANG-45 and, with inodes outside the shard of the target, HANG-47. The first rename fills the target while
+/// the others are predicted to succeed.
 #[test]
 fn failing_renames_onto_one_name_run_concurrently() {
+    for inode_shard in [0, 1, 2] {
+        let (mut cluster, parent) = (start_cluster(), get_directory(1));
+        let numbers = 100..100 + RENAME_COUNT;
+        for number in numbers.clone() {
+            let id =
+                create_directory(&mut cluster, parent, &number.to_string(), inode_shard, number);
+            let create = build_create(id, "file", 1000 + number);
+            assert_succeeded(&cluster.call(build_request(1000 + number, 1, create)));
+        }
+        cluster.transaction_messages.clear();
+        numbers.for_each(|number| cluster.send_request(build_rename(parent, number)));
+        let answers = cluster.run_for(Duration::from_secs(20));
+        let failures = answers.iter().filter(|it| **it == Ok(Outcome::Failed(Errno::ENOTEMPTY)));
+        assert_eq!(
+            (answers.len() as u64, failures.count() as u64),
+            (RENAME_COUNT, RENAME_COUNT - 1)
+        );
+        let max_concurrency = compute_max_concurrency(&cluster);
+        assert!(max_concurrency >= 16, "{inode_shard}: {max_concurrency} concurrent transactions");
+    }
+}
+
+/// The prepare of a route that starts at the target survives the restart of any participant.
+#[test]
+fn renames_onto_one_name_survive_a_restart() {
+    for restarted_shard in 0..3 {
+        let (mut cluster, parent) = (start_cluster(), get_directory(1));
+        for number in 100..110 {
+            create_directory(&mut cluster, parent, &number.to_string(), 2, number);
+        }
+        cluster.is_dropped = |message| matches!(message, TransactionMessage::Decision(_));
+        (100..110).for_each(|number| cluster.send_request(build_rename(parent, number)));
+        cluster.run_for(Duration::from_millis(50));
+        cluster.restart_shard(restarted_shard);
+        cluster.is_dropped = |_| false;
+        cluster.run_for(Duration::from_secs(10));
+        for number in 100..110 {
+            cluster.send_request(build_rename(parent, number));
+            assert_succeeded(&cluster.run_for(Duration::from_millis(100)));
+        }
+        let in_doubt_counts = (0..3).map(|shard| cluster.get_status(shard).in_doubt_count);
+        assert_eq!(in_doubt_counts.sum::<u64>(), 0);
+    }
+}
+
+/// HANG-58
+#[test]
+fn no_call_is_prepared_for_a_shard_whose_flushes_have_stalled() {
     let (mut cluster, parent) = (start_cluster(), get_directory(1));
-    let numbers = 100..100 + RENAME_COUNT;
-    for number in numbers.clone() {
-        let (name, id) = (build_name(&number.to_string()), InodeId::new(ShardId(0), number));
-        let mkdir = Operation::Mkdir { parent, name, id, mode: 0o755 };
-        assert_succeeded(&cluster.call(build_request(number, 1, mkdir)));
-        let create = build_create(id, "file", 1000 + number);
-        assert_succeeded(&cluster.call(build_request(1000 + number, 1, create)));
-    }
-    cluster.transaction_messages.clear();
-    numbers.for_each(|number| cluster.send_request(build_rename(parent, number)));
-    let answers = cluster.run_for(Duration::from_secs(20));
-    let failures = answers.iter().filter(|it| **it == Ok(Outcome::Failed(Errno::ENOTEMPTY)));
-    assert_eq!((answers.len() as u64, failures.count() as u64), (RENAME_COUNT, RENAME_COUNT - 1));
-    let (mut proposed, mut decided, mut max_concurrency) = (BTreeSet::new(), BTreeSet::new(), 0);
-    for envelope in &cluster.transaction_messages {
-        let PeerMessage::Transaction(message) = &envelope.message else { continue };
-        match &**message {
-            TransactionMessage::Begin(proposal, _) | TransactionMessage::Vote(proposal) => {
-                proposed.insert((proposal.request.id, proposal.attempt))
-            }
-            TransactionMessage::Decision(decision) => decided.insert(decision.transaction),
-            _ => continue,
-        };
-        max_concurrency = max_concurrency.max(proposed.len().saturating_sub(decided.len()));
-    }
-    assert!(max_concurrency >= 16, "at most {max_concurrency} concurrent transactions");
+    cluster.stall_flushes(2);
+    assert_eq!(cluster.call(build_request(2, 1, build_create(get_directory(2), "file", 99))), []);
+    cluster.run_for(Duration::from_millis(1100));
+    let (name, id) = (build_name("remote"), InodeId::new(ShardId(2), 100));
+    cluster.send_request(build_request(3, 1, Operation::Mkdir { parent, name, id, mode: 0o755 }));
+    assert_eq!(cluster.run_for(Duration::from_secs(2)), []);
+    assert_eq!(cluster.get_status(1).in_doubt_count, 0);
+    cluster.resume_flushes(2);
+    let answers = cluster.run_for(Duration::from_secs(2));
+    assert_eq!(answers.len(), 2);
+    answers.chunks(1).for_each(assert_succeeded);
 }

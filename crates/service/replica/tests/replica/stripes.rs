@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use flushline_faults::LimitName;
 use flushline_protocol::*;
+use flushline_replica::Input;
 
 use crate::fixture::{Cluster, build_request};
 use crate::{assert_succeeded, build_name};
@@ -310,4 +311,65 @@ fn only_the_first_of_concurrent_mkdirs_of_one_name_visits_all_stripes() {
     assert_eq!(answers.len(), 3);
     answers.retain(|answer| *answer != Ok(Outcome::Failed(Errno::EEXIST)));
     assert_succeeded(&answers);
+}
+
+/// HANG-55
+#[test]
+fn readers_that_give_up_do_not_lengthen_the_lock_timeout() {
+    let (mut cluster, directory) = start_cluster();
+    cluster.inject_fault(2, ServerFault::Freeze);
+    for index in 0..6 {
+        let reader = build_request(100 + index, 1, Operation::Getattr { inode: directory });
+        assert_eq!(cluster.call(reader), []);
+        let (name, number) = (build_name("a"), 10 + index);
+        cluster.send_request(match index % 2 {
+            0 => build_create(directory, "a", number),
+            _ => build_request(1, number, Operation::Unlink { parent: directory, name }),
+        });
+        assert_succeeded(&cluster.run_for(Duration::from_millis(60)));
+        cluster.send_input(0, Input::ConnectionClosed(ConnectionId(100 + index)));
+        cluster.run_for(Duration::from_secs(4));
+    }
+    cluster.inject_fault(2, ServerFault::Thaw);
+    cluster.send_request(build_readdir(directory, 10));
+    assert!(list_names(&cluster.run_for(Duration::from_secs(2))).is_empty());
+}
+
+/// HANG-53. A rename out of stripe 1 is in doubt, and its deciding shard is down.
+#[test]
+fn retried_chmod_waits_without_locks_for_a_rename_in_doubt() {
+    let (mut cluster, directory) = (Cluster::start(4), InodeId(4096).to_striped(3).unwrap());
+    let new_parent = InodeId::new(ShardId(3), 10);
+    for (sequence, name, id) in [(1, "s", directory), (2, "t", new_parent)] {
+        let (parent, name) = (InodeId::ROOT, build_name(name));
+        let mkdir = Operation::Mkdir { parent, name, id, mode: 0o755 };
+        assert_succeeded(&cluster.call(build_request(1, sequence, mkdir)));
+    }
+    assert_succeeded(&cluster.call(build_create(directory, "a", 10)));
+    assert_succeeded(&cluster.call(build_create(directory, "c", 11)));
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Vote(_));
+    let (name, new_name) = (build_name("a"), build_name("a"));
+    // The lookups make the shard of the target decide, instead of the stripe.
+    for sequence in 1..20 {
+        let lookup = crate::build_lookup(new_parent, "a");
+        cluster.call(build_request(4, sequence, lookup));
+    }
+    let rename =
+        Operation::Rename { parent: directory, name, new_parent, new_name, no_replace: false };
+    assert_eq!(cluster.call(build_request(3, 1, rename)), []);
+    assert_eq!(cluster.get_status(1).in_doubt_count, 1);
+    cluster.inject_fault(3, ServerFault::Freeze);
+    cluster.is_dropped = |_| false;
+
+    cluster.send_request(build_chmod(directory, 5, 0));
+    for sequence in 1..1000 {
+        let answers = cluster.call(build_request(6, sequence, crate::build_lookup(directory, "c")));
+        if sequence > 100 {
+            assert_succeeded(&answers);
+        }
+    }
+    cluster.inject_fault(3, ServerFault::Thaw);
+    let answers = cluster.run_for(Duration::from_secs(5));
+    assert_eq!(answers.len(), 2);
+    answers.chunks(1).for_each(assert_succeeded);
 }

@@ -10,6 +10,7 @@
 //! A waiter holds nothing on this shard, and waits for a holder or an earlier waiter. So every deadlock
 //! has a holder that waits on a lower shard, and a wound aborts that holder.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use flushline_protocol::{InodeId, Lock, LockMode, LockWait, Name, Object, RequestId};
@@ -225,14 +226,36 @@ impl LockTable {
         self.owners.get(&task).is_some_and(|owner| owner.state == OwnerState::Holding)
     }
 
+    pub fn get_blocker(&self, task: TaskId) -> Option<&Blocker> {
+        self.owners.get(&task)?.blocker.as_ref()
+    }
+
+    /// Returns the tasks that have a queue position for `object`.
+    pub fn list_waiters(&self, object: &Object) -> Vec<TaskId> {
+        let positions = self.queues.get(object).into_iter().flatten();
+        let waiting = positions.take_while(|(state, ..)| *state == OwnerState::Waiting);
+        waiting.map(|(.., task)| *task).collect()
+    }
+
     /// Whether an overdue holder conflicts with `lock`.
     pub fn has_overdue_holder(&self, lock: &Lock) -> bool {
-        let Some(queue) = self.queues.get(&lock.object) else { return false };
-        list_conflicting_modes(lock.mode).iter().any(|&mode| {
-            let to_position = |task| (OwnerState::Holding, mode as u8, task);
-            let mut holders = queue.range(to_position(TaskId::MIN)..to_position(TaskId::MAX));
-            holders.any(|(.., task)| self.owners[task].decision_delay > DecisionDelay::OnTime)
-        })
+        self.find_overdue_holder(std::slice::from_ref(lock)).is_some()
+    }
+
+    /// Returns the oldest of the most overdue holders that conflict with `locks`.
+    pub fn find_overdue_holder(&self, locks: &[Lock]) -> Option<Blocker> {
+        let queues = locks.iter().filter_map(|lock| Some((lock, self.queues.get(&lock.object)?)));
+        let holders = queues.flat_map(|(lock, queue)| {
+            list_conflicting_modes(lock.mode).iter().flat_map(move |&mode| {
+                let to_position = |task| (OwnerState::Holding, mode as u8, task);
+                let holders = queue.range(to_position(TaskId::MIN)..to_position(TaskId::MAX));
+                holders.map(move |&(.., task)| (task, &self.owners[&task], &lock.object))
+            })
+        });
+        let (task, owner, object) = holders
+            .filter(|(_, owner, _)| owner.decision_delay > DecisionDelay::OnTime)
+            .min_by_key(|(task, owner, _)| (Reverse(owner.decision_delay), *task))?;
+        Some(Blocker { task, request: owner.request, object: object.clone() })
     }
 
     /// Returns whether the holder `task` had another `decision_delay` before.

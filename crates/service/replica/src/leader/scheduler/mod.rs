@@ -12,12 +12,12 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use self::locks::{LockDuration, LockSet, LockTable};
+use self::locks::{Blocker, LockDuration, LockSet, LockTable};
 use self::tasks::{NANOS_PER_MILLI, Stop, Task, TaskId, TaskResult, Wait};
 use super::requests::RequestTask;
 use super::stripes::DELAYED_AGE_MS;
 use super::transaction::records::{ProposalKey, get_transaction_id};
-use super::transaction::rename_queues::RenameQueues;
+use super::transaction::rename_targets::RenameTargets;
 use crate::MAX_WAITERS;
 use crate::host::Host;
 
@@ -35,7 +35,7 @@ pub struct Scheduler {
     parked_votes: FxHashMap<TransactionId, TaskId>,
     /// The proposals that are parked or prepared here, and when their last copy arrived.
     pub active_proposals: FxHashMap<ProposalKey, Timestamp>,
-    pub rename_queues: RenameQueues,
+    pub rename_targets: RenameTargets,
     pub is_reclaiming: bool,
     pub is_releasing: bool,
     id_count: u64,
@@ -167,6 +167,10 @@ impl Scheduler {
         self.parked.contains_key(&id)
     }
 
+    pub fn get_parked(&self, id: TaskId) -> Option<&Task> {
+        self.parked.get(&id)
+    }
+
     pub fn take_parked(&mut self, id: TaskId) -> Option<Task> {
         self.parked.remove(&id)
     }
@@ -231,13 +235,24 @@ impl Scheduler {
         let Some(blocker) = self.locks.find_blocker(task_id, locks, duration) else {
             return Ok(());
         };
+        let is_starving = duration == LockDuration::Instant
+            && task_id.compute_age_ms(host.now) >= STARVATION_AGE_MS;
+        self.wait_for_blocker(host, (task_id, request), locks, blocker, is_starving)
+    }
+
+    fn wait_for_blocker(
+        &mut self,
+        host: &mut Host,
+        (task_id, request): (TaskId, RequestId),
+        locks: LockSet,
+        blocker: Blocker,
+        is_starving: bool,
+    ) -> TaskResult {
         host.record_event(ServerEvent::LockWaitStarted {
             waiter: request,
             blocker: blocker.request,
         });
         let wait = Wait::LockRelease(blocker.task);
-        let is_starving = duration == LockDuration::Instant
-            && task_id.compute_age_ms(host.now) >= STARVATION_AGE_MS;
         if self.locks.enqueue(task_id, request, locks, blocker, is_starving) {
             self.wake_waiters(Wait::LockRelease(task_id));
         }
@@ -252,10 +267,28 @@ impl Scheduler {
         request: RequestId,
         locks: &[Lock],
     ) -> TaskResult {
-        if !locks.iter().any(|lock| self.locks.has_overdue_holder(lock)) {
+        if self.locks.find_overdue_holder(locks).is_none() {
             return Ok(());
         }
         self.acquire_locks(host, task_id, request, LockSet::new(locks), LockDuration::Instant)
+    }
+
+    /// Makes the task wait for the most overdue holder that conflicts with `locks`. It takes no queue position,
+    /// so it delays nobody. It waits for no second holder, because a series of them would then starve it.
+    pub fn wait_for_one_overdue_holder(
+        &mut self,
+        host: &mut Host,
+        task_id: TaskId,
+        request: RequestId,
+        locks: &[Lock],
+    ) -> TaskResult {
+        let blocker = match self.locks.get_blocker(task_id) {
+            Some(blocker) => self.locks.is_holding(blocker.task).then(|| blocker.clone()),
+            None => self.locks.find_overdue_holder(locks),
+        };
+        blocker.map_or(Ok(()), |blocker| {
+            self.wait_for_blocker(host, (task_id, request), LockSet::new(&[]), blocker, false)
+        })
     }
 
     pub fn leave_lock_queues(&mut self, host: &mut Host, task_id: TaskId) {

@@ -4,7 +4,7 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::MalformedRecord;
 use flushline_protocol::codec::DecodeError;
 use flushline_protocol::{
-    ClientId, ConnectionId, Decision, InodeId, Lsn, Object, Proposal, ReplicaId, RequestId,
+    ClientId, ConnectionId, Decision, InodeId, Lock, Lsn, Object, Proposal, ReplicaId, RequestId,
     ShardId, Timestamp, TransactionId,
 };
 use flushline_store::{CacheMiss, ReadToken};
@@ -45,6 +45,7 @@ pub enum Task {
         request: RequestId,
         objects: Vec<Object>,
         is_retry: bool,
+        retried_locks: Vec<Lock>,
         arrival_time: flushline_protocol::Timestamp,
     },
     /// Prepares the transaction, or decides it on its last participant.

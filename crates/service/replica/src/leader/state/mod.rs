@@ -53,11 +53,19 @@ pub struct ExecutedState {
     /// The first entry in which this leader executed a client's mutation.
     pub first_mutation: Option<Lsn>,
     /// The latest prepare of an aborted transaction. While it is not saved, this shard's flushes are
-    /// slower than a wound, so it delays the messages with which a new attempt would start.
+    /// slower than a wound.
     pub last_aborted_prepare: Lsn,
+    /// The last executed entry at each of the last two cleanups, oldest first.
+    pub cleanup_lsns: [Lsn; 2],
 }
 
 impl ExecutedState {
+    /// Returns the last entry that a healthy shard would have saved by now. It delays the messages
+    /// with which a transaction starts, so that none takes locks elsewhere while flushes stall here.
+    pub fn get_overdue_lsn(&self) -> Lsn {
+        self.last_aborted_prepare.max(self.cleanup_lsns[0])
+    }
+
     pub fn load_session(&mut self, host: &mut Host, client: ClientId) -> TaskResult<&mut Session> {
         self.sessions.load(host, &mut self.overlay, client)
     }
@@ -84,7 +92,13 @@ impl ExecutedState {
             Err(Interrupt::MissingFact(object)) => Err(object),
             Err(Interrupt::Stop(stop)) => return Err(stop),
         };
-        Ok(Evaluation { locks: view.locks.unwrap_or_default(), range: view.range, execution })
+        let mut locks = view.locks.unwrap_or_default();
+        // A call without effects only reads, so failures on one object do not wait for each other.
+        if execution.as_ref().is_ok_and(|execution| execution.effects.is_empty()) {
+            let exclusive = locks.iter_mut().filter(|lock| lock.mode == LockMode::Exclusive);
+            exclusive.for_each(|lock| lock.mode = LockMode::Shared);
+        }
+        Ok(Evaluation { locks, range: view.range, execution })
     }
 
     /// Returns the values of those objects of `locks` that are stored under a key.

@@ -53,6 +53,8 @@ pub struct Coordinator {
     drain_timeout: AdaptiveTimeout,
     /// The term of each stripe's leader when the last attempt failed.
     terms_at_abandonment: Vec<Term>,
+    /// Whether an attempt has failed since all stripes last answered a probe.
+    needs_probe: bool,
     /// How long the current attempt has blocked mutations. The next one waits as long, so that they do
     /// not starve.
     blocked_duration: Duration,
@@ -138,6 +140,7 @@ impl Coordinator {
             lock_timeout: AdaptiveTimeout::new(MIN_LOCK_TIMEOUT + relay_delay),
             drain_timeout: AdaptiveTimeout::new(MIN_DRAIN_TIMEOUT + relay_delay),
             terms_at_abandonment: Vec::new(),
+            needs_probe: false,
             blocked_duration: Duration::ZERO,
             earliest_start: Timestamp::default(),
             drain_count: 0,
@@ -177,6 +180,8 @@ impl Coordinator {
         };
         match self.phase {
             _ if now < deadline => {}
+            // The previous readers have timed out. A stripe that is still down must not double a timeout.
+            Phase::Idle if self.needs_probe => self.start_probing(messenger),
             Phase::Idle => {
                 (self.blocked_duration, self.drain_count) = (Duration::ZERO, 0);
                 self.allocate_snapshot_id(messenger);
@@ -277,6 +282,13 @@ impl Coordinator {
         if let Phase::Reading(batch, _) = &mut self.phase {
             self.waiting.append(&mut batch.readers);
         }
+        self.terms_at_abandonment = self.list_terms(messenger);
+        self.needs_probe = true;
+        self.start_probing(messenger);
+    }
+
+    /// Unlocks the stripes, and probes them if a reader waits.
+    fn start_probing(&mut self, messenger: &mut Messenger) {
         let (phase, step) = match self.waiting.is_empty() {
             true => (Phase::Idle, StripeStep::Unlock),
             false => (Phase::Probing(self.build_empty_responses()), StripeStep::Probe),
@@ -284,7 +296,6 @@ impl Coordinator {
         self.allocate_snapshot_id(messenger);
         let now = messenger.host.now;
         self.enter_phase(phase, now);
-        self.terms_at_abandonment = self.list_terms(messenger);
         // All stripes may be available only briefly after an outage, and a long pause would miss that.
         self.earliest_start = self.earliest_start.min(now + self.lock_timeout.current);
         self.broadcast_step(messenger, |_| step.clone());
@@ -296,6 +307,7 @@ impl Coordinator {
         let same_leaders = build_mask(terms.map(|(term, earlier)| term == *earlier));
         self.lock_timeout.late_stripes &= same_leaders;
         self.drain_timeout.late_stripes &= same_leaders;
+        self.needs_probe = false;
         self.enter_phase(Phase::Idle, messenger.host.now);
     }
 

@@ -17,6 +17,8 @@ use crate::leader::stripes::{changes_all_stripes, find_time_change};
 const MAX_SILENCE: Duration = Duration::from_millis(50);
 /// Each check can cost a task its queue position, so a slow network would otherwise starve it.
 const MAX_CHECK_COUNT: u8 = 4;
+/// A shard that has not answered a check of this age is probably down rather than busy.
+const CHECK_OVERDUE_AGE: Duration = Duration::from_millis(500);
 
 /// The checks that one proposal has made on this shard.
 #[derive(Default)]
@@ -25,6 +27,12 @@ pub struct AvailabilityChecks {
     last_start: Option<Timestamp>,
     /// Those of the later participants, if the proposal changes all stripes of a directory.
     terms: Vec<Term>,
+}
+
+impl AvailabilityChecks {
+    pub fn is_overdue(&self, now: Timestamp) -> bool {
+        self.last_start.is_some_and(|start| now - start >= CHECK_OVERDUE_AGE)
+    }
 }
 
 impl Participant<'_> {

@@ -18,6 +18,7 @@ impl Participant<'_> {
         request: RequestId,
         objects: &[Object],
         is_retry: bool,
+        retried_locks: &[Lock],
     ) -> TaskResult {
         if is_retry && !self.host.can_append() {
             return Err(Stop::Wait(Wait::LogSpace));
@@ -33,6 +34,12 @@ impl Participant<'_> {
             let mut needed = reads[..objects.len()].to_vec();
             needed.retain(|lock| !matches!(lock.object, Object::NextNumber(_)));
             self.scheduler.wait_for_overdue_holders(self.host, task_id, request, &needed)?;
+            self.scheduler.wait_for_one_overdue_holder(
+                self.host,
+                task_id,
+                request,
+                retried_locks,
+            )?;
         }
         let facts = self.state.read_facts(self.host, &reads)?;
         let counts = &mut self.state.access_counts;
@@ -43,11 +50,11 @@ impl Participant<'_> {
         let position = self.state.overlay.find_read_position(self.host.node.frontier(), &reads);
         let answer =
             Box::new(TransactionMessage::Fetched { request, facts, position, access_count });
-        // While an aborted prepare is unsaved, the transaction would hold its locks on earlier shards until
+        // While an overdue entry is unsaved, the transaction would hold its locks on earlier shards until
         // its wound. Later aborts must not delay the answer, because they may never stop.
         let dependency = Dependency::Entry(position.lsn)
             .drop_if_active(Mutant::EarlyFacts)
-            .max(Dependency::Entry(self.state.last_aborted_prepare));
+            .max(Dependency::Entry(self.state.get_overdue_lsn()));
         self.host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
         Ok(())
     }

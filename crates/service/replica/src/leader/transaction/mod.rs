@@ -7,7 +7,7 @@ pub mod origin;
 pub mod participant;
 mod prepare_size;
 pub mod records;
-pub mod rename_queues;
+pub mod rename_targets;
 pub mod route;
 mod votes;
 mod wounds;

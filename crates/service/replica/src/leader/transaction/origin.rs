@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 
 use flushline_namespace::{Execution, list_named_objects};
 use flushline_protocol::{
-    Errno, Fact, InodeId, Object, Proposal, Refusal, ReplyMode, RequestId, Route, ShardId,
+    Errno, Fact, InodeId, Lock, Object, Proposal, Refusal, ReplyMode, RequestId, Route, ShardId,
     TransactionMessage,
 };
 
 use super::participant::list_local_locks;
 use super::prepare_size::is_prediction_oversized;
+use super::rename_targets::choose_target_route;
 use super::route::{choose_route, list_participants};
 use crate::gate::Dependency;
 use crate::leader::exchanges::{Exchange, Exchanges};
@@ -31,6 +32,8 @@ pub struct Prediction {
     access_counts: BTreeMap<ShardId, u32>,
     phase: Phase,
     attempt: u32,
+    /// Those of the latest proposal, which may belong to an earlier attempt.
+    locks: Vec<Lock>,
 }
 
 #[derive(Default, PartialEq, Eq)]
@@ -54,6 +57,17 @@ impl Prediction {
         self.phase == Phase::Proposed
     }
 
+    /// Returns the locks of the previous proposal on `objects`, including all parts of an inode.
+    fn list_retried_locks(&self, objects: &[Object]) -> Vec<Lock> {
+        let is_fetched = |lock: &&Lock| match lock.object {
+            Object::Contents(id) | Object::Parent(id) if objects.contains(&Object::Inode(id)) => {
+                true
+            }
+            ref object => objects.contains(object),
+        };
+        self.locks.iter().filter(is_fetched).cloned().collect()
+    }
+
     /// Saves one round trip for each hidden stripe of `directory`. A time change locks all of them, and
     /// executes on the values that their shards read under those locks.
     fn assume_absent_stripes(&mut self, directory: InodeId) {
@@ -72,17 +86,15 @@ impl RequestExecutor<'_> {
         evaluation: Evaluation,
         predecessor: Dependency,
     ) -> TaskResult {
-        let (queues, operation) = (&mut self.scheduler.rename_queues, &task.request.call.operation);
-        if !queues.admit_step(task_id, operation, self.host.now) {
-            return Err(Stop::Wait(Wait::Message));
-        }
+        let is_contended =
+            self.scheduler.rename_targets.add_task(task_id, &task.request.call.operation);
         let Evaluation { mut locks, execution, .. } = evaluation;
         let position = self.state.overlay.find_read_position(self.host.node.frontier(), &locks);
         let dependency =
-            Dependency::Entry(position.lsn.max(self.state.last_aborted_prepare)).max(predecessor);
+            Dependency::Entry(position.lsn.max(self.state.get_overdue_lsn())).max(predecessor);
         let request = &task.request;
         let exchange = Exchange::Request(request.id);
-        if let Err(missing) = execution {
+        if let Err(missing) = &execution {
             let shard = missing.shard();
             if shard.0 >= self.host.config.shard_count {
                 self.host.gate.send_refusal(task.requester(), Refusal::UnknownShard(shard));
@@ -101,12 +113,14 @@ impl RequestExecutor<'_> {
             }
             let mut objects = list_named_objects(&request.call.operation);
             objects.retain(|object| object.shard() == shard);
-            if !objects.contains(&missing) {
+            if !objects.contains(missing) {
                 objects = vec![missing.clone()];
             }
-            task.prediction.phase = Phase::Fetching(missing);
+            task.prediction.phase = Phase::Fetching(missing.clone());
             let is_retry = task.prediction.attempt > 0;
-            let fetch = TransactionMessage::Fetch { request: request.id, objects, is_retry };
+            let retried_locks = task.prediction.list_retried_locks(&objects);
+            let fetch =
+                TransactionMessage::Fetch { request: request.id, objects, is_retry, retried_locks };
             if is_retry {
                 // It replaces an admitted transaction, and could hold a slot for a third shard's outage.
                 self.exchanges.send_until_answered(self.host, exchange, shard, dependency, fetch);
@@ -119,18 +133,6 @@ impl RequestExecutor<'_> {
                     fetch,
                 );
             }
-            return Err(Stop::Wait(Wait::Message));
-        }
-
-        let (queues, operation) = (&mut self.scheduler.rename_queues, &request.call.operation);
-        if execution.is_ok_and(|execution| execution.effects.is_empty()) {
-            for woken in queues.bypass_queue(task_id, operation, self.host.now) {
-                self.scheduler.wake_task(woken);
-            }
-        } else if !queues.admit_task(task_id, operation, self.host.now) {
-            // The renames that run first will outdate the fetched facts.
-            task.prediction =
-                Prediction { attempt: task.prediction.attempt, ..Prediction::default() };
             return Err(Stop::Wait(Wait::Message));
         }
 
@@ -153,18 +155,31 @@ impl RequestExecutor<'_> {
         let access_count =
             self.state.access_counts.sum_counts(local_locks.iter().map(|lock| &lock.object));
         task.prediction.access_counts.insert(self.host.config.shard, access_count);
-        proposal.route = choose_route(&proposal, &task.prediction.access_counts);
+        proposal.route = execution
+            .ok()
+            .and_then(|execution| choose_target_route(&proposal, &execution, is_contended))
+            .unwrap_or_else(|| choose_route(&proposal, &task.prediction.access_counts));
         let first_shard = list_participants(&proposal)[0];
         let is_first = first_shard == self.host.config.shard;
+        if !is_first && attempt > 0 {
+            self.scheduler.wait_for_one_overdue_holder(
+                self.host,
+                task_id,
+                request.id,
+                &local_locks,
+            )?;
+        }
         // The first participant reads its own values, and aborts once if they are too large.
-        if !is_first || attempt > 0 {
+        if !is_first || attempt > 0 || proposal.route.first_shard.is_some() {
             proposal.facts.extend(self.state.read_facts(self.host, &local_locks)?);
         }
         if is_prediction_oversized(self.host, &proposal) {
             let failure = Execution { result: Err(Errno::E2BIG), effects: Vec::new() };
             let execution = Some(failure).filter(|failure| !has_conflict(request, failure));
             return self.log_mutation(task_id, task, Vec::new(), execution);
-        } else if is_first {
+        }
+        task.prediction.locks.clone_from(&proposal.locks);
+        if is_first {
             self.scheduler.admit_proposal(self.host, proposal);
         } else {
             let begin = TransactionMessage::Begin(proposal, position);
@@ -200,7 +215,26 @@ pub fn handle_fetched(
 pub fn resume_request(scheduler: &mut Scheduler, exchanges: &mut Exchanges, request: RequestId) {
     if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
     {
-        *prediction = Prediction { attempt: prediction.attempt + 1, ..Prediction::default() };
+        let (attempt, locks) = (prediction.attempt + 1, std::mem::take(&mut prediction.locks));
+        *prediction = Prediction { attempt, locks, ..Prediction::default() };
+        exchanges.end_exchange(Exchange::Request(request));
+        scheduler.wake_task(task_id);
+    }
+}
+
+/// Predicts `request` again, now that the first participant has rejected its `attempt`. Nothing was
+/// prepared, so that counts as no abort.
+pub fn handle_outdated(
+    scheduler: &mut Scheduler,
+    exchanges: &mut Exchanges,
+    request: RequestId,
+    attempt: u32,
+) {
+    if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
+        && prediction.is_proposed()
+        && prediction.attempt == attempt
+    {
+        *prediction = Prediction { attempt, ..Prediction::default() };
         exchanges.end_exchange(Exchange::Request(request));
         scheduler.wake_task(task_id);
     }

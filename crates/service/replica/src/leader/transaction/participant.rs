@@ -1,7 +1,7 @@
 //! The three steps of a transaction that write to the log: prepare, decide and resolve.
 //!
 //! Invariants:
-//! - A participant never adds a shard to a proposal, so a transaction has one deciding shard.
+//! - No shard is added to a proposal after its first prepare, so a transaction has one deciding shard.
 //! - That shard decides a transaction id once. It answers later votes from the stored decision, or
 //!   as retired.
 //! - An operation executes only on values that are locked on their shard, or read in the same step.
@@ -19,8 +19,8 @@ use flushline_faults::{Limit, LimitName};
 use flushline_namespace::Execution;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, RequestId, ServerEvent, ShardId,
-    TransactionId, TransactionMessage,
+    Decision, EntryLabel, Fact, Lock, Object, Outcome, Prepare, Proposal, RequestId, ServerEvent,
+    ShardId, TransactionId, TransactionMessage,
 };
 
 use super::availability::AvailabilityChecks;
@@ -109,6 +109,9 @@ impl Participant<'_> {
                 Ok(())
             }
             None if self.lacks_prepare_space(task_id, proposal) => Err(Stop::Wait(Wait::Tick)),
+            None if proposal.route.first_shard.is_some() => {
+                self.prepare_target(task_id, proposal, checks)
+            }
             _ => {
                 // The state may have changed since the prediction. Correcting the lock set here
                 // saves an abort, unless the correction concerns an earlier or a new shard.
@@ -172,7 +175,7 @@ impl Participant<'_> {
     }
 
     /// `vote` is `proposal` with the corrected lock set.
-    fn prepare_transaction(
+    pub(super) fn prepare_transaction(
         &mut self,
         task_id: TaskId,
         proposal: &Proposal,
@@ -415,6 +418,11 @@ impl Participant<'_> {
         self.exchanges.end_exchange(Exchange::Wound(transaction));
         let key = ProposalKey::new(&prepared.proposal, self.host.config.shard);
         self.scheduler.active_proposals.remove(&key);
+        if prepared.proposal.route.first_shard == Some(self.host.config.shard)
+            && matches!(outcome, Some(Outcome::Failed(_)))
+        {
+            self.reject_waiting_renames(&prepared.proposal);
+        }
         if is_origin {
             self.host.reach_crash_point(entry, TransactionApplySaved, scope);
             resume_request(self.scheduler, self.exchanges, request);

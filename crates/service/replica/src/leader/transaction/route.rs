@@ -32,20 +32,23 @@ pub fn choose_route(proposal: &Proposal, access_counts: &BTreeMap<ShardId, u32>)
     if let Some(directory) = find_time_change(&proposal.request)
         && (is_parallel || proposal.attempt < MAX_REORDERED_ATTEMPTS)
     {
-        return Route { deciding_shard: Some(directory.shard()), is_parallel };
+        return Route { deciding_shard: Some(directory.shard()), is_parallel, first_shard: None };
     }
     let deciding_shard = participants.iter().copied().max_by_key(get_count).filter(|shard| {
         get_count(shard) >= MIN_CONTENDED_COUNT
             && get_count(shard) / 2 > get_count(&find_highest_shard(proposal))
             && proposal.attempt < MAX_REORDERED_ATTEMPTS
     });
-    Route { deciding_shard, is_parallel }
+    Route { deciding_shard, is_parallel, first_shard: None }
 }
 
-/// Returns the shards of `proposal` in ascending order, except that the deciding one is last.
+/// Returns the shards of `proposal` in ascending order, except for the first and the deciding one of its route.
 pub fn list_participants(proposal: &Proposal) -> Vec<ShardId> {
     let mut shards: Vec<_> = proposal.locks.iter().map(|lock| lock.object.shard()).collect();
-    shards.sort_unstable_by_key(|&shard| (Some(shard) == proposal.route.deciding_shard, shard));
+    let Route { deciding_shard, first_shard, .. } = proposal.route;
+    shards.sort_unstable_by_key(|&shard| {
+        (Some(shard) == deciding_shard, Some(shard) != first_shard, shard)
+    });
     shards.dedup();
     shards
 }
@@ -54,8 +57,10 @@ pub fn find_deciding_shard(proposal: &Proposal) -> ShardId {
     proposal.route.deciding_shard.unwrap_or_else(|| find_highest_shard(proposal))
 }
 
+/// Omits the `first_shard` of the route.
 pub fn find_highest_shard(proposal: &Proposal) -> ShardId {
-    proposal.locks.iter().map(|lock| lock.object.shard()).max().unwrap_or_default()
+    let shards = proposal.locks.iter().map(|lock| lock.object.shard());
+    shards.filter(|&shard| Some(shard) != proposal.route.first_shard).max().unwrap_or_default()
 }
 
 /// Yields each participant with its stage: the number of prepares in the begin or vote that it receives.

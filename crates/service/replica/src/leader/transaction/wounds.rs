@@ -55,6 +55,11 @@ fn is_younger(prepared: &PreparedTransaction, task_id: TaskId) -> bool {
         && (request.age_ms < PRIORITY_AGE_MS || find_time_change(request).is_none())
 }
 
+/// Whether `route` locks busy shards in no order, so that only the ages of calls may resolve its deadlocks.
+fn is_unordered(route: Route) -> bool {
+    route.is_parallel || route.first_shard.is_some()
+}
+
 impl Participant<'_> {
     /// Queues the task if `locks` are taken. If that wait may complete a deadlock, it wounds at once.
     pub(super) fn acquire_or_wound(
@@ -69,13 +74,13 @@ impl Participant<'_> {
         match result {
             // Without a prepare, the transaction holds nothing.
             _ if proposal.prepares.is_empty() => {}
-            // A parallel route locks busy shards in no order, and would lose to new calls at every attempt.
-            Err(_) if proposal.route.is_parallel => self.wound_prepares_if(|_, other| {
+            // Such a route would lose to new calls at every attempt.
+            Err(_) if is_unordered(proposal.route) => self.wound_prepares_if(|_, other| {
                 is_younger(other, task_id) && have_conflict(locks, &other.proposal.locks)
             }),
             Err(Stop::Wait(Wait::LockRelease(blocker))) => {
                 if let Some((id, other)) = self.transactions.find_prepare_by_task(blocker)
-                    && match other.proposal.route.is_parallel {
+                    && match is_unordered(other.proposal.route) {
                         true => is_younger(other, task_id),
                         false => find_deciding_shard(&other.proposal) < self.host.config.shard,
                     }
@@ -120,9 +125,14 @@ impl Participant<'_> {
         }
         // Transactions in ascending order cannot deadlock, and early aborts would only shuffle their
         // queue. But the head of that queue may wait for a shard that the others do not need.
-        proposal.route != Route::default()
+        // The same holds for the renames that wait for their target, as long as they hold no lock.
+        let is_target_first = proposal.route.first_shard.is_some();
+        proposal.route != Route::default() && !is_target_first
             || age >= timeout.saturating_mul(QUEUE_TIMEOUT_FACTOR)
-            || waiters.any(|task| matches!(task, Task::Request(_) | Task::Stripe(_)))
+            || waiters.any(|task| match task {
+                Task::Participate(waiter, _) => is_target_first && !waiter.prepares.is_empty(),
+                _ => matches!(task, Task::Request(_) | Task::Stripe(_)),
+            })
     }
 
     fn wound_prepares_if(&mut self, predicate: impl Fn(&Self, &PreparedTransaction) -> bool) {
