@@ -12,4 +12,19 @@
   `crates/service/replica/tests/replica/sessions.rs`, `cancellation_precedes_the_next_call` in
   `crates/client/client-core/tests/scripted/timeouts.rs`, and three reproducers.
 - **Cost:** None. Only the deciding shard can abort a prepared transaction, so a vote that is already on its way can still
-  commit it, as fsync then reports. Until that shard answers, the call still holds its window.
+  commit it, as fsync then reports.
+
+## A call in doubt still held the window
+
+- **Found by:** an independent tester of the first fix.
+- **Symptom:** A rename that was prepared before its deciding shard stopped let its session make only 4,095 further mutations on the healthy origin.
+- **Cause:** A request could acknowledge only all mutations below one sequence number, and the rename needs its reply record for fsync.
+- **Fix:** A selective acknowledgement passes up to 256 old mutations. A request now pins each predecessor that it has named, instead of
+  only the lowest, so a delayed attempt still finds their records. Giving up the outcome of the call would have been simpler, but fsync promises it.
+- **Tests:** `a_selective_acknowledgement_frees_slots_and_survives_a_restart` in `crates/service/replica/tests/replica/sessions.rs`,
+  `later_mutations_are_acknowledged_past_an_unresolved_one_and_its_predecessor` in `crates/client/client-core/tests/scripted/retries.rs`,
+  and `tests/reproducers/transactions/in-doubt-call-blocks-healthy-shard.py`.
+- **Cost:** One byte in each request, and an allocation for each that names a predecessor. While a session has exceptions, each of its requests and
+  reply records lists them. A reply record stores them after its other fields.
+- **Still open:** More than 256 such calls of one session still hold its window, as
+  `tests/reproducers/transactions/many-in-doubt-calls-block-healthy-shard.py` shows.

@@ -37,6 +37,7 @@ fn build_request(client: u64, operation: Operation) -> ClientMessage {
     ClientMessage::Request(Request {
         id: RequestId { client: ClientId(client), sequence: Sequence(1) },
         acknowledged_below: Sequence(1),
+        selective_acknowledgement: None,
         after: None,
         mode: ReplyMode::Sync,
         sent_after: Some(Default::default()),

@@ -24,6 +24,7 @@ pin_encodings! {
     decision: Decision,
     configuration: Configuration,
     invalidation: Invalidation,
+    selective_acknowledgement: SelectiveAcknowledgement,
 }
 
 /// Prints only the fields of a proposal that its stored form has.
@@ -34,7 +35,10 @@ impl std::fmt::Debug for PrepareRecord {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let route = format!(", route: {:?}", self.0.0.route);
         formatter.write_str(
-            &format!("{:?}", self.0.0).replace("sent_after: None, ", "").replace(&route, ""),
+            &format!("{:?}", self.0.0)
+                .replace("sent_after: None, ", "")
+                .replace("selective_acknowledgement: None, ", "")
+                .replace(&route, ""),
         )
     }
 }

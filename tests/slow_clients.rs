@@ -32,6 +32,7 @@ fn subscriber_that_never_reads_is_disconnected_and_blocks_nobody() {
         let request = Request {
             id,
             acknowledged_below: id.sequence,
+            selective_acknowledgement: None,
             after: None,
             mode: ReplyMode::Sync,
             sent_after: Some(Default::default()),

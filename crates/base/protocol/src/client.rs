@@ -52,6 +52,8 @@ pub struct Request {
     /// The client will never again send this shard, or name in `after`, a mutation with a smaller
     /// sequence number. The shard releases their reply records and rejects late copies.
     pub acknowledged_below: Sequence,
+    /// The same for later mutations, while a few old ones keep `acknowledged_below` from advancing.
+    pub selective_acknowledgement: Option<Box<SelectiveAcknowledgement>>,
     /// The client's latest provisional mutation on this shard that it does not know to be saved.
     /// The request executes only after that one has succeeded.
     pub after: Option<Sequence>,
@@ -62,6 +64,36 @@ pub struct Request {
     /// The time since the call was invoked, by its senders' monotonic clocks. It orders lock queues.
     pub age_ms: u64,
     pub call: Call,
+}
+
+/// The most `exceptions` of a [`SelectiveAcknowledgement`].
+pub const MAX_ACKNOWLEDGEMENT_EXCEPTIONS: usize = 256;
+
+/// Acknowledges the mutations with a smaller sequence number than `below`, other than `exceptions`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SelectiveAcknowledgement {
+    pub below: Sequence,
+    /// In ascending order.
+    pub exceptions: Vec<Sequence>,
+}
+
+impl SelectiveAcknowledgement {
+    pub fn is_valid(&self) -> bool {
+        self.exceptions.len() <= MAX_ACKNOWLEDGEMENT_EXCEPTIONS && self.exceptions.is_sorted()
+    }
+
+    pub fn contains(&self, sequence: Sequence) -> bool {
+        sequence < self.below && self.exceptions.binary_search(&sequence).is_err()
+    }
+
+    /// Adds the mutations that `other` acknowledges.
+    pub fn merge(&mut self, other: &Self) {
+        let (earlier, later) =
+            if other.below > self.below { (&*self, other) } else { (other, &*self) };
+        let exceptions =
+            later.exceptions.iter().copied().filter(|&sequence| !earlier.contains(sequence));
+        *self = Self { below: later.below, exceptions: exceptions.collect() };
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

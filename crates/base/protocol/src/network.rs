@@ -373,6 +373,7 @@ mod tests {
             let request = ClientMessage::Request(Request {
                 id,
                 acknowledged_below: Sequence(0),
+                selective_acknowledgement: None,
                 after: None,
                 mode: ReplyMode::Sync,
                 sent_after: Some(Default::default()),

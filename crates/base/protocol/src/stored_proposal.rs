@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
 use crate::{
-    Call, Fact, Lock, Lsn, Prepare, Proposal, ReplyMode, Request, RequestId, Route, Sequence,
+    Call, Fact, Lock, Lsn, Prepare, Proposal, ReplyMode, Request, RequestId, Route,
+    SelectiveAcknowledgement, Sequence,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -12,6 +13,8 @@ use crate::{
 struct RequestLayout {
     id: RequestId,
     acknowledged_below: Sequence,
+    #[serde(skip)]
+    selective_acknowledgement: Option<Box<SelectiveAcknowledgement>>,
     after: Option<Sequence>,
     #[serde(skip)]
     sent_after: Option<Lsn>,
@@ -34,7 +37,7 @@ struct ProposalLayout {
     route: Route,
 }
 
-/// A [`Proposal`] without `sent_after` and `route`.
+/// A [`Proposal`] without `sent_after`, `selective_acknowledgement` and `route`.
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct StoredProposal(#[serde(with = "ProposalLayout")] pub Proposal);
@@ -72,6 +75,7 @@ mod tests {
         let request = Request {
             id: RequestId::default(),
             acknowledged_below: Sequence(1),
+            selective_acknowledgement: None,
             after: None,
             sent_after: Some(Lsn(7)),
             mode: ReplyMode::Sync,

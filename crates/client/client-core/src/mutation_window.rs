@@ -1,15 +1,22 @@
 //! The mutations of one session whose reply records one shard must keep.
 //!
-//! Each unresolved request pins one entry: the lowest of its own and those that any of its attempts
-//! named in `after`. The window starts at the lowest pinned entry.
+//! Each unresolved request pins its own entry and those that any of its attempts named in `after`. The
+//! window starts at the lowest pinned entry. Once half of it is unpinned, it also drops entries behind
+//! pinned ones, so that a few calls that wait for another shard's outage do not stop the others.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use flushline_protocol::{LogPosition, MAX_UNACKNOWLEDGED_MUTATIONS, Sequence};
+use flushline_protocol::{
+    LogPosition, MAX_ACKNOWLEDGEMENT_EXCEPTIONS, MAX_UNACKNOWLEDGED_MUTATIONS,
+    SelectiveAcknowledgement, Sequence,
+};
 
 #[derive(Default)]
 pub(crate) struct MutationWindow {
     entries: VecDeque<Entry>,
+    unpinned_count: usize,
+    /// Follows the highest entry that was dropped.
+    dropped_below: Sequence,
     /// The unresolved provisional mutations, in the order of their first execution.
     pub(crate) replay_order: BTreeSet<(LogPosition, Sequence)>,
     /// Reads of a directory with a stripe on this shard, each waiting for `replay_order` up to the key.
@@ -29,6 +36,14 @@ struct Entry {
 impl MutationWindow {
     pub(crate) fn first_sequence(&self) -> Option<Sequence> {
         self.entries.front().map(|entry| entry.sequence)
+    }
+
+    /// Returns `None` if no entry was dropped behind the first one.
+    pub(crate) fn build_selective_acknowledgement(&self) -> Option<Box<SelectiveAcknowledgement>> {
+        let (below, sequences) =
+            (self.dropped_below, self.entries.iter().map(|entry| entry.sequence));
+        let exceptions = Vec::from_iter(sequences.take_while(|&sequence| sequence < below));
+        (!exceptions.is_empty()).then(|| Box::new(SelectiveAcknowledgement { below, exceptions }))
     }
 
     /// Appends a mutation, pinned by itself.
@@ -58,11 +73,21 @@ impl MutationWindow {
     pub(crate) fn remove_pin(&mut self, sequence: Sequence) -> Vec<Sequence> {
         let index = self.find_index(sequence);
         self.entries[index].pin_count -= 1;
-        let mut admitted = Vec::new();
-        while self.entries.front().is_some_and(|entry| entry.pin_count == 0) {
-            let first_excess = self.entries.get(MAX_UNACKNOWLEDGED_MUTATIONS.get());
-            admitted.extend(first_excess.map(|entry| entry.sequence));
-            self.entries.pop_front();
+        self.unpinned_count += usize::from(self.entries[index].pin_count == 0);
+        let limit = MAX_UNACKNOWLEDGED_MUTATIONS.get();
+        let (mut admitted, mut index) = (Vec::new(), 0);
+        while let Some(&Entry { sequence, pin_count }) = self.entries.get(index)
+            && (index == 0 || self.unpinned_count >= limit / 2)
+            && index <= MAX_ACKNOWLEDGEMENT_EXCEPTIONS.min(limit / 2)
+        {
+            if pin_count > 0 {
+                index += 1;
+                continue;
+            }
+            admitted.extend(self.entries.get(limit).map(|entry| entry.sequence));
+            self.entries.remove(index);
+            self.unpinned_count -= 1;
+            self.dropped_below = self.dropped_below.max(Sequence(sequence.0 + 1));
         }
         admitted
     }

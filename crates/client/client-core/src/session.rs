@@ -102,8 +102,8 @@ struct PendingOperation<T> {
     timeout_ordinal: Option<u64>,
     /// The predecessor that the latest attempt named.
     after: Option<Sequence>,
-    /// The entry of the shard's [`MutationWindow`] that this operation pins.
-    pinned: Option<Sequence>,
+    /// The entries of the shard's [`MutationWindow`] that this operation pins besides its own.
+    pinned_predecessors: Vec<Sequence>,
     /// Attempts in the current term.
     attempt_count: u32,
     retry_time: Timestamp,
@@ -280,7 +280,7 @@ impl<T> Session<T> {
             is_cancelled: false,
             timeout_ordinal: None,
             after: None,
-            pinned: is_mutation.then_some(id.sequence),
+            pinned_predecessors: Vec::new(),
             attempt_count: 0,
             retry_time: Timestamp(u64::MAX),
             credit: CreditState::None,

@@ -157,8 +157,13 @@ impl ReadCombiner {
             let id = self.last_id;
             let mode =
                 ReplyMode::OnBehalfOf(batch.members.iter().map(|(_, id)| id.client).collect());
-            let request =
-                Request { id, acknowledged_below: id.sequence, mode, ..batch.request.clone() };
+            let request = Request {
+                id,
+                acknowledged_below: id.sequence,
+                selective_acknowledgement: None,
+                mode,
+                ..batch.request.clone()
+            };
             self.sent.insert(id.sequence, batch);
             CombinedRead { server, request }
         };
@@ -228,6 +233,7 @@ mod tests {
         Request {
             id: RequestId { client: ClientId(client), sequence: Sequence(1) },
             acknowledged_below: Sequence(1),
+            selective_acknowledgement: None,
             after: None,
             sent_after: None,
             mode: ReplyMode::Sync,

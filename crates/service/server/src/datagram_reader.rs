@@ -75,6 +75,7 @@ mod tests {
         ClientMessage::Request(Request {
             id: RequestId { client: Default::default(), sequence: Sequence(1) },
             acknowledged_below: Sequence(1),
+            selective_acknowledgement: None,
             after: None,
             sent_after: None,
             mode: ReplyMode::Sync,

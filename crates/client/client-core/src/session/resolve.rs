@@ -62,8 +62,10 @@ impl<T> Session<T> {
         sequence: Sequence,
         resolution: Resolution,
     ) {
-        let Some(operation) = self.remove_operation(shared, sequence) else { return };
-        let (shard, pinned) = (operation.shard, operation.pinned);
+        let Some(mut operation) = self.remove_operation(shared, sequence) else { return };
+        let (shard, predecessors) =
+            (operation.shard, std::mem::take(&mut operation.pinned_predecessors));
+        let own_pin = operation.call.operation.is_mutation().then_some(sequence);
         if operation.is_cancelled {
             let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
             window.cancelled_count -= 1;
@@ -101,7 +103,7 @@ impl<T> Session<T> {
                 self.release_operation(shared, reader);
             }
         }
-        if let Some(pinned) = pinned {
+        for pinned in predecessors.into_iter().chain(own_pin) {
             self.remove_pin(shared, shard, pinned);
         }
     }
@@ -151,6 +153,7 @@ impl<T> Session<T> {
             context: operation.context.take(),
             deadline: operation.deadline.take(),
             provisional: operation.provisional.clone(),
+            pinned_predecessors: Vec::new(),
             ..*operation
         };
         let needs_cancellation = expired.provisional.is_none();

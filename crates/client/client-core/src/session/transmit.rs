@@ -107,12 +107,10 @@ impl<T> PendingOperation<T> {
         };
         self.after = predecessor.map(|(_, sequence)| *sequence);
         if let Some(after) = self.after
-            && self.pinned.is_none_or(|pinned| after < pinned)
+            && !self.pinned_predecessors.contains(&after)
         {
             window.add_pin(after);
-            if let Some(previous) = self.pinned.replace(after) {
-                window.remove_pin(previous);
-            }
+            self.pinned_predecessors.push(after);
         }
     }
 }
@@ -417,12 +415,23 @@ impl<T> Session<T> {
         call: Call,
     ) -> Output<T> {
         let id = RequestId { client: self.client, sequence };
-        let first_pinned =
-            self.windows.get(&replica.shard).and_then(MutationWindow::first_sequence);
+        let window = self.windows.get(&replica.shard);
+        let first_pinned = window.and_then(MutationWindow::first_sequence);
+        let selective_acknowledgement =
+            window.and_then(MutationWindow::build_selective_acknowledgement);
         let acknowledged_below = first_pinned.map_or(sequence, |first| first.min(sequence));
         let age_ms = age.as_millis() as u64;
         let sent_after = self.operations.get(&sequence).and_then(|operation| operation.sent_after);
-        let request = Request { id, acknowledged_below, after, sent_after, mode, age_ms, call };
+        let request = Request {
+            id,
+            acknowledged_below,
+            selective_acknowledgement,
+            after,
+            sent_after,
+            mode,
+            age_ms,
+            call,
+        };
         let route = Route { group: self.group, replica };
         Output::Send { route, message: ClientMessage::Request(request) }
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Output, Route, select_shard};
 use flushline_protocol::{
     ClientEvent, ClientId, ClientMessage, Durability, Errno, InodeId, Lsn,
-    MAX_UNACKNOWLEDGED_MUTATIONS, Operation, Outcome, Refusal, ReplyMode, Request, ServerMessage,
-    ShardId, Success,
+    MAX_ACKNOWLEDGEMENT_EXCEPTIONS, MAX_UNACKNOWLEDGED_MUTATIONS, Operation, Outcome, Refusal,
+    ReplyMode, Request, ServerMessage, ShardId, Success,
 };
 
 use crate::fixture::*;
@@ -230,25 +230,62 @@ fn full_queue_is_refused_locally() {
 }
 
 #[test]
-fn oldest_unresolved_mutation_holds_the_acknowledgement_and_the_window() {
+fn many_unresolved_mutations_hold_the_acknowledgement_and_the_window() {
     let mut fixture = Fixture::new();
-    let oldest = fixture.submit_sync(build_mutation(0));
-    let [oldest_request] = fixture.take_requests();
-    for _ in 1..MAX_UNACKNOWLEDGED_MUTATIONS.get() {
+    let unresolved = Vec::from_iter((0..=MAX_ACKNOWLEDGEMENT_EXCEPTIONS).map(|_| {
         fixture.submit_sync(build_mutation(0));
         let [request] = fixture.take_requests();
-        assert_eq!(request.acknowledged_below, oldest);
+        fixture.send_refusal(&request, Refusal::Parked);
+        request
+    }));
+    let oldest = unresolved[0].id.sequence;
+    for _ in unresolved.len()..MAX_UNACKNOWLEDGED_MUTATIONS.get() {
+        fixture.submit_sync(build_mutation(0));
+        let [request] = fixture.take_requests();
+        assert_eq!(
+            (request.acknowledged_below, &request.selective_acknowledgement),
+            (oldest, &None)
+        );
         fixture.send_success(&request);
     }
     let [excess, on_other_shard] = [0, 1].map(|shard| fixture.submit_sync(build_mutation(shard)));
     let [request] = fixture.take_requests();
     assert_eq!((request.id.sequence, request.acknowledged_below), (on_other_shard, on_other_shard));
     fixture.take_observed();
-    fixture.send_success(&oldest_request);
-    fixture.send_success(&oldest_request);
+    fixture.send_success(&unresolved[0]);
+    fixture.send_success(&unresolved[0]);
     assert_eq!(fixture.take_observed(), [Observed::Saved(oldest)]);
     let [request] = fixture.take_requests();
-    assert_eq!((request.id.sequence, request.acknowledged_below), (excess, excess));
+    assert_eq!(
+        (request.id.sequence, request.acknowledged_below),
+        (excess, unresolved[1].id.sequence)
+    );
+}
+
+/// LOSS-4. A delayed attempt of the unresolved mutation must still find the record of its predecessor.
+#[test]
+fn later_mutations_are_acknowledged_past_an_unresolved_one_and_its_predecessor() {
+    let mut fixture = Fixture::new();
+    let predecessor = fixture.execute_provisional(0);
+    let unresolved = fixture.submit_sync(build_mutation(0));
+    let [unresolved_request] = fixture.take_requests();
+    fixture.send_success(&predecessor);
+    let (exceptions, mut sequences) = ([predecessor.id.sequence, unresolved], Vec::new());
+    for _ in 0..3 * MAX_UNACKNOWLEDGED_MUTATIONS.get() {
+        sequences.push(fixture.submit_sync(build_mutation(0)));
+        let [request] = fixture.take_requests();
+        assert_eq!(request.acknowledged_below, exceptions[0]);
+        let selective = request.selective_acknowledgement.clone().unwrap_or_default();
+        assert!(exceptions.iter().chain(sequences.last()).all(|&it| !selective.contains(it)));
+        let acknowledged_count = sequences.partition_point(|&it| selective.contains(it));
+        let record_count = exceptions.len() + sequences.len() - acknowledged_count;
+        assert!(record_count <= MAX_UNACKNOWLEDGED_MUTATIONS.get());
+        fixture.send_success(&request);
+    }
+    fixture.send_success(&unresolved_request);
+    let next = fixture.submit_sync(build_mutation(0));
+    let [request] = fixture.take_requests();
+    assert_eq!((request.acknowledged_below, request.selective_acknowledgement), (next, None));
 }
 
 #[test]

@@ -86,7 +86,7 @@ pub struct RequestExecutor<'a> {
 impl RequestExecutor<'_> {
     /// Answers the request from its session if possible, and otherwise executes it.
     pub fn run_request(&mut self, task_id: TaskId, task: &mut RequestTask) -> TaskResult {
-        let Request { id, acknowledged_below, after, ref call, .. } = task.request;
+        let Request { id, after, ref call, .. } = task.request;
         if self.state.rollback_detector.find_rollback().is_some() {
             return task.refuse(self.host, Refusal::Interrupted);
         }
@@ -102,7 +102,10 @@ impl RequestExecutor<'_> {
         let session_count = self.state.sessions.cached_count();
         let session = self.state.load_session(self.host, id.client)?;
         session.active_at = self.host.now;
-        session.acknowledge_below(acknowledged_below);
+        session.acknowledge(
+            task.request.acknowledged_below,
+            task.request.selective_acknowledgement.as_deref(),
+        );
         if session.is_evicted {
             self.host.send_when_all_saved(Message::Refusal(task.requester(), Refusal::Evicted));
             return Ok(());

@@ -45,6 +45,7 @@ pub fn build_request(client: u64, sequence: u64, operation: Operation) -> Reques
     Request {
         id: RequestId { client: ClientId(client), sequence: Sequence(sequence) },
         acknowledged_below: Sequence(1),
+        selective_acknowledgement: None,
         after: None,
         mode: ReplyMode::Sync,
         sent_after: Some(Default::default()),

@@ -31,6 +31,39 @@ fn a_delayed_copy_of_a_failed_create_never_executes() {
     assert_eq!(cluster.call(failed), [Err(Refusal::Acknowledged)]);
 }
 
+/// LOSS-4. The record of mutation 1 and the right of mutation 2 to execute outlast a full window.
+#[test]
+fn a_selective_acknowledgement_frees_slots_and_survives_a_restart() {
+    let mut cluster = Cluster::start(1);
+    let build_mutation = |sequence: u64| {
+        build_request(1, sequence, build_create(ROOT, &sequence.to_string(), 10 + sequence))
+    };
+    assert_succeeded(&cluster.call(build_mutation(1)));
+    let last = MAX_UNACKNOWLEDGED_MUTATIONS.get() as u64 + 10;
+    for sequence in 3..=last {
+        let (below, exceptions) = (Sequence(sequence), vec![Sequence(1), Sequence(2)]);
+        let selective_acknowledgement =
+            Some(Box::new(SelectiveAcknowledgement { below, exceptions }));
+        assert_succeeded(
+            &cluster.call(Request { selective_acknowledgement, ..build_mutation(sequence) }),
+        );
+    }
+    // The third record is that of the grant.
+    assert_eq!(cluster.count_records(0).reply_count, 3);
+    for is_restarted in [true, false] {
+        if is_restarted {
+            cluster.restart_shard(0);
+        }
+        for sequence in [3, last - 1] {
+            assert_eq!(cluster.call(build_mutation(sequence)), [Err(Refusal::Acknowledged)]);
+        }
+        // A second execution would fail with `EEXIST`.
+        for sequence in [1, 2, last] {
+            assert_succeeded(&cluster.call(build_mutation(sequence)));
+        }
+    }
+}
+
 #[test]
 fn only_independent_mutations_are_answered_while_flushes_stall() {
     let mut cluster = Cluster::start(1);

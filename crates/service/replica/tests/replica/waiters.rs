@@ -55,6 +55,7 @@ fn retransmissions_during_a_flush_stall_take_no_further_waiters() {
             cluster.call(Request {
                 after: Some(Sequence(1)),
                 acknowledged_below: Sequence(1),
+                selective_acknowledgement: None,
                 ..fsync.clone()
             }),
             []

@@ -1,7 +1,7 @@
 //! Client sessions: the reply records that make a retry execute at most once.
 //!
-//! Invariant: every mutation of a client that is in the log has a stored reply record, is below
-//! the `acknowledged_below` of one, or is covered by the release watermark. A record overwrites the
+//! Invariant: every mutation of a client that is in the log has a stored reply record, is
+//! acknowledged in one, or is covered by the release watermark. A record overwrites the
 //! slot of an acknowledged one, so a mutation costs one write and leaves no tombstone.
 
 use std::cmp::Reverse;
@@ -13,7 +13,7 @@ use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{
     ClientId, LogPosition, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, ReplyMode, Request,
-    RequestId, SESSION_RELEASE_TIMEOUT, Sequence, Timestamp, codec,
+    RequestId, SESSION_RELEASE_TIMEOUT, SelectiveAcknowledgement, Sequence, Timestamp, codec,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,8 @@ pub struct Session {
     /// A full cache keeps such a session, because loading it again would restart its timeout.
     pub has_owned_handles: bool,
     acknowledged_below: Sequence,
+    /// Each reply record stores it, until `acknowledged_below` covers it.
+    selective_acknowledgement: Option<Box<SelectiveAcknowledgement>>,
     /// The shard's watermark when the session began. Each reply record stores it.
     release_watermark: Lsn,
     /// Each unacknowledged record with its slot, by ascending sequence.
@@ -74,12 +76,24 @@ impl Session {
         Ok((load.session, load.last_lsn))
     }
 
-    pub fn acknowledge_below(&mut self, sequence: Sequence) {
-        self.acknowledged_below = self.acknowledged_below.max(sequence);
+    /// Frees the slots of the mutations before `below`, and of those in `selective`.
+    pub fn acknowledge(&mut self, below: Sequence, selective: Option<&SelectiveAcknowledgement>) {
+        self.acknowledged_below = self.acknowledged_below.max(below);
         while let Some((slot, _)) =
             self.replies.pop_front_if(|(_, oldest)| oldest.sequence < self.acknowledged_below)
         {
             self.free_slots.push(slot);
+        }
+        if let Some(selective) = selective.filter(|selective| selective.is_valid()) {
+            self.selective_acknowledgement.get_or_insert_default().merge(selective);
+        }
+        self.selective_acknowledgement.take_if(|it| it.below <= self.acknowledged_below);
+        let Some(selective) = &self.selective_acknowledgement else { return };
+        let end = self.replies.partition_point(|(_, record)| record.sequence < selective.below);
+        for index in (0..end).rev() {
+            if selective.contains(self.replies[index].1.sequence) {
+                self.free_slots.extend(self.replies.remove(index).map(|(slot, _)| slot));
+            }
         }
     }
 
@@ -101,6 +115,7 @@ impl Session {
 
     pub fn is_acknowledged(&self, sequence: Sequence) -> bool {
         sequence < self.acknowledged_below
+            || self.selective_acknowledgement.as_ref().is_some_and(|it| it.contains(sequence))
     }
 
     pub fn get_reply(&self, sequence: Sequence) -> Option<&ReplyRecord> {
@@ -173,7 +188,7 @@ impl Session {
     }
 
     /// Deletes the free slots at the end, so that the others stay consecutive, and makes the lowest
-    /// the next to be used. `draft` must then get a reply record, which saves `acknowledged_below`.
+    /// the next to be used. `draft` must then get a reply record, which saves the acknowledgements.
     fn delete_last_slots(&mut self, draft: &mut DraftEntry, client: ClientId) {
         self.free_slots.sort_by_key(|&slot| Reverse(slot));
         let slots = (0..(self.replies.len() + self.free_slots.len()) as u64).rev();
@@ -218,15 +233,15 @@ impl SessionLoad {
                     (session.eviction_number, *last_lsn) = (Some(number), Some(lsn));
                 }
             } else {
-                let record: ReplyRecord;
-                (record, session.release_watermark) = codec::decode_extended(value)?;
+                let (record, selective);
+                ((record, session.release_watermark), selective) = decode_reply_slot(value)?;
                 *last_lsn = (*last_lsn).max(Some(record.position.lsn));
                 let acknowledged_below = record.acknowledged_below;
                 let slot = decode_integer(key, 1)?;
                 // A discard of damage leaves gaps, and the next slot is derived from their count.
                 session.free_slots.extend(std::mem::replace(next_slot, slot + 1)..slot);
                 session.insert_reply(slot, record);
-                session.acknowledge_below(acknowledged_below);
+                session.acknowledge(acknowledged_below, selective.as_ref());
             }
             *cursor = Key::from(key).into_successor();
             Ok(ControlFlow::Continue(()))
@@ -238,6 +253,13 @@ impl SessionLoad {
         session.release_watermark = session.release_watermark.max(discard_watermark);
         Ok(())
     }
+}
+
+/// The value of a slot may end before the selective acknowledgement, or before the release watermark.
+fn decode_reply_slot(
+    value: &[u8],
+) -> Result<((ReplyRecord, Lsn), Option<SelectiveAcknowledgement>), codec::DecodeError> {
+    codec::decode_extended(value).or_else(|_| Ok(((codec::decode(value)?, Lsn::default()), None)))
 }
 
 /// A cache of the stored sessions.
@@ -324,10 +346,11 @@ impl Sessions {
             outcome,
         };
         if !Mutant::ReplyNotPersisted.is_active() {
-            draft.put(
-                &build_session_key(id.client).with_integer(slot),
-                &(&record, session.release_watermark),
-            );
+            let key = build_session_key(id.client).with_integer(slot);
+            match &session.selective_acknowledgement {
+                None => draft.put(&key, &(&record, session.release_watermark)),
+                selective => draft.put(&key, &(&record, session.release_watermark, selective)),
+            };
         }
         session.insert_reply(slot, record);
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use flushline_namespace::{Execution, list_named_objects};
 use flushline_protocol::{
-    Errno, Fact, InodeId, Lock, Object, Proposal, Refusal, ReplyMode, RequestId, Route, ShardId,
-    TransactionMessage,
+    Errno, Fact, InodeId, Lock, Object, Proposal, Refusal, ReplyMode, Request, RequestId, Route,
+    ShardId, TransactionMessage,
 };
 
 use super::participant::list_local_locks;
@@ -139,7 +139,7 @@ impl RequestExecutor<'_> {
         locks.push(build_reply_lock(request));
         let Prediction { ref facts, attempt, .. } = task.prediction;
         let mut proposal = Proposal {
-            request: request.clone(),
+            request: Request { selective_acknowledgement: None, ..request.clone() },
             attempt,
             locks,
             facts: facts.clone(),

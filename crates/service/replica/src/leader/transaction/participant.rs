@@ -75,7 +75,7 @@ fn load_requester<'a>(
     proposal: &Proposal,
 ) -> TaskResult<&'a mut Session> {
     let session = state.load_session(host, proposal.request.id.client)?;
-    session.acknowledge_below(proposal.request.acknowledged_below);
+    session.acknowledge(proposal.request.acknowledged_below, None);
     Ok(session)
 }
 

@@ -118,6 +118,7 @@ fn send_burst(script: &mut Script, operation: &Operation, sequences: Range<u64>)
     let requests = Vec::from_iter(sequences.clone().map(|sequence| Request {
         id: RequestId { client: UNTHROTTLED_CLIENT, sequence: Sequence(sequence) },
         acknowledged_below: Sequence(sequences.start),
+        selective_acknowledgement: None,
         after: None,
         sent_after: operation.is_mutation().then_some(Lsn(0)),
         mode: ReplyMode::Sync,
