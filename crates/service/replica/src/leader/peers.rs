@@ -120,17 +120,7 @@ impl Leader {
             TransactionMessage::Begin(proposal, _)
             | TransactionMessage::Vote(proposal)
             | TransactionMessage::Wound(proposal) => {
-                if is_valid_proposal(host, &proposal, is_wound) {
-                    for prepare in &proposal.prepares {
-                        detector.record_peer_lsn(prepare.shard, prepare.position.lsn);
-                    }
-                    match get_transaction_id(&proposal).filter(|_| is_wound) {
-                        Some(id) => self.scheduler.spawn_task(Task::Abort(id, proposal)),
-                        None => self.as_participant(host).handle_proposal(proposal),
-                    }
-                } else {
-                    tracing::warn!(%from, request = %proposal.request.id, "dropped an invalid proposal");
-                }
+                self.handle_proposal_message(host, from, proposal, is_wound)
             }
             TransactionMessage::Decision(decision) => {
                 detector.record_peer_lsn(from.shard, decision.position.lsn);
@@ -154,6 +144,26 @@ impl Leader {
             }
         }
         self.run_spawned_tasks(host);
+    }
+
+    fn handle_proposal_message(
+        &mut self,
+        host: &mut Host,
+        from: ReplicaId,
+        proposal: Proposal,
+        is_wound: bool,
+    ) {
+        if !is_valid_proposal(host, &proposal, is_wound) {
+            tracing::warn!(%from, request = %proposal.request.id, "dropped an invalid proposal");
+            return;
+        }
+        for prepare in &proposal.prepares {
+            self.state.rollback_detector.record_peer_lsn(prepare.shard, prepare.position.lsn);
+        }
+        match get_transaction_id(&proposal).filter(|_| is_wound) {
+            Some(id) => self.scheduler.spawn_task(Task::Abort(id, proposal)),
+            None => self.as_participant(host).handle_proposal(proposal),
+        }
     }
 
     pub fn handle_leader_hint(&mut self, host: &mut Host, shard: ShardId, hint: LeaderHint) {
