@@ -120,17 +120,16 @@ impl StartOptions {
         deployment.detach()?;
         let cluster = deployment.get_state().topology.config();
         let operator = Operator { deployment: &deployment, timeout };
-        // A start needs no majority of the machines, but a change does.
-        let mut settings = deployment.get_state().settings;
-        self.rebuild.apply_to(&mut settings);
-        if settings != deployment.get_state().settings {
-            operator.change_settings(|settings| self.rebuild.apply_to(settings))?;
-        }
         for error in deployment.absent_agents().values() {
             eprintln!(
                 "warning: starting without a machine, since {error}. If a shard waits for it, see `cluster resume`"
             );
         }
+        // A start needs no majority of the machines, but a change does.
+        let mut settings = deployment.get_state().settings;
+        self.rebuild.apply_to(&mut settings);
+        let settings_error = (settings != deployment.get_state().settings)
+            .then(|| operator.change_settings(|settings| self.rebuild.apply_to(settings)).err());
         for shard in cluster.list_shards() {
             for replica in operator.wait_until_started(shard)? {
                 eprintln!(
@@ -138,6 +137,9 @@ impl StartOptions {
                      right disk back, or erase this one with `cluster replace-replica`"
                 );
             }
+        }
+        if let Some(error) = settings_error.flatten() {
+            anyhow::bail!("the cluster is up, but its rebuild settings did not change: {error}");
         }
         // This completes an interrupted `cluster add-shards`.
         if deployment.get_state().topology.open_shard_count() < cluster.shards

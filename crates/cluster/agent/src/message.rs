@@ -176,6 +176,8 @@ define_requests! {
     UnlockState {} -> ();
     /// Answered also by an agent that does not run the cluster.
     ReadStoredState {} -> Option<ClusterState>;
+    /// Like [`ClassifySecrets`], also for an idle agent. The flag says whether it runs the cluster.
+    ClassifyStoredSecrets { secrets: Secrets } -> (SecretsRole, bool);
 }
 
 define_requests! {

@@ -82,6 +82,11 @@ pub(crate) fn store_change<T, E: From<FileError>>(
     let output = change(&mut merged)?;
     if stored.as_ref() != Some(&merged) {
         write_files(merged.clone(), directory)?;
+    } else if read_toml::<PlacementFile>(&directory.path().join(PLACEMENT_FILE))?.format_version
+        < FORMAT_VERSION
+        && let Err(error) = write_files(merged.clone(), directory)
+    {
+        tracing::debug!(%error, "{PLACEMENT_FILE} keeps its format version");
     }
     Ok((merged, output))
 }
@@ -97,7 +102,7 @@ fn write_files(state: ClusterState, directory: &ClusterDirectory) -> Result<(), 
         settings,
         machines,
     };
-    write_toml(&directory.path().join(PLACEMENT_FILE), &file)?;
+    directory.store_file(PLACEMENT_FILE, &file)?;
     directory.update_topology(&topology)
 }
 

@@ -243,9 +243,13 @@ impl Operator<'_> {
                 Ok(())
             }
         };
-        match status {
-            MachineStatus::Active => self.deployment.commit_change(change),
-            _ => self.deployment.commit_departure(machine, change),
+        match (self.deployment.get_state().machines[machine].status, status) {
+            (_, MachineStatus::Draining) => self.deployment.commit_departure(machine, change),
+            (MachineStatus::Draining, MachineStatus::Active) => {
+                self.deployment.commit_return(machine, change)
+            }
+            // A removal is final, so it must not rest on the outdated state of a minority.
+            _ => self.deployment.commit_change(change),
         }
     }
 

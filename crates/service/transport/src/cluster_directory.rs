@@ -84,6 +84,14 @@ impl ClusterDirectory {
         if topology.map.merge(map) { self.store_topology(&topology) } else { Ok(()) }
     }
 
+    /// Like [`write_toml`], but if root creates the file `name`, it belongs to the owner of `topology.toml`.
+    pub fn store_file(&self, name: &str, value: &impl Serialize) -> Result<(), FileError> {
+        let (path, topology) = (self.0.join(name), self.0.join(TOPOLOGY_FILE).metadata());
+        let ownership =
+            Ownership { new_owner_id: topology.ok().map(|it| it.uid()), may_change: false };
+        write_text(&path, &encode_toml(&path, value)?, ownership)
+    }
+
     /// Locks the file `name`, which belongs to the owner of `topology.toml`. Any reader of a file can
     /// lock it, so only those who may write this one can open it.
     pub fn acquire_lock(&self, name: &str) -> Result<File, FileError> {
@@ -92,8 +100,8 @@ impl ClusterDirectory {
             if !path.exists() {
                 let file = NamedTempFile::new_in(&self.0)?;
                 if let Ok(topology) = self.0.join(TOPOLOGY_FILE).metadata() {
-                    // Only root may give a file away.
-                    let _ = fchown(&file, Some(topology.uid()), None);
+                    // This fails for another user than root, whose file would exclude the owner.
+                    fchown(&file, Some(topology.uid()), None)?;
                 }
                 // Another process may have created it meanwhile.
                 let _ = file.persist_noclobber(&path);
@@ -118,7 +126,7 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 
 /// Replaces `path` atomically and durably, and keeps its mode and owner. A new file has mode 0600.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
-    write_text(path, &encode_toml(path, value)?)
+    write_text(path, &encode_toml(path, value)?, Ownership::default())
 }
 
 pub(crate) fn encode_toml(path: &Path, value: &impl Serialize) -> Result<String, FileError> {
@@ -130,16 +138,15 @@ pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), FileError> {
-    write_text_with_owner(path, text, None)
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Ownership {
+    /// The owner of the file, if it is new and root writes it.
+    pub new_owner_id: Option<u32>,
+    /// Whether any user who can replace the file may become its owner, if it cannot keep the present one.
+    pub may_change: bool,
 }
 
-/// If the file is new and root writes it, it gets the user `owner_id`.
-pub(crate) fn write_text_with_owner(
-    path: &Path,
-    text: &str,
-    owner_id: Option<u32>,
-) -> Result<(), FileError> {
+pub(crate) fn write_text(path: &Path, text: &str, ownership: Ownership) -> Result<(), FileError> {
     let replace_file = || {
         let path = std::path::absolute(path)?;
         let directory = path.parent().expect("an absolute file path has a parent");
@@ -156,7 +163,9 @@ pub(crate) fn write_text_with_owner(
             }
             if let Some(error) = owner_error {
                 // A user who only shares the directory must not take a file from its owner.
-                if directory.metadata()?.uid() != file.as_file().metadata()?.uid() {
+                if !ownership.may_change
+                    && directory.metadata()?.uid() != file.as_file().metadata()?.uid()
+                {
                     return Err(error);
                 }
                 tracing::warn!(path = %path.display(), %error, "the file loses its owner");
@@ -170,7 +179,7 @@ pub(crate) fn write_text_with_owner(
             file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
         } else {
             // Any other user keeps the file.
-            let _ = fchown(&file, owner_id, None);
+            let _ = fchown(&file, ownership.new_owner_id, None);
         }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster_directory::{encode_toml, read_text, write_text, write_text_with_owner};
+use crate::cluster_directory::{Ownership, encode_toml, read_text, write_text};
 use crate::{
     Acceptor, ClusterDirectory, Connector, Credentials, FileError, Identity, Secrets, TlsIdentity,
     Token, read_toml,
@@ -115,7 +115,8 @@ impl ClusterDirectory {
             self.path().join(get_token_file_name(Identity::Peer(Default::default())));
         let owner_id = peer_token_path.metadata().ok().map(|file| file.uid());
         let path = self.path().join(ROTATION_FILE);
-        write_text_with_owner(&path, &encode_toml(&path, rotation)?, owner_id)?;
+        let ownership = Ownership { new_owner_id: owner_id, may_change: true };
+        write_text(&path, &encode_toml(&path, rotation)?, ownership)?;
         self.write_secret_files(rotation.active())
     }
 
@@ -143,7 +144,9 @@ impl ClusterDirectory {
     fn update_file(&self, name: &str, text: &str) -> Result<(), FileError> {
         let path = self.path().join(name);
         let is_current = read_text(&path).is_ok_and(|stored| stored == text);
-        if is_current { Ok(()) } else { write_text(&path, text) }
+        // A rotation that stopped here would leave the directory with secrets of two generations.
+        let ownership = Ownership { new_owner_id: None, may_change: true };
+        if is_current { Ok(()) } else { write_text(&path, text, ownership) }
     }
 
     fn remove_file(&self, name: &str) -> Result<(), FileError> {

@@ -7,9 +7,9 @@ use flushline_transport::BlockingConnection;
 
 use super::Deployment;
 use crate::inventory::resolve_new_address;
-use crate::message::{CheckOpen, IdentifyMachine, IsRotating};
+use crate::message::{CheckOpen, ClassifyStoredSecrets, IdentifyMachine, IsRotating};
 use crate::service::build_stale_rotation_error;
-use crate::{AgentError, Request};
+use crate::{AgentError, Request, SecretsRole};
 
 impl Deployment {
     /// Returns which machine the agent at `address` is, or `None` if it has only the cluster's secrets.
@@ -39,12 +39,34 @@ impl Deployment {
         let is_member = |&agent: &usize| {
             self.call_agent(agent, IdentifyMachine { state: (*state).clone() }) == Ok(Some(agent))
         };
-        if rotating == agents || rotating.iter().any(is_member) {
-            return BTreeMap::new();
-        }
+        let stale_agents = if rotating.is_empty() || rotating == agents {
+            Vec::new()
+        } else if rotating.iter().any(is_member) {
+            self.list_agents_behind_rotation(&agents)
+        } else {
+            rotating
+        };
         let build_error =
             |agent: usize| build_stale_rotation_error(state.machines[agent].agent.address);
-        rotating.into_iter().map(|agent| (agent, build_error(agent))).collect()
+        stale_agents.into_iter().map(|agent| (agent, build_error(agent))).collect()
+    }
+
+    /// Lists the idle `agents` that have not finished a rotation which most of the others have. They may
+    /// have got the disks of a member since.
+    fn list_agents_behind_rotation(&self, agents: &[usize]) -> Vec<usize> {
+        let Ok(secrets) = self.directory.load_secrets() else { return Vec::new() };
+        let request = ClassifyStoredSecrets { secrets };
+        let calls = self.start_calls(agents.iter().map(|&agent| (agent, request.clone())));
+        let replies =
+            agents.iter().zip(calls).filter_map(|(&agent, call)| Some((agent, call.wait().ok()?)));
+        let (finished, others): (Vec<_>, Vec<_>) =
+            replies.partition(|(_, (role, _))| *role == SecretsRole::Sole);
+        let is_behind = |(role, is_running): (SecretsRole, bool)| {
+            matches!(role, SecretsRole::Accepted | SecretsRole::Active)
+                && !is_running
+                && finished.len() >= others.len()
+        };
+        others.iter().filter(|(_, reply)| is_behind(*reply)).map(|(agent, _)| *agent).collect()
     }
 
     fn call_address<R: Request>(

@@ -4,7 +4,8 @@
 //! active ones, so that it reads the change of each earlier command that succeeded. Copies of the
 //! state merge by version, and a command that failed may have left its change on a minority. A command
 //! therefore stores three states on a majority in turn: the one that it read, its change, and its
-//! change with higher versions. The last prevails over every change that it did not read.
+//! change with higher versions. The last prevails over every change that it did not read. Until the
+//! last, a new machine counts as removed, so nothing runs under an index that a majority has not reserved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
@@ -35,14 +36,24 @@ impl Deployment {
         self.order_change(|_| true, change)
     }
 
-    /// Like [`Self::commit_change`], for a `change` that drains or removes `machine`. If that machine
-    /// does not answer, any other suffices: this is how the remaining ones become a majority.
+    /// Like [`Self::commit_change`], for a `change` that gives up `machine`. If that machine does not
+    /// answer, any other suffices: this is how the remaining ones become a majority.
     pub fn commit_departure(
         &self,
         machine: usize,
         change: impl FnOnce(&mut ClusterState) -> Result<(), AgentError>,
     ) -> Result<(), AgentError> {
         self.order_change(|holders| holders.contains(&machine), change)
+    }
+
+    /// Like [`Self::commit_change`], for a `change` that ends the drain of `machine`. If that machine
+    /// answers, it needs no majority, because it may be required to form one.
+    pub fn commit_return(
+        &self,
+        machine: usize,
+        change: impl FnOnce(&mut ClusterState) -> Result<(), AgentError>,
+    ) -> Result<(), AgentError> {
+        self.order_change(|holders| !holders.contains(&machine), change)
     }
 
     /// Sends the merged state of this directory and of the agents to those that answer.
@@ -67,6 +78,9 @@ impl Deployment {
                 true => has_majority(&base, machines),
                 false => !machines.is_empty(),
             };
+            for machine in &mut changed.machines[base.machines.len()..] {
+                machine.status = MachineStatus::Removed;
+            }
             let mut states = vec![(*base).clone(), changed, confirmed.clone()];
             states.dedup();
             for state in states {
@@ -85,7 +99,7 @@ impl Deployment {
                     )));
                 }
                 // A majority would rule out `add-machine` on full filesystems, which it is to relieve.
-                if state != *base && !replies.values().any(|reply| *reply == Ok(true)) {
+                if state == confirmed && !replies.values().any(|reply| *reply == Ok(true)) {
                     state_files::store_state(&state, &self.directory).map_err(|error| {
                         AgentError::Failed(format!(
                             "the change lasts only until the agents restart, because no file has it: {error}"
@@ -107,7 +121,7 @@ impl Deployment {
         &self,
         needs_majority: impl Fn(&BTreeSet<usize>) -> bool,
     ) -> Result<BTreeSet<usize>, AgentError> {
-        let start_time = read_running_clock();
+        let (start_time, mut change_time) = (read_running_clock(), read_running_clock());
         loop {
             let (state, machines) = (self.get_state(), self.list_contacted_servers());
             let replies = self.poll_agents(&machines, LockState {}, |replies, elapsed_time| {
@@ -122,6 +136,12 @@ impl Deployment {
             for other in replies.values().flatten().flatten() {
                 self.merge_state(other)?;
             }
+            // The machines that run may have missed changes that the idle ones have stored.
+            if replies.values().any(is_down) {
+                self.merge_stored_states()?;
+            }
+            // Another command has added machines, which this one has not asked yet.
+            let is_contended = is_contended || !self.list_contacted_servers().is_subset(&machines);
             let has_quorum = has_majority(&self.get_state(), &holders)
                 || !holders.is_empty() && !needs_majority(&holders);
             if has_quorum && !is_contended {
@@ -133,7 +153,9 @@ impl Deployment {
                 return Err(AgentError::Failed("another command is changing the cluster".into()));
             }
             // A machine that another command has just added is about to answer.
-            if !is_contended && elapsed_time >= MAJORITY_TIMEOUT {
+            if is_contended {
+                change_time = read_running_clock();
+            } else if read_running_clock() - change_time >= MAJORITY_TIMEOUT {
                 let error =
                     replies.into_values().filter(|reply| !is_down(reply)).find_map(Result::err);
                 return Err(error
@@ -201,7 +223,8 @@ fn build_minority_error(state: &ClusterState, holders: &BTreeSet<usize>) -> Agen
     let voters = list_voters(state);
     AgentError::Failed(format!(
         "only {} of {} active server machines answer, and a change needs a majority; repair the \
-         network, or give up lost machines with `cluster remove-machine`",
+         network, end drains with `cluster add-machine`, or give up lost machines with \
+         `cluster remove-machine`",
         voters.intersection(holders).count(),
         voters.len()
     ))

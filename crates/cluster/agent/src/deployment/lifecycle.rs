@@ -5,7 +5,7 @@ use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_protocol::{ClusterId, ReplicaId};
+use flushline_protocol::{ClusterId, ReplicaId, ShardId};
 use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets, read_running_clock};
 
 use super::Deployment;
@@ -211,7 +211,11 @@ impl Deployment {
         manifest: Manifest,
         identity: Identity,
     ) -> Result<Self, AgentError> {
-        let state = manifest.load_state(directory)?;
+        let mut state = manifest.load_state(directory)?;
+        // That agent has another port after each start, and a monitor gets only fresh copies of the manifest.
+        if manifest.has_private_agent && identity == Identity::Monitor {
+            state.machines[0].agent = manifest.agents[0].clone();
+        }
         let mut deployment = Self::connect(directory, manifest, state, identity)?;
         deployment.is_detached = true;
         deployment.refresh_state().map(|_| deployment)
@@ -413,7 +417,8 @@ impl Deployment {
     }
 
     /// A missing file is created empty and catches up from its peers. If no peer has a file, as
-    /// when a filesystem is not mounted, the shard would wait forever.
+    /// when a filesystem is not mounted, the shard would wait forever. One that is not open holds
+    /// nothing, and a drain can place it anew.
     fn check_disks_exist(
         &self,
         existing: Vec<Vec<ReplicaId>>,
@@ -427,7 +432,10 @@ impl Deployment {
             .flat_map(|&agent| state.list_hosted_replicas(agent));
         let replicas = existing.into_iter().flatten().chain(absent);
         let shards: BTreeSet<_> = replicas.map(|replica| replica.shard).collect();
-        match state.topology.config().list_shards().find(|shard| !shards.contains(shard)) {
+        match (0..state.topology.open_shard_count())
+            .map(ShardId)
+            .find(|shard| !shards.contains(shard))
+        {
             None => Ok(()),
             Some(shard) => {
                 Err(AgentError::Failed(format!("every disk file of shard {shard} is missing")))

@@ -73,7 +73,7 @@ impl Deployment {
     }
 
     /// Merges the states that the agents have stored, so it also works while the cluster is down.
-    fn merge_stored_states(&self) -> Result<(), AgentError> {
+    pub(super) fn merge_stored_states(&self) -> Result<(), AgentError> {
         let replies = self.call_briefly(ReadStoredState {});
         replies.values().flatten().flatten().try_for_each(|state| self.merge_state(state))
     }

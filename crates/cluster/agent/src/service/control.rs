@@ -48,6 +48,9 @@ impl Agent {
             ControlRequest::ClassifySecrets(call) => {
                 call.answer_with(|call| self.classify_secrets(id, &call.secrets))
             }
+            ControlRequest::ClassifyStoredSecrets(call) => call.answer_with(|call| {
+                Ok((self.classify_stored_secrets(&call.secrets)?, self.get_deployment(id).is_ok()))
+            }),
             ControlRequest::IsRotating(call) => call.answer_with(|_| {
                 Ok(ClusterDirectory::new(&self.config.directory).load_rotation()?.is_some())
             }),

@@ -12,6 +12,7 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
 use super::MachineContext;
+use super::server::get_log_path;
 
 const RECORD_FILE: &str = "disk-directory.toml";
 const FORMAT_VERSION: u32 = 1;
@@ -24,11 +25,13 @@ struct DirectoryRecord {
     inode_number: String,
     /// Seconds and nanoseconds, or zero if the filesystem has no such time.
     birth_time: (i64, u32),
+    is_mount_root: bool,
 }
 
 impl MachineContext {
     /// Call this before creating disks. It fails if blank disks could hide those of an absent volume:
-    /// the directory has no disk, is not the recorded one, and is not the root of a new volume.
+    /// the directory has no disk, is not the recorded one, and is not the root of a new volume, although
+    /// a volume was mounted there or a current member has run on this machine.
     pub(super) fn prepare_disk_directory(&self) -> anyhow::Result<()> {
         let (path, record_path) =
             (self.directory.disk_directory(), self.directory.path().join(RECORD_FILE));
@@ -37,14 +40,20 @@ impl MachineContext {
         if is_new {
             fs::create_dir_all(&path).with_context(describe_failure)?;
         }
-        let (current, is_mount_root) = identify_directory(&path).with_context(describe_failure)?;
-        if read_toml(&record_path).is_ok_and(|recorded: DirectoryRecord| recorded == current) {
+        let current = identify_directory(&path).with_context(describe_failure)?;
+        let recorded = read_toml::<DirectoryRecord>(&record_path).ok();
+        if recorded.as_ref() == Some(&current) {
             return Ok(());
         }
+        let state = self.get_state();
+        let mut replicas = state.list_hosted_replicas(self.machine_index);
+        let expects_disks = recorded.is_some_and(|recorded| {
+            recorded.is_mount_root || replicas.any(|replica| get_log_path(self, replica).exists())
+        });
         ensure!(
             is_new
-                || is_mount_root
-                || !record_path.exists()
+                || current.is_mount_root
+                || !expects_disks
                 || has_disk(&path).with_context(describe_failure)?,
             "{} has no disk and is not the directory that had the disks; mount its volume, or delete \
              {} to start with blank disks",
@@ -59,15 +68,14 @@ impl MachineContext {
     }
 }
 
-/// Also returns whether a filesystem is mounted at `path`.
-fn identify_directory(path: &Path) -> anyhow::Result<(DirectoryRecord, bool)> {
+fn identify_directory(path: &Path) -> anyhow::Result<DirectoryRecord> {
     let status = statx(CWD, path, AtFlags::empty(), StatxFlags::INO | StatxFlags::BTIME)?;
-    let record = DirectoryRecord {
+    Ok(DirectoryRecord {
         format_version: FORMAT_VERSION,
         inode_number: status.stx_ino.to_string(),
         birth_time: (status.stx_btime.tv_sec, status.stx_btime.tv_nsec),
-    };
-    Ok((record, status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)))
+        is_mount_root: status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT),
+    })
 }
 
 fn has_disk(directory: &Path) -> anyhow::Result<bool> {

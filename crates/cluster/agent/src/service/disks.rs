@@ -250,6 +250,9 @@ impl ManagedServer {
             true => path.with_extension("new"),
             false => path.with_added_extension("flushline-new"),
         };
+        if self.lacks_disk() {
+            self.context.prepare_disk_directory()?;
+        }
         if is_absent(&path) {
             let rename = |source: &Path| rename_exclusively(source, &path);
             return install_disk_file(&path, &temporary_path, capacity_bytes, |_| Ok(()), rename);

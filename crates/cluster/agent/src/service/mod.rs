@@ -146,7 +146,13 @@ pub(crate) fn lock_directory(
 /// Returns `None` if another agent runs in `directory`. Commands probe for one with a shared lock,
 /// which this waits out.
 fn lock_agent_directory(directory: &Path) -> anyhow::Result<Option<File>> {
+    let deadline = read_running_clock() + OPEN_TIMEOUT;
     loop {
+        ensure!(
+            read_running_clock() < deadline,
+            "another process holds a lock on {}; end it, and prevent that with `chmod o-r`",
+            directory.display()
+        );
         let lock = lock_directory(directory, File::try_lock)?;
         if lock.is_some() || lock_directory(directory, File::try_lock_shared)?.is_none() {
             return Ok(lock);

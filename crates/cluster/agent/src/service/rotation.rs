@@ -23,6 +23,10 @@ impl Agent {
         secrets: &Secrets,
     ) -> anyhow::Result<SecretsRole> {
         self.get_deployment(id)?;
+        self.classify_stored_secrets(secrets)
+    }
+
+    pub(super) fn classify_stored_secrets(&self, secrets: &Secrets) -> anyhow::Result<SecretsRole> {
         let directory = ClusterDirectory::new(&self.config.directory);
         Ok(match directory.load_rotation()? {
             None if directory.load_secrets()? == *secrets => SecretsRole::Sole,

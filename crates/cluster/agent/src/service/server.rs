@@ -92,6 +92,10 @@ impl ProcessSlot {
     }
 }
 
+pub(super) fn get_log_path(context: &MachineContext, replica: ReplicaId) -> PathBuf {
+    context.directory.log_directory().join(format!("server-{replica}.log"))
+}
+
 impl ManagedServer {
     pub fn open(
         context: Arc<MachineContext>,
@@ -156,7 +160,7 @@ impl ManagedServer {
     }
 
     pub(super) fn get_log_path(&self) -> PathBuf {
-        self.context.directory.log_directory().join(format!("server-{}.log", self.replica))
+        get_log_path(&self.context, self.replica)
     }
 
     pub fn create_connection(&self) -> io::Result<BlockingConnection> {
