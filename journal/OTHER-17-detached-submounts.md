@@ -8,6 +8,7 @@ has been moved meanwhile.
 
 **Fix.** None. The right reply, `ENOENT`, causes the detachment, and confirming the old name is a wrong success. The mount could
 move the dentry and fail the lookup with `ENOMEM` or `EINTR`. It cannot see the mounts of other namespaces, so it would have to
-do that after every rename of a directory, which breaks plain programs.
+do that after every rename of a directory, which breaks plain programs. So would `ESTALE`, if a kernel kept the dentry for it: a `mkdir`
+of the old name is not retried.
 
 **Test.** tests/reproducers/mount/remote-rename-detaches-submount.py is an expected failure.

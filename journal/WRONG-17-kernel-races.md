@@ -7,8 +7,10 @@
 `do_mkdirat` and its like do not retry that lookup.
 
 A call through a moved directory also gave `ESTALE` if the move did not get its locks within fixed timeouts of 0.25 to 15 s. One
-rename that waits for a shard is enough for that. It is the only cause found that fits the rare failures of `promise_audit` during
-outages and of `path_through_several_moved_directories…` under load, but neither failed again, in 8 and 5 runs beside busy loops.
+rename that waits for a shard is enough for that. Renames in a loop also took the lock from the kernel's own attempts. Both fit the rare
+failures of `promise_audit` during outages and of `path_through_several_moved_directories…` under load, but neither test failed
+again, in 8 and 6 runs beside busy loops. A load like the audit's, with loops of renames and stalled flushes, gave `ESTALE` in 11 of
+57,000 calls before the fix, and in none of 45,000 after it.
 
 **Fix.** A removed directory stays usable if the kernel has its last parent (WRONG-8). A lookup that needs a move waits for the pending
 mutations that hold its locks (WRONG-34). The timeouts of the mount's own moves exist to end a deadlock with the waiting caller, so

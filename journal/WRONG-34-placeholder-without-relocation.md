@@ -9,11 +9,15 @@ without its mountpoint, and with caching it does not see the second directory in
 **Fix.** There are no placeholders any more (WRONG-40, OTHER-30). A lookup that needs a move waits instead until the pending
 mutations that hold the rename lock or the old parent's lock have ended. That works with caching and without the mountpoint too.
 
-**Open.** A rename that has the lock but has not yet sent its request is invisible to the mount. Beside two loops of renames, 34 of
-50 `mkdir` calls of a moved name gave `ESTALE`. The lookup of such a call looks like that of an `O_PATH` open, which must not get a
+A rename takes its lock before it sends its request. So a thread that has renamed pauses before its next walk while such a lookup is
+pending, and the lookup waits up to 100 ms for one that has already begun. Beside two loops of renames, that reduced `ESTALE` from 34
+of 50 `mkdir` calls of a moved name to 1.
+
+**Open.** The mount cannot foresee a thread's first rename. With a new thread for each, 39 of 50 calls gave `ESTALE`.
+The lookup of such a call looks like that of an `O_PATH` open, which must not get a
 placeholder. tests/reproducers/mount/mkdir-of-moved-name-races-with-renames.py is an expected failure.
 
 **Test.** tests/reproducers/mount/mkdir-below-moved-directory-gives-estale.py, mkdir-in-bind-mount-detaches-submount.py, and
-`mkdir_finds_a_moved_directory_during_a_rename`.
+the two `mkdir_finds_…` tests in tests/mount/moved_directories.rs.
 
-**Cost.** That lookup holds the new parent's lock while it waits.
+**Cost.** That lookup holds the new parent's lock while it waits, and a rename can pause for 250 ms.

@@ -112,6 +112,37 @@ fn mkdir_finds_a_moved_directory_during_a_rename() {
     }
 }
 
+/// WRONG-34: most of these calls gave `ESTALE`. The mount's waits have timeouts, so a few still can.
+#[test]
+fn mkdir_finds_many_moved_directories_in_sequence_beside_a_loop_of_renames() {
+    const SEQUENCE_LENGTH: usize = 20;
+    const MAX_CALL_COUNT: usize = 500;
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    mounts.run_script("mkdir a/old a/new a/left a/right; touch a/left/file");
+    let locate = |path: &str| mounts.path().join(path);
+    let create_moved_name = |name: usize| {
+        fs::create_dir(locate(&format!("a/old/{name}"))).unwrap();
+        fs::rename(locate(&format!("b/old/{name}")), locate(&format!("b/new/{name}"))).unwrap();
+        let errno = system::mkdir(locate(&format!("a/new/{name}")), Mode::RWXU).unwrap_err();
+        assert!(matches!(errno, Errno::EXIST | Errno::STALE), "mkdir gave {errno}");
+        errno
+    };
+    std::thread::scope(|scope| {
+        let calls = scope.spawn(|| {
+            let mut length = 0;
+            let has_sequence = (0..MAX_CALL_COUNT).map(create_moved_name).any(|errno| {
+                length = if errno == Errno::EXIST { length + 1 } else { 0 };
+                length == SEQUENCE_LENGTH
+            });
+            assert!(has_sequence, "no {SEQUENCE_LENGTH} consecutive calls gave EEXIST");
+        });
+        while !calls.is_finished() {
+            fs::rename(locate("a/left/file"), locate("a/right/file")).unwrap();
+            fs::rename(locate("a/right/file"), locate("a/left/file")).unwrap();
+        }
+    });
+}
+
 /// WRONG-17.
 #[test]
 fn parent_follows_a_move_after_the_mountpoint_is_unmounted() {

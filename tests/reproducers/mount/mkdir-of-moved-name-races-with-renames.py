@@ -5,12 +5,13 @@
 # Cores: 1
 """mkdir of the new name of a directory that another client has moved gives ESTALE while other processes rename files.
 
-Expected: EEXIST.
+Each rename has a new thread, which the mount cannot pause beforehand. Expected: EEXIST.
 --control: nothing else is renamed.
 """
 
 import collections
 import os
+import threading
 
 from mount_support import Cluster, try_call
 from reproducer import IS_CONTROL, run_reproducer
@@ -21,8 +22,10 @@ ROUND_COUNT, RENAMER_COUNT = 50, 2
 def repeat_rename(first_path, second_path):
     os.mknod(first_path)
     while True:
-        os.rename(first_path, second_path)
-        os.rename(second_path, first_path)
+        for paths in (first_path, second_path), (second_path, first_path):
+            thread = threading.Thread(target=os.rename, args=paths)
+            thread.start()
+            thread.join()
 
 
 def main():

@@ -25,7 +25,7 @@ use crate::convert::{
     BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
     to_location, to_saved_attributes,
 };
-use crate::lock_waits::HeldLock;
+use crate::move_locks::HeldLock;
 use crate::open::to_access_mask;
 use crate::requests::Target;
 use crate::state::{MountState, ignore_missing};

@@ -16,6 +16,7 @@ mod kernel_attributes;
 mod lock_waits;
 mod lookup;
 mod mountpoint;
+mod move_locks;
 mod name_log;
 mod nodes;
 mod open;

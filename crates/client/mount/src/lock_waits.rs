@@ -8,10 +8,7 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use fuser::{INodeNo, RequestId};
-
 use crate::internal_calls::Purpose;
-use crate::requests::PendingRequest;
 use crate::state::MountState;
 use crate::threads::ThreadId;
 
@@ -22,15 +19,6 @@ const MIN_SLOW_REQUEST_AGE: Duration = Duration::from_millis(100);
 /// The holder of a lock fails after the client's timeout. This is added for its further requests.
 const DEADLINE_MARGIN: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-/// An exclusive lock of the kernel that a mutation's caller holds until the reply.
-#[derive(Clone, Copy)]
-pub(crate) enum HeldLock {
-    /// That of all renames between directories.
-    Rename,
-    Inode(INodeNo),
-}
 
 pub(crate) struct LockWait {
     state: MountState,
@@ -46,55 +34,6 @@ impl MountState {
         for request in self.lock_tables().requests.values_mut() {
             request.waits_for_kernel |= request.thread == thread;
         }
-    }
-
-    /// Delays a lookup that shows `thread` the directory `node` in `parent`, while requests hold the locks that
-    /// the kernel needs to move its dentry. The kernel would fail with `ESTALE`, and does not repeat the lookup
-    /// of a name that a call creates. Those requests have all their locks, so they do not wait for `thread`.
-    /// Returns whether it has waited.
-    pub async fn wait_for_move_locks(
-        &self,
-        thread: ThreadId,
-        node: INodeNo,
-        parent: INodeNo,
-    ) -> bool {
-        let holders: Vec<_> = {
-            let tables = &*self.lock_tables();
-            let Some(last_parent) = tables.nodes.get_parent(node) else { return false };
-            if last_parent == parent && tables.refused_move != Some((node, parent)) {
-                return false;
-            }
-            let is_holder = |request: &&PendingRequest| match request.held_lock {
-                Some(HeldLock::Rename) => true,
-                Some(HeldLock::Inode(locked_node)) => locked_node == last_parent,
-                None => false,
-            };
-            let holders = tables.requests.values().filter(is_holder);
-            holders.map(|request| (request.thread, request.reply_token.clone())).collect()
-        };
-        if holders.is_empty() {
-            return false;
-        }
-        self.mark_kernel_wait(thread);
-        while holders.iter().any(|(_, reply_token)| reply_token.strong_count() > 0) {
-            self.sleep_for(RELEASE_POLL_INTERVAL).await;
-        }
-        // A caller does not sleep between its reply and the release of its locks.
-        let reply_time = Instant::now();
-        while reply_time.elapsed() < LOCK_TIMEOUT
-            && !holders.iter().all(|(holder, _)| holder.is_descheduled())
-        {
-            self.sleep_for(RELEASE_POLL_INTERVAL).await;
-        }
-        true
-    }
-
-    /// Records that the caller of the pending `request` holds `lock`.
-    pub fn record_held_lock(&self, request: RequestId, lock: HeldLock) {
-        self.lock_tables()
-            .requests
-            .entry(request)
-            .and_modify(|request| request.held_lock = Some(lock));
     }
 
     pub fn begin_lock_wait(&self, thread: ThreadId, lock_timeout: Duration) -> LockWait {

@@ -74,6 +74,7 @@ impl Tables {
     /// a move fails to get it.
     pub fn yield_rename_lock(&mut self, thread: ThreadId) {
         self.last_rename_time = Some(Instant::now());
+        self.record_renamer(thread);
         if let Some((node, parent)) = self.refused_move {
             self.check_location_later(thread, node, parent);
         }

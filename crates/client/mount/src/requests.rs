@@ -14,7 +14,7 @@ use fuser::{
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 
-use crate::lock_waits::HeldLock;
+use crate::move_locks::HeldLock;
 use crate::state::{MountState, Tables};
 use crate::threads::ThreadId;
 

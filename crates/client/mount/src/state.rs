@@ -1,8 +1,9 @@
 //! What the requests of a mount share: its session, nodes and open handles.
 
+use std::collections::VecDeque;
 use std::os::fd::RawFd;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ use crate::directory::DirectoryStream;
 use crate::internal_calls::InternalThread;
 use crate::lookup::RenameSource;
 use crate::mountpoint::Mountpoint;
+use crate::move_locks::Renamer;
 use crate::name_log::create_file_permits;
 use crate::nodes::{Location, Node, NodeTable};
 use crate::relocation::Relocation;
@@ -57,6 +59,10 @@ pub(crate) struct Tables {
     pub last_lookups: ThreadMap<(Location, Option<Child>)>,
     /// When the latest rename between directories ended.
     pub last_rename_time: Option<Instant>,
+    /// The latest first.
+    pub renamers: VecDeque<Renamer>,
+    /// The reply tokens of the lookups after which the kernel moves a dentry.
+    pub moving_lookups: Vec<Weak<()>>,
     pub deferred_checks: ThreadMap<Vec<Relocation>>,
     /// A directory whose dentry the mount is still trying to move, and its new parent.
     pub refused_move: Option<(INodeNo, INodeNo)>,

@@ -105,6 +105,7 @@ impl MountState {
             return Ok(None);
         }
         let moved_directory = self.run_deferred_checks(thread).await;
+        self.yield_to_moving_lookups(thread).await;
         if self.lock_tables().advance_repeated_walk(thread, node, moved_directory) {
             // A listing waits for entries that are in doubt, which the walk may not need.
             tokio::select! {

@@ -1,0 +1,152 @@
+//! Keeps the locks free that the kernel needs to move a directory's dentry in a caller's lookup.
+//!
+//! The kernel only tries the rename lock and that of the old parent. It then fails with `ESTALE`, and does
+//! not repeat the lookup of a name that a call creates. So the reply waits for the mutations that hold those
+//! locks. A rename takes its lock before it sends a request, so a thread that has renamed pauses before its
+//! next path walk while such a lookup is pending.
+
+use std::sync::Weak;
+use std::time::{Duration, Instant};
+
+use fuser::{INodeNo, RequestId};
+
+use crate::lock_waits::LOCK_TIMEOUT;
+use crate::state::{MountState, Tables};
+use crate::threads::ThreadId;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// For the request of a thread that may be renaming again. It may instead wait for the lookup's caller.
+const RENAME_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
+/// For a caller to get a core after its reply. One that stays busy, or is hidden, takes all of it.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(25);
+/// How often one lookup waits for pending mutations, which may never cease.
+const MAX_WAIT_COUNT: usize = 8;
+const MAX_RENAMER_COUNT: usize = 64;
+
+/// An exclusive lock of the kernel that a mutation's caller holds until the reply.
+#[derive(Clone, Copy)]
+pub(crate) enum HeldLock {
+    /// That of all renames between directories.
+    Rename,
+    Inode(INodeNo),
+}
+
+/// A thread that has renamed between directories.
+pub(crate) struct Renamer {
+    thread: ThreadId,
+    /// Whether it has begun a path walk since then.
+    has_continued: bool,
+}
+
+impl Tables {
+    pub fn record_renamer(&mut self, thread: ThreadId) {
+        self.renamers.retain(|renamer| renamer.thread != thread);
+        if thread != ThreadId::UNKNOWN {
+            self.renamers.truncate(MAX_RENAMER_COUNT - 1);
+            self.renamers.push_front(Renamer { thread, has_continued: false });
+        }
+    }
+
+    /// Those requests have all their locks, so they wait for no other caller.
+    fn list_lock_holders(&self, old_parent: INodeNo) -> Vec<(ThreadId, Weak<()>)> {
+        let holders = self.requests.values().filter(|request| match request.held_lock {
+            Some(HeldLock::Rename) => true,
+            Some(HeldLock::Inode(locked_node)) => locked_node == old_parent,
+            None => false,
+        });
+        holders.map(|request| (request.thread, request.reply_token.clone())).collect()
+    }
+}
+
+impl MountState {
+    /// Records that the caller of the pending `request` holds `lock`.
+    pub fn record_held_lock(&self, request: RequestId, lock: HeldLock) {
+        self.lock_tables()
+            .requests
+            .entry(request)
+            .and_modify(|request| request.held_lock = Some(lock));
+    }
+
+    /// Must precede a lookup reply that shows `thread` the directory `node` in `parent`. Returns whether it
+    /// has waited for a mutation.
+    pub async fn wait_for_move_locks(
+        &self,
+        thread: ThreadId,
+        node: INodeNo,
+        parent: INodeNo,
+    ) -> bool {
+        let old_parent = {
+            let tables = &mut *self.lock_tables();
+            let Some(old_parent) = tables.nodes.get_parent(node) else { return false };
+            if old_parent == parent && tables.refused_move != Some((node, parent)) {
+                return false;
+            }
+            tables.moving_lookups.retain(|reply_token| reply_token.strong_count() > 0);
+            let requests = tables.requests.values().filter(|request| request.thread == thread);
+            tables.moving_lookups.extend(requests.map(|request| request.reply_token.clone()));
+            old_parent
+        };
+        let deadline = self.begin_lock_wait(thread, LOCK_TIMEOUT);
+        let may_hold_lock = |renamer: &Renamer| renamer.has_continued && renamer.thread != thread;
+        let (mut wait_count, mut idle_start_time) = (0, Instant::now());
+        while wait_count < MAX_WAIT_COUNT && deadline.check_deadline().is_ok() {
+            let holders = self.lock_tables().list_lock_holders(old_parent);
+            if !holders.is_empty() {
+                self.wait_for_release(&holders).await;
+                (wait_count, idle_start_time) = (wait_count + 1, Instant::now());
+                continue;
+            }
+            if idle_start_time.elapsed() >= RENAME_REQUEST_TIMEOUT {
+                self.lock_tables().renamers.retain(|renamer| !may_hold_lock(renamer));
+            }
+            if !self.lock_tables().renamers.iter().any(may_hold_lock) {
+                break;
+            }
+            self.sleep_for(POLL_INTERVAL).await;
+        }
+        // A rename may have been answered between two polls.
+        let renamers =
+            Vec::from_iter(self.lock_tables().renamers.front().map(|renamer| renamer.thread));
+        self.wait_until_descheduled(&renamers).await;
+        wait_count > 0
+    }
+
+    /// Delays the first getattr of `thread` after its rename while a lookup needs the rename lock.
+    pub async fn yield_to_moving_lookups(&self, thread: ThreadId) {
+        let mut start_time = None;
+        loop {
+            {
+                let Tables { renamers, moving_lookups, .. } = &mut *self.lock_tables();
+                let is_paused =
+                    |renamer: &&mut Renamer| renamer.thread == thread && !renamer.has_continued;
+                let Some(renamer) = renamers.iter_mut().find(is_paused) else { return };
+                moving_lookups.retain(|reply_token| reply_token.strong_count() > 0);
+                if moving_lookups.is_empty()
+                    || start_time.get_or_insert_with(Instant::now).elapsed() >= LOCK_TIMEOUT
+                {
+                    renamer.has_continued = true;
+                    return;
+                }
+            }
+            self.sleep_for(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_release(&self, holders: &[(ThreadId, Weak<()>)]) {
+        while holders.iter().any(|(_, reply_token)| reply_token.strong_count() > 0) {
+            self.sleep_for(POLL_INTERVAL).await;
+        }
+        let threads = Vec::from_iter(holders.iter().map(|(thread, _)| *thread));
+        self.wait_until_descheduled(&threads).await;
+    }
+
+    /// A caller does not sleep between its reply and the release of its locks.
+    async fn wait_until_descheduled(&self, threads: &[ThreadId]) {
+        let start_time = Instant::now();
+        while start_time.elapsed() < RELEASE_TIMEOUT
+            && !threads.iter().all(|thread| thread.is_descheduled())
+        {
+            self.sleep_for(POLL_INTERVAL).await;
+        }
+    }
+}
