@@ -31,8 +31,11 @@ def create_tree(root, prefix, mode):
 
 
 def is_reading_run(pid):
-    with contextlib.suppress(OSError):
-        return any("/current/run" in os.readlink(path) for path in glob.glob(f"/proc/{pid}/fd/*"))
+    for path in glob.glob(f"/proc/{pid}/fd/*"):
+        with contextlib.suppress(OSError):
+            if "/current/run" in os.readlink(path):
+                return True
+    return False
 
 
 def main():
