@@ -26,6 +26,7 @@ use crate::{EventSink, ServerConfig, ServerError, get_store_config_path};
 /// How often an idle server advances its history's watermark, and a busy one looks for a role
 /// change to log.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const RECORD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The transport numbers connections from 1, so replies to this one are dropped.
 const NO_CONNECTION: ConnectionId = ConnectionId(0);
 
@@ -47,6 +48,7 @@ pub struct Server {
     max_iteration_time: Duration,
     logged_role: (Role, Term),
     next_log_time: Timestamp,
+    next_record_time: Timestamp,
 }
 
 impl Server {
@@ -119,6 +121,7 @@ impl Server {
             max_iteration_time: Duration::ZERO,
             logged_role: Default::default(),
             next_log_time: Timestamp(0),
+            next_record_time: Timestamp(0),
         };
         server.dispatch_outputs()?;
         Ok(server)
@@ -149,6 +152,10 @@ impl Server {
             self.iteration_count += 1;
             self.max_iteration_time = self.max_iteration_time.max(now - start_time);
             self.log_role_change(now);
+            if now >= self.next_record_time {
+                self.next_record_time = now + RECORD_RETRY_INTERVAL;
+                self.start_record_file.retry_write();
+            }
             self.network.wait_for_input(self.get_timeout(now))?;
         }
     }

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
 
-/// The numbers have 16 hexadecimal digits, so that every record has the same length.
+/// The numbers are hexadecimal, because a TOML integer has only 63 bits.
 #[derive(Serialize, Deserialize)]
 struct RecordContent {
     format_version: u32,
@@ -34,12 +34,17 @@ pub struct StartRecordFile {
     disk_identity: u64,
     /// A simulated disk does not survive a power loss of its host either.
     needs_sync: bool,
+    unwritten_id: Option<StartId>,
 }
 
-/// Returns the birth time in nanoseconds, or the inode number if the filesystem has none.
 fn get_file_identity(metadata: &Metadata) -> u64 {
+    get_birth_time(metadata).unwrap_or(metadata.ino())
+}
+
+/// In nanoseconds.
+fn get_birth_time(metadata: &Metadata) -> Option<u64> {
     let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    age.filter(|age| !age.is_zero()).map_or(metadata.ino(), |age| age.as_nanos() as u64)
+    age.filter(|age| !age.is_zero()).map(|age| age.as_nanos() as u64)
 }
 
 fn format_number(number: u64) -> String {
@@ -51,7 +56,13 @@ impl StartRecordFile {
     pub fn new(path: PathBuf, cluster_id: ClusterId, disk_path: Option<&Path>) -> Self {
         let metadata = disk_path.and_then(|path| path.metadata().ok()).filter(Metadata::is_file);
         let disk_identity = metadata.as_ref().map_or(0, get_file_identity);
-        Self { path, cluster_id, disk_identity, needs_sync: disk_path.is_some() }
+        Self {
+            path,
+            cluster_id,
+            disk_identity,
+            needs_sync: disk_path.is_some(),
+            unwritten_id: None,
+        }
     }
 
     pub fn read_record(&self) -> StartRecord {
@@ -60,7 +71,8 @@ impl StartRecordFile {
             (_, Ok(content)) if content.cluster_id != self.cluster_id => StartRecord::Missing,
             (Ok(metadata), Ok(content))
                 if content.format_version == FORMAT_VERSION
-                    && content.record_identity == format_number(get_file_identity(&metadata))
+                    && content.record_identity
+                        == format_number(self.get_record_identity(&metadata))
                     && content.disk_identity == format_number(self.disk_identity) =>
             {
                 let id = u64::from_str_radix(&content.start_id, 16);
@@ -71,51 +83,72 @@ impl StartRecordFile {
     }
 
     /// Fails only if the previous record stays valid, because an older copy would then match it.
-    pub fn write_record(&self, id: StartId) -> Result<(), FileError> {
-        // The second attempt needs no space.
-        let Err(error) = self.replace_file(id).or_else(|_| self.overwrite_file(id)) else {
-            return Ok(());
-        };
+    pub fn write_record(&mut self, id: StartId) -> Result<(), FileError> {
+        self.unwritten_id = None;
+        let Err(error) = self.replace_file(id) else { return Ok(()) };
+        // An overwrite would need no space, but would keep the identity that an older copy names.
         if matches!(self.read_record(), StartRecord::Valid(_)) {
             let result = fs::remove_file(&self.path)
                 .and_then(|()| File::open(get_directory(&self.path))?.sync_all());
             result.map_err(|error| FileError::new(&self.path, error))?;
         }
         let path = self.path.display();
-        tracing::error!(%path, %error, "cannot record this start, so the next one assumes a restore");
+        tracing::warn!(%path, %error, "until this start is recorded, the next one assumes a restore");
+        self.unwritten_id = Some(id);
+        self.retry_write();
         Ok(())
+    }
+
+    /// Repeats the last write if it has failed.
+    pub fn retry_write(&mut self) {
+        self.unwritten_id = self.unwritten_id.filter(|&id| self.replace_file(id).is_err());
+    }
+
+    /// A filesystem reuses inode numbers. So without birth times, each record also names the change
+    /// time of a second file, which is written just before it.
+    fn get_record_identity(&self, metadata: &Metadata) -> u64 {
+        get_birth_time(metadata).unwrap_or_else(|| {
+            let stamp = self.path.with_extension("stamp").metadata();
+            let time =
+                stamp.map_or(0, |it| it.ctime().wrapping_mul(1_000_000_000) ^ it.ctime_nsec());
+            metadata.ino() ^ time as u64
+        })
     }
 
     fn replace_file(&self, id: StartId) -> io::Result<()> {
         let (directory, new_path) = (get_directory(&self.path), self.path.with_extension("new"));
         if !directory.exists() {
             fs::create_dir_all(directory)?;
+            // Root may start the cluster of a user, who must be able to replace the records.
+            let parent = get_directory(directory).metadata()?;
+            let _ = chown(directory, Some(parent.uid()), Some(parent.gid()));
             self.needs_sync.then(|| sync_with_directory(directory)).transpose()?;
         }
-        if new_path.exists() {
-            fs::remove_file(&new_path)?;
+        let mut file = create_file(&new_path)?;
+        if get_birth_time(&file.metadata()?).is_none() {
+            let stamp = create_file(&self.path.with_extension("stamp"))?;
+            self.needs_sync.then(|| stamp.sync_all()).transpose()?;
         }
-        self.write_content(File::create_new(&new_path)?, id)?;
-        fs::rename(new_path, &self.path)?;
-        if self.needs_sync { File::open(directory)?.sync_all() } else { Ok(()) }
-    }
-
-    /// A record fits in one sector, so this is atomic too.
-    fn overwrite_file(&self, id: StartId) -> io::Result<()> {
-        self.write_content(File::options().write(true).open(&self.path)?, id)
-    }
-
-    fn write_content(&self, mut file: File, id: StartId) -> io::Result<()> {
         let content = RecordContent {
             format_version: FORMAT_VERSION,
             cluster_id: self.cluster_id,
             start_id: format_number(id.0),
-            record_identity: format_number(get_file_identity(&file.metadata()?)),
+            record_identity: format_number(self.get_record_identity(&file.metadata()?)),
             disk_identity: format_number(self.disk_identity),
         };
         file.write_all(toml::to_string(&content).map_err(io::Error::other)?.as_bytes())?;
-        if self.needs_sync { file.sync_all() } else { Ok(()) }
+        self.needs_sync.then(|| file.sync_all()).transpose()?;
+        fs::rename(new_path, &self.path)?;
+        if self.needs_sync { File::open(directory)?.sync_all() } else { Ok(()) }
     }
+}
+
+/// Replaces any file at `path` by a new one.
+fn create_file(path: &Path) -> io::Result<File> {
+    if path.exists() {
+        fs::remove_file(path)?;
+    }
+    File::create_new(path)
 }
 
 #[cfg(test)]
@@ -152,13 +185,18 @@ mod tests {
         assert_eq!(open_file(2).read_record(), StartRecord::Missing);
     }
 
+    /// LOSS-41 and HANG-64.
     #[test]
-    fn record_is_overwritten_if_no_file_can_be_created() {
+    fn failed_write_removes_the_record_and_is_repeated() {
         let directory = TempDir::new().unwrap();
-        let file = StartRecordFile::new(directory.path().join("s0r0.toml"), ClusterId(1), None);
-        file.write_record(StartId(u64::MAX)).unwrap();
-        fs::create_dir(directory.path().join("s0r0.new")).unwrap();
+        let [path, blocker] = ["s0r0.toml", "s0r0.new"].map(|it| directory.path().join(it));
+        let mut file = StartRecordFile::new(path, ClusterId(1), None);
+        file.write_record(StartId(1)).unwrap();
+        fs::create_dir(&blocker).unwrap();
         file.write_record(StartId(2)).unwrap();
+        assert_eq!(file.read_record(), StartRecord::Missing);
+        fs::remove_dir(blocker).unwrap();
+        file.retry_write();
         assert_eq!(file.read_record(), StartRecord::Valid(StartId(2)));
     }
 }
