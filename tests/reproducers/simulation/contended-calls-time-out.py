@@ -13,7 +13,7 @@ from simulation_support import run_seed
 
 CAMPAIGN = f"""
 cluster.shards = 4
-disk.flush_latency_ms = {{ median = 3, p99 = 20 }}
+disk.flush_latency_ms = {{ median = 20, p99 = 60 }}
 namespace.files = 40
 phases = [{{ duration_s = 4 }}]
 require.offered_load_percent = 1
@@ -23,7 +23,7 @@ clients = 200
 ops_per_s = {50 if IS_CONTROL else 4000}
 cross_shard_percent = 100
 conflict_percent = 90
-mix_percent = {{ rename = 100 }}
+mix_percent = {{ rename = 60, create = 40 }}
 """
 
 

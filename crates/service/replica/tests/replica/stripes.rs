@@ -373,3 +373,41 @@ fn retried_chmod_waits_without_locks_for_a_rename_in_doubt() {
     assert_eq!(answers.len(), 2);
     answers.chunks(1).for_each(assert_succeeded);
 }
+
+/// HANG-27. The renames out of stripe 1 and the time changes of a backlog alternate by age.
+#[test]
+fn delayed_time_changes_do_not_run_in_turn_with_renames() {
+    const PAIR_COUNT: u64 = 20;
+    let (mut cluster, directory) = start_cluster();
+    let iter_names = |stripe| {
+        let names = (1000..).map(|number: u32| number.to_string());
+        names.filter(move |name| directory.find_stripe(&build_name(name)).stripe_index() == stripe)
+    };
+    for (number, name) in (10..10 + PAIR_COUNT).zip(iter_names(1)) {
+        assert_succeeded(&cluster.call(build_create(directory, &name, number)));
+    }
+    // The first rename keeps its locks until all other calls are queued and delayed.
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Vote(_));
+    for (index, (source, target)) in (0..PAIR_COUNT).zip(iter_names(1).zip(iter_names(2))) {
+        let changes = AttributeChanges { mtime: Some(TimeChange::Now), ..Default::default() };
+        let touch = build_request(100 + index, 1, Operation::Setattr { inode: directory, changes });
+        let rename = build_rename(directory, 1 + index, [&source, &target]);
+        for (request, age_ms) in [(rename, 240 - 10 * index), (touch, 235 - 10 * index)] {
+            cluster.send_request(Request { age_ms, ..request });
+            cluster.run_for(Duration::from_millis(1));
+        }
+    }
+    cluster.run_for(Duration::from_millis(250));
+    cluster.transaction_messages.clear();
+    cluster.is_dropped = |_| false;
+    let answers = cluster.run_for(Duration::from_secs(5));
+    assert_eq!(answers.len() as u64, 2 * PAIR_COUNT);
+    answers.chunks(1).for_each(assert_succeeded);
+    let mut kinds = Vec::from_iter(cluster.transaction_messages.iter().filter_map(|envelope| {
+        let PeerMessage::Transaction(message) = &envelope.message else { return None };
+        let TransactionMessage::Vote(proposal) = &**message else { return None };
+        (envelope.from.shard == ShardId(1)).then(|| proposal.request.call.operation.kind())
+    }));
+    kinds.dedup();
+    assert!(kinds.len() <= 6, "{} runs of one kind", kinds.len());
+}

@@ -23,6 +23,8 @@ use super::tasks::TaskId;
 pub enum LockDuration {
     Instant,
     UntilResolved,
+    /// The same, for a task that yields to no waiter.
+    UntilResolvedWithPriority,
 }
 
 /// The names of a directory that a scan covered. A bound of `None` is the directory's end.
@@ -177,7 +179,7 @@ impl LockTable {
             })
         };
         let waiter = match duration {
-            LockDuration::Instant => None,
+            LockDuration::Instant | LockDuration::UntilResolvedWithPriority => None,
             LockDuration::UntilResolved => find_last_before(OwnerState::Waiting, task),
         };
         waiter.or_else(|| find_last_before(OwnerState::Holding, TaskId::MAX))

@@ -93,6 +93,11 @@ impl Scheduler {
         self.woken.push_back(id);
     }
 
+    /// Wakes the task `id` at the next tick, whatever it waits for then.
+    pub fn wake_at_tick(&mut self, id: TaskId) {
+        self.waiting.entry(Wait::Tick).or_default().push(id);
+    }
+
     pub fn wake_waiters(&mut self, wait: Wait) {
         if let Some(mut ids) = self.waiting.remove(&wait) {
             if wait == Wait::LogSpace {

@@ -28,18 +28,20 @@ use super::origin::resume_request;
 use super::prepare_size::is_vote_oversized;
 use super::records::{ProposalKey, Transactions, get_transaction_id};
 use super::route::{find_deciding_shard, list_later_shards, list_next_shards, list_participants};
-use super::wounds::prioritize_time_change;
+use super::wounds::{begins_delayed_time_change, prioritize_time_change};
 use crate::gate::Dependency;
 use crate::host::Host;
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::requests::{build_reply_lock, fail_for_space, has_conflict, is_for_other_term};
 use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::locks::LockDuration::{Instant, UntilResolved};
+use crate::leader::scheduler::locks::LockDuration::{
+    Instant, UntilResolved, UntilResolvedWithPriority,
+};
 use crate::leader::scheduler::locks::{is_covered, merge_lock};
 use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use crate::leader::session::replies::Session;
 use crate::leader::state::ExecutedState;
-use crate::leader::stripes::changes_all_stripes;
+use crate::leader::stripes::{DELAYED_AGE_MS, changes_all_stripes};
 
 /// A shard that is low on space starts no transaction while it has this many prepares with the same
 /// deciding shard. They and their decisions take space even if the call fails.
@@ -187,7 +189,15 @@ impl Participant<'_> {
         self.state.stripes.fences.wait_until_unfenced(self.host.now, task_id, &vote)?;
         let (shard, request) = (self.host.config.shard, proposal.request.id);
         let locks = list_local_locks(self.host, &vote.locks);
-        self.acquire_or_wound(task_id, &vote, &locks, UntilResolved)?;
+        // In the order of their ages, the time changes and the renames of a backlog would run in turn.
+        let has_priority = begins_delayed_time_change(&vote, task_id.compute_age_ms(self.host.now));
+        let duration = if has_priority { UntilResolvedWithPriority } else { UntilResolved };
+        self.acquire_or_wound(task_id, &vote, &locks, duration).inspect_err(|_| {
+            // It gets that priority while it waits.
+            if !has_priority && begins_delayed_time_change(&vote, DELAYED_AGE_MS) {
+                self.scheduler.wake_at_tick(task_id);
+            }
+        })?;
         self.wait_for_later_participants(task_id, &vote, checks)?;
         let facts = self.state.read_facts(self.host, &locks)?;
         let mut draft = self.state.draft_entry(self.host, &[])?;

@@ -40,13 +40,15 @@ const PRIORITY_AGE_MS: u64 = 3_600_000;
 /// Lets a delayed time change go ahead of other calls on its later participants. A whole backlog is
 /// prepared at once, and one older rename would otherwise wound each of its transactions in turn.
 pub fn prioritize_time_change(vote: &mut Proposal) {
-    let request = &mut vote.request;
-    if vote.prepares.is_empty()
-        && request.age_ms >= DELAYED_AGE_MS
-        && find_time_change(request).is_some()
-    {
-        request.age_ms = request.age_ms.saturating_add(PRIORITY_AGE_MS);
+    if begins_delayed_time_change(vote, vote.request.age_ms) {
+        vote.request.age_ms = vote.request.age_ms.saturating_add(PRIORITY_AGE_MS);
     }
+}
+
+pub fn begins_delayed_time_change(proposal: &Proposal, age_ms: u64) -> bool {
+    proposal.prepares.is_empty()
+        && age_ms >= DELAYED_AGE_MS
+        && find_time_change(&proposal.request).is_some()
 }
 
 fn is_younger(prepared: &PreparedTransaction, task_id: TaskId) -> bool {

@@ -1,0 +1,9 @@
+# HANG-26: calls above the capacity of contended names time out
+
+- **Found by:** the simulator.
+- **Symptom:** cross-shard renames of a few names, offered above their capacity, time out with an unknown outcome instead of being refused.
+- **Cause:** a leader refuses calls by the number of its waiters, not by how long they will wait for a lock.
+- **Partial fix:** failing renames no longer run one at a time ([HANG-47](HANG-47-failing-renames-lock-exclusively.md)). With the other changes to
+  contended renames, that took the first reproducer from 4,754 timeouts to none.
+- **Still open:** renames that succeed have a capacity of a few flushes each, and no refusal protects it. No fix was attempted.
+- **Test:** `tests/reproducers/simulation/contended-calls-time-out.py`, which now has slower flushes and creates that let renames succeed.
