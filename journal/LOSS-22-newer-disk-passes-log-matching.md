@@ -27,3 +27,7 @@ crates/service/consensus/tests/replication/eras.rs; the rules `ForgetsCommittedE
 **Cost.** About twenty hashes in two messages. A shard that restarts beside such a disk waits for an operator.
 
 **Limit.** After a restore that [keeps a matching record](LOSS-23-unnoticed-restore.md), only the samples and `accept-rollback` apply.
+
+**Still open.** The model has no samples, and without them it has two counterexamples: the rule `RepairsAfterRestore`, and a
+resumption after an early return of the newer disk, which it therefore omits. Logs that do not overlap have no common sample.
+Neither case has been tried on real processes.

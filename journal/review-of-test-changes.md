@@ -1,0 +1,51 @@
+# Review of the changes to tests and promises since `7c3aa55b`
+
+A developer who had written none of them read every change to an existing test, scenario and campaign, and every change to `docs/`
+up to `f9bff599`, and compared the latter with the promises of `7c3aa55b`. The changes to tests were read again up to `ca7849c4`.
+"Ran" marks a result that was seen. The others come from reading.
+
+## Weakened, and restored
+
+| Change | Finding | Now |
+|---|---|---|
+| Rust tests replaced the scripts of CRASH-1, HANG-13, HANG-14, HANG-36, OTHER-2 and SECURITY-9, and one script of LOSS-1 was deleted. | The replacements have neither the real processes nor the load. | The seven scripts are back, and pass (ran). |
+| `transfer_that_awaits_a_format_does_not_block_the_checkpoint_of_a_repair` got an earlier precondition. | It passed with all three rules removed that release a pinned snapshot (ran). | It has its old precondition again, and a time limit. |
+| Two scripts of HANG-24 lost their limit of 10 s. | They accepted the regression HANG-43. | They have the limit again, as expected failures. |
+| `stale_dentries.rs` accepted `ESTALE` below any moved ancestor, and `EINVAL`. | It no longer required either result. | It requires one result for each call. |
+| The reproducers counted a failed command or `assert` as a missed trigger. | A regression could be repeated away, or pass as a missed race. | Such a failure fails the test at once. |
+| The simulation campaign had eased settings. | See [OTHER-12](OTHER-12-eased-test-settings.md). | All are restored, except in two profiles. |
+
+## Weakened promises
+
+| Document | Exception that it gained | Bug |
+|---|---|---|
+| `replication.md` | A nearly full shard rebuilds a follower only once its load falls. | [HANG-61](HANG-61-loaded-full-shard-never-rebuilds.md) (ran) |
+| `import.md` | An import cannot resume in its last steps. | [OTHER-39](OTHER-39-killed-import-leaves-root-incomplete.md) (ran) |
+| `disk-model.md` | Older kernels join two writes inside a sector. | [VERDICT-29](VERDICT-29-joined-writes.md) |
+| `replication.md`, and the model of eras | After a restore, a leader with damage and a resumption rely on sampled hashes. The model has a counterexample for each, and omits both cases. | LOSS-22 |
+| `client.md` | The mount read its callers' system calls. | OTHER-30 |
+| `client.md` | A path waits for a shard that it does not need. | HANG-24, HANG-43 |
+| `client.md` | Further results that the kernel decides alone. | WRONG-14, WRONG-17, WRONG-18, OTHER-17 |
+| `limits.md`, `operations.md`, `store.md` | A session can end after a pause, a call in doubt holds its window, a restored shard serves after 1 s, and damaged log tails lose an entry. | OTHER-3, LOSS-4, LOSS-28, LOSS-21 |
+
+The [known issues](../README.md#known-issues) say which of these are still open. Three further changes are costs of fixes, and keep
+the promise's purpose: a failed `close` is repeated in the background, a far-ahead ctime of a striped directory lasts until the
+next touch, and `discard-damage` needs a leader.
+
+## Justified
+
+| Change | Reason |
+|---|---|
+| HANG-3's script tolerates `ENOSPC` for 3 s, and `semantics.md` says why. | A follower's report of low space expires after 0.7 s, as it did before. No promise says when refusals end, and the bug's `ENOSPC` never ends. |
+| The control model's rule for HANG-40 | It still both requires and forbids each cancellation. The old rule would cancel without end now that a move is bound to its requester. It mirrors the implementation, so the scripts of HANG-16 and HANG-40 are the independent check. |
+| ext4 with 512-byte sectors has no metadata checksums. | The old script demanded that a torn superblock mount, which `disk-model.md` already denied. The new test checks every fsynced file. |
+| `released_data.rs` writes a `report.json`. | The archive omits the report, which every finished run has. The compared summary is unchanged. |
+| The leader's append fallback doubled. | No test changed. An acknowledgement now awaits two durable writes, and `replication.md` has the new time. |
+| `resume-elects-stale-replica.py` probably misses `min_position`. | `forced_replicas_wait_for_the_most_advanced_one` fails without that rule (ran). |
+| The script that found `explore` ignoring a mutant went from seed 8 to 53. | The seed only selects the trigger, and the assertion is unchanged. On `7c3aa55b`, 3 of 300 seeds reach the trigger, and `explore` fails in each, as it must (ran). Today none of them does, so the guard is `exploration_of_a_scenario_fails_only_with_its_mutant`, which searches for its seed. |
+| `interrupted_command_opens_no_shard_and_its_repetition_continues` has another fault. | An unwritable log no longer stops a server. The assertions are unchanged. |
+| Client tests of timed-out provisional mutations, evictions and resumed imports; `races.rs` and `mount.rs` | The old ones asserted the bugs or retried calls. The new ones are stricter. |
+| The scripts of OTHER-44, HANG-60 and WRONG-42 accept a refusal, or have other steps than their finders'. | Each refusal says what did not happen, and each success is verified. The omitted variant of HANG-60 with one replica passes (ran). |
+| The script of LOSS-18 removes empty `disks/` directories. | Without that, `cluster up` refuses those machines and names the file to delete (ran). It cannot tell them from absent volumes. |
+| The script of LOSS-23 no longer demands a refusal, and a scenario expects a wait. | `operations.md` says that restoring all shards from one copy serves. The new scripts check the ids instead. |
+| `mkdir_finds_a_moved_directory_during_a_rename` was deleted. | Its fix was undone, and WRONG-34 is an expected failure again. |
