@@ -84,6 +84,8 @@ pub enum TransactionMessage {
     Outdated {
         request: RequestId,
         attempt: u32,
+        /// The rename would fail with `ENOSPC`, which the origin cannot predict.
+        lacks_space: bool,
     },
 }
 
@@ -172,6 +174,15 @@ pub struct Proposal {
     /// The operation would add a record to a shard in `prepares` that is low on space.
     pub lacks_space: bool,
     pub route: Route,
+}
+
+impl Proposal {
+    /// Unless the route names it, that is the highest participant other than its `first_shard`.
+    pub fn find_deciding_shard(&self) -> ShardId {
+        let shards = self.locks.iter().map(|lock| lock.object.shard());
+        let later_shards = shards.filter(|&shard| Some(shard) != self.route.first_shard);
+        self.route.deciding_shard.or_else(|| later_shards.max()).unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -114,9 +114,13 @@ impl Leader {
                 facts,
                 access_count,
             ),
-            TransactionMessage::Outdated { request, attempt } => {
-                handle_outdated(&mut self.scheduler, &mut self.exchanges, request, attempt)
-            }
+            TransactionMessage::Outdated { request, attempt, lacks_space } => handle_outdated(
+                &mut self.scheduler,
+                &mut self.exchanges,
+                request,
+                attempt,
+                lacks_space,
+            ),
             TransactionMessage::Begin(proposal, _)
             | TransactionMessage::Vote(proposal)
             | TransactionMessage::Wound(proposal) => {

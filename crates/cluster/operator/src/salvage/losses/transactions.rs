@@ -29,7 +29,7 @@ impl LossSurvey<'_> {
                 continue;
             };
             for proposal in proposals.into_iter().filter(|_| lacks_decisions) {
-                if find_deciding_shard(&proposal) == Some(shard)
+                if proposal.find_deciding_shard() == shard
                     && let Some(first) = proposal.prepares.first()
                     && known_ids
                         .insert(TransactionId { shard: first.shard, lsn: first.position.lsn })
@@ -80,9 +80,4 @@ impl LossSurvey<'_> {
         });
         Loss::Transaction { paths: paths.collect() }
     }
-}
-
-fn find_deciding_shard(proposal: &Proposal) -> Option<ShardId> {
-    let highest_shard = proposal.locks.iter().map(|lock| lock.object.shard()).max();
-    proposal.route.deciding_shard.or(highest_shard)
 }

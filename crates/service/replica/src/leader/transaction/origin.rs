@@ -34,6 +34,8 @@ pub struct Prediction {
     attempt: u32,
     /// Those of the latest proposal, which may belong to an earlier attempt.
     locks: Vec<Lock>,
+    /// The shard of a rename's target has no space, so this attempt fails and outdates no other.
+    is_target_full: bool,
 }
 
 #[derive(Default, PartialEq, Eq)]
@@ -157,6 +159,7 @@ impl RequestExecutor<'_> {
         task.prediction.access_counts.insert(self.host.config.shard, access_count);
         proposal.route = execution
             .ok()
+            .filter(|_| !task.prediction.is_target_full)
             .and_then(|execution| choose_target_route(&proposal, &execution, is_contended))
             .unwrap_or_else(|| choose_route(&proposal, &task.prediction.access_counts));
         let first_shard = list_participants(&proposal)[0];
@@ -229,12 +232,13 @@ pub fn handle_outdated(
     exchanges: &mut Exchanges,
     request: RequestId,
     attempt: u32,
+    is_target_full: bool,
 ) {
     if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
         && prediction.is_proposed()
         && prediction.attempt == attempt
     {
-        *prediction = Prediction { attempt, ..Prediction::default() };
+        *prediction = Prediction { attempt, is_target_full, ..Prediction::default() };
         exchanges.end_exchange(Exchange::Request(request));
         scheduler.wake_task(task_id);
     }

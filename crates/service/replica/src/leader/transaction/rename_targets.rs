@@ -120,6 +120,7 @@ impl Participant<'_> {
 
         let (shard, participants) = (self.host.config.shard, list_participants(&vote));
         if participants.len() < 2
+            || self.host.lacks_space(&request.call.operation)
             || evaluation.execution.is_ok_and(|execution| !has_remote_inode(&execution, shard))
         {
             self.reject_prediction(proposal);
@@ -162,12 +163,13 @@ impl Participant<'_> {
     }
 
     fn reject_prediction(&mut self, Proposal { request, attempt, .. }: &Proposal) {
+        let lacks_space = self.host.lacks_space(&request.call.operation);
         let (origin, request, attempt) =
             (request.call.operation.origin_shard(), request.id, *attempt);
         if origin == self.host.config.shard {
-            return handle_outdated(self.scheduler, self.exchanges, request, attempt);
+            return handle_outdated(self.scheduler, self.exchanges, request, attempt, lacks_space);
         }
-        let message = TransactionMessage::Outdated { request, attempt };
+        let message = TransactionMessage::Outdated { request, attempt, lacks_space };
         self.exchanges.send_once(self.host, origin, Dependency::None, message);
         // The last message may have gone to a dead replica, and `origin` repeats only its begin.
         self.exchanges.probe_shard(self.host, origin);

@@ -54,13 +54,11 @@ pub fn list_participants(proposal: &Proposal) -> Vec<ShardId> {
 }
 
 pub fn find_deciding_shard(proposal: &Proposal) -> ShardId {
-    proposal.route.deciding_shard.unwrap_or_else(|| find_highest_shard(proposal))
+    proposal.find_deciding_shard()
 }
 
-/// Omits the `first_shard` of the route.
 pub fn find_highest_shard(proposal: &Proposal) -> ShardId {
-    let shards = proposal.locks.iter().map(|lock| lock.object.shard());
-    shards.filter(|&shard| Some(shard) != proposal.route.first_shard).max().unwrap_or_default()
+    proposal.locks.iter().map(|lock| lock.object.shard()).max().unwrap_or_default()
 }
 
 /// Yields each participant with its stage: the number of prepares in the begin or vote that it receives.
