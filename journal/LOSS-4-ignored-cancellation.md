@@ -27,6 +27,4 @@
 - **Cost:** One byte in each request, and an allocation for each that names a predecessor. While a session has exceptions, each of its requests and
   reply records lists them. A reply record stores them after its other fields.
 - **Still open:** More than 256 such calls of one session still hold its window, as
-  `tests/reproducers/transactions/many-in-doubt-calls-block-healthy-shard.py` shows. Each provisional mutation that a retransmission has named counts
-  too, so an independent tester stopped an async session with 32 calls (`few-in-doubt-calls-block-async-session.py`). Acknowledging the
-  predecessors that are saved should fix that, and was not tried.
+  `tests/reproducers/transactions/many-in-doubt-calls-block-healthy-shard.py` shows.

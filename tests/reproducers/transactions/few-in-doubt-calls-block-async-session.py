@@ -1,5 +1,4 @@
-# Bug: LOSS-4
-# Expected failure: creates on the healthy shard failed
+# Bug: HANG-69
 # Seconds: 80
 # Cores: 1
 """100 in-doubt calls stop a session with async mutations on a healthy shard.

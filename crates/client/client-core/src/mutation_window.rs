@@ -1,8 +1,9 @@
 //! The mutations of one session whose reply records one shard must keep.
 //!
-//! Each unresolved request pins its own entry and those that any of its attempts named in `after`. The
-//! window starts at the lowest pinned entry. Once half of it is unpinned, it also drops entries behind
-//! pinned ones, so that a few calls that wait for another shard's outage do not stop the others.
+//! Each unresolved request pins its own entry and those that any of its attempts named in `after`, but
+//! a retransmission unpins the saved ones. The window starts at the lowest pinned entry. Once half of
+//! it is unpinned, it also drops entries behind pinned ones, so that a few calls that wait for another
+//! shard's outage do not stop the others.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -31,6 +32,9 @@ pub(crate) struct MutationWindow {
 struct Entry {
     sequence: Sequence,
     pin_count: u32,
+    /// A provisional mutation has succeeded for good. A request that names it then executes in the same
+    /// way whether the shard has its record or an acknowledgement.
+    is_saved: bool,
 }
 
 impl MutationWindow {
@@ -48,7 +52,7 @@ impl MutationWindow {
 
     /// Appends a mutation, pinned by itself.
     pub(crate) fn push_mutation(&mut self, sequence: Sequence) {
-        self.entries.push_back(Entry { sequence, pin_count: 1 });
+        self.entries.push_back(Entry { sequence, pin_count: 1, is_saved: false });
     }
 
     /// Returns a read that no longer waits for a provisional mutation on this shard.
@@ -64,6 +68,15 @@ impl MutationWindow {
         first_excess.is_none_or(|entry| sequence < entry.sequence)
     }
 
+    pub(crate) fn mark_saved(&mut self, sequence: Sequence) {
+        let index = self.find_index(sequence);
+        self.entries[index].is_saved = true;
+    }
+
+    pub(crate) fn is_saved(&self, sequence: Sequence) -> bool {
+        self.entries[self.find_index(sequence)].is_saved
+    }
+
     pub(crate) fn add_pin(&mut self, sequence: Sequence) {
         let index = self.find_index(sequence);
         self.entries[index].pin_count += 1;
@@ -76,7 +89,7 @@ impl MutationWindow {
         self.unpinned_count += usize::from(self.entries[index].pin_count == 0);
         let limit = MAX_UNACKNOWLEDGED_MUTATIONS.get();
         let (mut admitted, mut index) = (Vec::new(), 0);
-        while let Some(&Entry { sequence, pin_count }) = self.entries.get(index)
+        while let Some(&Entry { sequence, pin_count, .. }) = self.entries.get(index)
             && (index == 0 || self.unpinned_count >= limit / 2)
             && index <= MAX_ACKNOWLEDGEMENT_EXCEPTIONS.min(limit / 2)
         {

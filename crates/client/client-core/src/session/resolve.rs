@@ -75,6 +75,9 @@ impl<T> Session<T> {
         if let Some(provisional) = &operation.provisional {
             let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
             window.replay_order.remove(&(provisional.position, sequence));
+            if dependent_failure.is_none() {
+                window.mark_saved(sequence);
+            }
             self.unsaved_ordinals.remove(&provisional.ordinal);
             if let Some(failure) = dependent_failure {
                 self.dependent_scopes.fail_dependents(provisional.ordinal, failure);
@@ -286,6 +289,17 @@ impl<T> Session<T> {
         }
         for (shard, sequence) in pins {
             self.remove_pin(shared, shard, sequence);
+        }
+    }
+
+    /// Each retransmission of `sequence` can name another predecessor, so its pins would accumulate.
+    pub(super) fn unpin_saved_predecessors(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        let Some(operation) = self.operations.get_mut(&sequence) else { return };
+        let shard = operation.shard;
+        let Some(window) = self.windows.get(&shard) else { return };
+        let saved = operation.pinned_predecessors.extract_if(.., |pinned| window.is_saved(*pinned));
+        for pinned in Vec::from_iter(saved) {
+            self.remove_pin(shared, shard, pinned);
         }
     }
 

@@ -281,6 +281,7 @@ impl<T> Session<T> {
             self.replay_mutations(shared, shard);
         } else {
             self.send_request(shared, sequence);
+            self.unpin_saved_predecessors(shared, sequence);
         }
     }
 

@@ -288,6 +288,27 @@ fn later_mutations_are_acknowledged_past_an_unresolved_one_and_its_predecessor()
     assert_eq!((request.acknowledged_below, request.selective_acknowledgement), (next, None));
 }
 
+/// HANG-69
+#[test]
+fn a_retransmission_unpins_a_saved_predecessor_but_not_a_lost_one() {
+    for is_lost in [false, true] {
+        let mut fixture = Fixture::new();
+        let predecessor = fixture.execute_provisional(0);
+        let unresolved = fixture.submit_sync(build_mutation(0));
+        let [request] = fixture.take_requests();
+        assert_eq!(request.after, Some(predecessor.id.sequence));
+        match is_lost {
+            true => fixture.send_reply(&predecessor, Outcome::Lost),
+            false => fixture.send_success(&predecessor),
+        }
+        for _ in 0..10 {
+            fixture.advance_ms(1000);
+        }
+        let expected = if is_lost { predecessor.id.sequence } else { unresolved };
+        assert_eq!(fixture.take_all_requests().last().unwrap().acknowledged_below, expected);
+    }
+}
+
 #[test]
 fn abandoned_session_gives_no_output() {
     let mut fixture = Fixture::new();
