@@ -4,5 +4,9 @@ Open, and not reproduced. A developer saw `wrong-scan` once, in `reduced_fsync_f
 history was not kept, and 28 repetitions passed ([scale failures](scale-failures.md)). Two flaws of the harness that would
 explain it have been fixed since, so the cause may be gone.
 
-The test ran 18 more times on two cores that other clusters shared, and passed each time. It stays in CI, where the same
+The test ran 18 more times on two cores that other clusters shared, and passed each time. Later, 97 runs of the same
+faults and load with other seeds shared two cores, two at a time, while a random server was stopped for 20 to 500 ms almost
+throughout, including the final scan. That imitates a follower that lags behind its statuses. All passed, without a gap in a scan.
+
+The test stays in CI, where the same
 rule would report a recurrence.
