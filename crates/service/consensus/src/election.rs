@@ -35,6 +35,10 @@ pub struct Election {
     term_start: (Term, Timestamp),
     pre_vote_count: u32,
     election_count: u32,
+    /// When this replica cast a vote, for itself or another, that is not saved yet.
+    vote_time: Option<Timestamp>,
+    /// How long the previous vote took to be saved.
+    vote_latency: Duration,
     /// Whether this replica has postponed its campaign for a peer since it last had a leader.
     has_deferred: bool,
     /// The responses to the current phase of the campaign.
@@ -131,14 +135,39 @@ impl Election {
     pub fn advance(&mut self, context: &mut Context) {
         self.restriction.advance(context);
         self.count_votes(context);
+        self.extend_timeout_after_vote(context);
         if context.now() < self.campaign_deadline || context.raft.role() == StateRole::Leader {
             return;
         }
-        if context.raft.is_hard_state_flushed() || context.raft.role() == StateRole::Follower {
+        let is_idle_follower =
+            context.raft.role() == StateRole::Follower && self.vote_time.is_none();
+        if context.raft.is_hard_state_flushed() || is_idle_follower {
             self.start_campaign(context, ElectionPhase::PreVote);
         } else {
-            // The requests of the previous campaign have not left yet.
+            // The requests of the previous campaign, or the vote for a peer, have not left yet.
             self.campaign_deadline = context.now() + context.config.timeouts.election;
+        }
+    }
+
+    /// A vote leaves only once it is saved, and the peers need about as long for theirs. A single stall
+    /// predicts nothing, so a long extension takes two slow votes in a row.
+    fn extend_timeout_after_vote(&mut self, context: &mut Context) {
+        let Some(vote_time) = self.vote_time.take_if(|_| context.raft.is_hard_state_flushed())
+        else {
+            return;
+        };
+        let latency = context.now() - vote_time;
+        let previous_latency = std::mem::replace(&mut self.vote_latency, latency);
+        let limit = match context.raft.role() {
+            StateRole::Candidate => context.config.timeouts.max_election.max(2 * previous_latency),
+            _ if context.raft.leader().is_some() => return,
+            _ => context.config.timeouts.election,
+        };
+        let extension = limit.min(2 * latency);
+        if context.now() + extension > self.campaign_deadline {
+            // The jitter keeps two candidates with equal disks from splitting every vote.
+            let jitter = 1.0 + context.random.sample_fraction() / 4.0;
+            self.campaign_deadline = context.now() + extension.mul_f64(jitter);
         }
     }
 
@@ -176,6 +205,7 @@ impl Election {
                 context.config.timeouts.heartbeat
             }
             ElectionPhase::Vote => {
+                self.vote_time = Some(context.now());
                 let exponent = self.election_count;
                 self.election_count = (exponent + 1).min(MAX_BACKOFF_EXPONENT);
                 context.config.timeouts.election * (1 << exponent)
@@ -249,7 +279,7 @@ impl Election {
         phase: ElectionPhase,
     ) {
         if phase == ElectionPhase::Vote {
-            self.reset_expiry = Timestamp(0);
+            (self.reset_expiry, self.vote_time) = (Timestamp(0), Some(context.now()));
             self.record_leader_contact(context, candidate);
         } else if !self.has_deferred {
             self.has_deferred = true;

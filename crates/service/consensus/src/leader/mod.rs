@@ -319,12 +319,14 @@ impl Leader {
     }
 
     fn check_own_disk(&mut self, context: &mut Context) {
+        // A start or a transfer waits for the end of the log, which the probes of a slow disk would keep moving.
+        if !self.is_serving() {
+            return;
+        }
         match self.stall_detector.poll_action(context) {
             Some(StallAction::AppendProbe) => self.queue_proposal(Bytes::new()),
-            Some(StallAction::TransferLeadership) if self.is_serving() => {
-                self.transfer_to_best_peer(context)
-            }
-            _ => {}
+            Some(StallAction::TransferLeadership) => self.transfer_to_best_peer(context),
+            None => {}
         }
     }
 

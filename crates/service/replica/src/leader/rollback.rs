@@ -72,7 +72,8 @@ pub struct RollbackDetector {
     checks: BTreeMap<ShardId, PeerCheck>,
     /// The rollback that is known to be saved. A deposed leader may find one that is not real.
     pub saved_rollback: Option<Rollback>,
-    last_check_lsn: Lsn,
+    /// The entry that ended the latest check. A message that relies on that end must wait for it.
+    pub last_check_lsn: Lsn,
     /// The last id grant, or this leader's first mutation if that is later.
     pub last_grant: Option<Lsn>,
     /// `None` until the stored records are loaded.

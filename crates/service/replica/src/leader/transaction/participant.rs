@@ -350,8 +350,11 @@ impl Participant<'_> {
     /// Returns false if the transaction `id` has never been decided.
     pub(super) fn answer_repeated_vote(&mut self, id: TransactionId, prepares: &[Prepare]) -> bool {
         let (dependency, answer) = match self.transactions.decided.get(&id) {
+            // The decision may precede the end of a check, whose repetition it would fail.
             Some(decided) => (
-                Dependency::Entry(decided.decision.position.lsn),
+                Dependency::Entry(
+                    decided.decision.position.lsn.max(self.state.rollback_detector.last_check_lsn),
+                ),
                 TransactionMessage::Decision(decided.decision.clone()),
             ),
             None if Mutant::UnsavedRetirement.is_active()
