@@ -11,5 +11,7 @@
 - **Tests:** `crates/service/replica/tests/replica/contention.rs`, and
   `tests/reproducers/transactions/renames-onto-one-name-livelock-after-outage.py`.
 - **Cost:** a contended name is in doubt during each such rename, so its readers wait for the decision, and through an outage of the
-  rename's deciding shard. Such renames still run one at a time, with two or three flushes each. A prepare stores the first shard of its
+  rename's deciding shard, which is usually that of the source. The same holds for `stat` and listings of the target's directory: with four
+  writers and the source's shard paused, an independent tester saw `stat` time out in 7 of 7 pauses, and in none before. In one run, 1,000
+  pairs of renames with the same source took 16.5 s instead of 7.5 s. Such renames still run one at a time, with two or three flushes each. A prepare stores the first shard of its
   route after its other fields, and the wire has the new message `Outdated`.
