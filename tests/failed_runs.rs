@@ -35,13 +35,15 @@ fn record_failed_seed(mutant: Mutant) -> tempfile::TempDir {
 
 #[test]
 fn each_customer_promise_has_a_short_reproducer_and_explanation() {
-    for mutant in [
+    let mutants = [
         Mutant::EarlySyncReply,
         Mutant::EarlyLockRelease,
         Mutant::AbortOnTimeout,
         Mutant::ReorderedOverwrite,
         Mutant::SuccessWhileFrozen,
-    ] {
+    ];
+    // One reduction leaves most cores of a large machine idle.
+    mutants.into_par_iter().for_each(|mutant| {
         let (directory, promise) = (record_failed_seed(mutant), mutant.violated_promise());
         let scenario = run_in_directory(
             &directory,
@@ -64,7 +66,7 @@ fn each_customer_promise_has_a_short_reproducer_and_explanation() {
             assert!(explanation.contains(&format!("{promise} violated")), "{explanation}");
             assert!(explanation.lines().count() <= SCREEN_LINE_COUNT, "{explanation}");
         }
-    }
+    });
 }
 
 #[test]
