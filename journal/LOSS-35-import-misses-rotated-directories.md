@@ -10,5 +10,5 @@
   one descriptor, and the ctime check follows the last entry.
 - **Test:** `exchanged_directory_is_listed_by_descriptor_or_reported` in `crates/client/transfer/src/tree.rs`, and
   `tests/reproducers/clients/import-misses-rotated-directories.py`.
-- **Cost:** An open and a close for each entry, and 128 more descriptors. A filesystem that changes its inode numbers during
-  the walk gives omissions.
+- **Cost:** An open and a close for each entry, and 128 more descriptors. WRONG-55 covers filesystems that change their
+  inode numbers.

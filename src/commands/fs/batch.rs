@@ -43,7 +43,12 @@ type InputLine = io::Result<Result<Line, String>>;
 pub async fn run_batch(client: &Client, concurrency: usize) -> anyhow::Result<Exit> {
     client.prefetch_ids();
     let (mut handles, output) = (Handles::default(), ReplyWriter::new(concurrency));
-    let result = execute_lines(client, concurrency, &mut handles, &output).await;
+    let result = tokio::select! {
+        biased;
+        // `finish_output` returns the error.
+        () = output.wait_for_failure() => Ok(()),
+        result = execute_lines(client, concurrency, &mut handles, &output) => result,
+    };
     output.finish_output().and(result)?;
     if let Err(error) = handles.finish_session(client).await {
         eprintln!("error: at the end of the input: {}", encode_error(&error));

@@ -1,15 +1,15 @@
 //! Prints the replies of `fs batch`.
 
 use std::io::{self, Write, stdout};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 
 /// A write can block for any time, while the timeouts of the requests in flight run. So a thread
 /// writes if there can be such requests, and a slow reader only delays the start of new ones.
 pub struct ReplyWriter {
-    thread: Option<(mpsc::Sender<String>, JoinHandle<io::Result<()>>)>,
+    thread: Option<(mpsc::UnboundedSender<String>, JoinHandle<io::Result<()>>)>,
     /// One for each further reply that may be queued. It is closed after a failed write.
     permits: Arc<Semaphore>,
 }
@@ -18,9 +18,11 @@ impl ReplyWriter {
     pub fn new(concurrency: usize) -> Self {
         let permits = Arc::new(Semaphore::new(concurrency));
         let thread = (concurrency > 1).then(|| {
-            let ((sender, receiver), permits) = (mpsc::channel::<String>(), Arc::clone(&permits));
+            let ((sender, mut receiver), permits) =
+                (mpsc::unbounded_channel::<String>(), Arc::clone(&permits));
             let write_lines = move || {
-                let result = receiver.iter().try_for_each(|line| write_line(&line, &permits));
+                let result = std::iter::from_fn(|| receiver.blocking_recv())
+                    .try_for_each(|line| write_line(&line, &permits));
                 permits.close();
                 result
             };
@@ -32,6 +34,14 @@ impl ReplyWriter {
     /// Waits until another request may start. Returns false after a failed write.
     pub async fn wait_for_capacity(&self) -> bool {
         self.permits.acquire().await.is_ok()
+    }
+
+    /// Returns only once the thread has failed to write a line.
+    pub async fn wait_for_failure(&self) {
+        match &self.thread {
+            Some((sender, _)) => sender.closed().await,
+            None => std::future::pending().await,
+        }
     }
 
     /// Counts a request whose reply [`Self::print_line`] will get. It follows `wait_for_capacity`.

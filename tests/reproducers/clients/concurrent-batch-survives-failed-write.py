@@ -1,5 +1,4 @@
 # Bug: OTHER-47
-# Expected failure: ^exited within 5 s: False
 # Seconds: 8
 # Cores: 0.5
 """`fs batch --concurrency 2` does not exit when it cannot write a reply, and executes the next request that arrives.

@@ -1,5 +1,4 @@
 # Bug: HANG-68
-# Expected failure:  [1-9]\d* in [1-9]\d* nested copies
 # Race: the reader must examine the destination before its marker is written
 # Seconds: 30
 # Cores: 2

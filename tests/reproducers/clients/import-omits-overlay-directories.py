@@ -1,5 +1,4 @@
 # Bug: WRONG-55
-# Expected failure: ^exit code 5, [1-9]\d* files are missing
 # Race: the import must be paused before it has listed the directories
 # Seconds: 15
 # Cores: 1
@@ -7,8 +6,8 @@
 
 A directory's identity includes its birth time, which a copy-up changes, and its inode number, which overlayfs does not keep
 across an eviction from the kernel's cache if the layers are on different filesystems.
-The import is paused after its first chunk. With `copy-up`, one file in each directory is then touched. With `evict`, nothing
-changes, and the unused dentries of the overlay are dropped, as by memory pressure.
+The import is paused after its first chunk. One file in every second directory is then touched, which copies the directory up,
+and the unused dentries of the overlay are dropped, as by memory pressure.
 Expected (O35): every file is imported, as by the previous release.
 --control: the import is only paused.
 """
@@ -16,7 +15,6 @@ Expected (O35): every file is imported, as by the previous release.
 import os
 import signal
 import subprocess
-import sys
 
 from mount_support import Cluster
 from reproducer import BINARY, IS_CONTROL, require, run_reproducer, run_shell, wait_until
@@ -41,10 +39,9 @@ def main():
         wait_until(lambda: cluster.run_command("fs stat /copy", False).returncode == 0, 20, 0)
         process.send_signal(signal.SIGSTOP)
         require(process.poll() is None, "the import has ended")
-        if not IS_CONTROL and "copy-up" in sys.argv:
-            for directory in range(DIRECTORY_COUNT):
+        if not IS_CONTROL:
+            for directory in range(0, DIRECTORY_COUNT, 2):
                 os.utime(f"tree/{directory}/file-0")
-        elif not IS_CONTROL:
             run_shell("mount -i --options-mode ignore -o remount,rw tree")
         process.send_signal(signal.SIGCONT)
         process.wait()

@@ -18,6 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{FileType, Mode, OFlags, getxattr, listxattr, openat, readlinkat};
 use rustix::io::Errno;
 
+use crate::directory_identity::DirectoryIdentity;
 use crate::entry::{BLANK_ATTRIBUTES, join_path, quote_path, split_path};
 use crate::import::is_destination;
 use crate::limits::SourceInode;
@@ -34,6 +35,7 @@ const MAX_LINUX_XATTR_BYTES: usize = 1 << 16;
 /// Two files that are created within this time can have the same birth time.
 const MAX_CLOCK_GRANULARITY: Duration = Duration::from_secs(2);
 const MAX_CLOCK_TICK: Duration = Duration::from_millis(10);
+const DESTINATION_REASON: &str = "it is a destination of this import";
 /// They concern the machine or the whole source, so a repetition of the import can succeed.
 const FATAL_ERRORS: [Errno; 7] = [
     Errno::MFILE,
@@ -111,7 +113,7 @@ impl Generation {
     }
 }
 
-fn has_changed_since(metadata: &Metadata, time: SystemTime) -> bool {
+pub(crate) fn has_changed_since(metadata: &Metadata, time: SystemTime) -> bool {
     to_nanoseconds(metadata.ctime(), metadata.ctime_nsec())
         >= flushline_client::to_file_time(time).0.into()
 }
@@ -137,31 +139,37 @@ impl OpenInode {
 }
 
 /// The device, the inode number and the birth time.
-type InodeIdentity = (u64, u64, Option<SystemTime>);
+pub(crate) type InodeIdentity = (u64, u64, Option<SystemTime>);
 
-fn get_identity(metadata: &Metadata) -> InodeIdentity {
+pub(crate) fn get_identity(metadata: &Metadata) -> InodeIdentity {
     (metadata.dev(), metadata.ino(), metadata.created().ok())
 }
 
 /// A directory that is emitted and not listed yet.
 struct PendingDirectory {
     path: Vec<u8>,
-    identity: InodeIdentity,
+    identity: DirectoryIdentity,
     /// `None` beyond [`MAX_RETAINED_PARENTS`].
     parent: Option<Arc<OpenInode>>,
 }
 
 impl PendingDirectory {
     /// Fails if another directory has taken the name. Its entries would get the owner and mode of this one.
-    fn open_listing(&self, root: &OpenInode) -> io::Result<(Arc<OpenInode>, fs::ReadDir)> {
-        let directory = match &self.parent {
-            Some(parent) => parent.open_child(split_path(&self.path).1, OFlags::DIRECTORY)?,
-            None => (self.path.split(|&byte| byte == b'/'))
-                .try_fold(OpenInode(root.0.try_clone()?), |parent, name| {
-                    parent.open_child(name, OFlags::DIRECTORY)
+    fn open_listing(
+        &self,
+        root: &Arc<OpenInode>,
+        start_time: SystemTime,
+    ) -> io::Result<(Arc<OpenInode>, fs::ReadDir)> {
+        let (parent_path, name) = split_path(&self.path);
+        let parent = match &self.parent {
+            Some(parent) => Arc::clone(parent),
+            None => (parent_path.split(|&byte| byte == b'/'))
+                .try_fold(Arc::clone(root), |parent, name| {
+                    parent.open_child(name, OFlags::DIRECTORY).map(Arc::new)
                 })?,
         };
-        if get_identity(&directory.0.metadata()?) != self.identity {
+        let directory = parent.open_child(name, OFlags::DIRECTORY)?;
+        if !self.identity.matches_directory(&directory.0, &parent.0, start_time)? {
             return Err(io::ErrorKind::NotFound.into());
         }
         let names = directory.get_proc_path().read_dir()?;
@@ -182,7 +190,11 @@ impl DirectoryStack {
         let has_capacity = self.retained_count < MAX_RETAINED_PARENTS;
         self.retained_count += usize::from(!is_retained && has_capacity);
         let parent = (is_retained || has_capacity).then(|| Arc::clone(parent));
-        self.directories.push(PendingDirectory { path, identity: get_identity(metadata), parent });
+        self.directories.push(PendingDirectory {
+            path,
+            identity: DirectoryIdentity::new(metadata),
+            parent,
+        });
     }
 
     fn pop_directory(&mut self) -> Option<PendingDirectory> {
@@ -240,8 +252,8 @@ impl TreeReader<'_> {
                     }
                 };
                 if metadata.is_dir() {
-                    if !path.is_empty() && is_destination(&inode.inode, self.name) {
-                        emit(Entry::from_omission(path, "it is a destination of this import"))?;
+                    if !path.is_empty() && is_destination(&inode.inode.xattrs, self.name) {
+                        emit(Entry::from_omission(path, DESTINATION_REASON))?;
                         continue;
                     }
                     directories.push_directory(path.clone(), &metadata, &parent);
@@ -271,18 +283,27 @@ impl TreeReader<'_> {
             while round.is_empty() && listed.is_empty()
                 || round.len() < NAMES_PER_ROUND && opened_count < DIRECTORIES_PER_ROUND
             {
+                let is_first_name = listing.is_none();
                 let (parent, opened) = match listing.take() {
                     Some((parent, opened)) => (parent, Ok(opened)),
                     None => {
                         let Some(directory) = directories.pop_directory() else { break };
                         opened_count += 1;
-                        let opened = directory.open_listing(&root);
+                        let opened = directory.open_listing(&root, start_time);
                         (directory.path, opened)
                     }
                 };
                 match opened.and_then(|(directory, mut names)| {
                     Ok((names.next().transpose()?, directory, names))
                 }) {
+                    // The destination may have been examined before it got its marker, which precedes its entries.
+                    Ok((Some(_), directory, _))
+                        if is_first_name
+                            && !parent.is_empty()
+                            && self.has_own_marker(&directory) =>
+                    {
+                        emit(Entry::from_omission(parent, DESTINATION_REASON))?
+                    }
                     Ok((Some(entry), directory, names)) => {
                         let path = join_path(&parent, entry.file_name().as_bytes());
                         round.push((path, Arc::clone(&directory)));
@@ -294,6 +315,11 @@ impl TreeReader<'_> {
             }
         }
         Ok(())
+    }
+
+    fn has_own_marker(&self, directory: &OpenInode) -> bool {
+        let xattrs = self.read_xattrs(&directory.get_proc_path());
+        xattrs.is_ok_and(|xattrs| is_destination(&xattrs, self.name))
     }
 
     /// Reads everything through one descriptor, so that a rename cannot mix the attributes of two inodes.

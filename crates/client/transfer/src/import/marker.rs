@@ -1,7 +1,9 @@
 //! The extended attribute that names the source of an unfinished import.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use flushline_client::generate_client_id;
-use flushline_protocol::Inode;
 use serde::{Deserialize, Serialize};
 
 use crate::source::STREAM_NAME;
@@ -59,8 +61,8 @@ impl Marker {
     }
 }
 
-/// Whether `directory` holds an unfinished import of the source `source_name`.
-pub(crate) fn is_destination(directory: &Inode, source_name: &str) -> bool {
-    let value = directory.xattrs.get(MARKER_XATTR.as_bytes());
+/// Whether the directory with `xattrs` holds an unfinished import of the source `source_name`.
+pub(crate) fn is_destination(xattrs: &BTreeMap<Bytes, Bytes>, source_name: &str) -> bool {
+    let value = xattrs.get(MARKER_XATTR.as_bytes());
     value.is_some_and(|value| Marker::from_value(value).source == source_name)
 }
