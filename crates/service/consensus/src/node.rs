@@ -109,6 +109,13 @@ impl Node {
                 {
                     return self.format_for_space();
                 }
+                // The query can expire between two chunks, so each message of the leader evaluates it.
+                let is_forced = self.context.is_resuming()
+                    && self.context.raft.leader() == Some(from)
+                    && self.verification_query.is_verified(from);
+                if is_forced && self.space_query.allows_forced_format(&self.context, from) {
+                    return self.format_for_space();
+                }
                 match member.handle_message(&mut self.context, from, message) {
                     Ok(()) => {}
                     // The snapshot may fit once the outdated tree is gone.
@@ -117,9 +124,6 @@ impl Node {
                         let verified_count = self.verification_query.poll_verified_count(context);
                         let is_forced =
                             context.is_resuming() && self.verification_query.is_verified(from);
-                        if is_forced && self.space_query.allows_forced_format(context, from) {
-                            return self.format_for_space();
-                        }
                         if is_forced || verified_count >= context.membership().quorum_size() {
                             self.space_query.start_if_due(context)
                         }

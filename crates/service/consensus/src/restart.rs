@@ -302,6 +302,8 @@ pub struct SpaceQuery {
     query: Option<RestartQuery>,
     /// When the answers become stale, and the next query may start.
     expiry_time: Timestamp,
+    /// The end of the local log when the query started. It moves if the snapshot is installed after all.
+    log_end: LogPosition,
 }
 
 impl SpaceQuery {
@@ -311,6 +313,7 @@ impl SpaceQuery {
             // The jitter separates two replicas that have cancelled each other's queries.
             let factor = 1.0 + context.random.sample_fraction();
             self.expiry_time = context.now() + context.config.timeouts.max_election.mul_f64(factor);
+            self.log_end = context.raft.last_position();
             self.query.insert(RestartQuery::new(context)).send_due_queries(context);
         }
     }
@@ -341,6 +344,7 @@ impl SpaceQuery {
     pub fn allows_forced_format(&self, context: &Context, leader: ReplicaIndex) -> bool {
         self.query.as_ref().is_some_and(|query| {
             context.now() < self.expiry_time
+                && context.raft.last_position() == self.log_end
                 && query.has_timed_out(context)
                 && query.responses.contains_key(&leader)
                 && query.responses.values().all(|peer| has_flushed_data(context, peer))

@@ -44,6 +44,7 @@ pub struct Network {
     pub duplicate_probability: f64,
     /// Returns the delayed message, if any, that arrives on the same link just before its argument.
     pub build_stale_message: fn(&ConsensusMessage) -> Option<ConsensusMessage>,
+    pub is_dropped: fn(&ConsensusMessage) -> bool,
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// By sender: added to the latency.
     pub send_delays: BTreeMap<usize, Duration>,
@@ -98,6 +99,7 @@ impl Cluster {
                 loss_probability: 0.0,
                 duplicate_probability: 0.0,
                 build_stale_message: |_| None,
+                is_dropped: |_| false,
                 blocked_links: BTreeSet::new(),
                 send_delays: BTreeMap::new(),
                 sent_counts: BTreeMap::new(),
@@ -382,7 +384,9 @@ impl Cluster {
                 check_claim(self.get_node(index), to, message.to_claim());
                 *self.network.sent_counts.entry(message.type_name()).or_default() += 1;
                 for receiver in 0..self.replicas.len() {
-                    if self.replicas[receiver].config.index == to {
+                    if self.replicas[receiver].config.index == to
+                        && !(self.network.is_dropped)(&message)
+                    {
                         self.send_packet((index, receiver, (message.clone(), processes.clone())));
                     }
                 }

@@ -1,7 +1,9 @@
 //! The forced start of running replicas, as `cluster resume` requests it, and the waits that need none.
 
 use flushline_drive::{DriveFault, SectorDamage};
-use flushline_protocol::{Era, ForcedStart, LogPosition, ReplicaIndex, Role};
+use flushline_protocol::{
+    ConsensusMessage, Era, ForcedStart, IntegrityMessage, LogPosition, ReplicaIndex, Role,
+};
 
 use crate::cluster::{Cluster, millis};
 
@@ -134,9 +136,13 @@ fn new_era_keeps_the_last_good_copy() {
     }
 }
 
-/// HANG-7.
+/// HANG-7 and HANG-73. By the end of a slow verification, the leader repeats its chunks only every 2 s.
 #[test]
 fn forced_follower_without_space_for_two_trees_formats_without_the_absent_member() {
+    [0, 10_000].into_iter().for_each(resume_with_full_follower);
+}
+
+fn resume_with_full_follower(verification_delay_ms: u64) {
     let mut cluster = Cluster::new(10, 3, 130_000);
     let [leader, lagging, absent] = list_from_leader(&mut cluster);
     cluster.power_off(lagging);
@@ -145,6 +151,12 @@ fn forced_follower_without_space_for_two_trees_formats_without_the_absent_member
     cluster.start_replica(lagging);
     cluster.run_for(millis(2000));
     resume_shard(&mut cluster, &[leader, lagging]);
+    cluster.network.is_dropped = |message| {
+        matches!(message, ConsensusMessage::Integrity(message, _)
+            if matches!(**message, IntegrityMessage::VerificationResponse(_)))
+    };
+    cluster.run_for(millis(verification_delay_ms));
+    cluster.network.is_dropped = |_| false;
     cluster.check_progress();
     cluster.start_all();
     cluster.check_convergence();
