@@ -4,7 +4,7 @@
 
 **Cause.** Five fixes used `/proc/PID/syscall` or `/proc/PID/stat`.
 
-**Fix.** None does any more:
+**Fix.** Each has a replacement:
 
 | Use | Replacement |
 |---|---|
@@ -13,6 +13,9 @@
 | The CPU time of a setattr's caller | The state in `status`, or the inode's lock (SECURITY-5). |
 | A call creates a name | Its lookup waits for pending renames (WRONG-34). |
 | The mode of an `fchmod` | One `ESTALE` (WRONG-33). |
+
+**Open.** The replacement for the CPU time deadlocked (HANG-72), so the mount reads `stat` again once that wait has lasted 250 ms.
+tests/reproducers/mount/mount-reads-cpu-time-of-busy-caller.py is an expected failure.
 
 **Test.** tests/reproducers/mount/mount-reads-system-call-arguments.py.
 

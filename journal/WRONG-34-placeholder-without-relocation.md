@@ -15,9 +15,11 @@ of 50 `mkdir` calls of a moved name to 1.
 
 **Open.** The mount cannot foresee a thread's first rename. With a new thread for each, 39 of 50 calls gave `ESTALE`.
 The lookup of such a call looks like that of an `O_PATH` open, which must not get a
-placeholder. tests/reproducers/mount/mkdir-of-moved-name-races-with-renames.py is an expected failure.
+placeholder. tests/reproducers/mount/mkdir-of-moved-name-races-with-renames.py is an expected failure, as is
+mkdir-of-moved-name-fails-during-outage.py for a rename that waits for a stopped shard.
 
 **Test.** tests/reproducers/mount/mkdir-below-moved-directory-gives-estale.py, mkdir-in-bind-mount-detaches-submount.py, and
 the two `mkdir_finds_…` tests in tests/mount/moved_directories.rs.
 
-**Cost.** That lookup holds the new parent's lock while it waits, and a rename can pause for 250 ms.
+**Cost.** That lookup holds the new parent's lock while it waits, so it gives up after 1 to 5 s (HANG-70), and `mkdir` then gives
+`ESTALE`. A rename can pause for 250 ms.

@@ -94,10 +94,15 @@ impl Trees {
         }
     }
 
-    fn classify_removed_directories(&mut self) {
+    /// Without `checks_unmoved`, a rename or `..` is the first use of a removed directory that cannot be stale.
+    fn classify_removed_directories(&mut self, checks_unmoved: bool) {
         for [local, mounted] in &self.directories {
             let local = fstat(local).unwrap();
-            if local.st_nlink == 0 && !self.removed_directories.contains_key(&local.st_ino) {
+            let needs_check = checks_unmoved || self.moved_directories.contains(&local.st_ino);
+            if needs_check
+                && local.st_nlink == 0
+                && !self.removed_directories.contains_key(&local.st_ino)
+            {
                 let result = fstat(mounted).map(|stat| stat.st_nlink);
                 let is_stale =
                     result == Err(Errno::STALE) && self.moved_directories.contains(&local.st_ino);
@@ -154,11 +159,11 @@ impl Trees {
 #[test]
 fn renames_and_parents_match_a_local_tree() {
     let Some(mounts) = Mounts::start("--shards 2 --replicas 1", &[]) else { return };
-    for seed in 0..4 {
+    for seed in 0..6 {
         let (mut trees, random) = (Trees::create(&mounts, seed), &mut Random::new(seed));
         for step in 0..STEP_COUNT {
             let [path, new_path] = [(); 2].map(|()| trees.sample_path(random));
-            trees.classify_removed_directories();
+            trees.classify_removed_directories(seed < 4);
             match random.sample_index(16) {
                 0 => trees.create_directory(path),
                 1 => trees.change_remotely(path, None),

@@ -1,5 +1,4 @@
 # Bug: HANG-70
-# Expected failure: ^blocked in /s0/new after \d+ s: \['
 # Seconds: 20
 # Cores: 0.5
 """One stat of a moved directory blocks creates, listings and lookups in its healthy parent during an unrelated outage.
@@ -20,12 +19,12 @@ from reproducer import IS_CONTROL, require, run_reproducer
 MAX_LATENCY_S = 10
 
 
-def main():
+def is_parent_blocked(options):
     with Cluster(shard_count=3, replica_count=1) as cluster:
         cluster.run_command("fs mkdir -p --shard 0 /s0/old/job /s0/new")
         cluster.run_command("fs mkdir --shard 2 /s2/left /s2/right")
         cluster.run_command("fs create /s0/new/existing /s2/left/file")
-        mount, executor = cluster.start_mount(), ThreadPoolExecutor(8)
+        mount, executor = cluster.start_mount(options), ThreadPoolExecutor(8)
         for path in ("s0/old/job", "s0/new", "s2/left/file", "s2/right"):
             os.stat(f"{mount}/{path}")
         cluster.inject_fault("flush-stall", 2)
@@ -40,11 +39,11 @@ def main():
             calls[function.__name__] = executor.submit(function, f"{mount}/s0/new/{name}")
         wait(calls.values(), MAX_LATENCY_S)
         blocked_calls = [name for name, call in calls.items() if not call.done()]
-        print(f"blocked in /s0/new after {MAX_LATENCY_S} s: {blocked_calls}")
+        print(f"with options {options!r}, blocked in /s0/new after {MAX_LATENCY_S} s: {blocked_calls}")
         cluster.inject_fault("resume-flush", 2)
         for call in calls.values():
             call.result()
         return bool(blocked_calls)
 
 
-run_reproducer(main)
+run_reproducer(lambda: any(map(is_parent_blocked, ["", "--cache-timeout 600"])))

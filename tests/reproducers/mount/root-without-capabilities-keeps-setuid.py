@@ -1,5 +1,4 @@
 # Bug: SECURITY-19
-# Expected failure: got \('0o104777'
 # Seconds: 5
 # Cores: 0.5
 """Uid 0 without capabilities still has root's rights in three calls on the mount (SECURITY-13 by other inputs).

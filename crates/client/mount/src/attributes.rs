@@ -18,7 +18,7 @@ use crate::convert::to_inode;
 use crate::state::{MountState, ignore_missing};
 use crate::threads::{CAP_SETFCAP, ThreadId};
 
-const SETGID: u16 = libc::S_ISGID as u16;
+pub(crate) const SETGID: u16 = libc::S_ISGID as u16;
 
 impl MountState {
     pub async fn fetch_attributes(&self, node: INodeNo) -> Result<Attributes, Error> {
@@ -52,15 +52,28 @@ impl MountState {
         if changes.mode.is_some_and(|mode| mode & SETGID == 0) {
             self.check_kernel_group(client.caller(), thread, node).await?;
         }
+        let changes = self.restrict_root_setgid(client, thread, inode, changes).await?;
+        let truncation_client = match changes.size {
+            Some(_) => self.get_restricted_truncation_client(client, thread)?,
+            None => None,
+        };
         self.begin_forced_reply(request, node);
         let operation = match changes.size {
+            // The kernel has checked the permission of uid 0, and the service must not check the substitute's.
+            size if removes_capability && truncation_client.is_some() => {
+                let changes = AttributeChanges { size, ..AttributeChanges::default() };
+                Operation::RemoveCapability { inode, changes, is_open: true }
+            }
             _ if removes_capability => Operation::RemoveCapability { inode, changes, is_open },
             // The kernel adds no other change to a truncation than that of the mtime.
-            Some(size) if is_open => Operation::Ftruncate { inode, size },
+            Some(size) if is_open || truncation_client.is_some() => {
+                Operation::Ftruncate { inode, size }
+            }
             _ => Operation::Setattr { inode, changes },
         };
         let kind = operation.kind();
-        let result = client.execute(operation).await.map(|response| response.success);
+        let sender = truncation_client.as_ref().unwrap_or(client);
+        let result = sender.execute(operation).await.map(|response| response.success);
         match result {
             // A cached name may have been replaced long ago, so its path must be resolved again.
             Err(Error::Errno(Errno::ENOENT)) if is_open || !self.is_caching() => {

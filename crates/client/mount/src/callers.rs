@@ -8,7 +8,7 @@ use fuser::Request;
 use crate::threads::{ThreadId, ThreadStatus};
 
 /// Linux's uid and gid for an identity that has no mapping.
-const OVERFLOW_ID: u32 = 65_534;
+pub(crate) const OVERFLOW_ID: u32 = 65_534;
 
 /// FUSE does not pass supplementary groups, so they come from the status of the calling thread.
 pub(crate) fn read_credentials(request: &Request) -> Result<Credentials, Error> {

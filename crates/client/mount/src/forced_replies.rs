@@ -2,7 +2,7 @@
 //!
 //! It applies those replies even if they are older than its copy of the inode, so a caller that is
 //! preempted before that can bring back an old mode. The kernel does not report the step, but until then
-//! the caller does not sleep, and holds the inode's lock.
+//! the caller holds the inode's lock, and neither sleeps nor uses a whole clock tick.
 
 use std::fs::File;
 use std::io;
@@ -15,11 +15,15 @@ use rustix::fs::{AtFlags, Timespec, Timestamps, UTIME_NOW, utimensat};
 
 use crate::convert::to_node;
 use crate::kernel_attributes::has_relevant_change;
+use crate::lock_waits::LOCK_TIMEOUT;
 use crate::state::MountState;
 use crate::threads::ThreadId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// Counts from the reply. It ends the wait for a lock that the waiting caller itself holds.
+/// A counter of clock ticks that has advanced this far spans at least one whole tick.
+const MIN_ELAPSED_TICKS: u64 = 2;
+/// Counts from the reply. It ends the wait if `/proc` hides the reply's caller and the waiting caller holds
+/// the inode's lock.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The latest setattr or link of an inode. Its caller holds the inode's lock, so the kernel has applied
@@ -86,6 +90,19 @@ impl MountState {
         tokio::select! {
             _ = self.run_on_node(node, &mut wait, APPLY_TIMEOUT, lock_inode) => {}
             () = poll_reply => {}
+            () = self.wait_for_cpu_tick(thread) => {}
+        }
+    }
+
+    /// Returns once `thread` has used a whole clock tick. This is the last resort if the waiting caller holds
+    /// the inode's lock, so it reads nothing before `LOCK_TIMEOUT` (OTHER-30).
+    async fn wait_for_cpu_tick(&self, thread: ThreadId) {
+        self.sleep_for(LOCK_TIMEOUT).await;
+        let mut initial_ticks = None;
+        while (thread.read_cpu_ticks())
+            .is_none_or(|ticks| ticks < *initial_ticks.get_or_insert(ticks) + MIN_ELAPSED_TICKS)
+        {
+            self.sleep_for(POLL_INTERVAL).await;
         }
     }
 }

@@ -30,6 +30,9 @@ pub(crate) struct RenameSource {
 impl Tables {
     /// Returns whether the getattr is expected as the check of a directory that `thread` is moving.
     pub fn record_getattr(&mut self, thread: ThreadId, node: INodeNo) -> bool {
+        if let Some(node) = self.nodes.get_node(node) {
+            node.getattr_count = node.getattr_count.wrapping_add(1);
+        }
         let Some(mut source) = self.rename_sources.remove(&thread) else { return false };
         let is_expected = source.expected_getattrs.pop() == Some(node);
         source.expected_getattrs.retain(|_| is_expected);

@@ -4,6 +4,9 @@
 //! not repeat the lookup of a name that a call creates. So the reply waits for the mutations that hold those
 //! locks. A rename takes its lock before it sends a request, so a thread that has renamed pauses before its
 //! next path walk while such a lookup is pending.
+//!
+//! The lookup's caller holds the lock of the new parent, so the wait has a short timeout. A repeated call
+//! then waits in its first request, where it holds no lock.
 
 use std::sync::Weak;
 use std::time::{Duration, Instant};
@@ -21,6 +24,10 @@ const RENAME_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(25);
 /// How often one lookup waits for pending mutations, which may never cease.
 const MAX_WAIT_COUNT: usize = 8;
+/// Ends the wait of a lookup once another call uses the parent, whose lock that call may need.
+const CONTENDED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Ends it in any case, because a call can also wait for that lock without a getattr.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RENAMER_COUNT: usize = 64;
 
 /// An exclusive lock of the kernel that a mutation's caller holds until the reply.
@@ -86,13 +93,20 @@ impl MountState {
             tables.moving_lookups.extend(requests.map(|request| request.reply_token.clone()));
             old_parent
         };
-        let deadline = self.begin_lock_wait(thread, LOCK_TIMEOUT);
+        self.mark_kernel_wait(thread);
+        let get_getattr_count = || self.update_node(parent, |node| node.getattr_count).ok();
+        let (start_time, initial_count) = (Instant::now(), get_getattr_count());
+        let is_expired = || {
+            let is_contended = get_getattr_count() != initial_count;
+            let timeout = if is_contended { CONTENDED_LOOKUP_TIMEOUT } else { LOOKUP_TIMEOUT };
+            start_time.elapsed() >= timeout
+        };
         let may_hold_lock = |renamer: &Renamer| renamer.has_continued && renamer.thread != thread;
         let (mut wait_count, mut idle_start_time) = (0, Instant::now());
-        while wait_count < MAX_WAIT_COUNT && deadline.check_deadline().is_ok() {
+        while wait_count < MAX_WAIT_COUNT && !is_expired() {
             let holders = self.lock_tables().list_lock_holders(old_parent);
             if !holders.is_empty() {
-                self.wait_for_release(&holders).await;
+                self.wait_for_release(&holders, is_expired).await;
                 (wait_count, idle_start_time) = (wait_count + 1, Instant::now());
                 continue;
             }
@@ -132,8 +146,15 @@ impl MountState {
         }
     }
 
-    async fn wait_for_release(&self, holders: &[(ThreadId, Weak<()>)]) {
+    async fn wait_for_release(
+        &self,
+        holders: &[(ThreadId, Weak<()>)],
+        is_expired: impl Fn() -> bool,
+    ) {
         while holders.iter().any(|(_, reply_token)| reply_token.strong_count() > 0) {
+            if is_expired() {
+                return;
+            }
             self.sleep_for(POLL_INTERVAL).await;
         }
         let threads = Vec::from_iter(holders.iter().map(|(thread, _)| *thread));

@@ -30,6 +30,8 @@ pub(crate) struct Node {
     pub last_attributes: Attributes,
     pub kernel_attributes: KernelAttributes,
     pub forced_reply: Option<ForcedReply>,
+    /// Unless the mount caches, each path walk through a directory increments this.
+    pub getattr_count: u32,
     pub symlink_target: Option<Bytes>,
     /// Present once the service has deleted the inode. Later changes apply to this copy.
     pub deleted: Option<Box<DeletedInode>>,
@@ -48,6 +50,7 @@ impl Node {
             last_attributes: attributes,
             kernel_attributes: KernelAttributes::default(),
             forced_reply: None,
+            getattr_count: 0,
             symlink_target: None,
             deleted: None,
             creator: None,

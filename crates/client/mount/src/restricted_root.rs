@@ -3,15 +3,18 @@
 //! The kernel checks such a caller, but a setattr against the owner that it last saw, and a rename
 //! only against a target that it has found.
 
-use flushline_client::{AttributeChanges, Client, Errno, Error, InodeId, TimeChange};
+use flushline_client::{AttributeChanges, Client, Credentials, Errno, Error, InodeId, TimeChange};
 
-use crate::callers::read_status;
+use crate::attributes::SETGID;
+use crate::callers::{OVERFLOW_ID, read_status};
 use crate::convert::to_inode;
 use crate::nodes::Location;
 use crate::state::{MountState, ignore_missing};
-use crate::threads::{CAP_CHOWN, CAP_FOWNER, ThreadId};
+use crate::threads::{CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_FOWNER, CAP_FSETID, ThreadId};
 
 const STICKY: u16 = libc::S_ISVTX as u16;
+const GROUP_WRITE: u16 = libc::S_IWGRP as u16;
+const OTHER_WRITE: u16 = libc::S_IWOTH as u16;
 
 impl MountState {
     /// Fails with `EPERM` if `changes` need the ownership of `inode` or a capability, and uid 0 has neither.
@@ -22,9 +25,14 @@ impl MountState {
         inode: InodeId,
         changes: &AttributeChanges,
     ) -> Result<(), Error> {
-        let sets_time = [changes.atime, changes.mtime]
-            .iter()
-            .any(|time| matches!(time, Some(TimeChange::To(_))));
+        let is_touch = matches!(
+            (changes.atime, changes.mtime),
+            (Some(TimeChange::Now), Some(TimeChange::Now))
+        );
+        let sets_time = !is_touch && changes.atime.or(changes.mtime).is_some();
+        if is_touch && changes.size.is_none() {
+            self.check_root_touch(client, thread, inode).await?;
+        }
         // The kernel adds the mtime to a truncation, which needs no ownership.
         let needs_fowner = changes.size.is_none() && (changes.mode.is_some() || sets_time);
         let needs_chown = changes.uid.or(changes.gid).is_some();
@@ -33,6 +41,54 @@ impl MountState {
             self.check_root_ownership(inode).await?;
         }
         Ok(())
+    }
+
+    /// Fails with `EACCES` if uid 0 neither owns `inode` nor may write it, and no capability overrides that.
+    async fn check_root_touch(
+        &self,
+        client: &Client,
+        thread: ThreadId,
+        inode: InodeId,
+    ) -> Result<(), Error> {
+        if is_restricted_root(client, thread, CAP_FOWNER)?
+            && is_restricted_root(client, thread, CAP_DAC_OVERRIDE)?
+            && let Some(permissions) = ignore_missing(client.get_permissions(inode).await)?
+            && permissions.uid != 0
+        {
+            let is_member = is_group_member(client, thread, permissions.gid)?;
+            if permissions.mode & if is_member { GROUP_WRITE } else { OTHER_WRITE } == 0 {
+                return Err(Errno::EACCES.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes setgid from the new mode in `changes` if uid 0 lacks `CAP_FSETID` and is not in the group.
+    pub async fn restrict_root_setgid(
+        &self,
+        client: &Client,
+        thread: ThreadId,
+        inode: InodeId,
+        mut changes: AttributeChanges,
+    ) -> Result<AttributeChanges, Error> {
+        if let Some(mode) = changes.mode.filter(|mode| mode & SETGID != 0)
+            && is_restricted_root(client, thread, CAP_FSETID)?
+            && let Some(permissions) = ignore_missing(client.get_permissions(inode).await)?
+            && !is_group_member(client, thread, changes.gid.unwrap_or(permissions.gid))?
+        {
+            changes.mode = Some(mode & !SETGID);
+        }
+        Ok(changes)
+    }
+
+    /// Returns a client whose truncation removes setuid and setgid, if uid 0 lacks `CAP_FSETID`.
+    pub fn get_restricted_truncation_client(
+        &self,
+        client: &Client,
+        thread: ThreadId,
+    ) -> Result<Option<Client>, Error> {
+        let caller = Credentials { uid: OVERFLOW_ID, gid: OVERFLOW_ID, groups: Vec::new() };
+        Ok(is_restricted_root(client, thread, CAP_FSETID)?.then(|| self.get_client(caller)))
     }
 
     /// Fails with `EPERM` if the sticky bit forbids uid 0 to replace what is at `target`.
@@ -62,6 +118,11 @@ impl MountState {
             _ => Ok(()),
         }
     }
+}
+
+/// The credentials of uid 0 have no supplementary groups, so they come from the status of `thread`.
+fn is_group_member(client: &Client, thread: ThreadId, gid: u32) -> Result<bool, Error> {
+    Ok(client.caller().gid == gid || read_status(thread)?.list_groups().contains(&gid))
 }
 
 /// Whether the caller has uid 0 and is known to lack a capability in `mask`.

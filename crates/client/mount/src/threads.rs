@@ -11,9 +11,10 @@ use fuser::Request;
 const MIN_RETAINED_THREADS: usize = 16_384;
 const TYPICAL_STATUS_BYTES: usize = 2048;
 pub(crate) const CAP_CHOWN: u64 = 1 << 0;
-const CAP_DAC_OVERRIDE: u64 = 1 << 1;
+pub(crate) const CAP_DAC_OVERRIDE: u64 = 1 << 1;
 const CAP_DAC_READ_SEARCH: u64 = 1 << 2;
 pub(crate) const CAP_FOWNER: u64 = 1 << 3;
+pub(crate) const CAP_FSETID: u64 = 1 << 4;
 pub(crate) const CAP_SYS_ADMIN: u64 = 1 << 21;
 pub(crate) const CAP_SETFCAP: u64 = 1 << 31;
 /// The signals whose default action does not end a process.
@@ -71,6 +72,14 @@ impl ThreadId {
             }),
             Err(_) => false,
         }
+    }
+
+    /// Returns the thread's CPU time in clock ticks, or `None` if `/proc` does not show the thread.
+    pub fn read_cpu_ticks(self) -> Option<u64> {
+        let text = self.read_proc_file(&format!("task/{}/stat", self.0)).ok()??;
+        // These are fields 14 and 15 in proc_pid_stat(5). The name before them may contain anything.
+        let fields = text.rsplit_once(')')?.1.split_whitespace();
+        fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum()
     }
 
     fn read_proc_file(self, file_name: &str) -> io::Result<Option<String>> {
