@@ -1,24 +1,24 @@
 # What the correctness fixes cost
 
-`flushline run campaigns/nightly.toml` (seed 1) with release builds of 7c3aa55b and a5ed2843, alternately, three runs each, on an
-otherwise idle virtual machine with 32 AMD EPYC cores. Its cores waited 286 to 556 s in total for their host in each run. All six runs
-gave `pass`, with no timeout and no refusal. The runs are in their order.
+`flushline run campaigns/nightly.toml` (seed 1) with release builds of 7c3aa55b and of a later commit, alternately, three runs each, on an
+otherwise idle virtual machine with 32 AMD EPYC cores. All runs gave `pass`, with no timeout and no refusal. The runs are in their order,
+and those of 7c3aa55b alternated with those of d8806914. In the other two series, 7c3aa55b took 85.8 to 87.3 s.
 
-| | 7c3aa55b | a5ed2843 |
-|---|---|---|
-| Wall time, s | 93.1, 97.2, 94.1 | 101.0, 102.5, 103.2 |
-| CPU time, s | 916, 1,101, 905 | 1,071, 988, 1,053 |
-| CPU time per operation, µs | 132, 154, 131 | 141, 131, 136 |
-| Failover stall, p50, ms | 139, 143, 134 | 143, 138, 143 |
-| Stall without a quorum, p50, ms | 167, 212, 149 | 365, 363, 523 |
-| Stall without a quorum, maximum, ms | 666, 1,041, 1,024 | 1,450, 1,422, 1,539 |
-| Latency net of outages, p99, ms | 453, 623, 573 | 1,294, 1,286, 1,327 |
-| Slowest operation, s | 4.6, 5.8, 6.1 | 9.1, 8.2, 9.2 |
+| | 7c3aa55b | f9bff599 | c81f2fd3 | d8806914 |
+|---|---|---|---|---|
+| Wall time, s | 86.8, 86.0, 86.6 | 95.8, 96.0, 95.8 | 95.6, 96.4, 95.8 | 88.9, 89.0, 88.8 |
+| CPU time, s | 736, 686, 730 | 788, 784, 796 | 792, 801, 787 | 782, 783, 778 |
+| CPU time per operation, µs | 113, 106, 112 | 108 to 110 | 110, 110, 109 | 117, 117, 116 |
+| Failover stall, p50, ms | 128, 125, 127 | 128, 127, 130 | 136, 137, 137 | 133, 134, 133 |
+| Stall without a quorum, p50, ms | 103, 98, 99 | 304, 333, 320 | 339, 312, 341 | 200, 198, 209 |
+| Latency net of outages, p99, ms | 340, 287, 346 | 1,163, 1,180, 1,212 | 1,122, 1,188, 1,180 | 424, 424, 432 |
+| Healthy latency, p99, ms | 23.7, 23.0, 23.3 | | 31.2, 31.4, 32.3 | 28.8, 28.9, 29.1 |
 
-The nightly takes 9% longer. CPU time per operation and the ordinary failover stall are within the earlier range. The restart of a
-whole shard takes longer, and the latency tail has doubled. The likely cause is the fix of LOSS-28 and WRONG-6, which makes a restarted shard
-wait up to 1 s for its peers' rollback checks; the fixes were not measured one by one. The nightly has three replicas per shard, so it
-does not show the second durable write that LOSS-21 adds to a shard of five.
+At d8806914 the nightly takes 3% longer, an operation 4% more CPU time, and a failover 6 ms more. The restart of a whole shard takes
+100 ms more. The fixes were not measured one by one, but the columns suggest two causes:
 
-a5ed2843 has the fixes of the store, replication, transactions, the agents, the mount and the client's timeouts. It lacks the later ones of
-eviction, stale maps and the harness's verdicts, and those of the regressions that testers found in these fixes.
+- f9bff599 made a restarted shard wait up to 1 s for its peers' rollback checks. With the start records of LOSS-28, d8806914 waits 100 ms.
+- c81f2fd3 added the second durable write of LOSS-21 to each commit. The simulated drives of the nightly are fast. On a disk whose flushes
+  dominate, a commit and a vote take twice as long.
+
+An earlier series, of a5ed2843 on a busy host, took 101 to 103 s against 93 to 97 s.

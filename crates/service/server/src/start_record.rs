@@ -122,6 +122,7 @@ impl StartRecordFile {
             // Root may start the cluster of a user, who must be able to replace the records.
             let parent = get_directory(directory).metadata()?;
             let _ = chown(directory, Some(parent.uid()), Some(parent.gid()));
+            let _ = fs::set_permissions(directory, parent.permissions());
             self.needs_sync.then(|| sync_with_directory(directory)).transpose()?;
         }
         let mut file = create_file(&new_path)?;

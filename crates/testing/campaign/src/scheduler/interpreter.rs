@@ -18,6 +18,8 @@ use crate::{Action, ActionId, ActionResult, Fault, RecoveryPath, Trigger, is_iso
 /// How long a fault waits for a successor, or for the load to cause a mutation or a flush.
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Of [`PlanStep::WaitAndRepeat`].
+const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The state that all running faults share.
 pub(super) struct Context {
@@ -94,6 +96,8 @@ pub(super) struct RunningFault {
     pub has_applied_action: bool,
     /// Of the deepest chain through the fault's shards, while the fault waits for one.
     pub lock_chain_depth: u32,
+    /// When the wait of a [`PlanStep::WaitAndRepeat`] ends for good, and the steps before its next part.
+    repetition: Option<(Timestamp, Vec<PlanStep>)>,
     start_time: Timestamp,
     /// When all shards were first healthy in the current recovery.
     healthy_time: Option<Timestamp>,
@@ -134,6 +138,7 @@ impl RunningFault {
             has_missed_trigger: false,
             has_applied_action: false,
             lock_chain_depth: 0,
+            repetition: None,
             start_time,
             healthy_time: None,
             isolated_replicas: BTreeSet::new(),
@@ -270,6 +275,8 @@ impl RunningFault {
 
     fn start_step(&mut self, now: Timestamp, step: PlanStep, context: &mut Context) {
         let deadline = now + STEP_TIMEOUT;
+        let condition_timeout =
+            self.queued.config.get_trigger_timeout().unwrap_or(CONDITION_TIMEOUT);
         match step {
             PlanStep::Apply(actions) => {
                 let is_repair = |action| {
@@ -329,9 +336,15 @@ impl RunningFault {
                 self.wait = Some(Wait::PreferredLeaders { deadline });
             }
             PlanStep::WaitForCondition(condition) => {
-                let deadline =
-                    now + self.queued.config.get_trigger_timeout().unwrap_or(CONDITION_TIMEOUT);
-                self.wait = Some(Wait::Condition { condition, deadline });
+                self.wait = Some(Wait::Condition { condition, deadline: now + condition_timeout });
+            }
+            PlanStep::WaitAndRepeat(condition, steps) => {
+                let end = self.repetition.take().map_or(now + condition_timeout, |(end, _)| end);
+                self.repetition = Some((end, steps));
+                self.wait = Some(Wait::Condition {
+                    condition,
+                    deadline: end.min(now + REPETITION_INTERVAL),
+                });
             }
             PlanStep::WaitForFlushFailures => self.wait = Some(Wait::FlushFailures { deadline }),
             PlanStep::WaitForRecovery => {
@@ -350,7 +363,19 @@ impl RunningFault {
             Wait::Time(deadline) => now >= deadline,
             Wait::Condition { condition, deadline } => {
                 let is_met = self.is_condition_met(condition, &context.monitor);
-                if !is_met && now >= deadline {
+                if is_met {
+                    self.repetition = None;
+                } else if let Some((end, steps)) = &self.repetition
+                    && (deadline..*end).contains(&now)
+                {
+                    let wait_step = PlanStep::WaitAndRepeat(condition, steps.clone());
+                    self.steps = steps
+                        .iter()
+                        .cloned()
+                        .chain([wait_step])
+                        .chain(self.steps.drain(..))
+                        .collect();
+                } else if now >= deadline {
                     let shards = self.terms.keys().map(|&shard| context.monitor.get_shard(shard));
                     let replicas = Vec::from_iter(shards.flat_map(ShardMonitor::rank_replicas));
                     (self.has_missed_trigger, self.steps) = (true, plan_cancellation(&replicas));

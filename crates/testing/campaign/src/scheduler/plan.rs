@@ -28,8 +28,10 @@ const FIRST_WRITE_TRIGGER: Trigger =
 const FREQUENT_POINT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_REPLACEMENT_LEAD_TIME: Duration = Duration::from_millis(400);
 const RARE_POINT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Lets the stalled flushes complete before the next stall.
+const STALL_GAP: Duration = Duration::from_millis(50);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum PlanStep {
     /// Applies the actions concurrently, and waits for all their results.
     Apply(Vec<Action>),
@@ -46,6 +48,8 @@ pub(super) enum PlanStep {
     WaitForFlushFailures,
     /// At its timeout the fault is cancelled, and is ineffective.
     WaitForCondition(Condition),
+    /// Like `WaitForCondition`, but runs the steps after each second without the condition.
+    WaitAndRepeat(Condition, Vec<PlanStep>),
     /// Waits until every shard of the fault is healthy.
     WaitForRecovery,
     /// Transfers each shard of the fault to its preferred leader. It must be the last step.
@@ -432,15 +436,30 @@ impl Planner<'_> {
             self.steps.push_back(PlanStep::WaitForCondition(Condition::Frozen(replica)));
             replica
         });
+        self.stall_flushes();
+        let (condition, awaits_count) =
+            (Condition::Contention(state), state.waiters > 0 || state.in_doubt > 0);
+        if state.lock_chain_depth > 0 && self.fault.flush_stall_s.is_some() && !awaits_count {
+            // No transaction starts with a shard whose flushes have stalled for a second.
+            let step_count = self.steps.len();
+            self.apply_to_drives(DriveFault::ResumeFlushes);
+            self.apply_to_stalled_peers(DriveFault::ResumeFlushes);
+            self.add_sleep(STALL_GAP);
+            self.stall_flushes();
+            let repeated_steps = self.steps.split_off(step_count).into();
+            self.steps.push_back(PlanStep::WaitAndRepeat(condition, repeated_steps));
+        } else if state.lock_chain_depth > 0 || awaits_count {
+            self.steps.push_back(PlanStep::WaitForCondition(condition));
+        }
+        rebuilding_replica
+    }
+
+    fn stall_flushes(&mut self) {
         if let Some(flush_stall_s) = self.fault.flush_stall_s {
             self.apply_to_drives(DriveFault::StallFlushes);
             self.apply_to_stalled_peers(DriveFault::StallFlushes);
             self.add_sleep(Duration::from_secs_f64(flush_stall_s));
         }
-        if state.waiters > 0 || state.in_doubt > 0 || state.lock_chain_depth > 0 {
-            self.steps.push_back(PlanStep::WaitForCondition(Condition::Contention(state)));
-        }
-        rebuilding_replica
     }
 
     fn continue_rebuild(&mut self, replica: Option<ReplicaId>) {
