@@ -73,7 +73,7 @@ impl ShardChecker {
             scans: BTreeMap::new(),
             retirements: RetirementAudit::new(config.clock_uncertainty),
             snapshots: SnapshotAudit::new(config.clock_uncertainty),
-            resolutions: ResolutionAudit::default(),
+            resolutions: ResolutionAudit::new(config.shard_count),
             forced_starts: ForcedStartAudit::default(),
             leaders: FxHashMap::default(),
             may_drop_sessions: config.may_drop_sessions,

@@ -1,7 +1,8 @@
 //! Verifies a shard's reports that its prepares are resolved, which let other shards delete decisions.
 //!
 //! A report covers the prepares that its receiver decides. Only the decision reveals that shard, so a
-//! report that passes an unresolved prepare is kept until then.
+//! report that passes an unresolved prepare is kept until then, or until every other shard has
+//! received such a report.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -26,6 +27,7 @@ pub(crate) struct ResolutionReport {
 
 #[derive(Default)]
 pub(crate) struct ResolutionAudit {
+    shard_count: u16,
     unresolved: FxHashMap<TransactionId, LogPosition>,
     /// A prepare and the LSN of its resolution, in the order of the latter.
     recent: VecDeque<(LogPosition, Lsn)>,
@@ -46,6 +48,10 @@ impl ResolutionReport {
 }
 
 impl ResolutionAudit {
+    pub fn new(shard_count: u16) -> Self {
+        Self { shard_count, ..Self::default() }
+    }
+
     pub fn add_entry(&mut self, entry: &Entry) {
         match entry.label {
             EntryLabel::Prepared { transaction, .. } => {
@@ -75,7 +81,15 @@ impl ResolutionAudit {
         let mut covered = Vec::new();
         for &prepare in unresolved.filter(|prepare| prepare.lsn < report.lsn) {
             match (receiver, self.deciding_shards.get(&prepare)) {
-                (Some(to), None) => _ = self.passing_reports.entry((prepare, to)).or_insert(report),
+                (Some(to), None) => {
+                    self.passing_reports.entry((prepare, to)).or_insert(report);
+                    // Another shard is the deciding one, even if it never decides.
+                    let mut other_shards =
+                        (0..self.shard_count).map(ShardId).filter(|&it| it != report.replica.shard);
+                    if other_shards.all(|it| self.passing_reports.contains_key(&(prepare, it))) {
+                        covered.push(prepare);
+                    }
+                }
                 (Some(to), Some(&deciding_shard)) if to != deciding_shard => {}
                 _ => covered.push(prepare),
             }

@@ -23,6 +23,7 @@ super::define_scenarios! {
     WrongRetirement: report_resolution_at_earlier_position,
     WrongRetirement: report_resolution_to_deciding_shard,
     WrongRetirement: report_resolution_before_decision,
+    WrongRetirement: report_resolution_without_decision,
     TreeShape: move_directory_below_itself,
 }
 
@@ -141,6 +142,16 @@ fn report_resolution_before_decision(history: &mut History, is_faulty: bool) {
         S1,
         EntryLabel::Decided { transaction, request, prepares, is_executed: true },
     );
+    history.resolve_transaction(request, transaction, MOVED);
+}
+
+fn report_resolution_without_decision(history: &mut History, is_faulty: bool) {
+    let request = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = TransactionId { shard: S0, lsn: Lsn(2) };
+    history.commit_entry(S0, EntryLabel::Prepared { transaction, request });
+    report_first_prepare_as_resolved(history, is_faulty);
+    history.commit_entry(S0, EntryLabel::Resolved { transaction, is_executed: false });
+    let transaction = history.decide_transaction(request);
     history.resolve_transaction(request, transaction, MOVED);
 }
 
