@@ -49,6 +49,11 @@ impl Arguments {
         let path = self.mountpoint.canonicalize()?;
         let session = mount_namespace(client, &path, options)
             .with_context(|| format!("cannot mount {mountpoint}"))?;
-        serve_session(session, path, &format!("mounted {mountpoint} as client {session_id}"))
+        serve_session(
+            session,
+            path,
+            &format!("mounted {mountpoint} as client {session_id}"),
+            || Ok(()),
+        )
     }
 }

@@ -1,9 +1,10 @@
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::Context;
 use flushline_disk::{AtomicUnit, DiskModel, Image};
-use flushline_disk_fuse::{ServedDisk, mount_disk};
+use flushline_disk_fuse::{ServedDisk, mount_shared_disk};
 use flushline_history::RunDirectory;
 
 use crate::commands::fuse_session::serve_session;
@@ -48,9 +49,14 @@ impl Arguments {
         }
         let (disk, _output_lock) = self.create_disk().map_err(reject_input)?;
         let path = self.mountpoint.canonicalize()?;
-        let session =
-            mount_disk(disk, &path).with_context(|| format!("cannot mount {mountpoint}"))?;
-        serve_session(session, path, &format!("serving {mountpoint}/disk"))
+        let disk = Arc::new(Mutex::new(disk));
+        let session = mount_shared_disk(disk.clone(), &path)
+            .with_context(|| format!("cannot mount {mountpoint}"))?;
+        let record_last_crash = move || {
+            let mut disk = disk.lock().unwrap_or_else(PoisonError::into_inner);
+            disk.record_crash().context("cannot write the record of the last crash")
+        };
+        serve_session(session, path, &format!("serving {mountpoint}/disk"), record_last_crash)
     }
 
     /// Also returns the locked crash directory.

@@ -1,12 +1,10 @@
 # Bug: VERDICT-31
-# Expected failure: violation unexplained-timeout
-# Race: on a busy machine, recorded starvation excuses the timeouts
 # Seconds: 25
 # Cores: 1
-"""With external faults, disconnecting two server machines from each other gives `violation`.
+"""With external faults, disconnecting two server machines from each other gave `violation`.
 
 The controller and the load machine reach every machine throughout, and each shard keeps its leader. So the controller
-sees no outage, and the agents probe no link. Expected: no `violation` from `run` or `check`.
+sees no outage, and only the agents' probes do. Expected: no `violation` from `run` or `check`.
 With --control the same partition hits a run without `external_faults`.
 """
 

@@ -1,11 +1,9 @@
 # Bug: VERDICT-33
-# Expected failure: no report.json
-# Race: the signal must arrive before the packing ends
 # Seconds: 8
 # Cores: 1
-"""A passing run that is killed while it packs has no report, and `check` calls it `inconclusive`.
+"""A passing run that is killed while it packs had no report, and `check` called it `inconclusive`.
 
-The report is written only after the packing. Expected: interrupted packing does not change the verdict.
+The report was written only after the packing. Expected: interrupted packing does not change the verdict.
 With --control the run is not killed.
 """
 

@@ -1,10 +1,9 @@
 # Bug: VERDICT-32
-# Expected failure: replays 1 of 2 crashes
 # Seconds: 2
 # Cores: 0.5
-"""`disk serve` drops the record of its last crash and exits with 0, if no `power-on` follows a failed attempt to write it.
+"""`disk serve` dropped the record of its last crash and exited with 0, if no `power-on` followed a failed write of it.
 
-`replay` then exits with 0 too. Expected: the record is written at the exit, or `disk serve` fails.
+`replay` then exited with 0 too. Expected: the record is written at the exit, or `disk serve` fails.
 With --control the output filesystem is never full.
 """
 

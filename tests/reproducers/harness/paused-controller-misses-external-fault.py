@@ -1,11 +1,9 @@
 # Bug: VERDICT-30
-# Expected failure: violation unexplained-timeout
-# Race: on a busy machine, recorded starvation of an agent excuses the timeouts
 # Seconds: 25
 # Cores: 1
-"""With external faults, a machine's outage during a stall of the controller gives `violation`.
+"""With external faults, a machine's outage during a stall of the controller gave `violation`.
 
-Only the controller observes such outages, yet its recorded starvation no longer excuses a timeout.
+Only the controller observes such outages, so its recorded starvation must excuse a timeout.
 Expected: `inconclusive` from `run` and `check`. With --control the controller runs throughout the outage.
 """
 

@@ -36,10 +36,18 @@ pub struct DiskFilesystem {
 
 /// Mounts `disk` on the directory `mountpoint`. [`Session::run`] serves it until it is unmounted.
 pub fn mount_disk(disk: ServedDisk, mountpoint: &Path) -> io::Result<Session<DiskFilesystem>> {
+    mount_shared_disk(Arc::new(Mutex::new(disk)), mountpoint)
+}
+
+/// Like [`mount_disk`], for a caller that keeps access to `disk`.
+pub fn mount_shared_disk(
+    disk: Arc<Mutex<ServedDisk>>,
+    mountpoint: &Path,
+) -> io::Result<Session<DiskFilesystem>> {
     let mut config = fuser::Config::default();
     config.mount_options.push(MountOption::FSName("flushline-disk".into()));
     let disk_path = mountpoint.canonicalize()?.join("disk");
-    let (disk, mount_time) = (Arc::new(Mutex::new(disk)), SystemTime::now());
+    let mount_time = SystemTime::now();
     Session::new(DiskFilesystem { disk, disk_path, mount_time }, mountpoint, &config)
 }
 

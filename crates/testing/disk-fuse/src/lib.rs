@@ -7,5 +7,5 @@ mod filesystem;
 mod served_disk;
 
 pub use control::ControlRequest;
-pub use filesystem::{DiskFilesystem, mount_disk};
+pub use filesystem::{DiskFilesystem, mount_disk, mount_shared_disk};
 pub use served_disk::{Continuation, PowerCycle, ServedDisk};

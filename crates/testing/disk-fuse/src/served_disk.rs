@@ -285,7 +285,8 @@ impl ServedDisk {
         self.record_crash()
     }
 
-    fn record_crash(&mut self) -> io::Result<()> {
+    /// Writes the record of the last crash, if an earlier attempt failed.
+    pub fn record_crash(&mut self) -> io::Result<()> {
         if let Some(crash) = &self.unrecorded_crash {
             self.crash_writer.write_crash(crash)?;
         }

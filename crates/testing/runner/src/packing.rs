@@ -21,7 +21,13 @@ pub enum Packing {
 }
 
 /// Every file is readable whether it is packed or not, so a failure does not change the verdict.
-pub(crate) fn pack_directory(options: &RunOptions, progress: &Progress, results: &RunResults) {
+/// `save_report` is called before any packing, so that the verdict also survives a kill.
+pub(crate) fn pack_directory(
+    options: &RunOptions,
+    progress: &Progress,
+    results: &RunResults,
+    save_report: impl FnOnce(),
+) {
     // The evidence of a failure stays as it was recorded, which is also what a bundle holds.
     let is_clean = results.errors.is_empty()
         && results.check.violations.is_empty()
@@ -29,6 +35,7 @@ pub(crate) fn pack_directory(options: &RunOptions, progress: &Progress, results:
     if !is_clean || options.packing == Packing::None {
         return;
     }
+    save_report();
     progress.print_line("packing the run directory");
     if let Err(error) = pack_crashes(options) {
         progress.print_line(format_args!("some files stay unpacked: {error:#}"));

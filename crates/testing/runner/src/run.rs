@@ -111,7 +111,10 @@ pub fn run_campaign(campaign: &Campaign, options: &RunOptions) -> Report {
     if campaign.phases.iter().map(|phase| phase.duration_s).sum::<f64>() > MAX_HUGE_PAGE_RUN_S {
         disable_huge_pages();
     }
-    let mut results = collect_supervised_results(campaign, options);
+    write_report(campaign, options, collect_supervised_results(campaign, options))
+}
+
+fn write_report(campaign: &Campaign, options: &RunOptions, mut results: RunResults) -> Report {
     results.command = options.command.clone();
     if let Ok(controller) = ProcessStatistics::read(std::process::id()) {
         results.cpu_s.total += controller.cpu_time.as_secs_f64();
@@ -162,7 +165,9 @@ fn collect_supervised_results(campaign: &Campaign, options: &RunOptions) -> RunR
         results.errors.insert(0, failure.to_string());
     }
     // Outside the watchdog, because the temporary files of packing must not fail a finished run.
-    pack_directory(options, &progress, &results);
+    pack_directory(options, &progress, &results, || {
+        drop(write_report(campaign, options, results.clone()))
+    });
     results
 }
 

@@ -41,6 +41,33 @@ impl LinkMonitor {
     }
 }
 
+/// Removes the parts of link outages during which a load agent could not reach one end of the link either.
+/// What remains of them are partitions between machines that were up.
+pub fn remove_machine_outages(
+    periods: Vec<Starvation>,
+    is_load_agent: impl Fn(usize) -> bool,
+) -> Vec<Starvation> {
+    // Two agents can measure the start or the end of one outage this far apart.
+    let margin = PROBE_INTERVAL + PROBE_TIMEOUT;
+    let (machine_outages, mut periods): (Vec<_>, Vec<_>) = periods
+        .into_iter()
+        .partition(|period| period.peer.is_some() && period.agent.is_some_and(&is_load_agent));
+    for outage in machine_outages {
+        let subtract_outage = |period: Starvation| {
+            if period.peer.is_none() || ![period.agent, period.peer].contains(&outage.peer) {
+                return vec![period];
+            }
+            let prefix_duration = (outage.start - period.start).saturating_sub(margin);
+            let end = period.end.min(period.start + prefix_duration);
+            let start = period.start.max(outage.end + margin);
+            let parts = [Starvation { end, ..period.clone() }, Starvation { start, ..period }];
+            parts.into_iter().filter(|part| part.start < part.end).collect()
+        };
+        periods = periods.into_iter().flat_map(subtract_outage).collect();
+    }
+    periods
+}
+
 fn monitor_link(peer: usize, address: SocketAddr, outages: &Weak<Mutex<Outages>>) {
     // A firewall may block the port throughout, which says nothing about the servers' ports.
     let mut has_answered = false;
@@ -64,4 +91,30 @@ fn probe_port(address: SocketAddr) -> bool {
     // A reset leaves no socket in TIME_WAIT. Without it, the probe is as valid.
     let reset = |stream| rustix::net::sockopt::set_socket_linger(stream, Some(Duration::ZERO));
     TcpStream::connect_timeout(&address, PROBE_TIMEOUT).map(reset).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// VERDICT-31: agent 3 runs the load, and loses agent 1 from 20 s to 30 s.
+    #[test]
+    fn partition_remains_and_machine_outage_is_removed() {
+        let origin = read_clock();
+        let build_period = |(agent, peer, start_s, end_s)| Starvation {
+            start: origin + Duration::from_secs(start_s),
+            end: origin + Duration::from_secs(end_s),
+            agent: Some(agent),
+            peer,
+            process: String::new(),
+        };
+        let unaffected = [(0, Some(2), 20, 30), (1, None, 20, 30), (1, Some(0), 5, 9)];
+        let affected = [(3, Some(1), 20, 30), (2, Some(1), 19, 31), (1, Some(2), 10, 40)];
+        let periods = unaffected.into_iter().chain(affected).map(build_period).collect();
+        let expected = unaffected.into_iter().chain([(1, Some(2), 10, 18), (1, Some(2), 32, 40)]);
+        assert_eq!(
+            remove_machine_outages(periods, |agent| agent == 3),
+            Vec::from_iter(expected.map(build_period))
+        );
+    }
 }

@@ -81,7 +81,11 @@ pub fn dismiss_starved_violations(
     violations.retain_mut(|violation| {
         let Some(timeout) = get_expired_timeout(campaign, violation) else { return true };
         let find_cause = |expiry: Option<&Expiry>| {
-            let is_needed = |agent| is_machine_needed(machines, agent, violation.rule, expiry);
+            let is_needed = |agent: Option<usize>| {
+                // Only the controller observes external faults, so it may have missed the cause.
+                (agent.is_none() && campaign.schedule.external_faults)
+                    || is_machine_needed(machines, agent, violation.rule, expiry)
+            };
             let periods = periods.iter().filter(|period| {
                 is_needed(period.agent) && period.peer.is_none_or(|peer| is_needed(Some(peer)))
             });

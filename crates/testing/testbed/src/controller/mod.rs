@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 pub use remote::RemoteRun;
 
+use crate::link_monitor::remove_machine_outages;
 use crate::message::{
     CallLoad, EndStreams, GetLoadStatistics, ListFailures, ListStarvation, ScanReplicas, StartLoad,
 };
@@ -198,11 +199,7 @@ impl Testbed {
     /// that does not answer contributes only its earlier outages.
     pub fn fetch_starvation(&self) -> Vec<Starvation> {
         let machines = self.get_state().machines.clone();
-        // With external faults, the outage of a server's machine is a fault of the run.
-        let is_probed = |&peer: &usize| {
-            !self.config.has_external_faults
-                && machines[peer].agent.roles.contains(&AgentRole::Server)
-        };
+        let is_probed = |&peer: &usize| machines[peer].agent.roles.contains(&AgentRole::Server);
         let fetch_periods = |agent: usize| {
             let peers = (0..machines.len()).filter(|&peer| peer != agent).filter(is_probed);
             let peers = peers.map(|peer| (peer, machines[peer].agent.address)).collect();
@@ -221,7 +218,12 @@ impl Testbed {
             }
             [periods, link_outages].concat()
         };
-        (0..machines.len()).into_par_iter().flat_map_iter(fetch_periods).collect()
+        let periods = (0..machines.len()).into_par_iter().flat_map_iter(fetch_periods).collect();
+        if !self.config.has_external_faults {
+            return periods;
+        }
+        // The outage of a server's machine is a fault of the run, which the other machines must survive.
+        remove_machine_outages(periods, |agent| !self.may_restart(agent))
     }
 
     /// Returns one item per agent, or none if all processes are on this machine.
