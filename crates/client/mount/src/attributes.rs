@@ -114,8 +114,13 @@ impl MountState {
         Err(Errno::ENOENT.into())
     }
 
-    pub async fn get_xattr(&self, node: INodeNo, name: Bytes) -> Result<Bytes, Error> {
-        let result = self.get_root_client().getxattr(to_inode(node), name.clone()).await;
+    pub async fn get_xattr(
+        &self,
+        client: &Client,
+        node: INodeNo,
+        name: Bytes,
+    ) -> Result<Bytes, Error> {
+        let result = client.getxattr(to_inode(node), name.clone()).await;
         self.fall_back_to_local_xattrs(result, node, |xattrs| {
             xattrs.get(&name).cloned().ok_or(Errno::ENODATA)
         })
@@ -165,7 +170,7 @@ impl MountState {
         let result = if !is_capability || client.caller().uid == 0 {
             client.removexattr(inode, name.clone()).await.map(drop)
         } else {
-            self.get_xattr(node, name.clone()).await?;
+            self.get_xattr(&self.get_root_client(), node, name.clone()).await?;
             let changes = AttributeChanges::default();
             client
                 .execute(Operation::RemoveCapability { inode, changes, is_open: false })

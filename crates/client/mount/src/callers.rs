@@ -27,6 +27,16 @@ pub(crate) fn read_open_credentials(
     Ok(if has_override { Credentials::default() } else { credentials })
 }
 
+/// For a read that follows a permission check by the kernel, so that the service repeats the check at the
+/// instant of the read. Returns root's credentials, which leave the decision to the kernel, unless the
+/// status of the thread shows all that the kernel's check has used.
+pub(crate) fn read_recheck_credentials(request: &Request) -> Result<Credentials, Error> {
+    let (credentials, status) = read_caller(request)?;
+    let is_complete = request.uid().is_some_and(|uid| status.has_fsuid(uid))
+        && !status.has_permission_override(true);
+    Ok(if is_complete { credentials } else { Credentials::default() })
+}
+
 fn read_caller(request: &Request) -> Result<(Credentials, ThreadStatus), Error> {
     let (uid, gid) = (request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID));
     let status = match uid {

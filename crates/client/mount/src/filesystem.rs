@@ -20,7 +20,9 @@ use fuser::{
 use tokio::runtime::{self, Runtime};
 
 use crate::MountOptions;
-use crate::callers::{read_credentials, read_open_credentials, read_status};
+use crate::callers::{
+    read_credentials, read_open_credentials, read_recheck_credentials, read_status,
+};
 use crate::convert::{
     BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
     to_location, to_saved_attributes,
@@ -65,6 +67,14 @@ impl Filesystem {
 
     fn get_open_client(&self, request: &Request, access_mask: u8) -> Result<Client, Error> {
         Ok(self.state.get_client(read_open_credentials(request, access_mask)?))
+    }
+
+    /// With caching the kernel decides alone, because a failed lookup makes it drop a dentry that others use.
+    fn get_recheck_client(&self, request: &Request) -> Result<Client, Error> {
+        if self.state.is_caching() || self.state.get_purpose(request.into()).is_some() {
+            return Ok(self.state.get_root_client());
+        }
+        Ok(self.state.get_client(read_recheck_credentials(request)?))
     }
 
     fn spawn_empty<T: Send + 'static>(
@@ -178,12 +188,10 @@ impl fuser::Filesystem for Filesystem {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (state, thread) = (self.state.clone(), request.into());
-        let location = to_location(parent, name);
-        self.spawn_entry(
-            request,
-            reply,
-            async move { state.lookup_entry(thread, location?).await },
-        );
+        let (client, location) = (self.get_recheck_client(request), to_location(parent, name));
+        self.spawn_entry(request, reply, async move {
+            state.lookup_entry(&client?, thread, location?).await
+        });
     }
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -596,7 +604,13 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyXattr,
     ) {
         let (state, name) = (self.state.clone(), to_bytes(name));
-        let operation = async move { state.get_xattr(node, name).await };
+        // Only that namespace depends on the permissions of the inode.
+        let client = if name.starts_with(b"user.") {
+            self.get_recheck_client(request)
+        } else {
+            Ok(state.get_root_client())
+        };
+        let operation = async move { state.get_xattr(&client?, node, name).await };
         self.spawn_xattr(request, reply, capacity, operation);
     }
 

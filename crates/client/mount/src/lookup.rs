@@ -46,13 +46,14 @@ impl MountState {
     /// Returns `None` if the kernel must resolve the path again.
     pub async fn lookup_entry(
         &self,
+        client: &Client,
         thread: ThreadId,
         location: Location,
     ) -> Result<Option<Attributes>, Error> {
         if let Some(result) = self.lookup_alias(thread, &location).await {
             return result.map(Some);
         }
-        let result = self.resolve_entry(thread, location.clone()).await;
+        let result = self.resolve_entry(client, thread, location.clone()).await;
         let tables = &mut *self.lock_tables();
         if matches!(result, Err(Error::Errno(Errno::ENOENT))) {
             tables.nodes.record_absence(&location);
@@ -67,6 +68,7 @@ impl MountState {
 
     async fn resolve_entry(
         &self,
+        client: &Client,
         thread: ThreadId,
         location: Location,
     ) -> Result<Option<Attributes>, Error> {
@@ -90,11 +92,10 @@ impl MountState {
             self.lock_tables().relocate_before_retry(thread, node, parent);
             return Ok(None);
         }
-        let client = self.get_root_client();
         let mut may_wait = source.is_none() && self.get_purpose(thread).is_none();
         // A symlink's target is read now, because the link may be replaced before the readlink.
         let (attributes, symlink_target) = loop {
-            let attributes = self.lookup_attributes(&location).await?;
+            let attributes = self.lookup_attributes(client, &location).await?;
             if may_wait
                 && self.wait_for_move_locks(thread, to_node(attributes.id), location.parent).await
             {

@@ -120,6 +120,11 @@ impl ThreadStatus {
         self.get_field("Groups:").split_whitespace().flat_map(str::parse).collect()
     }
 
+    /// A request can have another uid, as in `access` or below an overlay filesystem.
+    pub fn has_fsuid(&self, uid: u32) -> bool {
+        self.get_field("Uid:").split_whitespace().nth(3).map(str::parse) == Some(Ok(uid))
+    }
+
     /// Whether a pending signal ends the process as soon as the thread's system call returns.
     pub fn has_fatal_signal(&self) -> bool {
         let get_mask = |key| self.get_mask(key).unwrap_or(0);

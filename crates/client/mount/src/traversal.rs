@@ -6,7 +6,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use flushline_client::{Attributes, Errno, Error, Failure, Permissions};
+use flushline_client::{Attributes, Client, Errno, Error, Failure, Permissions};
 use fuser::INodeNo;
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
@@ -24,8 +24,12 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 impl MountState {
     /// Returns the attributes for the reply to a lookup. Of a directory that the kernel already has,
     /// only the permissions are current unless it caches the reply. A `stat` sends a getattr next.
-    pub async fn lookup_attributes(&self, location: &Location) -> Result<Attributes, Error> {
-        let (client, parent) = (self.get_root_client(), to_inode(location.parent));
+    pub async fn lookup_attributes(
+        &self,
+        client: &Client,
+        location: &Location,
+    ) -> Result<Attributes, Error> {
+        let parent = to_inode(location.parent);
         if self.is_caching() {
             return client.lookup_attributes(parent, location.name.clone()).await;
         }
