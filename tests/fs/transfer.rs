@@ -12,7 +12,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
 use flushline_client::{Client, Credentials, FinalSymlink, InodeId, Name, XattrMode};
-use flushline_transfer::{ImportProgress, Source, TransferError, import_tree};
+use flushline_transfer::{ImportProgress, Source, TransferError, export_tree, import_tree};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -524,6 +524,72 @@ fn export_of_an_unfinished_import_says_so() {
     let source = store_listing(&cluster, str::from_utf8(&output.stdout).unwrap());
     assert_eq!(list_omissions(&mut cluster.build_command(&format!("import {source} /b"))), ["."]);
     assert_eq!([cluster.run("fs ls /b"), cluster.run("fs listxattr /b")], ["a\n", ""]);
+}
+
+/// OTHER-39. An attribute that the destination already had makes the last step fail, after the removal of the marker.
+#[test]
+fn import_resumes_after_the_removal_of_its_marker() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let name = "user.large";
+    let value = "x".repeat(flushline_protocol::MAX_XATTR_BYTES - name.len());
+    let xattrs = format!(r#","xattrs":[["{name}","{value}"]]"#);
+    let listing =
+        format_record(".", "directory", "555", &xattrs) + &format_record("f", "file", "644", "");
+    let source = store_listing(&cluster, &listing);
+    for (uid, path) in [(0, "/root"), (7, "/user")] {
+        cluster.run(&format!("fs mkdir {path}"));
+        cluster.run(&format!("fs chown 7:8 {path}"));
+        cluster.run(&format!("fs setxattr user.extra value {path}"));
+        let import = || import_as_user(&cluster, uid, &source, path);
+        assert!(import().unwrap_err().to_string().contains("ENOSPC"));
+        cluster.run(&format!("fs removexattr user.extra {path}"));
+        assert_eq!(cluster.run(&format!("fs listxattr {path}")), "");
+
+        let output = cluster.build_command(&format!("export {path}")).output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("unfinished import"),
+            "{output:?}"
+        );
+        let other_source = cluster.path().join("other.jsonl");
+        fs::write(&other_source, output.stdout).unwrap();
+        let import_other = format!("import {} {path}", other_source.display());
+        cluster.assert_fails(&import_other, 1, "another source");
+        assert_eq!(
+            list_omissions(&mut cluster.build_command(&format!("{import_other}-copy"))),
+            ["."]
+        );
+        cluster.assert_fails(&format!("{import_other}-copy"), 1, "no unfinished import");
+
+        assert_eq!(import().unwrap().existing_count, 1);
+        assert!(export_listing(&cluster, path) == listing);
+        assert!(import().unwrap_err().to_string().contains("no unfinished import"));
+    }
+}
+
+/// OTHER-53.
+#[test]
+fn refused_import_leaves_no_marker_in_a_directory_of_another_user() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    cluster.run("fs mkdir /shared");
+    cluster.run("fs chown 6:8 /shared");
+    cluster.run("fs chmod 777 /shared");
+    let source = store_listing(&cluster, &build_listing(1));
+    let error = import_as_user(&cluster, 7, &source, "/shared").unwrap_err();
+    assert!(error.to_string().contains("EPERM"), "{error}");
+    assert_eq!(cluster.run("fs listxattr /shared"), "");
+}
+
+/// OTHER-54.
+#[test]
+fn export_names_the_file_that_it_cannot_read() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let listing = format_record("d/f", "file", "200", r#","xattrs":[["user.a","b"]]"#);
+    cluster.run(&format!("import {} /a", store_listing(&cluster, &listing)));
+    let caller = Credentials { uid: 7, gid: 8, groups: Vec::new() };
+    let client = Client::connect(cluster.path()).unwrap().with_caller(caller);
+    let export = export_tree(&client, "/a".as_ref(), |_| Ok(()));
+    let error = tokio::runtime::Runtime::new().unwrap().block_on(export).unwrap_err();
+    assert!(error.to_string().starts_with(r#""d/f": "#), "{error}");
 }
 
 /// OTHER-29.

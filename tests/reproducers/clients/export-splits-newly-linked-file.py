@@ -1,5 +1,4 @@
 # Bug: WRONG-56
-# Expected failure: ^kinds of the names: \['file', 'file'\]
 # Race: the export must not have read ahead to the deepest directory before the link
 # Seconds: 5
 # Cores: 1

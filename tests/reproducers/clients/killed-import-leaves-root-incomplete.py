@@ -1,5 +1,4 @@
 # Bug: OTHER-39
-# Expected failure: ^the repetition exited with 1, and /copy lacks [1-9]\d* extended attributes
 # Race: the kill must come between the removal of the marker and the last setxattr
 # Seconds: 10
 # Cores: 1

@@ -1,7 +1,7 @@
 use flushline_protocol::{Attributes, FileKind, FileTime, Inode, InodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::import::MARKER_XATTR;
+use crate::import::{MARKER_XATTR, TimeMarker};
 
 /// One name of a tree.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,8 +35,10 @@ impl Entry {
 
     /// Whether this is the root of a tree that an import has not finished filling.
     pub fn is_unfinished_root(&self) -> bool {
+        let EntryContent::Inode { inode, .. } = &self.content else { return false };
         self.path.is_empty()
-            && matches!(&self.content, EntryContent::Inode { inode, .. } if inode.xattrs.contains_key(MARKER_XATTR.as_bytes()))
+            && (inode.xattrs.contains_key(MARKER_XATTR.as_bytes())
+                || TimeMarker::from_atime(inode.attributes.atime).is_some())
     }
 
     pub(crate) fn from_omission(path: Vec<u8>, reason: impl ToString) -> Self {

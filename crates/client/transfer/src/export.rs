@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::entry::{join_path, quote_path};
 use crate::flow_control::{RequestWindow, retry_refused_call};
-use crate::tree::LinkTracker;
+use crate::link_tracker::LinkTracker;
 use crate::{Entry, TransferError};
 
 const MAX_PENDING_PAGES: usize = 256;
@@ -54,7 +54,8 @@ struct PageReader<'a> {
     window: RequestWindow,
 }
 
-type PageResult = Result<Page, Error>;
+/// An error has the name of the entry that caused it, unless the directory did.
+type PageResult = Result<Page, (Option<Name>, Error)>;
 
 /// Passes the directory `path` and everything below it to `emit`. It omits what is removed meanwhile.
 /// It needs a Tokio runtime.
@@ -72,7 +73,7 @@ pub async fn export_tree(
     });
     let inode = read_root.await.map_err(fail)?;
     let (root_id, mut links) = (inode.attributes.id, LinkTracker::new());
-    emit(links.build_entry(root_id, Vec::new(), inode))?;
+    emit(links.build_entry(root_id, Vec::new(), inode)?)?;
 
     let permits = Semaphore::new(MAX_PENDING_ENTRIES);
     let mut reader = PageReader::new(client, &permits, root_id);
@@ -81,7 +82,7 @@ pub async fn export_tree(
         if let Some((name, inode)) = frame.page.entries.pop_front() {
             let path = join_path(&frame.path, name.as_bytes());
             let subdirectory = (inode.attributes.kind == FileKind::Directory).then(|| path.clone());
-            emit(links.build_entry(inode.attributes.id, path, inode))?;
+            emit(links.build_entry(inode.attributes.id, path, inode)?)?;
             if let Some(path) = subdirectory {
                 stack.push(reader.read_next_frame(path).await?);
             }
@@ -120,8 +121,10 @@ impl<'a> PageReader<'a> {
             }
             self.pages.insert(key, Some(result));
         };
-        let page =
-            result.map_err(|error| TransferError::from_operation(quote_path(&path), error))?;
+        let page = result.map_err(|(name, error)| {
+            let path = name.map_or(path.clone(), |name| join_path(&path, name.as_bytes()));
+            TransferError::from_operation(quote_path(&path), error)
+        })?;
         self.buffered_count -= page.entries.len();
         Ok(Frame { path, page })
     }
@@ -173,14 +176,18 @@ async fn read_page(
     limit: u32,
 ) -> PageResult {
     let page = retry_refused_call(|| client.readdir(directory, after.clone(), limit)).await;
-    let Some(page) = ignore_removal(page)? else { return Ok(Page::default()) };
+    let Some(page) = ignore_removal(page).map_err(|error| (None, error))? else {
+        return Ok(Page::default());
+    };
     let cursor = page.entries.last().filter(|_| !page.is_last).map(|entry| entry.name.clone());
     let _permits = permits.acquire_many(page.entries.len() as u32).await;
     let reads = page.entries.into_iter().map(|entry| async move {
         let read_entry =
             || client.call_on_entry(directory, &entry, |child| read_inode(client, child.id));
-        let inode = ignore_removal(retry_refused_call(read_entry).await)?;
-        Ok::<_, Error>(inode.map(|inode| (entry.name, inode)))
+        match ignore_removal(retry_refused_call(read_entry).await) {
+            Ok(inode) => Ok(inode.map(|inode| (entry.name, inode))),
+            Err(error) => Err((Some(entry.name), error)),
+        }
     });
     Ok(Page { entries: try_join_all(reads).await?.into_iter().flatten().collect(), cursor })
 }

@@ -11,7 +11,9 @@ mod export;
 mod flow_control;
 mod import;
 mod limits;
+mod link_tracker;
 pub mod listing;
+mod path_index;
 mod source;
 mod tree;
 

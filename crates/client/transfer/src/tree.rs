@@ -12,17 +12,19 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use flushline_protocol::{Attributes, FileKind, Inode};
+use flushline_protocol::{Attributes, FileKind, FileTime, Inode};
 use rayon::prelude::*;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use rustix::fs::{FileType, Mode, OFlags, getxattr, listxattr, openat, readlinkat};
 use rustix::io::Errno;
 
 use crate::directory_identity::DirectoryIdentity;
 use crate::entry::{BLANK_ATTRIBUTES, join_path, quote_path, split_path};
-use crate::import::is_destination;
+use crate::import::{TimeMarker, is_destination};
 use crate::limits::SourceInode;
-use crate::{Entry, EntryContent, TransferError};
+use crate::link_tracker::{InodeKey, LinkTracker};
+use crate::path_index::IndexKey;
+use crate::{Entry, TransferError};
 
 /// This many names are examined in parallel, which hides the latency of a network file system.
 const NAMES_PER_ROUND: usize = 4096;
@@ -52,32 +54,6 @@ pub(crate) struct TreeReader<'a> {
     /// The name that the marker of the destination gives the source.
     pub name: &'a str,
     pub skips_unsupported_xattrs: bool,
-}
-
-/// The first path of each inode that had several names. None is forgotten, because links can be added
-/// and removed meanwhile, so no link count tells whether another name will follow.
-pub(crate) struct LinkTracker<K>(FxHashMap<K, Vec<u8>>);
-
-impl<K: std::hash::Hash + Eq> LinkTracker<K> {
-    pub fn new() -> Self {
-        Self(FxHashMap::default())
-    }
-
-    /// Returns the entry for `path`, which is a hard link unless it is the first name of inode `key`.
-    pub fn build_entry(&mut self, key: K, path: Vec<u8>, inode: Box<Inode>) -> Entry {
-        let Attributes { id, kind, link_count, .. } = inode.attributes;
-        match self.0.get(&key) {
-            // A directory that changes can return a name twice.
-            Some(target) if *target != path => {
-                return Entry { path, content: EntryContent::HardLink(target.clone()) };
-            }
-            None if kind != FileKind::Directory && link_count > 1 => {
-                _ = self.0.insert(key, path.clone())
-            }
-            _ => {}
-        }
-        Entry { path, content: EntryContent::Inode { inode, stripe_count: id.stripe_count() } }
-    }
 }
 
 /// Distinguishes the files that have had one inode number.
@@ -110,6 +86,14 @@ impl Generation {
                 gid: metadata.gid(),
             },
         }
+    }
+}
+
+/// The device, the inode number and the generation.
+impl InodeKey for (u64, u64, Generation) {
+    fn to_index_key(&self) -> Option<IndexKey> {
+        let Generation::BirthTime(time) = self.2 else { return None };
+        Some((self.0, self.1, flushline_client::to_file_time(time).0))
     }
 }
 
@@ -252,7 +236,7 @@ impl TreeReader<'_> {
                     }
                 };
                 if metadata.is_dir() {
-                    if !path.is_empty() && is_destination(&inode.inode.xattrs, self.name) {
+                    if !path.is_empty() && self.is_own_destination(&inode) {
                         emit(Entry::from_omission(path, DESTINATION_REASON))?;
                         continue;
                     }
@@ -276,7 +260,7 @@ impl TreeReader<'_> {
                     );
                     emit(Entry::from_omission(parent.to_vec(), reason))?;
                 }
-                let entry = inode.map(|inode| links.build_entry(key, path, inode));
+                let entry = inode.map(|inode| links.build_entry(key, path, inode)).transpose()?;
                 entry.into_iter().chain(omission).try_for_each(&mut emit)?;
             }
             let mut opened_count = 0;
@@ -315,6 +299,12 @@ impl TreeReader<'_> {
             }
         }
         Ok(())
+    }
+
+    fn is_own_destination(&self, directory: &SourceInode) -> bool {
+        let atime = FileTime(directory.atime_ns.try_into().unwrap_or(0));
+        is_destination(&directory.inode.xattrs, self.name)
+            || TimeMarker::from_atime(atime).is_some_and(|marker| marker.has_source_name(self.name))
     }
 
     fn has_own_marker(&self, directory: &OpenInode) -> bool {
@@ -409,6 +399,7 @@ fn build_omission(path: Vec<u8>, context: &str, error: io::Error) -> io::Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::EntryContent;
 
     #[test]
     fn symlink_that_replaces_a_listed_directory_is_not_followed() {
@@ -534,6 +525,38 @@ mod tests {
         let [paths, omissions] = read_during_exchange(directory.path(), "absent", ["", ""]);
         assert_eq!(paths, ["", "other", "other/child"]);
         assert_eq!(omissions, ["tree"]);
+    }
+
+    /// WRONG-56.
+    #[test]
+    fn name_that_is_added_during_the_walk_is_a_hard_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [first, second] = ["first", "late/second"].map(|path| directory.path().join(path));
+        fs::create_dir(directory.path().join("late")).unwrap();
+        fs::write(&first, "").unwrap();
+        let has_old_birth_time = || {
+            let generation = Generation::new(&first.metadata().unwrap(), SystemTime::now());
+            matches!(generation, Generation::BirthTime(_))
+        };
+        if first.metadata().unwrap().created().unwrap_or(SystemTime::UNIX_EPOCH)
+            == SystemTime::UNIX_EPOCH
+        {
+            return eprintln!("SKIPPED: TMPDIR has no birth times");
+        }
+        while !has_old_birth_time() {
+            std::thread::sleep(MAX_CLOCK_TICK);
+        }
+        let mut links = Vec::new();
+        let reader =
+            TreeReader { root: directory.path(), name: "tree", skips_unsupported_xattrs: true };
+        let result = reader.read_entries(|entry| {
+            if let EntryContent::HardLink(target) = entry.content {
+                links.push([entry.path.clone(), target]);
+            }
+            if entry.path == b"first" { fs::hard_link(&first, &second) } else { Ok(()) }
+        });
+        result.unwrap();
+        assert_eq!(links, [[&b"late/second"[..], b"first"]]);
     }
 
     /// WRONG-52.

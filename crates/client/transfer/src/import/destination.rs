@@ -8,7 +8,7 @@ use flushline_client::{
 };
 use flushline_protocol::{Inode, MAX_XATTR_BYTES};
 
-use super::marker::{MARKER_XATTR, Marker};
+use super::marker::{MARKER_XATTR, Marker, TimeMarker};
 use super::pipeline::reject_stripe_count;
 use crate::flow_control::retry_refused_call;
 use crate::{Entry, EntryContent, TransferError};
@@ -20,6 +20,8 @@ enum Claim {
     Created,
     /// By an unfinished import.
     Held(Marker),
+    /// By an import in its last steps.
+    Finishing(TimeMarker),
     NotEmpty,
 }
 
@@ -71,6 +73,14 @@ impl<'a> Destination<'a> {
                 destination.check_source(&stored)?;
                 destination.is_resumed = true
             }
+            Claim::Finishing(stored) if stored == destination.marker.to_time_marker() => {
+                destination.is_resumed = true
+            }
+            Claim::Finishing(_) => {
+                return Err(destination.build_refusal(
+                    "holds an unfinished import of another source; finish it, or remove the directory",
+                ));
+            }
         }
         // The final group and mode of the directory may be all that protects the entries below it.
         if root_mode.is_some() && destination.get_mode().await.map_err(fail)? != OWNER_PERMISSIONS {
@@ -108,8 +118,16 @@ impl<'a> Destination<'a> {
             let was_empty = self.is_empty().await;
             if let Some(stored) = self.read_marker().await? {
                 return Ok(Claim::Held(stored));
+            } else if let Some(stored) = self.read_time_marker().await? {
+                return Ok(Claim::Finishing(stored));
             } else if !was_empty? {
                 return Ok(Claim::NotEmpty);
+            }
+            // Only the owner can import entries, and the marker of another user would keep the owner out.
+            if ![0, self.client.get_permissions(self.id).await?.uid]
+                .contains(&self.client.caller().uid)
+            {
+                return Err(Errno::EPERM.into());
             }
             match self.write_marker(0, XattrMode::Create).await {
                 Ok(()) if self.is_empty().await? => return Ok(Claim::Created),
@@ -166,6 +184,12 @@ impl<'a> Destination<'a> {
         }
     }
 
+    /// Must follow [`Self::read_marker`], because an import sets this marker before it removes the other.
+    async fn read_time_marker(&self) -> Result<Option<TimeMarker>, Error> {
+        let attributes = retry_refused_call(|| self.client.getattr(self.id)).await?;
+        Ok(TimeMarker::from_atime(attributes.atime))
+    }
+
     async fn write_marker(&self, saved_count: u64, mode: XattrMode) -> Result<(), Error> {
         let value = self.marker.to_value(saved_count);
         let write = || self.client.setxattr(self.id, MARKER_XATTR, value.clone(), mode);
@@ -181,6 +205,9 @@ impl<'a> Destination<'a> {
                 Err(Error::Errno(Errno::ENODATA)) => {}
                 result => return result.map_err(fail),
             }
+        }
+        if self.read_time_marker().await.map_err(fail)? == Some(self.marker.to_time_marker()) {
+            return Ok(());
         }
         // The other attempt may have set the final mode before this one restricted it.
         if let Some(mode) = self.final_mode
@@ -204,6 +231,12 @@ impl<'a> Destination<'a> {
         self.store_checkpoint(saved_count).await?;
         let finish = async || {
             let Some(root) = root else {
+                // The source had a root in an earlier attempt.
+                if self.is_resumed && self.read_time_marker().await?.is_some() {
+                    let changes =
+                        AttributeChanges { atime: Some(TimeChange::Now), ..Default::default() };
+                    client.setattr(id, changes).await?;
+                }
                 return self.remove_marker().await;
             };
             let Attributes { mode, uid, gid, atime, mtime, .. } = root.attributes;
@@ -225,22 +258,28 @@ impl<'a> Destination<'a> {
             let interim_mode =
                 if client.caller().uid == 0 { mode } else { mode | OWNER_PERMISSIONS };
             let changes = AttributeChanges {
-                mode: Some(interim_mode),
+                mode: Some(mode),
                 uid: Some(uid),
                 gid: Some(gid),
                 size: None,
                 atime: Some(TimeChange::To(atime)),
                 mtime: Some(TimeChange::To(mtime)),
             };
-            client.setattr(id, changes).await?;
+            if deferred_xattrs.is_empty() && mode == interim_mode {
+                client.setattr(id, changes).await?;
+                return self.remove_marker().await;
+            }
+            let interim_changes = AttributeChanges {
+                mode: Some(interim_mode),
+                atime: Some(TimeChange::To(self.marker.to_time_marker().0)),
+                ..changes
+            };
+            client.setattr(id, interim_changes).await?;
             self.remove_marker().await?;
             for (name, value) in deferred_xattrs {
                 client.setxattr(id, name, value, XattrMode::CreateOrReplace).await?;
             }
-            if mode != interim_mode {
-                client.setattr(id, AttributeChanges { mode: Some(mode), ..changes }).await?;
-            }
-            Ok(())
+            client.setattr(id, changes).await.map(drop)
         };
         finish().await.map_err(|error| TransferError::from_operation(path.display(), error))
     }

@@ -1,16 +1,44 @@
-//! The extended attribute that names the source of an unfinished import.
+//! The extended attribute that names the source of an unfinished import, and the atime that replaces it at the end.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use flushline_client::generate_client_id;
+use flushline_protocol::FileTime;
+use flushline_protocol::codec::encode;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::source::STREAM_NAME;
 
 pub(crate) const MARKER_XATTR: &str = "user.flushline.import";
 /// Each takes up to 11 bytes of the marker.
 const MAX_MARKER_DIGESTS: usize = 128;
+
+/// The upper 24 bits of the atime of a [`TimeMarker`]. They select 18 minutes of the year 2258.
+const TIME_MARKER_PREFIX: i64 = 0x7e_466c;
+const TIME_MARKER_HASH_BITS: u32 = 20;
+
+/// Marks an unfinished import by the atime of its directory, once the last steps need the space of the
+/// extended attribute or the permission to remove it. The setattr that finishes the import replaces it.
+///
+/// Below its prefix it has a hash of the source's name, and one of the source's identity.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct TimeMarker(pub FileTime);
+
+impl TimeMarker {
+    pub fn from_atime(atime: FileTime) -> Option<Self> {
+        (atime.0 >> (2 * TIME_MARKER_HASH_BITS) == TIME_MARKER_PREFIX).then_some(Self(atime))
+    }
+
+    pub fn has_source_name(self, name: &str) -> bool {
+        self.0.0 >> TIME_MARKER_HASH_BITS == append_hash(TIME_MARKER_PREFIX, name.as_bytes())
+    }
+}
+
+fn append_hash(prefix: i64, bytes: &[u8]) -> i64 {
+    prefix << TIME_MARKER_HASH_BITS | (xxh3_64(bytes) >> (u64::BITS - TIME_MARKER_HASH_BITS)) as i64
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Marker {
@@ -43,6 +71,15 @@ impl Marker {
 
     pub fn to_value(&self, saved_count: u64) -> Vec<u8> {
         serde_json::to_vec(&Self { saved_count, ..self.clone() }).expect("a marker is valid JSON")
+    }
+
+    pub fn to_time_marker(&self) -> TimeMarker {
+        let identity = match self.root_identity {
+            Some((inode_number, _)) => encode(&inode_number),
+            None => encode(&self.digests),
+        };
+        let prefix = append_hash(TIME_MARKER_PREFIX, self.source.as_bytes());
+        TimeMarker(FileTime(append_hash(prefix, &identity)))
     }
 
     /// Whether the attempt with the marker `other` and with `digests` has the source of this marker. A

@@ -15,7 +15,7 @@ use itertools::Itertools;
 
 use self::destination::Destination;
 use self::marker::Marker;
-pub(crate) use self::marker::{MARKER_XATTR, is_destination};
+pub(crate) use self::marker::{MARKER_XATTR, TimeMarker, is_destination};
 use self::pipeline::Pipeline;
 use crate::entry::quote_path;
 use crate::source::{ChunkReceiver, STREAM_NAME, digest_entries};

@@ -7,8 +7,9 @@
 use std::collections::VecDeque;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::time::SystemTime;
 
-use flushline_client::{Client, Error};
+use flushline_client::{Client, Error, to_file_time};
 use flushline_client_core::{place_directory, select_shard};
 use flushline_protocol::{
     Child, Errno, FileKind, ImportedEntry, ImportedInode, Inode, InodeId, Name, Operation,
@@ -20,7 +21,7 @@ use futures_util::{FutureExt, StreamExt};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::batches::{Batcher, Item, PendingBatch};
-use super::{ImportEvent, ImportProgress, MARKER_XATTR};
+use super::{ImportEvent, ImportProgress, MARKER_XATTR, TimeMarker};
 use crate::entry::{quote_path, split_path};
 use crate::flow_control::retry_refused_call;
 use crate::{Entry, EntryContent, TransferError};
@@ -136,7 +137,7 @@ impl<'a> Pipeline<'a> {
         self.window.push_back(Chunk::default());
         for entry in entries {
             let chunk = self.window.back_mut().expect("the chunk was added");
-            let is_directory = entry.is_directory();
+            let (is_directory, is_unfinished) = (entry.is_directory(), entry.is_unfinished_root());
             match entry.content {
                 EntryContent::Inode { mut inode, stripe_count } if entry.path.is_empty() => {
                     if stripe_count > 1 && stripe_count != self.root_id.stripe_count() {
@@ -146,7 +147,11 @@ impl<'a> Pipeline<'a> {
                         return Err(TransferError::from_source(quote_path(&[]), message));
                     }
                     chunk.saved_count += 1;
-                    if inode.xattrs.remove(MARKER_XATTR.as_bytes()).is_some() {
+                    if is_unfinished {
+                        inode.xattrs.remove(MARKER_XATTR.as_bytes());
+                        if TimeMarker::from_atime(inode.attributes.atime).is_some() {
+                            inode.attributes.atime = to_file_time(SystemTime::now());
+                        }
                         let reason = "it held an unfinished import, so entries may be missing";
                         self.report_omission(entry.path, reason.to_owned());
                     }
