@@ -22,3 +22,8 @@ At d8806914 the nightly takes 3% longer, an operation 4% more CPU time, and a fa
   dominate, a commit and a vote take twice as long.
 
 An earlier series, of a5ed2843 on a busy host, took 101 to 103 s against 93 to 97 s.
+
+Two costs that the nightly does not show, each seen once by an independent tester:
+
+- With flushes of 100 ms, a `rolling-restart` took 23 s instead of 3.6 s. That was before the fix of HANG-67, and was not measured again.
+- The upgrade starts an era, so a follower that is only ten entries behind gets a whole snapshot. 7c3aa55b sent it the log.
