@@ -17,5 +17,4 @@ It also lacked `replace_expected` and `rmdir_expected` where it treats renames a
 
 - **Cost.** `ServerEvent` has a new last variant.
 - **Open.** No new sample of mutations was drawn, since its build alone takes 17 minutes on 4 cores. No script can show a survivor on
-  the unchanged programs. Only `sim` checks the time of pre-votes, which cannot lose data. The model does not keep the attributes that
-  `get_deleted` returns.
+  the unchanged programs. Only `sim` checks the time of pre-votes, which cannot lose data.

@@ -11,6 +11,8 @@
 - **Tests.** `snapshot_of_every_new_leader_counts_on_slow_hardware` and `checker/tests/histories/excuses.rs`.
 - **Not reproduced.** A false violation from a deadline below a flush: with deadlines of 0.1 to 0.7 s and a p99 of 40 or 60 ms, 28 seeds gave
   `inconclusive` or `pass`.
-- **Open.** With external faults, the harness does not know the faults. A shard that stops by itself and recovers within the recovery
-  timeout looks like one whose machines were cut off from each other, so its timeouts are excused. No record tells the two apart, and
-  showing the case needs a patched service.
+- **An outage without a cause.** With external faults, every outage of a shard counted as a fault. A server that was stopped for 7 s, which
+  stands for one that hangs, gave timeouts and `pass`. Now outages that fill over half of the deadline need a restarted server or a failed
+  probe of a link, or else timeouts make the run `inconclusive`. It is no `violation`, because a probe misses a lossy link or a rule for one port.
+  `tests/reproducers/harness/outage-without-external-cause-passes.py` is the test.
+- **Limit.** If the service prolongs an outage that has an external cause, only the recovery timeout bounds it.

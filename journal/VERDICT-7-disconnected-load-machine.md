@@ -14,4 +14,4 @@
 - **Cost.** During a run with an inventory, an agent has one thread and two handshakes per second for each other server machine.
   `report.json` has `machines`, `starvation[].peer` and `violations[].expiries`.
 - **Limit.** A probe shows the path between two machines. It cannot tell a firewall rule for a server's port alone from a server
-  that does not answer. With external faults nothing is probed, since outages are then the faults of the run.
+  that does not answer. [VERDICT-31](VERDICT-31-external-partition-is-a-violation.md) covers external faults.

@@ -7,18 +7,21 @@ use crate::exit::Exit;
 
 /// Prints `ready_message`, and serves `session` until it is unmounted or the process is interrupted.
 /// `mountpoint` is its canonical path. `before_exit` runs at either end, and twice if both coincide.
+/// It returns the exit code for a session that ended normally.
 pub fn serve_session(
     mut session: Session<impl Filesystem>,
     mountpoint: PathBuf,
     ready_message: &str,
-    before_exit: impl Fn() -> anyhow::Result<()> + Clone + Send + 'static,
+    before_exit: impl Fn() -> anyhow::Result<Exit> + Clone + Send + 'static,
 ) -> anyhow::Result<Exit> {
     let mut unmounter = session.unmount_callable();
     let mountpoint = Mountpoint::read_current(mountpoint)?;
     let before_interrupted_exit = before_exit.clone();
     let exit_process = move |exit: Exit| {
         let result = before_interrupted_exit().inspect_err(|error| tracing::error!("{error:#}"));
-        std::process::exit(if result.is_ok() { exit } else { Exit::Error } as i32)
+        let exit = result
+            .map_or(Exit::Error, |own_exit| if exit == Exit::Success { own_exit } else { exit });
+        std::process::exit(exit as i32)
     };
     super::signals::set_termination_handler(move || {
         let is_unmounted = mountpoint.unmount_by_descriptor().is_ok();
@@ -34,7 +37,7 @@ pub fn serve_session(
     })?;
     eprintln!("{ready_message}");
     let result = session.run();
-    before_exit()?;
+    let exit = before_exit()?;
     result?;
-    Ok(Exit::Success)
+    Ok(exit)
 }

@@ -53,7 +53,7 @@ impl Arguments {
             session,
             path,
             &format!("mounted {mountpoint} as client {session_id}"),
-            || Ok(()),
+            || Ok(Exit::Success),
         )
     }
 }

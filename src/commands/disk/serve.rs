@@ -1,14 +1,19 @@
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::Context;
 use flushline_disk::{AtomicUnit, DiskModel, Image};
-use flushline_disk_fuse::{ServedDisk, mount_shared_disk};
+use flushline_disk_fuse::{Continuation, ServedDisk, mount_shared_disk};
 use flushline_history::RunDirectory;
 
 use crate::commands::fuse_session::serve_session;
 use crate::exit::{Exit, reject_input};
+
+const JOINED_WRITE_REASON: &str = "that ended inside a sector could not occur, because procfs did not \
+    tell whether the next write belonged to the same call; use Linux 6.15 or later and the writer's PID \
+    namespace, or write whole sectors of --atomic-write-bytes";
 
 /// Expose a simulated disk as the file MOUNTPOINT/disk, where fsync is a flush
 ///
@@ -47,16 +52,23 @@ impl Arguments {
         if !self.mountpoint.is_dir() {
             return Err(reject_input(format!("mountpoint {mountpoint} is not a directory")));
         }
-        let (disk, _output_lock) = self.create_disk().map_err(reject_input)?;
+        let (mut disk, _output_lock) = self.create_disk().map_err(reject_input)?;
+        let joined_write_count = count_joined_writes(&mut disk);
         let path = self.mountpoint.canonicalize()?;
         let disk = Arc::new(Mutex::new(disk));
         let session = mount_shared_disk(disk.clone(), &path)
             .with_context(|| format!("cannot mount {mountpoint}"))?;
-        let record_last_crash = move || {
+        let finish_serving = move || {
             let mut disk = disk.lock().unwrap_or_else(PoisonError::into_inner);
-            disk.record_crash().context("cannot write the record of the last crash")
+            disk.record_crash().context("cannot write the record of the last crash")?;
+            let count = joined_write_count.load(Ordering::Relaxed);
+            if count == 0 {
+                return Ok(Exit::Success);
+            }
+            eprintln!("inconclusive: the states after {count} writes {JOINED_WRITE_REASON}");
+            Ok(Exit::Inconclusive)
         };
-        serve_session(session, path, &format!("serving {mountpoint}/disk"), record_last_crash)
+        serve_session(session, path, &format!("serving {mountpoint}/disk"), finish_serving)
     }
 
     /// Also returns the locked crash directory.
@@ -88,4 +100,18 @@ impl Arguments {
         );
         Ok((ServedDisk::new(DiskModel::new(image, unit), self.seed, &directory)?, lock))
     }
+}
+
+/// Returns a counter of the write requests that `disk` joins although they may be separate calls.
+fn count_joined_writes(disk: &mut ServedDisk) -> Arc<AtomicU64> {
+    let count = Arc::new(AtomicU64::new(0));
+    let shared_count = count.clone();
+    disk.set_observer(move |_, continuation| {
+        if continuation == Some(Continuation::UnknownCall)
+            && shared_count.fetch_add(1, Ordering::Relaxed) == 0
+        {
+            tracing::warn!("the state after a write {JOINED_WRITE_REASON}");
+        }
+    });
+    count
 }

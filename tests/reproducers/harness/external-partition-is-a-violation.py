@@ -10,14 +10,8 @@ With --control the same partition hits a run without `external_faults`.
 
 import time
 
-from harness_support import print_verdict, read_report, run_flushline, run_in_workspace, write_campaign
-from reproducer import IS_CONTROL, require, run_shell
-
-
-def set_isolation(state):
-    """An isolated port of a bridge reaches only the bridge itself and the ports that are not isolated."""
-    for index in range(2):
-        run_shell(f"ip link set port{index} type bridge_slave isolated {state}")
+from harness_support import print_verdict, read_report, run_flushline, run_in_workspace, set_isolation, write_campaign
+from reproducer import IS_CONTROL, require
 
 
 def shows_bug(workspace):

@@ -1,24 +1,16 @@
 # Bug: VERDICT-31
-# Expected failure: violation unexplained-timeout
-# Race: on a busy machine, recorded starvation excuses the timeouts
 # Seconds: 30
 # Cores: 1
-"""With external faults, a partition between two server machines whose agents have restarted gives `violation`.
+"""With external faults, a partition between two server machines whose agents have restarted gave `violation`.
 
-A restarted agent probes no link. Expected: no `violation` from `run` or `check`.
+A restarted agent probed no link. Expected: no `violation` from `run` or `check`.
 With --control the agents do not restart.
 """
 
 import time
 
-from harness_support import print_verdict, read_report, run_flushline, run_in_workspace, write_campaign
-from reproducer import IS_CONTROL, require, run_shell
-
-
-def set_isolation(state):
-    """An isolated port of a bridge reaches only the bridge itself and the ports that are not isolated."""
-    for index in range(2):
-        run_shell(f"ip link set port{index} type bridge_slave isolated {state}")
+from harness_support import print_verdict, read_report, run_flushline, run_in_workspace, set_isolation, write_campaign
+from reproducer import IS_CONTROL, require
 
 
 def shows_bug(workspace):
@@ -28,10 +20,7 @@ def shows_bug(workspace):
     options = ["--inventory", "inventory.toml", "--set", "cluster.replicas=1", "--set", "cluster.shards=2"]
     run = workspace.start_run("campaign.toml", *options)
     time.sleep(2)
-    for index in [] if IS_CONTROL else range(2):
-        workspace.agents[index].kill()
-        workspace.agents[index].wait()
-        workspace.start_agent(index)
+    workspace.restart_agents([] if IS_CONTROL else range(2))
     time.sleep(4)
     set_isolation("on")
     time.sleep(8)

@@ -104,8 +104,16 @@ class Workspace:
             inventory += f'[[agents]]\naddress = "192.168.77.{index + 1}:7400"\nroles = {json.dumps(agent_roles)}\n'
         pathlib.Path("inventory.toml").write_text(inventory)
 
-    def start_agent(self, index):
-        clock = ["unshare", "--time", "--monotonic", 100000 * (index + 1)] if self.has_clock_offsets else []
+    def restart_agents(self, indexes, clock_offset_s=0):
+        """Kills and starts the agents. A new `clock_offset_s` changes their clocks, as a reboot does."""
+        for index in indexes:
+            self.agents[index].kill()
+            self.agents[index].wait()
+            self.start_agent(index, clock_offset_s)
+
+    def start_agent(self, index, clock_offset_s=0):
+        clock_offset_s += 100000 * (index + 1) if self.has_clock_offsets else 0
+        clock = ["unshare", "--time", "--monotonic", clock_offset_s] if clock_offset_s else []
         log_length = len(read_text(f"agent{index}.log"))
         self.agents[index] = self.start_process(
             [
@@ -133,6 +141,12 @@ class Workspace:
             and process.poll() is None
         ), read_text("run.log")
         return process
+
+
+def set_isolation(state):
+    """Partitions the machines 0 and 1: an isolated port reaches only the bridge and the ports that are not isolated."""
+    for index in range(2):
+        run_shell(f"ip link set port{index} type bridge_slave isolated {state}")
 
 
 def fill_filesystem(path):

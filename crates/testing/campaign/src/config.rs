@@ -383,6 +383,7 @@ impl Campaign {
             min_full_sector,
             hop_time,
             max_backlog_time: self.compute_max_backlog_time(),
+            has_lock_records: !self.schedule.external_faults,
             may_drop_sessions: self.limits.contains_key(&LimitName::CachedSessions),
         }
     }

@@ -50,6 +50,8 @@ pub struct Config {
     pub max_backlog_time: Option<Duration>,
     /// Whether the cache of a leader can be too small for the sessions of the run.
     pub may_drop_sessions: bool,
+    /// Whether the servers record each wait for a lock.
+    pub has_lock_records: bool,
 }
 
 /// Checks one history, which starts with empty logs on the initial namespace.

@@ -123,10 +123,10 @@ impl FinalChecks {
         evictions.sort_by_key(|(_, eviction)| eviction.time);
         for (client, &Eviction { time, load_process, was_disturbed }) in evictions {
             let is_requested = self.shards.iter().any(|it| it.requested_evictions.contains(client));
-            let has_expired = self
-                .shards
-                .iter()
-                .any(|shard| shard.has_released_sessions || shard.evicted_clients.contains(client));
+            let causes = Vec::from_iter(self.shards.iter().filter(|shard| {
+                shard.has_released_sessions || shard.evicted_clients.contains_key(client)
+            }));
+            let has_expired = !causes.is_empty();
             if is_requested || has_expired && was_disturbed {
                 continue;
             }
@@ -135,7 +135,14 @@ impl FinalChecks {
                 "although nobody asked for it and no shard ended the session after a fault";
             if has_expired {
                 expired.report_step(Rule::UnjustifiedEviction, None, step, reason, []);
-                let expiry = Expiry { time, load_process, shard: None };
+                // The first eviction needs a silence on its own shard, whatever other shards released.
+                let first_eviction = (causes.iter())
+                    .filter_map(|it| Some((*it.evicted_clients.get(client)?, it.shard)))
+                    .min()
+                    .filter(|&(eviction_time, _)| eviction_time <= time);
+                let only_cause = (causes.len() == 1).then_some(causes[0].shard);
+                let shard = first_eviction.map(|(_, shard)| shard).or(only_cause);
+                let expiry = Expiry { time, load_process, shard };
                 expired.add_expiry(Rule::UnjustifiedEviction, expiry);
             } else {
                 findings.report_step(Rule::UnjustifiedEviction, None, step, reason, []);

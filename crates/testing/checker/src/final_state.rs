@@ -1,6 +1,6 @@
 //! The checks of each node's shards after the last window.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flushline_protocol::{ClientId, Lsn, ReplicaId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -89,7 +89,7 @@ pub(crate) struct ShardSummary {
     /// The subscriptions whose connections a fault may have closed unnoticed.
     pub max_orphaned_subscription_count: u64,
     pub requested_evictions: BTreeSet<ClientId>,
-    pub evicted_clients: BTreeSet<ClientId>,
+    pub evicted_clients: BTreeMap<ClientId, Timestamp>,
     pub has_released_sessions: bool,
     pub abandoned_owner: Option<ClientId>,
 }
@@ -139,7 +139,7 @@ fn summarize_shard(shard: &mut ShardChecker, end: &RunEnd) -> ShardSummary {
         cuts: std::mem::take(&mut executor.cuts),
         max_orphaned_subscription_count: subscriptions.count_renewed_before(end.undisturbed_since),
         requested_evictions: executor.sessions.requested_evictions.iter().copied().collect(),
-        evicted_clients: executor.sessions.evicted_clients.keys().copied().collect(),
+        evicted_clients: BTreeMap::from_iter(executor.sessions.evicted_clients.clone()),
         has_released_sessions: executor.sessions.has_released,
         abandoned_owner: executor.find_abandoned_owner(end.load_end),
     }

@@ -192,6 +192,27 @@ impl Rule {
 const MIN_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_EXPIRY_COUNT: usize = 1024;
 
+/// Removes at least a quarter of `expiries`. Those that closely follow another of their load process
+/// and shard go first, because the same starvation explains both or neither.
+fn thin_expiries(expiries: &mut Vec<Expiry>) {
+    let max_count = expiries.len() * 3 / 4;
+    let duration = expiries[expiries.len() - 1].time - expiries[0].time;
+    let mut interval = MIN_EXPIRY_INTERVAL;
+    while expiries.len() > max_count && interval <= duration {
+        interval *= 2;
+        let mut next_times = BTreeMap::new();
+        expiries.retain(|&Expiry { time, load_process, shard }| {
+            let next_time = next_times.entry((load_process, shard)).or_insert(time);
+            let is_kept = time >= *next_time;
+            *next_time = if is_kept { time + interval } else { *next_time };
+            is_kept
+        });
+    }
+    if expiries.len() > max_count {
+        *expiries = expiries.iter().copied().step_by(2).collect();
+    }
+}
+
 /// Keeps the earliest occurrence of each rule and counts the others, so its size is bounded.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Findings {
@@ -231,7 +252,7 @@ impl Findings {
             return;
         }
         if expiries.len() == MAX_EXPIRY_COUNT {
-            *expiries = expiries.iter().copied().step_by(2).collect();
+            thin_expiries(expiries);
         }
         expiries.push(expiry);
     }

@@ -73,7 +73,7 @@ impl ShardChecker {
             scans: BTreeMap::new(),
             retirements: RetirementAudit::new(config.clock_uncertainty),
             snapshots: SnapshotAudit::new(config.clock_uncertainty),
-            resolutions: ResolutionAudit::new(config.shard_count),
+            resolutions: ResolutionAudit::new(config.shard_count, config.clock_uncertainty),
             forced_starts: ForcedStartAudit::default(),
             leaders: FxHashMap::default(),
             may_drop_sessions: config.may_drop_sessions,

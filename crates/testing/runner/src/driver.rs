@@ -120,8 +120,9 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
 
     /// Ends the history streams that the controller writes for others.
     pub(crate) fn finish(mut self) -> anyhow::Result<()> {
-        self.results.starvation = self.starvation_monitor.list_periods();
+        self.results.starvation = self.starvation_monitor.take_periods();
         self.results.starvation.extend(self.deployment.fetch_starvation());
+        self.results.link_outages = self.deployment.list_link_outages();
         self.results.machines = self.deployment.list_machine_contents(self.loads.process_count);
         if self.observer.is_some() && !self.has_final_state {
             let reason = "the run ended early, so some labels may not have been read".to_owned();

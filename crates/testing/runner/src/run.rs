@@ -291,6 +291,7 @@ fn record_history(
             while stop_receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
                 let next_time = read_clock() + deployment.scale_poll_interval(CLOCK_INTERVAL);
                 deployment.compare_clocks()?;
+                deployment.poll_starvation();
                 delay = next_time - read_clock();
             }
             anyhow::Ok(())

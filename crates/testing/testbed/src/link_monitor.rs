@@ -3,7 +3,7 @@
 //! A probe is a TCP handshake with an agent's port. The peer's kernel answers it, so a hung server is no
 //! outage and stays a violation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Weak};
@@ -19,25 +19,34 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Probes each peer on its own thread until it is dropped.
-pub struct LinkMonitor(Arc<Mutex<Outages>>);
+pub struct LinkMonitor(Arc<Mutex<State>>);
 
-/// By the index of the peer.
-type Outages = BTreeMap<usize, Vec<Starvation>>;
+struct State {
+    /// By the index of the peer.
+    outages: BTreeMap<usize, Vec<Starvation>>,
+    unreached_peers: BTreeSet<usize>,
+}
 
 impl LinkMonitor {
     /// `peers` has the index and the address of each agent.
     pub fn start(peers: Vec<(usize, SocketAddr)>) -> io::Result<Self> {
-        let outages = Arc::default();
+        let unreached_peers = peers.iter().map(|&(peer, _)| peer).collect();
+        let state = Arc::new(Mutex::new(State { outages: BTreeMap::new(), unreached_peers }));
         for (peer, address) in peers {
-            let outages = Arc::downgrade(&outages);
+            let state = Arc::downgrade(&state);
             let builder = std::thread::Builder::new().name("link-probe".into());
-            builder.spawn(move || monitor_link(peer, address, &outages))?;
+            builder.spawn(move || monitor_link(peer, address, &state))?;
         }
-        Ok(Self(outages))
+        Ok(Self(state))
     }
 
-    pub fn list_periods(&self) -> Vec<Starvation> {
-        self.0.lock().values().flatten().cloned().collect()
+    /// An outage that continues is returned again, with the same start.
+    pub fn take_periods(&self) -> Vec<Starvation> {
+        std::mem::take(&mut self.0.lock().outages).into_values().flatten().collect()
+    }
+
+    pub fn list_unreached_peers(&self) -> BTreeSet<usize> {
+        self.0.lock().unreached_peers.clone()
     }
 }
 
@@ -68,19 +77,18 @@ pub fn remove_machine_outages(
     periods
 }
 
-fn monitor_link(peer: usize, address: SocketAddr, outages: &Weak<Mutex<Outages>>) {
-    // A firewall may block the port throughout, which says nothing about the servers' ports.
-    let mut has_answered = false;
+fn monitor_link(peer: usize, address: SocketAddr, state: &Weak<Mutex<State>>) {
     let mut outage_start: Option<Timestamp> = None;
-    while let Some(outages) = outages.upgrade() {
+    while let Some(state) = state.upgrade() {
         let probe_time = read_clock();
         if probe_port(address) {
-            (has_answered, outage_start) = (true, None);
-        } else if has_answered {
+            outage_start = None;
+            state.lock().unreached_peers.remove(&peer);
+        } else {
             let (start, end) = (*outage_start.get_or_insert(probe_time), read_clock());
             let process = format!("those that need the link to {}", address.ip());
             Starvation { start, end, agent: None, peer: Some(peer), process }
-                .merge_into(outages.lock().entry(peer).or_default());
+                .merge_into(state.lock().outages.entry(peer).or_default());
         }
         std::thread::sleep(PROBE_INTERVAL.saturating_sub(read_clock() - probe_time));
     }

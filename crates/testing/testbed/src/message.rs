@@ -1,6 +1,6 @@
 //! The requests that the harness adds to those of an agent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -32,8 +32,9 @@ define_requests! {
     GetNetworkRules {} -> Vec<NetworkRule>;
     StartLoad { config: Box<LoadProcessConfig> } -> ();
     CallLoad { index: u32, request: LoadRequest } -> LoadStatus;
-    /// The first call starts the measurement, which includes the links to the agents `peers`.
-    ListStarvation { peers: Vec<(usize, SocketAddr)> } -> Vec<Starvation>;
+    /// The first call of an agent's process starts the measurement, which includes the links to the
+    /// agents `peers`.
+    TakeStarvation { peers: Vec<(usize, SocketAddr)> } -> StarvationReport;
     GetLoadStatistics {} -> Vec<ProcessStatistics>;
     /// Records the final scan of every replica.
     ScanReplicas {} -> ();
@@ -58,6 +59,16 @@ define_requests! {
     ReadFile { group: FileGroup, name: String, offset: u64 } -> (u64, Bytes);
     /// With external faults, returns the last exit of each server that was not a kill.
     ListFailures {} -> Vec<(ReplicaId, ProcessExit)>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StarvationReport {
+    /// The agent's clock at the call.
+    pub time: Timestamp,
+    /// Those that have ended or grown since the previous report.
+    pub periods: Vec<Starvation>,
+    /// The peers that have answered no probe of this process.
+    pub unreached_peers: BTreeSet<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

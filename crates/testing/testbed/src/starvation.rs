@@ -71,11 +71,11 @@ impl StarvationMonitor {
         Ok(Self(state))
     }
 
-    pub fn list_periods(&self) -> Vec<Starvation> {
+    pub fn take_periods(&self) -> Vec<Starvation> {
         let mut state = self.0.lock();
         // This process may have been stopped until just now.
         state.start_sample();
-        state.periods.clone()
+        std::mem::take(&mut state.periods)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod advice;
 mod coverage;
+mod external_outages;
 mod named_load;
 mod overload;
 mod requirements;
@@ -79,6 +80,8 @@ pub struct RunResults {
     pub storage: Storage,
     pub trace_digest: Option<String>,
     pub starvation: Vec<Starvation>,
+    /// When an agent could not reach another. Unlike `starvation`, it includes the outages of machines.
+    pub link_outages: Vec<std::ops::Range<Timestamp>>,
     pub machines: Vec<MachineContents>,
     /// Present if all processes ran on one real machine.
     pub core_count: Option<u64>,
@@ -250,6 +253,14 @@ impl Report {
         excuse_data_loss(&mut results.check, results.data_loss_time);
         let coverage = Coverage::new(&results);
         let CheckReport { mut violations, mut gaps, measurements, .. } = results.check;
+        if measurements.operations.timed_out > 0 {
+            let (schedule, link_outages) = (&results.schedule, &results.link_outages);
+            gaps.extend(external_outages::find_unexplained_outage(
+                campaign,
+                schedule,
+                link_outages,
+            ));
+        }
         let mut harness_violations = results.schedule.violations;
         let dismiss_violations = |violations| {
             dismiss_starved_violations(campaign, &results.starvation, &results.machines, violations)

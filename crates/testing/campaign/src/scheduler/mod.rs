@@ -83,6 +83,8 @@ pub struct ScheduleReport {
     pub machine_restart_count: u64,
     /// External outages in which all replicas of a shard were down at once, and restarted.
     pub whole_shard_outage_count: u64,
+    /// External outages in which no replica restarted, in seconds since `load_start_time`.
+    pub outages_without_restart: Vec<(ShardId, std::ops::Range<f64>)>,
     /// The attempts that have ended, in that order.
     pub faults: Vec<FaultRecord>,
     /// Shards that did not recover and processes that exited without a cause.

@@ -144,6 +144,9 @@ impl Scheduler {
         let event = HarnessEvent::FaultEnded { fault_id: record.id };
         self.context.outputs.push_back(SchedulerOutput::Record(event));
         self.report.whole_shard_outage_count += u64::from(is_whole_shard);
+        if outage.restarted.is_empty() {
+            self.report.outages_without_restart.push((shard, record.start_s..record.end_s));
+        }
         self.report.failover_count += record.failover_count;
         self.report.faults.push(record);
     }

@@ -5,6 +5,7 @@
 //! received such a report.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use flushline_history::EntryLabel;
 use flushline_protocol::{LogPosition, Lsn, ReplicaId, ShardId, Timestamp, TransactionId};
@@ -28,9 +29,10 @@ pub(crate) struct ResolutionReport {
 #[derive(Default)]
 pub(crate) struct ResolutionAudit {
     shard_count: u16,
+    clock_uncertainty: Duration,
     unresolved: FxHashMap<TransactionId, LogPosition>,
-    /// A prepare and the LSN of its resolution, in the order of the latter.
-    recent: VecDeque<(LogPosition, Lsn)>,
+    /// A prepare with the LSN and the time of its resolution, in the order of the resolutions.
+    recent: VecDeque<(LogPosition, Lsn, Timestamp)>,
     last_prepare: LogPosition,
     deciding_shards: FxHashMap<LogPosition, ShardId>,
     /// By prepare and receiver: the first report that has passed a prepare without a known decision.
@@ -48,8 +50,8 @@ impl ResolutionReport {
 }
 
 impl ResolutionAudit {
-    pub fn new(shard_count: u16) -> Self {
-        Self { shard_count, ..Self::default() }
+    pub fn new(shard_count: u16, clock_uncertainty: Duration) -> Self {
+        Self { shard_count, clock_uncertainty, ..Self::default() }
     }
 
     pub fn add_entry(&mut self, entry: &Entry) {
@@ -59,11 +61,15 @@ impl ResolutionAudit {
                 self.last_prepare = entry.position;
             }
             EntryLabel::Resolved { transaction, .. } => {
-                if self.recent.len() == RECENT_RESOLUTION_COUNT {
+                // On another machine's clock, the decision can follow its resolution.
+                while self.recent.len() >= RECENT_RESOLUTION_COUNT
+                    && entry.time - self.recent[0].2 >= self.clock_uncertainty
+                {
                     self.recent.pop_front();
                 }
                 let prepare = self.unresolved.remove(&transaction);
-                self.recent.extend(prepare.map(|prepare| (prepare, entry.position.lsn)));
+                self.recent
+                    .extend(prepare.map(|prepare| (prepare, entry.position.lsn, entry.time)));
             }
             _ => {}
         }
@@ -76,8 +82,8 @@ impl ResolutionAudit {
         report: ResolutionReport,
         findings: &mut Findings,
     ) {
-        let later = self.recent.iter().rev().take_while(|(_, lsn)| *lsn > report.position.lsn);
-        let unresolved = later.map(|(prepare, _)| prepare).chain(self.unresolved.values());
+        let later = self.recent.iter().rev().take_while(|(_, lsn, _)| *lsn > report.position.lsn);
+        let unresolved = later.map(|(prepare, ..)| prepare).chain(self.unresolved.values());
         let mut covered = Vec::new();
         for &prepare in unresolved.filter(|prepare| prepare.lsn < report.lsn) {
             match (receiver, self.deciding_shards.get(&prepare)) {
@@ -113,7 +119,7 @@ impl ResolutionAudit {
 
     /// Call it between windows, once the decisions of the last one have arrived.
     pub fn forget_resolved_prepares(&mut self) {
-        let recent = self.recent.iter().map(|(prepare, _)| prepare);
+        let recent = self.recent.iter().map(|(prepare, ..)| prepare);
         let tracked = FxHashSet::from_iter(recent.chain(self.unresolved.values()));
         let is_kept =
             |prepare: &LogPosition| *prepare > self.last_prepare || tracked.contains(prepare);

@@ -22,6 +22,7 @@ pub const UNSTABLE_HOP_TIME: Duration = Duration::from_millis(50);
 pub(super) struct LivenessAudit {
     pub hop_time: Duration,
     pub max_backlog_time: Option<Duration>,
+    pub has_lock_records: bool,
     /// By load process.
     pub last_starvations: BTreeMap<u32, Timestamp>,
     /// When a leader of each shard last stepped down although that shard had no fault.
@@ -66,7 +67,8 @@ impl LivenessAudit {
         findings: &mut Findings,
     ) -> Option<&'static str> {
         // Only a read that met no lock is known to have needed no shard but its own.
-        let is_isolated = !operation.invocation.is_mutation
+        let is_isolated = self.has_lock_records
+            && !operation.invocation.is_mutation
             && !operation.has_waited_for_lock
             && !operation.invocation.striped_directory.is_striped();
         let shard = is_isolated.then_some(operation.invocation.shard);

@@ -78,8 +78,11 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn new(&Config { shard_count, hop_time, max_backlog_time, .. }: &Config) -> Self {
-        let liveness = LivenessAudit { hop_time, max_backlog_time, ..Default::default() };
+    pub fn new(
+        &Config { shard_count, hop_time, max_backlog_time, has_lock_records, .. }: &Config,
+    ) -> Self {
+        let liveness =
+            LivenessAudit { hop_time, max_backlog_time, has_lock_records, ..Default::default() };
         let (faults, max_reply_counts) =
             (FaultTimeline::new(shard_count), vec![0; shard_count.into()]);
         Self { faults, max_reply_counts, liveness, ..Self::default() }

@@ -197,7 +197,10 @@ impl Executor {
             return self.verdicts.report_unsaved_read(request);
         }
         self.verdicts.count_operation(request);
-        match self.reads.deferred.check_reader(request, lsn, &self.model.state) {
+        let result = self.reads.deferred.check_reader(request, lsn, &self.model.state);
+        match result
+            .and_then(|outcome| self.model.deleted_inodes.check_reply(request).map(|()| outcome))
+        {
             Ok((expected, footprint)) => {
                 self.model
                     .accesses
@@ -427,6 +430,7 @@ impl Executor {
         self.stripes.add_mutation(entry, request, &footprint.effects);
         let affected_calls = self.reads.deferred.list_affected_calls(footprint, &model.state);
         self.reads.deferred.record_old_entries(footprint, &model.state);
+        model.deleted_inodes.add_deletions(&footprint.effects, &model.state);
         for effect in footprint.effects.drain(..) {
             match effect {
                 Effect::SetEntry { parent, ref name, child } => {

@@ -14,6 +14,7 @@ mod change_log;
 mod cold_accesses;
 mod cuts;
 mod deferred_reads;
+mod deleted_inodes;
 mod dependencies;
 mod entry_queue;
 mod executor;

@@ -94,6 +94,7 @@ pub(super) fn check_result(
 ) -> Result<Completion, Mismatch> {
     let expected = evaluate_request(model, votes, request, claims_no_space, footprint)?;
     compare_replies(request, &expected)
+        .and_then(|()| model.deleted_inodes.check_reply(request))
         .map_err(|mismatch| mismatch.with_steps(model.explain_writers(&footprint.reads)))?;
     Ok(expected)
 }
@@ -134,7 +135,7 @@ pub(super) fn compare_replies(request: &Request, expected: &Completion) -> Resul
 }
 
 /// Whether `request` is a get_deleted that returned its inode without links or handles, while the model
-/// lacks that inode. The model does not keep the other fields of a deleted inode.
+/// lacks that inode. `DeletedInodes::check_reply` compares its other fields.
 fn is_valid_deleted_inode(request: &Request, expected: &Completion) -> bool {
     let (&Operation::GetDeleted { inode: id }, Some(Ok(Success::Deleted(deleted)))) =
         (&request.call.operation, get_result(request))

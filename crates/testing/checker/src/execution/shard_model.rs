@@ -6,6 +6,7 @@ use flushline_protocol::{Lsn, RequestId};
 use smallvec::SmallVec;
 
 use super::accesses::AccessTable;
+use super::deleted_inodes::DeletedInodes;
 use super::path_changes::PathChanges;
 use crate::Step;
 use crate::audit::Entry;
@@ -33,14 +34,23 @@ pub(crate) struct ShardModel {
     pub may_be_full: bool,
     pub(super) accesses: AccessTable,
     pub(super) path_changes: PathChanges,
+    pub(super) deleted_inodes: DeletedInodes,
     recent_executions: VecDeque<Execution>,
 }
 
 impl ShardModel {
     pub(super) fn new(state: ShardState) -> Self {
-        let (last_change, may_be_full, accesses, path_changes, recent_executions) =
+        let (last_change, may_be_full, accesses, path_changes, deleted_inodes, recent_executions) =
             Default::default();
-        Self { state, last_change, may_be_full, accesses, path_changes, recent_executions }
+        Self {
+            state,
+            last_change,
+            may_be_full,
+            accesses,
+            path_changes,
+            deleted_inodes,
+            recent_executions,
+        }
     }
 
     pub(super) fn add_execution(&mut self, execution: Execution) {

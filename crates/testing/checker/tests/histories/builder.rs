@@ -45,6 +45,8 @@ pub struct History {
     pub records: Vec<(Source, Record)>,
     pub now: Timestamp,
     pub clock_uncertainty: Duration,
+    /// Shards after `S1`, which record nothing.
+    pub idle_shard_count: u16,
     pub hop_time: Duration,
     pub max_backlog_time: Option<Duration>,
     pub schedule_delay: Duration,
@@ -360,7 +362,7 @@ impl History {
 
     pub fn build_config(&self) -> Config {
         Config {
-            shard_count: 2,
+            shard_count: 2 + self.idle_shard_count,
             initial_shard_count: 2,
             replica_count: 3,
             clock_uncertainty: self.clock_uncertainty,
@@ -368,6 +370,7 @@ impl History {
             max_backlog_time: self.max_backlog_time,
             min_full_sector: MIN_FULL_SECTOR,
             may_drop_sessions: false,
+            has_lock_records: true,
         }
     }
 

@@ -58,7 +58,7 @@ impl ClockEstimate {
         (self.offset_ns - self.min_offset_ns).max(self.max_offset_ns - self.offset_ns)
     }
 
-    fn add_exchange(&mut self, sent: Timestamp, remote: Timestamp, received: Timestamp) {
+    pub(super) fn add_exchange(&mut self, sent: Timestamp, remote: Timestamp, received: Timestamp) {
         let [mut min_ns, mut max_ns] =
             [sent, received].map(|local| local.0.wrapping_sub(remote.0) as i64);
         if let Some(last_time) = self.last_exchange_time.replace(sent) {

@@ -6,6 +6,7 @@ mod clocks;
 mod download;
 mod hub;
 mod remote;
+mod starvation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU32;
@@ -22,12 +23,10 @@ use flushline_history::RunDirectory;
 use flushline_protocol::ReplicaId;
 use flushline_transport::ClusterDirectory;
 use parking_lot::Mutex;
-use rayon::prelude::*;
 pub use remote::RemoteRun;
 
-use crate::link_monitor::remove_machine_outages;
 use crate::message::{
-    CallLoad, EndStreams, GetLoadStatistics, ListFailures, ListStarvation, ScanReplicas, StartLoad,
+    CallLoad, EndStreams, GetLoadStatistics, ListFailures, ScanReplicas, StartLoad,
 };
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus, TestConfig};
 
@@ -41,6 +40,8 @@ pub struct Testbed {
     clocks: Mutex<clocks::Clocks>,
     /// The periods in which an agent did not answer a clock exchange.
     outages: Mutex<Vec<Starvation>>,
+    /// By agent.
+    starvation: Vec<Mutex<starvation::AgentStarvation>>,
     check_count: AtomicU32,
     /// Dropped after `deployment`, when no process needs the secrets any more.
     secrets: Mutex<Option<RunSecrets>>,
@@ -90,6 +91,7 @@ impl Testbed {
                 ..Default::default()
             }),
             outages: Mutex::default(),
+            starvation: deployment.get_state().machines.iter().map(|_| Mutex::default()).collect(),
             check_count: AtomicU32::new(0),
             secrets: Mutex::default(),
             deployment,
@@ -193,37 +195,6 @@ impl Testbed {
     /// Records the final scan of every replica, each on its own machine.
     pub fn scan_replicas(&self) -> Result<(), AgentError> {
         self.call_each(ScanReplicas {}).into_iter().collect()
-    }
-
-    /// Returns the periods since the first call, on the controller's clock and in no order. An agent
-    /// that does not answer contributes only its earlier outages.
-    pub fn fetch_starvation(&self) -> Vec<Starvation> {
-        let machines = self.get_state().machines.clone();
-        let is_probed = |&peer: &usize| machines[peer].agent.roles.contains(&AgentRole::Server);
-        let fetch_periods = |agent: usize| {
-            let peers = (0..machines.len()).filter(|&peer| peer != agent).filter(is_probed);
-            let peers = peers.map(|peer| (peer, machines[peer].agent.address)).collect();
-            let measured = self.call_agent(agent, ListStarvation { peers }).unwrap_or_default();
-            let clock = self.get_clock(agent);
-            let measured = measured.into_iter().map(|period| Starvation {
-                start: clock.to_local_time(period.start),
-                end: clock.to_local_time(period.end),
-                agent: Some(agent),
-                ..period
-            });
-            let (mut periods, link_outages): (Vec<_>, Vec<_>) =
-                measured.partition(|period| period.peer.is_none());
-            for outage in self.outages.lock().iter().filter(|it| it.agent == Some(agent)) {
-                outage.clone().merge_into(&mut periods);
-            }
-            [periods, link_outages].concat()
-        };
-        let periods = (0..machines.len()).into_par_iter().flat_map_iter(fetch_periods).collect();
-        if !self.config.has_external_faults {
-            return periods;
-        }
-        // The outage of a server's machine is a fault of the run, which the other machines must survive.
-        remove_machine_outages(periods, |agent| !self.may_restart(agent))
     }
 
     /// Returns one item per agent, or none if all processes are on this machine.

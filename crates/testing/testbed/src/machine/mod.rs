@@ -21,7 +21,6 @@ use flushline_agent::{
     DeploymentConfig, Extension, Machine, ManagedServer, NoExtension, ProcessStatistics, Request,
     ServerState, reject_request,
 };
-use flushline_campaign::Starvation;
 use flushline_dataset::Dataset;
 use flushline_disk::BlockDevice;
 use flushline_drive::{DriveFault, DriveHost};
@@ -29,6 +28,7 @@ use flushline_faults::{CrashPoint, Mutant};
 use flushline_history::{RunDirectory, Source, StreamWriter};
 use flushline_protocol::{NetworkRule, ReplicaId, ServerFault, ShardId, codec};
 use flushline_store::BatchDigest;
+use flushline_transport::read_clock;
 use parking_lot::{Mutex, RwLock};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -36,7 +36,7 @@ pub(crate) use self::files::get_file_path;
 pub use self::files::replay_crashes;
 use crate::link_monitor::LinkMonitor;
 use crate::load::LoadProcess;
-use crate::message::{CallLoad, TestRequest};
+use crate::message::{CallLoad, StarvationReport, TestRequest};
 use crate::{LoadProcessConfig, LoadStatus, StarvationMonitor, TestConfig};
 
 struct ManagedLoad {
@@ -197,8 +197,8 @@ impl Extension for TestExtension {
                 let loads = self.load_processes.lock();
                 loads.values().map(|load| Ok(ProcessStatistics::read(load.pid)?)).collect()
             }),
-            TestRequest::ListStarvation(call) => {
-                call.answer_with(|call| self.list_starvation(machine, call.peers))
+            TestRequest::TakeStarvation(call) => {
+                call.answer_with(|call| self.take_starvation(machine, call.peers))
             }
             TestRequest::ScanReplicas(call) => call.answer_with(|_| self.scan_replicas(machine)),
             TestRequest::StartCheck(call) => {
@@ -241,15 +241,25 @@ impl TestExtension {
         Ok(())
     }
 
-    fn list_starvation(
+    fn take_starvation(
         &self,
         machine: &Machine,
         peers: Vec<(usize, SocketAddr)>,
-    ) -> anyhow::Result<Vec<Starvation>> {
-        let mut monitor = self.starvation_monitor.lock();
-        if let Some((processes, links)) = &*monitor {
-            return Ok([processes.list_periods(), links.list_periods()].concat());
-        }
+    ) -> anyhow::Result<StarvationReport> {
+        let mut monitors = self.starvation_monitor.lock();
+        let (processes, links) = match &mut *monitors {
+            Some(monitors) => monitors,
+            None => monitors.insert((self.monitor_processes(machine)?, LinkMonitor::start(peers)?)),
+        };
+        let periods = [processes.take_periods(), links.take_periods()].concat();
+        Ok(StarvationReport {
+            time: read_clock(),
+            periods,
+            unreached_peers: links.list_unreached_peers(),
+        })
+    }
+
+    fn monitor_processes(&self, machine: &Machine) -> std::io::Result<StarvationMonitor> {
         let mut servers: Vec<_> =
             machine.list_servers().iter().map(|server| (Arc::downgrade(server), None)).collect();
         let loads = self.load_processes.clone();
@@ -268,9 +278,7 @@ impl TestExtension {
                 loads.iter().map(|(index, load)| (load.pid, format!("load process {index}")));
             servers.iter().filter_map(|(_, process)| process.clone()).chain(loads).collect()
         };
-        let processes = StarvationMonitor::start("an agent", list_processes)?;
-        *monitor = Some((processes, LinkMonitor::start(peers)?));
-        Ok(Vec::new())
+        StarvationMonitor::start("an agent", list_processes)
     }
 
     fn call_load(&self, CallLoad { index, request }: CallLoad) -> anyhow::Result<LoadStatus> {

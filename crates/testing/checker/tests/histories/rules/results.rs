@@ -7,8 +7,9 @@ use flushline_history::{
     ClientEvent, Completion, EntryLabel, Event, ScanEvent, ServerEvent, Source,
 };
 use flushline_protocol::{
-    Attributes, ClientId, DirectoryEntry, Errno, ImportedEntry, ImportedInode, InodeId,
-    InternalRecordCounts, NamespaceRecord, Operation, Received, RecordKey, Success,
+    Attributes, ClientId, DeletedInode, DirectoryEntry, Errno, ImportedEntry, ImportedInode,
+    InodeId, InternalRecordCounts, NamespaceRecord, Operation, OperationResult, Received,
+    RecordKey, Success,
 };
 
 use crate::builder::{FOLLOWER, History, LEADER, MIN_FULL_SECTOR, to_position};
@@ -41,6 +42,9 @@ super::define_scenarios! {
     WrongMembership: fail_membership_audit_of_driver,
     UnexplainedTimeout: time_out_on_healthy_shard,
     NoResult: leave_live_client_waiting,
+    WrongResult: get_deleted_inode_that_never_existed,
+    WrongResult: get_deleted_inode_with_wrong_mode,
+    WrongResult: get_deleted_inode_with_wrong_mode_slowly,
     UnjustifiedEviction: evict_active_client,
     UnjustifiedEviction: count_pause_as_silence,
     UnjustifiedEviction: report_eviction_that_no_log_has,
@@ -57,6 +61,35 @@ fn find_removed_file(history: &mut History, is_faulty: bool) {
         build_lookup(A, "f"),
         if is_faulty { build_found(A) } else { Err(Errno::ENOENT) },
     );
+}
+
+fn build_deleted_file(id: InodeId, mode: u16) -> OperationResult {
+    let attributes = Attributes { id, mode, link_count: 0, ..get_initial_attributes(F) };
+    Ok(Success::Deleted(DeletedInode { inode: attributes.into(), parent: None }.into()))
+}
+
+/// VERDICT-34
+fn get_deleted_inode_that_never_existed(history: &mut History, is_faulty: bool) {
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    let inode = if is_faulty { InodeId::new(S0, 4) } else { F };
+    history.run_read(Operation::GetDeleted { inode }, build_deleted_file(inode, 0o755));
+}
+
+/// VERDICT-34
+fn get_deleted_inode_with_wrong_mode(history: &mut History, is_faulty: bool) {
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    let result = build_deleted_file(F, if is_faulty { 0o777 } else { 0o755 });
+    history.run_read(Operation::GetDeleted { inode: F }, result);
+}
+
+/// VERDICT-34: the read is deferred.
+fn get_deleted_inode_with_wrong_mode_slowly(history: &mut History, is_faulty: bool) {
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    let id = history.invoke_sync(Operation::GetDeleted { inode: F });
+    let position = history.get_last_position(S0);
+    history.run_mutation(build_unlink(A, "f"), Err(Errno::ENOENT));
+    history.drain_pipeline();
+    history.send_reply(id, position, build_deleted_file(F, if is_faulty { 0o777 } else { 0o755 }));
 }
 
 fn list_old_name(history: &mut History, is_faulty: bool) {

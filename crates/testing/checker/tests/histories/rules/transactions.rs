@@ -24,6 +24,7 @@ super::define_scenarios! {
     WrongRetirement: report_resolution_to_deciding_shard,
     WrongRetirement: report_resolution_before_decision,
     WrongRetirement: report_resolution_without_decision,
+    WrongRetirement: report_resolution_long_before_skewed_decision,
     TreeShape: move_directory_below_itself,
 }
 
@@ -142,6 +143,32 @@ fn report_resolution_before_decision(history: &mut History, is_faulty: bool) {
         S1,
         EntryLabel::Decided { transaction, request, prepares, is_executed: true },
     );
+    history.resolve_transaction(request, transaction, MOVED);
+}
+
+/// VERDICT-37: 300 resolutions and several windows precede the decision. With the third shard, the
+/// report alone proves nothing.
+fn report_resolution_long_before_skewed_decision(history: &mut History, is_faulty: bool) {
+    (history.clock_uncertainty, history.idle_shard_count) = (std::time::Duration::from_secs(5), 1);
+    let request = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let abort_prepare = |history: &mut History, is_reported| {
+        let transaction =
+            TransactionId { shard: S0, lsn: Lsn(history.get_last_position(S0).lsn.0 + 1) };
+        let position = history.commit_entry(S0, EntryLabel::Prepared { transaction, request });
+        if is_reported {
+            report_first_prepare_as_resolved(history, is_faulty);
+        }
+        history.commit_entry(S0, EntryLabel::Resolved { transaction, is_executed: false });
+        (transaction, vec![Prepare { shard: S0, position }])
+    };
+    let (transaction, prepares) = abort_prepare(history, true);
+    (0..300).for_each(|_| _ = abort_prepare(history, false));
+    history.drain_pipeline();
+    history.commit_entry(
+        S1,
+        EntryLabel::Decided { transaction, request, prepares, is_executed: false },
+    );
+    let transaction = history.decide_transaction(request);
     history.resolve_transaction(request, transaction, MOVED);
 }
 
