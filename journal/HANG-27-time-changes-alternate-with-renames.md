@@ -9,5 +9,7 @@
 - **Tests:** `delayed_time_changes_do_not_run_in_turn_with_renames` in `crates/service/replica/tests/replica/stripes.rs`, and
   `tests/reproducers/simulation/time-changes-miss-stripe-wait.py`.
 - **Cost:** a rename or a chmod can wait on that stripe for younger time changes, as it already could on the others.
-- **Still open:** no attempt was made to reproduce the starvation under overlapping outages, or a chmod that a tester once saw time out behind 20 time
-  changes a second with flushes of 0.5 s.
+- **Still open:** with flushes of 0.5 s on one of three stripes and 20 time changes a second, a chmod times out after 30 s.
+  `tests/reproducers/transactions/chmod-starves-behind-time-changes.py` is the expected failure. With five stripes, delays of up to 300 ms between their
+  shards and one reader, one chmod took 27 s and the next timed out (one run, no script). No fix was tried, and the starvation under overlapping
+  outages was not run.

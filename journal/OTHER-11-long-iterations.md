@@ -12,4 +12,5 @@ held no election.
 
 **Tests.** `offloaded_iteration_grows_only_on_a_fast_cpu`, and `simulation/overload-starts-elections.py`.
 
-**Still open, and not tried.** The report that a slow leader can take 9 s to hand over has no reproducer.
+**Still open.** Near the threshold, each estimate below it restarts the 0.8 s for which a leader must be slow. With delays of up to 60 ms,
+3 of 8 seeds handed over after more than 3 s. `simulation/slightly-slow-leader-hands-over-late.py` is the expected failure. No fix was tried.
