@@ -20,3 +20,9 @@ and `restored-shard-serves-unnoticed.py` and `restored-cluster-repeats-ids.py` i
 **Limit.** The rollback of a whole filesystem restores the record with its birth time. Every stored byte then equals that after a
 power loss, so no local fix is possible; `filesystem-rollback-repeats-ids.py` shows it. A copy of a running disk has the recorded id,
 and is noticed only if it replaces the file, or after another start. The manual forbids such copies.
+
+**Why no safe fix exists.** After a rollback of every machine, no process has any input that differs from a power loss at the time of the
+snapshot, after which the shard must serve. Only a counter outside the machines could differ. For the copy of a running disk, the record
+would have to name the last saved entry. That takes a second flush on each commit, and a record that lags only narrows the window.
+Treating every restart of a whole shard as a restore would detect no more than the other shards already report. It would make each power
+loss wait for every shard, as in HANG-63, and use up a shard's inode numbers after some thousand restarts.

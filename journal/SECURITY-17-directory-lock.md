@@ -1,4 +1,4 @@
-# SECURITY-17: any local user can lock an agent's directory
+# SECURITY-17: any local user could lock an agent's directory
 
 **Found by** an independent tester of the fixes to the operator's tools.
 
@@ -6,8 +6,12 @@
 
 **Cause.** An agent locks its directory itself, and every reader of a directory can do so.
 
-**Fix.** Only the wait is fixed: it ends after 10 s with an error that advises `chmod o-r`. A lock file would not close
-the gap while the directory lock must still be probed to find the agent of an earlier release, and a monitor could not
-open it.
+**Fix.** The agent removes the read permission of other users from its directory, unless they may write it. A private agent
+does so once its cluster is up, so the output of a run keeps its mode. Such users can still open files by name. The wait for
+a descriptor that was opened before ends after 10 s with an error.
 
-**Test.** The reproducer `any-user-locks-cluster-directory.py`, as an expected failure.
+A lock file was rejected: the directory's lock must still be probed to find the agent of an earlier release.
+
+**Cost.** Other users cannot list the directory, or tell a stopped private agent from an unreachable one.
+
+**Test.** The reproducer `any-user-locks-cluster-directory.py`.

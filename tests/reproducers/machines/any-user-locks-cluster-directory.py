@@ -1,6 +1,5 @@
 # Bug: SECURITY-17
-# Expected failure: another process holds a lock on
-# Seconds: 25
+# Seconds: 5
 # Cores: 0.5
 """SECURITY-15 by another input. An agent locks its directory itself, which has mode 0755, so a local user without any
 token can hold that lock. `cluster up` then fails.

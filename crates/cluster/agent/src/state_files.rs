@@ -9,6 +9,8 @@ use flushline_protocol::ClusterId;
 use flushline_transport::{ClusterDirectory, FileError, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
+use crate::deployment::Manifest;
+
 const PLACEMENT_FILE: &str = "placement.toml";
 const LOCK_FILE: &str = "placement.lock";
 const RESTORE_MARKER_FILE: &str = "incomplete-restore.toml";
@@ -20,8 +22,8 @@ const RESTORE_MARKER_VERSION: u32 = 1;
 #[serde(deny_unknown_fields)]
 struct PlacementFile {
     format_version: u32,
-    /// The other files of the directory may be replaced by those of another cluster. A cluster on one
-    /// machine omits it, so that the file keeps its length, which a full filesystem requires.
+    /// The other files of the directory may be replaced by those of another cluster. The file of an
+    /// earlier release never gets it on one machine, because a full filesystem requires a constant length.
     cluster_id: Option<ClusterId>,
     /// The hosts from this shard on may have been abandoned. A client that stores the opening of these
     /// shards in `topology.toml` does not confirm them.
@@ -43,7 +45,15 @@ pub(crate) fn load_state(directory: &ClusterDirectory) -> Result<Option<ClusterS
         let message = format!("`format_version` must be from 1 to {FORMAT_VERSION}");
         return Err(FileError::new(&path, message));
     }
-    if cluster_id.zip(topology.cluster_id).is_some_and(|(found, expected)| found != expected) {
+    let is_foreign = match cluster_id {
+        Some(found) => topology.cluster_id.is_some_and(|expected| found != expected),
+        // Only a cluster that an earlier release created has a file without the id. A private agent's
+        // file is no cache, and so is never given up.
+        None => Manifest::load(directory)?.is_some_and(|manifest| {
+            manifest.config.first_inode_number.is_some() && !manifest.has_private_agent
+        }),
+    };
+    if is_foreign {
         return Ok(None);
     }
     // Nor does it confirm the hosts that another copy has for the shards that this file lacks.
@@ -80,23 +90,30 @@ pub(crate) fn store_change<T, E: From<FileError>>(
         None => directory.store_topology(&state.topology)?,
     }
     let output = change(&mut merged)?;
+    let path = directory.path().join(PLACEMENT_FILE);
+    let previous = stored.is_some().then(|| read_toml::<PlacementFile>(&path)).transpose()?;
+    let names_cluster =
+        merged.machines.len() > 1 || previous.as_ref().is_none_or(|file| file.cluster_id.is_some());
     if stored.as_ref() != Some(&merged) {
-        write_files(merged.clone(), directory)?;
-    } else if read_toml::<PlacementFile>(&directory.path().join(PLACEMENT_FILE))?.format_version
-        < FORMAT_VERSION
-        && let Err(error) = write_files(merged.clone(), directory)
+        write_files(merged.clone(), directory, names_cluster)?;
+    } else if previous.is_some_and(|file| file.format_version < FORMAT_VERSION)
+        && let Err(error) = write_files(merged.clone(), directory, names_cluster)
     {
         tracing::debug!(%error, "{PLACEMENT_FILE} keeps its format version");
     }
     Ok((merged, output))
 }
 
-fn write_files(state: ClusterState, directory: &ClusterDirectory) -> Result<(), FileError> {
+fn write_files(
+    state: ClusterState,
+    directory: &ClusterDirectory,
+    names_cluster: bool,
+) -> Result<(), FileError> {
     // In this order, every member of the stored map has a host.
     let ClusterState { topology, machines, settings } = state;
     let file = PlacementFile {
         format_version: FORMAT_VERSION,
-        cluster_id: topology.cluster_id.filter(|_| machines.len() > 1),
+        cluster_id: topology.cluster_id.filter(|_| names_cluster),
         first_unopened_shard: Some(topology.open_shard_count())
             .filter(|&count| count < topology.shard_count()),
         settings,

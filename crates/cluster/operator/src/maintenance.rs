@@ -49,13 +49,17 @@ impl Operator<'_> {
         self.deployment.check_replica(target)?;
         let request = AdminRequest::TransferLeadership { to: target.index };
         self.wait_until(target.shard, &format!("{target} to lead"), |statuses| {
+            // A rebuild may remove `target` during the wait.
+            if let Err(error) = self.deployment.check_replica(target) {
+                return Some(Err(error));
+            }
             let leader =
                 find_leader(statuses, target.shard).filter(|leader| statuses[leader].is_serving)?;
             if leader != target {
                 self.try_request(leader, &request);
             }
-            (leader == target).then_some(())
-        })
+            (leader == target).then_some(Ok(()))
+        })?
     }
 
     /// Erases the disk of `replica`, and returns once it has been rebuilt from its peers.
@@ -71,17 +75,33 @@ impl Operator<'_> {
         self.restart_replica(replica, || self.deployment.replace_disk(replica, self.timeout))
     }
 
-    /// Restarts each replica of `shard` in turn, and gives the leadership back at the end.
+    /// Restarts each replica of `shard` in turn, and gives the leadership back at the end. It skips
+    /// the members that a rebuild removes meanwhile, and includes those that it adds.
     pub fn restart_shard(&self, shard: ShardId) -> Result<(), AgentError> {
-        let leader = self.wait_until_healthy(shard)?;
-        for replica in
-            self.list_replicas(shard).filter(|&replica| replica != leader).chain([leader])
-        {
+        let (leader, mut restarted) = (self.wait_until_healthy(shard)?, BTreeSet::new());
+        loop {
+            self.deployment.refresh_state()?;
+            let pending = self.list_replicas(shard).filter(|replica| !restarted.contains(replica));
+            let Some(replica) = pending.min_by_key(|&replica| replica == leader) else { break };
             self.restart_replica(replica, || {
-                self.deployment.restart_server(replica, RestartMode::KeepDisk)
+                let result = self.deployment.restart_server(replica, RestartMode::KeepDisk);
+                self.ignore_error_if_removed(replica, result)
             })?;
+            restarted.insert(replica);
         }
-        self.transfer_leadership(leader)
+        self.ignore_error_if_removed(leader, self.transfer_leadership(leader))
+    }
+
+    /// Returns the `result` of a step on `replica`, or success if its shard has removed it.
+    fn ignore_error_if_removed(
+        &self,
+        replica: ReplicaId,
+        result: Result<(), AgentError>,
+    ) -> Result<(), AgentError> {
+        match result {
+            Err(_) if self.deployment.refresh_state()?.topology.is_removed(replica) => Ok(()),
+            result => result,
+        }
     }
 
     /// Makes `shard` serve again although it has lost saved entries.
@@ -171,12 +191,17 @@ impl Operator<'_> {
 
     /// Returns once the shard serves without `replica`.
     fn move_leadership_from(&self, replica: ReplicaId) -> Result<(), AgentError> {
-        let leader = self.wait_for_followers(replica.shard, |other, _| other != replica)?;
-        let successor = self.list_replicas(replica.shard).find(|&other| other != replica);
-        if let Some(successor) = successor.filter(|_| leader == replica) {
-            self.transfer_leadership(successor)?;
+        loop {
+            let leader = self.wait_for_followers(replica.shard, |other, _| other != replica)?;
+            let (state, others) = (self.deployment.get_state(), self.list_replicas(replica.shard));
+            let successor =
+                others.filter(|&other| other != replica).min_by_key(|&it| state.is_leaving(it));
+            let Some(successor) = successor.filter(|_| leader == replica) else { return Ok(()) };
+            self.ignore_error_if_removed(successor, self.transfer_leadership(successor))?;
+            if !self.deployment.get_state().topology.is_removed(successor) {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// Fails unless a quorum of the other replicas have verified their copies in full. Call it before

@@ -5,7 +5,7 @@
 //! result therefore depends on neither the order nor the timing of the requests.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -37,6 +37,8 @@ pub struct StoppedShard {
     is_rebuilding: bool,
     /// The only data of the shard, after a restore of disks that predate all members.
     removed_disk: Option<RemovedDisk>,
+    /// Why its disks could not be reopened or copied. It is then not resumed.
+    preparation_error: Option<AgentError>,
 }
 
 /// Ordered from the least useful disk for a resumption to the most advanced.
@@ -62,7 +64,13 @@ impl DiskState {
 
 impl StoppedShard {
     pub fn can_resume(&self) -> bool {
-        self.present.len() >= self.quorum_size && self.iter_positions().next().is_some()
+        self.preparation_error.is_none()
+            && self.present.len() >= self.quorum_size
+            && self.iter_positions().next().is_some()
+    }
+
+    fn has_only_empty_disks(&self) -> bool {
+        self.present.iter().all(|(_, disk)| *disk == DiskState::Empty)
     }
 
     /// Yields the end of each log with data, the most advanced first.
@@ -108,6 +116,9 @@ impl fmt::Display for StoppedShard {
         let members =
             present.chain(self.absent.iter().map(|replica| format!("{replica} is absent")));
         write!(formatter, "shard {}: {}. ", self.shard, Vec::from_iter(members).join(", "))?;
+        if let Some(error) = &self.preparation_error {
+            return write!(formatter, "It cannot resume: {error}.");
+        }
         if let Some(RemovedDisk { replica, log_end, .. }) = self.removed_disk {
             return write!(
                 formatter,
@@ -161,47 +172,85 @@ fn run_for_each_shard<Shard: Sync, Output: Send>(
 
 impl Operator<'_> {
     pub fn list_stopped_shards(&self) -> Result<Vec<StoppedShard>, AgentError> {
-        let topology = &self.deployment.get_state().topology;
-        let statuses = fetch_statuses(self.deployment, topology.list_replicas().map(|(id, _)| id))?;
-        let shards = topology.config().list_shards().filter(|&shard| is_stopped(&statuses, shard));
-        let mut shards = Vec::from_iter(shards.map(|shard| self.describe_shard(shard, &statuses)));
-        for stopped in &mut shards {
-            if stopped.present.iter().all(|(_, disk)| *disk == DiskState::Empty) {
-                stopped.removed_disk = self.deployment.find_removed_disk(stopped.shard);
-            }
+        let mut shards = self.describe_shards(is_stopped)?;
+        for stopped in shards.iter_mut().filter(|stopped| stopped.has_only_empty_disks()) {
+            stopped.removed_disk = self.deployment.find_removed_disk(stopped.shard);
         }
         Ok(shards)
     }
 
-    /// Reopens the disks of the stopped shards, and returns those that stay stopped for `MIN_STOP_TIME`.
+    /// Describes the shards that satisfy `predicate` in one round of statuses.
+    fn describe_shards(
+        &self,
+        predicate: impl Fn(&Statuses, ShardId) -> bool,
+    ) -> Result<Vec<StoppedShard>, AgentError> {
+        let topology = &self.deployment.get_state().topology;
+        let statuses = fetch_statuses(self.deployment, topology.list_replicas().map(|(id, _)| id))?;
+        let shards = topology.config().list_shards().filter(|&shard| predicate(&statuses, shard));
+        Ok(shards.map(|shard| self.describe_shard(shard, &statuses)).collect())
+    }
+
+    /// Reopens or copies the disks of the stopped shards, and returns those that stay stopped for
+    /// `MIN_STOP_TIME` afterwards. A shard for which a step fails does not affect the others.
     pub fn prepare_resumption(&self) -> Result<Vec<StoppedShard>, AgentError> {
-        let mut shards = self.list_stopped_shards()?;
+        let (mut errors, mut adopters) = (BTreeMap::new(), BTreeSet::new());
+        let mut shards = self.describe_shards(is_stopped)?;
+        let results = run_for_each_shard(&shards, |stopped| {
+            Ok(self.reopen_disks(stopped.shard).err().map(|error| (stopped.shard, error)))
+        })?;
+        errors.extend(results.into_iter().flatten());
+        shards = self.confirm_stops(shards, is_stopped)?;
+        if shards.iter().any(StoppedShard::has_only_empty_disks) {
+            for stopped in shards.iter().filter(|stopped| stopped.has_only_empty_disks()) {
+                match self.adopt_removed_disk(stopped.shard) {
+                    Ok(has_adopted) => adopters.extend(has_adopted.then_some(stopped.shard)),
+                    Err(error) => _ = errors.insert(stopped.shard, error),
+                }
+            }
+            // A copy can take hours, in which any shard may recover. A leader on the copied disk may
+            // still need the forced start, which accepts its rollback.
+            shards = self.confirm_stops(shards, |statuses, shard| {
+                let is_serving =
+                    find_leader(statuses, shard).is_some_and(|it| statuses[&it].is_serving);
+                is_stopped(statuses, shard) || adopters.contains(&shard) && !is_serving
+            })?;
+        }
+        for stopped in &mut shards {
+            stopped.preparation_error = errors.remove(&stopped.shard);
+        }
+        Ok(shards)
+    }
+
+    /// Returns the last state of those `shards` that satisfy `predicate` throughout `MIN_STOP_TIME`.
+    fn confirm_stops(
+        &self,
+        mut shards: Vec<StoppedShard>,
+        predicate: impl Fn(&Statuses, ShardId) -> bool,
+    ) -> Result<Vec<StoppedShard>, AgentError> {
         let deadline = read_running_clock() + MIN_STOP_TIME;
-        run_for_each_shard(&shards, |stopped| self.reopen_disks(stopped.shard))?;
         loop {
             let is_final = read_running_clock() >= deadline;
             let earlier = BTreeSet::from_iter(shards.iter().map(|stopped| stopped.shard));
-            shards = self.list_stopped_shards()?;
-            shards.retain(|stopped| earlier.contains(&stopped.shard));
+            shards = self.describe_shards(|statuses, shard| {
+                earlier.contains(&shard) && predicate(statuses, shard)
+            })?;
             if is_final || shards.is_empty() {
-                return shards
-                    .into_iter()
-                    .map(|stopped| self.adopt_removed_disk(stopped))
-                    .collect();
+                return Ok(shards);
             }
             std::thread::sleep(POLL_INTERVAL);
         }
     }
 
-    /// Copies the `removed_disk` of `stopped`, if any, to its first member. Returns the new state.
-    fn adopt_removed_disk(&self, stopped: StoppedShard) -> Result<StoppedShard, AgentError> {
-        let (shard, first_member) = (stopped.shard, self.list_replicas(stopped.shard).next());
-        let Some((disk, target)) = stopped.removed_disk.zip(first_member) else {
-            return Ok(stopped);
+    /// Copies the disk of a removed member to the first member of `shard`, if only the former has
+    /// data. Returns whether it did.
+    fn adopt_removed_disk(&self, shard: ShardId) -> Result<bool, AgentError> {
+        let disk = self.deployment.find_removed_disk(shard);
+        let Some((disk, target)) = disk.zip(self.list_replicas(shard).next()) else {
+            return Ok(false);
         };
         self.deployment.copy_removed_disk(disk, target)?;
         self.wait_until(shard, &format!("{target} to open the copied disk"), |statuses| {
-            statuses.get(&target)?.log.has_data.then(|| self.describe_shard(shard, statuses))
+            statuses.get(&target)?.log.has_data.then_some(true)
         })
     }
 
@@ -343,6 +392,7 @@ impl Operator<'_> {
             absent,
             is_rebuilding,
             removed_disk: None,
+            preparation_error: None,
         }
     }
 }
@@ -367,6 +417,7 @@ mod tests {
             absent: Vec::new(),
             is_rebuilding: false,
             removed_disk: None,
+            preparation_error: None,
         };
         assert_eq!(stopped.build_forced_start().min_position, build_position(9));
     }

@@ -18,7 +18,7 @@ impl Operator<'_> {
         &self,
         change: impl Fn(&mut ClusterSettings),
     ) -> Result<ClusterSettings, AgentError> {
-        self.deployment.commit_change(|state| {
+        self.deployment.commit_durable_change(|state| {
             let previous = state.settings;
             change(&mut state.settings);
             state.settings.version += u32::from(state.settings != previous);
@@ -43,7 +43,8 @@ impl Operator<'_> {
         }
         for machine in state.list_server_machines() {
             tracing::info!("restarting {}", state.machines[machine].agent.address);
-            let replicas: Vec<_> = state.list_hosted_replicas(machine).collect();
+            let replicas =
+                Vec::from_iter(self.deployment.refresh_state()?.list_hosted_replicas(machine));
             self.prepare_restart(&replicas)?;
             let path = self.deployment.restart_agent(machine, self.timeout)?;
             unchanged.extend(path.map(|path| (state.machines[machine].agent.address, path)));

@@ -92,16 +92,23 @@ impl ClusterDirectory {
         write_text(&path, &encode_toml(&path, value)?, ownership)
     }
 
-    /// Locks the file `name`, which belongs to the owner of `topology.toml`. Any reader of a file can
-    /// lock it, so only those who may write this one can open it.
+    /// Locks the file `name`, which belongs to the owner of `topology.toml` or of the directory. Any reader
+    /// of a file can lock it, so only those who may write this one can open it.
     pub fn acquire_lock(&self, name: &str) -> Result<File, FileError> {
         let path = self.0.join(name);
         let lock_file = || {
             if !path.exists() {
                 let file = NamedTempFile::new_in(&self.0)?;
                 if let Ok(topology) = self.0.join(TOPOLOGY_FILE).metadata() {
+                    let directory_owner_id = self.0.metadata()?.uid();
+                    // Root can open any file, so the directory's owner gets this one instead.
+                    let owner_id = Some(topology.uid()).filter(|&id| id != 0);
                     // This fails for another user than root, whose file would exclude the owner.
-                    fchown(&file, Some(topology.uid()), None)?;
+                    if let Err(error) = fchown(&file, owner_id.or(Some(directory_owner_id)), None)
+                        && file.as_file().metadata()?.uid() != directory_owner_id
+                    {
+                        return Err(error);
+                    }
                 }
                 // Another process may have created it meanwhile.
                 let _ = file.persist_noclobber(&path);

@@ -39,7 +39,10 @@ impl Deployment {
         let is_member = |&agent: &usize| {
             self.call_agent(agent, IdentifyMachine { state: (*state).clone() }) == Ok(Some(agent))
         };
-        let stale_agents = if rotating.is_empty() || rotating == agents {
+        // The rotation of an inventory's agent cannot be that of a cluster which has never started.
+        let is_new_cluster =
+            !self.has_private_agent() && matches!(Self::load_config(&self.directory), Ok(None));
+        let stale_agents = if rotating.is_empty() || rotating == agents && !is_new_cluster {
             Vec::new()
         } else if rotating.iter().any(is_member) {
             self.list_agents_behind_rotation(&agents)

@@ -33,7 +33,19 @@ impl Deployment {
         &self,
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
     ) -> Result<T, AgentError> {
-        self.order_change(|_| true, change)
+        self.order_change(|_| true, change).map(|(output, _)| output)
+    }
+
+    /// Like [`Self::commit_change`], but fails unless a majority also has the change in its files. A
+    /// change of the machines cannot require that, because it may have to relieve full filesystems.
+    pub fn commit_durable_change<T>(
+        &self,
+        change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
+    ) -> Result<T, AgentError> {
+        let (output, is_durable) = self.order_change(|_| true, change)?;
+        let message = "too few machines could write the change to a file, so it may last only until \
+                       the agents restart; free space on them, and repeat the command";
+        is_durable.then_some(output).ok_or(AgentError::Failed(message.into()))
     }
 
     /// Like [`Self::commit_change`], for a `change` that gives up `machine`. If that machine does not
@@ -43,7 +55,7 @@ impl Deployment {
         machine: usize,
         change: impl FnOnce(&mut ClusterState) -> Result<(), AgentError>,
     ) -> Result<(), AgentError> {
-        self.order_change(|holders| holders.contains(&machine), change)
+        self.order_change(|holders| holders.contains(&machine), change).map(drop)
     }
 
     /// Like [`Self::commit_change`], for a `change` that ends the drain of `machine`. If that machine
@@ -53,20 +65,21 @@ impl Deployment {
         machine: usize,
         change: impl FnOnce(&mut ClusterState) -> Result<(), AgentError>,
     ) -> Result<(), AgentError> {
-        self.order_change(|holders| !holders.contains(&machine), change)
+        self.order_change(|holders| !holders.contains(&machine), change).map(drop)
     }
 
     /// Sends the merged state of this directory and of the agents to those that answer.
     pub fn publish_state(&self) -> Result<(), AgentError> {
-        self.order_change(|_| false, |_| Ok(()))
+        self.order_change(|_| false, |_| Ok(())).map(drop)
     }
 
-    /// `needs_majority` receives the machines that have granted the lock.
+    /// `needs_majority` receives the machines that have granted the lock. The flag in the result says
+    /// whether a majority has the change in its files.
     fn order_change<T>(
         &self,
         needs_majority: impl Fn(&BTreeSet<usize>) -> bool,
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
-    ) -> Result<T, AgentError> {
+    ) -> Result<(T, bool), AgentError> {
         let commit = || {
             let holders = self.lock_state(&needs_majority)?;
             let base = self.get_state();
@@ -83,10 +96,11 @@ impl Deployment {
             }
             let mut states = vec![(*base).clone(), changed, confirmed.clone()];
             states.dedup();
+            let mut is_durable = false;
             for state in states {
                 let is_complete = |replies: &Replies<bool>, _| {
-                    let machines = list_successes(replies);
-                    has_majority(&base, &machines) || machines == holders
+                    has_majority(&base, &list_durable_copies(replies))
+                        || state != confirmed && has_majority(&base, &list_successes(replies))
                 };
                 let replies =
                     self.poll_agents(&holders, CommitChange { state: state.clone() }, is_complete);
@@ -98,6 +112,7 @@ impl Deployment {
                         reason.map_or("timeout".into(), |error| error.to_string())
                     )));
                 }
+                is_durable = has_majority(&base, &list_durable_copies(&replies));
                 // A majority would rule out `add-machine` on full filesystems, which it is to relieve.
                 if state == confirmed && !replies.values().any(|reply| *reply == Ok(true)) {
                     state_files::store_state(&state, &self.directory).map_err(|error| {
@@ -111,7 +126,7 @@ impl Deployment {
             self.unlock_state();
             self.call_briefly(MergeState { state: confirmed });
             self.cache_state();
-            Ok(output)
+            Ok((output, is_durable))
         };
         commit().inspect_err(|_| self.unlock_state())
     }
@@ -207,6 +222,10 @@ impl Deployment {
 
 fn list_successes<T>(replies: &Replies<T>) -> BTreeSet<usize> {
     replies.iter().filter(|(_, reply)| reply.is_ok()).map(|(&agent, _)| agent).collect()
+}
+
+fn list_durable_copies(replies: &Replies<bool>) -> BTreeSet<usize> {
+    replies.iter().filter(|(_, reply)| **reply == Ok(true)).map(|(&agent, _)| agent).collect()
 }
 
 fn list_voters(state: &ClusterState) -> BTreeSet<usize> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use crate::message::{
     ReservePorts, StartServers, StopServers,
 };
 use crate::process::{ChildProcess, ExitWatch};
-use crate::service::{OPEN_TIMEOUT, lock_directory};
+use crate::service::{DIRECTORY_IN_USE, OPEN_TIMEOUT, lock_directory};
 use crate::{
     AgentEntry, AgentError, ClusterState, DeploymentConfig, Inventory, MachineRecord,
     MachineStatus, Request, build_command, state_files,
@@ -64,7 +65,7 @@ impl Deployment {
                 .is_ok_and(|lock| lock.is_none())
         {
             if read_running_clock() >= deadline {
-                let message = format!("another agent uses {}", directory.path().display());
+                let message = format!("{DIRECTORY_IN_USE} {}", directory.path().display());
                 return Err(AgentError::Failed(message));
             }
             std::thread::sleep(POLL_INTERVAL);
@@ -102,7 +103,7 @@ impl Deployment {
         // The id is stored only after the upgrade, so a repeated attempt must choose the same one.
         let needs_upgrade = manifest.config.cluster_id.is_none();
         manifest.config.cluster_id.get_or_insert(ClusterId(manifest.id.0));
-        let mut deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
+        let mut deployment = Self::open_after_orphan(directory, &manifest)?;
         if needs_upgrade || deployment.list_agents().is_empty() {
             deployment.require_all_agents()?;
         }
@@ -112,6 +113,33 @@ impl Deployment {
             deployment.upgrade_disks()?;
         }
         deployment.resume_servers().map(|()| deployment)
+    }
+
+    /// Like [`Self::open`], but waits out the private agent of a killed command. That agent holds the
+    /// directory's lock on a port that no file has, until it exits or has resumed the deployment.
+    fn open_after_orphan(
+        directory: &ClusterDirectory,
+        manifest: &Manifest,
+    ) -> Result<Self, AgentError> {
+        let deadline = read_running_clock() + 2 * OPEN_TIMEOUT;
+        loop {
+            let result = Self::open(directory, manifest.clone());
+            let has_met_orphan = match &result {
+                _ if !manifest.has_private_agent => false,
+                Ok(deployment) => {
+                    deployment.private_agent.is_none()
+                        && matches!(deployment.absent_agents.get(&0),
+                            Some(AgentError::Unreachable { address, .. })
+                                if TcpStream::connect_timeout(address, BRIEF_TIMEOUT).is_err())
+                }
+                // It took the lock after the probe, and before the agent that this command started.
+                Err(error) => format!("{error:#}").contains(DIRECTORY_IN_USE),
+            };
+            if !has_met_orphan || read_running_clock() >= deadline {
+                return result.map_err(AgentError::from_failure);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
     }
 
     /// A machine on which a step fails keeps the servers that it could start, and counts as absent.
@@ -187,7 +215,8 @@ impl Deployment {
     pub fn attach(directory: &ClusterDirectory) -> Result<Self, AgentError> {
         let manifest = load_manifest(directory)?;
         directory.load_credentials(Identity::Admin)?;
-        if needs_private_agent(directory, &manifest).map_err(AgentError::from_failure)? {
+        // A user who may not read the directory cannot probe its lock, and asks the agent instead.
+        if needs_private_agent(directory, &manifest).unwrap_or(false) {
             return Err(AgentError::NotRunning);
         }
         Self::attach_as(directory, manifest, Identity::Admin)
@@ -366,6 +395,9 @@ impl Deployment {
             let min_version = if has_space { MIN_PRIVATE_VERSION } else { 0 };
             state.machines[0].version = min_version.max(state.machines[0].version + 1);
             private_agent = Some(process);
+        } else if manifest.has_private_agent {
+            // An agent that has resumed the deployment records its port only in the state.
+            manifest.agents[0] = state.machines[0].agent.clone();
         }
         let mut deployment = Self::connect(directory, manifest, state, Identity::Admin)?;
         deployment.private_agent = private_agent;

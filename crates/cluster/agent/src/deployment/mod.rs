@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 
 use self::links::AgentLinks;
 pub use self::links::PendingReply;
-use self::manifest::Manifest;
+pub(crate) use self::manifest::Manifest;
 pub use self::removed_disks::RemovedDisk;
 use crate::message::{
     GetStatus, ReadClock, ReplaceDisk, RestartServer, SetPollInterval, Subscribe,

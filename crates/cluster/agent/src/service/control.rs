@@ -12,6 +12,7 @@ use flushline_transport::{ClusterDirectory, Identity, read_clock};
 use super::disks::identify_disk_owner;
 use super::{
     ActiveDeployment, Agent, Machine, MachineContext, build_stale_rotation_error, reject_request,
+    restrict_directory,
 };
 use crate::compatibility::check_installed_executable;
 use crate::message::{ControlRequest, DeploymentId, Open};
@@ -59,7 +60,7 @@ impl Agent {
             }
             ControlRequest::FinishRotation(call) => call.answer_with(|call| {
                 self.finish_rotation(id, &call.secrets)?;
-                for &other in self.connections.iter().filter(|&&other| other != connection) {
+                for &other in self.connections.keys().filter(|&&other| other != connection) {
                     self.endpoint.reject(other, "the secrets were replaced".into());
                 }
                 Ok(())
@@ -76,6 +77,7 @@ impl Agent {
                 let active = self.get_deployment(id)?;
                 active.subscriber = active.owner.take();
                 active.machine.context.is_detached.store(true, Ordering::Relaxed);
+                restrict_directory(&self.config.directory);
                 self.lacks_resume_file = (self.write_resume_file())
                     .inspect_err(|error| tracing::error!("cannot write the resume file: {error:#}"))
                     .is_err();

@@ -7,11 +7,12 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use flushline_transport::{read_toml, write_toml};
+use flushline_transport::read_toml;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
 use super::MachineContext;
+use super::disks::is_absent;
 use super::server::get_log_path;
 
 const RECORD_FILE: &str = "disk-directory.toml";
@@ -31,7 +32,7 @@ struct DirectoryRecord {
 impl MachineContext {
     /// Call this before creating disks. It fails if blank disks could hide those of an absent volume:
     /// the directory has no disk, is not the recorded one, and is not the root of a new volume, although
-    /// a volume was mounted there or a current member has run on this machine.
+    /// a volume was mounted there, a current member has run on this machine, or the record is unreadable.
     pub(super) fn prepare_disk_directory(&self) -> anyhow::Result<()> {
         let (path, record_path) =
             (self.directory.disk_directory(), self.directory.path().join(RECORD_FILE));
@@ -41,27 +42,36 @@ impl MachineContext {
             fs::create_dir_all(&path).with_context(describe_failure)?;
         }
         let current = identify_directory(&path).with_context(describe_failure)?;
-        let recorded = read_toml::<DirectoryRecord>(&record_path).ok();
-        if recorded.as_ref() == Some(&current) {
+        let recorded =
+            (!is_absent(&record_path)).then(|| read_toml::<DirectoryRecord>(&record_path));
+        if matches!(&recorded, Some(Ok(recorded)) if *recorded == current) {
             return Ok(());
         }
         let state = self.get_state();
         let mut replicas = state.list_hosted_replicas(self.machine_index);
-        let expects_disks = recorded.is_some_and(|recorded| {
-            recorded.is_mount_root || replicas.any(|replica| get_log_path(self, replica).exists())
-        });
+        let has_run = |replica| {
+            get_log_path(self, replica).exists()
+                || self.directory.start_record_path(replica).exists()
+        };
+        let (expects_disks, reason) = match recorded {
+            Some(Err(error)) => (true, format!("its record is unreadable ({error})")),
+            recorded => (
+                recorded
+                    .is_some_and(|it| it.is_ok_and(|it| it.is_mount_root) || replicas.any(has_run)),
+                "is not the directory that had the disks".into(),
+            ),
+        };
         ensure!(
             is_new
                 || current.is_mount_root
                 || !expects_disks
                 || has_disk(&path).with_context(describe_failure)?,
-            "{} has no disk and is not the directory that had the disks; mount its volume, or delete \
-             {} to start with blank disks",
+            "{} has no disk and {reason}; mount its volume, or delete {} to start with blank disks",
             path.display(),
             record_path.display()
         );
         // A full filesystem must not prevent a start.
-        if let Err(error) = write_toml(&record_path, &current) {
+        if let Err(error) = self.directory.store_file(RECORD_FILE, &current) {
             tracing::warn!(%error, "cannot record the disk directory");
         }
         Ok(())

@@ -157,7 +157,7 @@ impl MachineContext {
 }
 
 /// False for a dangling link, and after any error other than the absence of the entry.
-fn is_absent(path: &Path) -> bool {
+pub(super) fn is_absent(path: &Path) -> bool {
     path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 

@@ -4,6 +4,7 @@
 //! suffice either: it keeps a removal that a restore from older disks has undone.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -12,7 +13,7 @@ use flushline_protocol::{
 };
 use flushline_transport::{BlockingConnection, read_running_clock};
 
-use super::{Machine, MachineContext, ManagedServer, fetch_status, run_in_parallel};
+use super::{Caller, Machine, MachineContext, ManagedServer, fetch_status, run_in_parallel};
 use crate::{RestartMode, ServerState};
 
 /// Limits the time for which a server stays stopped without the permission to erase its disk.
@@ -54,19 +55,20 @@ impl MachineContext {
 }
 
 impl ManagedServer {
-    /// Restarts the server on a blank disk, if its shard permits that within `timeout`.
+    /// Restarts the server on a blank disk, if its shard permits that within `timeout`, and `caller`
+    /// is still connected then.
     ///
     /// The permission is an exclusion that is proposed after the process has ended. Its commit proves
     /// that a quorum of other members has every saved entry. The shard excludes no other member on
     /// request until it has included this one again, and for that this one must acknowledge the
     /// exclusion. So the permission is valid, however late it is used, until a process starts here.
-    pub(super) fn replace_disk(&self, timeout: Duration) -> anyhow::Result<()> {
+    pub(super) fn replace_disk(&self, caller: &Caller, timeout: Duration) -> anyhow::Result<()> {
         let describe_refusal = || format!("{} keeps its disk", self.replica);
         let deadline = read_running_clock() + timeout;
         loop {
             // This exclusion permits nothing. It keeps concurrent requests from stopping a quorum.
             let commit_latency = self
-                .request_exclusion(deadline - read_running_clock(), timeout)
+                .request_exclusion(caller, deadline - read_running_clock(), timeout)
                 .with_context(describe_refusal)?;
             let epoch = {
                 let mut slot = self.slot.lock();
@@ -74,7 +76,7 @@ impl ManagedServer {
                 slot.epoch
             };
             let stop_timeout = SECOND_EXCLUSION_TIMEOUT + COMMIT_LATENCY_FACTOR * commit_latency;
-            let permission = self.request_exclusion(stop_timeout, stop_timeout);
+            let permission = self.request_exclusion(caller, stop_timeout, stop_timeout);
             let mut slot = self.slot.lock();
             ensure!(
                 slot.epoch == epoch,
@@ -92,9 +94,11 @@ impl ManagedServer {
     }
 
     /// Returns once the shard has committed an exclusion that it proposed during this call, with
-    /// the latency of that commit. Refused requests are repeated for `timeout`.
+    /// the latency of that commit. Refused requests are repeated for `timeout`. Fails once `caller`
+    /// has disconnected.
     fn request_exclusion(
         &self,
+        caller: &Caller,
         timeout: Duration,
         commit_timeout: Duration,
     ) -> anyhow::Result<Duration> {
@@ -124,12 +128,15 @@ impl ManagedServer {
                 reply => bail!("{} answered {reply:?}", leader.replica),
             }
         };
-        loop {
+        let is_connected = || caller.is_connected.load(Ordering::SeqCst);
+        while is_connected() {
             match attempt_exclusion() {
                 Err(_) if read_running_clock() < deadline => std::thread::sleep(RETRY_INTERVAL),
-                result => return result,
+                result if is_connected() => return result,
+                _ => {}
             }
         }
+        bail!("the command has disconnected")
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use flushline_protocol::{AdminReply, AdminRequest, ReplicaId};
+use flushline_protocol::{AdminReply, AdminRequest, ConnectionId, ReplicaId};
 use flushline_transport::read_running_clock;
 
 use super::{Machine, ManagedServer, run_in_parallel};
@@ -42,11 +42,14 @@ impl Machine {
 
     pub(super) fn commit_shards(
         &self,
+        connection: ConnectionId,
         state: &ClusterState,
         previous_shard_count: u16,
     ) -> anyhow::Result<()> {
         let _guard = self.change_lock.lock();
         self.require_shard_count(previous_shard_count)?;
+        // Another holder of the lock may have removed a machine on which `state` places a member.
+        self.renew_state_lock(connection).context("no shard was added; repeat the command")?;
         state_files::store_state(state, &self.context.directory)?;
         self.merge_state(state);
         Ok(())

@@ -12,7 +12,7 @@ use flushline_transport::{read_clock, write_toml};
 use parking_lot::{Mutex, RwLock};
 
 use super::reservations::Reservations;
-use super::{MachineContext, ManagedServer, reject_request, run_in_parallel};
+use super::{Caller, MachineContext, ManagedServer, reject_request, run_in_parallel};
 use crate::message::{ServerAddresses, WorkRequest};
 use crate::{
     AgentError, AgentStatus, ClusterState, ProcessStatistics, RebuildBlocker, Request, RestartMode,
@@ -87,10 +87,10 @@ impl Machine {
 
     pub(super) fn execute_request(
         &self,
-        connection: ConnectionId,
+        caller: &Caller,
         request: WorkRequest,
     ) -> anyhow::Result<Bytes> {
-        let extension = &self.context.extension;
+        let (extension, connection) = (&self.context.extension, caller.connection);
         match request {
             WorkRequest::ReservePorts(call) => {
                 call.answer_with(|call| self.reserve_ports(&call.state))
@@ -149,15 +149,15 @@ impl Machine {
                 RestartMode::EraseDisk => Err(reject_request("only `ReplaceDisk` erases a disk")),
                 mode => self.get_server(call.replica)?.restart_process(mode),
             }),
-            WorkRequest::ReplaceDisk(call) => {
-                call.answer_with(|call| self.get_server(call.replica)?.replace_disk(call.timeout))
-            }
+            WorkRequest::ReplaceDisk(call) => call.answer_with(|call| {
+                self.get_server(call.replica)?.replace_disk(caller, call.timeout)
+            }),
             WorkRequest::PrepareShards(call) => {
                 call.answer_with(|call| self.prepare_shards(&call.state, call.replicas))
             }
-            WorkRequest::CommitShards(call) => {
-                call.answer_with(|call| self.commit_shards(&call.state, call.previous_shard_count))
-            }
+            WorkRequest::CommitShards(call) => call.answer_with(|call| {
+                self.commit_shards(connection, &call.state, call.previous_shard_count)
+            }),
             WorkRequest::ApplyState(call) => call.answer_with(|call| self.apply_state(&call.state)),
             WorkRequest::GetStatus(call) => call.answer_with(|_| self.get_status()),
             WorkRequest::BeginRestore(call) => {

@@ -19,14 +19,14 @@ mod rotation;
 mod server;
 mod state_lock;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{File, TryLockError};
+use std::collections::BTreeMap;
+use std::fs::{self, File, Permissions, TryLockError};
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
@@ -58,6 +58,8 @@ const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(300);
 /// The request of a repeated command can overtake the close of the killed command's connection. An
 /// `Open` therefore waits this long for the owner of another deployment to disconnect.
 const OWNER_CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Begins the error of an agent whose directory is locked by another one.
+pub(crate) const DIRECTORY_IN_USE: &str = "another agent uses";
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct AgentConfig {
@@ -90,6 +92,12 @@ impl Notifier {
     }
 }
 
+/// The sender of a request, which may run for longer than its connection lasts.
+struct Caller {
+    connection: ConnectionId,
+    is_connected: AtomicBool,
+}
+
 struct ActiveDeployment {
     id: DeploymentId,
     machine: Arc<Machine>,
@@ -117,7 +125,7 @@ pub struct Agent {
     config: AgentConfig,
     acceptor: Acceptor,
     endpoint: Endpoint,
-    connections: BTreeSet<ConnectionId>,
+    connections: BTreeMap<ConnectionId, Arc<Caller>>,
     notifier: Notifier,
     notifications: Receiver<Notification>,
     running_request_count: usize,
@@ -140,6 +148,20 @@ pub(crate) fn lock_directory(
         Ok(()) => Ok(Some(file)),
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+/// Every reader of `directory` can take its lock. So this removes the read permission of other users,
+/// unless they may write it. They can still open its files by name.
+fn restrict_directory(directory: &Path) {
+    let remove_permission = || match directory.metadata()?.mode() {
+        mode if mode & 0o006 == 0o004 => {
+            fs::set_permissions(directory, Permissions::from_mode(mode & !0o004))
+        }
+        _ => Ok(()),
+    };
+    if let Err(error) = remove_permission() {
+        tracing::warn!(path = %directory.display(), %error, "any user can lock this directory");
     }
 }
 
@@ -172,7 +194,10 @@ impl Agent {
         config.directory = std::path::absolute(&config.directory)?;
         let acceptor = ClusterDirectory::new(&config.directory).load_acceptor()?;
         let directory_lock = lock_agent_directory(&config.directory)?
-            .with_context(|| format!("another agent uses {}", config.directory.display()))?;
+            .with_context(|| format!("{DIRECTORY_IN_USE} {}", config.directory.display()))?;
+        if !config.is_private {
+            restrict_directory(&config.directory);
+        }
         let mut endpoint = Endpoint::new()?;
         endpoint.set_unacknowledged_timeout(SILENCE_TIMEOUT);
         config.address = endpoint
@@ -185,7 +210,7 @@ impl Agent {
             acceptor,
             notifier: Notifier { sender, waker: endpoint.waker() },
             endpoint,
-            connections: BTreeSet::new(),
+            connections: BTreeMap::new(),
             notifications,
             running_request_count: 0,
             deployment: None,
@@ -255,7 +280,7 @@ impl Agent {
         let has_progressed = self.deployment.as_ref().is_some_and(|active| {
             active.machine.context.has_progressed.swap(false, Ordering::Relaxed)
         });
-        for &connection in &self.connections {
+        for &connection in self.connections.keys() {
             self.endpoint.send(connection, &AgentMessage::Heartbeat { has_progressed });
         }
     }
@@ -264,7 +289,8 @@ impl Agent {
         while let Some(event) = self.endpoint.next_event() {
             match event {
                 Event::Accepted { connection, identity: Identity::Admin | Identity::Monitor } => {
-                    self.connections.insert(connection);
+                    let caller = Caller { connection, is_connected: true.into() };
+                    self.connections.insert(connection, Arc::new(caller));
                 }
                 Event::Accepted { connection, .. } => {
                     self.endpoint.reject(
@@ -292,7 +318,9 @@ impl Agent {
                     }
                 }
                 Event::Closed { connection, .. } => {
-                    self.connections.remove(&connection);
+                    if let Some(caller) = self.connections.remove(&connection) {
+                        caller.is_connected.store(false, Ordering::SeqCst);
+                    }
                     self.deferred_opens.remove(&connection);
                     let Some(active) = &mut self.deployment else { continue };
                     active.machine.unlock_state(connection);
@@ -369,8 +397,10 @@ impl Agent {
                 return self.execute_control_request(connection, id, request).map(Some);
             }
             AgentRequest::Work(request) => {
+                let caller = self.connections.get(&connection).cloned();
+                let caller = caller.context("the connection is closed")?;
                 self.start_work(connection, call_id, move || {
-                    machine?.execute_request(connection, request)
+                    machine?.execute_request(&caller, request)
                 })?;
             }
             AgentRequest::Extension(request) => {

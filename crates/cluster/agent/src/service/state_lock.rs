@@ -40,7 +40,7 @@ impl Machine {
         Ok(!self.context.has_unstored_state.load(Ordering::Relaxed))
     }
 
-    fn renew_state_lock(&self, connection: ConnectionId) -> anyhow::Result<()> {
+    pub(super) fn renew_state_lock(&self, connection: ConnectionId) -> anyhow::Result<()> {
         let mut lock = self.state_lock.lock();
         ensure!(
             lock.is_some_and(|(holder, _)| holder == connection),

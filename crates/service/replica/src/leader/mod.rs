@@ -344,10 +344,11 @@ impl Leader {
                 let mut participant = self.as_participant(host);
                 let result = participant.start_peer_checks();
                 result
-                    .and_then(|()| participant.state.skip_abandoned_ids(participant.host))
+                    .and_then(|()| participant.skip_ids_or_defer())
                     .and_then(|()| participant.load_transactions(cursor))
                     .map(|()| self.is_loaded = true)
             }
+            Task::SkipAbandonedIds => state.skip_abandoned_ids(host),
             Task::StorePeerLsn(from) => self.as_participant(host).store_peer_lsn(*from),
             Task::FinishPeerCheck(peer, lsn) => {
                 self.as_participant(host).finish_peer_check(*peer, *lsn)

@@ -25,7 +25,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::exchanges::{Exchange, Exchanges};
-use super::scheduler::tasks::{Stop, TaskResult, Wait};
+use super::scheduler::tasks::{Stop, Task, TaskResult, Wait};
 use super::state::ExecutedState;
 use super::state::entry::DraftEntry;
 use super::transaction::participant::Participant;
@@ -81,6 +81,8 @@ pub struct RollbackDetector {
     /// While present, the shard serves nothing unless every peer has answered.
     check_deadline: Option<Timestamp>,
     has_skipped_ids: bool,
+    /// This leader has begun to serve before the skip of its era.
+    has_deferred_skip: bool,
     /// The disks may be older copies, and no era has fenced the newer ones.
     needs_era: bool,
 }
@@ -217,6 +219,9 @@ impl RollbackDetector {
 impl ExecutedState {
     /// Ensures that the next grant repeats no id, even if a pending check will reveal a rollback.
     pub fn prepare_grant(&mut self, host: &mut Host) -> TaskResult {
+        if self.rollback_detector.has_deferred_skip {
+            self.skip_abandoned_ids(host)?;
+        }
         let detector = &self.rollback_detector;
         if detector.checks.is_empty() || detector.has_skipped_ids {
             return Ok(());
@@ -310,6 +315,27 @@ impl Participant<'_> {
             ..Default::default()
         };
         self.state.rollback_detector.report_rollback();
+        Ok(())
+    }
+
+    /// Like [`ExecutedState::skip_abandoned_ids`], but if the counter is damaged and no peer can
+    /// repair it, only the grants wait for the skip.
+    pub fn skip_ids_or_defer(&mut self) -> TaskResult {
+        if self.state.rollback_detector.has_deferred_skip {
+            return Ok(());
+        }
+        let result = self.state.skip_abandoned_ids(self.host);
+        if !matches!(result, Err(Stop::Wait(Wait::Block(_))))
+            || self.host.cluster_map.replica_count() > 1
+        {
+            return result;
+        }
+        let damaged_ranges = self.host.node.store().list_damaged_ranges();
+        if !damaged_ranges.iter().any(|keys| keys.contains(&Key::new(Table::NextNumber))) {
+            return result;
+        }
+        self.state.rollback_detector.has_deferred_skip = true;
+        self.scheduler.spawn_task(Task::SkipAbandonedIds);
         Ok(())
     }
 

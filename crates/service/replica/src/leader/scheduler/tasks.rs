@@ -39,6 +39,8 @@ pub enum Task {
     LoadTransactions {
         cursor: Key,
     },
+    /// The skip of a new era, if damage has prevented it before the leader began to serve.
+    SkipAbandonedIds,
     Request(RequestTask),
     Fetch {
         from: ReplicaId,

@@ -1,0 +1,29 @@
+"""A change that most agents hold only in memory, as on full filesystems."""
+
+import glob
+import os
+import shutil
+
+from operator_support import Cluster
+from reproducer import IS_CONTROL, run_shell
+
+
+def run_change_and_restart(command, machine_count):
+    """Runs `command` while only agent 0 can store a state, and restarts the other agents without that one.
+
+    Returns the exit code, and the cluster with a directory from before the command.
+    """
+    cluster = Cluster()
+    cluster.run_command(f"cluster up --shards 1 --replicas 1 --capacity-gib 1 {cluster.start_agents(machine_count)}")
+    shutil.copytree("cluster", "second")
+    lock_paths = [] if IS_CONTROL else glob.glob("cluster-agent[1-9]/deployments/*/placement.lock")
+    for path in lock_paths:
+        run_shell(f"rm {path}; mkdir {path}")
+    exit_code = cluster.run_command(command, False).returncode
+    for index in range(machine_count):
+        cluster.kill_agent(index)
+    for path in lock_paths:
+        os.rmdir(path)
+    for index in range(1, machine_count):
+        cluster.start_agent(index)
+    return exit_code, Cluster("second")
