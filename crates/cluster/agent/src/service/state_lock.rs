@@ -36,8 +36,10 @@ impl Machine {
     ) -> anyhow::Result<bool> {
         self.renew_state_lock(connection)?;
         self.merge_state(state);
-        self.renew_state_lock(connection)?;
-        Ok(!self.context.has_unstored_state.load(Ordering::Relaxed))
+        // An earlier write may have failed, which a merge without news does not repeat.
+        let is_durable = !self.context.has_unstored_state.load(Ordering::Relaxed)
+            || self.context.store_state().is_ok();
+        self.renew_state_lock(connection).map(|()| is_durable)
     }
 
     pub(super) fn renew_state_lock(&self, connection: ConnectionId) -> anyhow::Result<()> {
