@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_agent::{
-    AgentEntry, AgentError, ClusterState, MachineRecord, MachineStatus, RebuildBlocker,
+    AgentEntry, AgentError, ClusterState, Deployment, MachineRecord, MachineStatus, RebuildBlocker,
 };
 use flushline_protocol::ReplicaId;
 use flushline_transport::read_running_clock;
@@ -156,6 +156,12 @@ impl Operator<'_> {
         let (state, address) = (self.get_inventory_state()?, agent.address);
         let is_known = state.machines.iter().any(|machine| machine.agent.address == address);
         if is_known && state.find_machine(address).is_err() {
+            if Deployment::abort_additions(&mut (*state).clone(), address) {
+                self.deployment
+                    .commit_change(|state| Ok(Deployment::abort_additions(state, address)))?;
+                // The lock's majority may have had the confirmation.
+                return self.remove_machine(agent);
+            }
             self.deployment.publish_state()?;
             // An abandoned `add-shards` can leave members on a removed machine.
             let mut machines = 0..state.machines.len();
@@ -215,6 +221,7 @@ impl Operator<'_> {
             if let Some(other) = holder.filter(|&other| other != machine) {
                 state.move_machine(other, address);
             }
+            Deployment::abort_additions(state, new_address);
             state.machines[machine].agent.host_name = target.host_name;
             state.move_machine(machine, new_address);
             Ok(())

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -261,6 +261,7 @@ impl Deployment {
                     .then_some((agent, false))
                     .ok_or(AgentError::InvalidRequest(message));
             }
+            Self::abort_additions(state, entry.address);
             let machine_index = state.machines.len();
             state.machines.push(MachineRecord::new(entry.clone()));
             self.connect_agent(state, machine_index)?;
@@ -279,6 +280,19 @@ impl Deployment {
             )));
         }
         result
+    }
+
+    /// Makes the removal of each machine at `address` final whose addition `state` shows as unconfirmed.
+    /// A minority may have that confirmation, and would activate the record later. Returns whether
+    /// there was one.
+    pub fn abort_additions(state: &mut ClusterState, address: SocketAddr) -> bool {
+        let mut has_aborted = false;
+        for machine in state.machines.iter_mut().filter(|it| it.agent.address == address) {
+            if machine.status == MachineStatus::Removed && machine.version < ADDED_MACHINE_VERSION {
+                (machine.version, has_aborted) = (ADDED_MACHINE_VERSION + 1, true);
+            }
+        }
+        has_aborted
     }
 
     /// Removes the new machine `agent`, unless another command has changed it or it has a replica.
