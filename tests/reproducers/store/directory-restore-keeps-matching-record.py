@@ -1,5 +1,5 @@
 # Bug: LOSS-41
-# Seconds: 20
+# Seconds: 45
 # Cores: 0.5
 """A cluster directory that is restored in place from a copy of the stopped cluster can keep a matching start record.
 

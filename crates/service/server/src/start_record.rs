@@ -7,7 +7,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use flushline_device::{get_directory, sync_with_directory};
 use flushline_protocol::ClusterId;
@@ -16,6 +16,8 @@ use flushline_transport::{FileError, read_toml};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
+/// One second, and the lag of the kernel's coarse clock, from which files take their times.
+const MAX_TIME_RESOLUTION: Duration = Duration::from_millis(1050);
 
 /// The numbers are hexadecimal, because a TOML integer has only 63 bits.
 #[derive(Serialize, Deserialize)]
@@ -47,13 +49,29 @@ fn get_birth_time(metadata: &Metadata) -> Option<u64> {
     age.filter(|age| !age.is_zero()).map(|age| age.as_nanos() as u64)
 }
 
+/// Sleeps until a new file gets a later time than the record at `path`, if its filesystem stores whole
+/// seconds. Otherwise a later record, or a restored copy, could have the identity that this one names.
+fn wait_for_later_file_time(path: &Path) {
+    let get_change_time = || {
+        let stamp = path.with_extension("stamp").metadata().ok()?;
+        Some(Duration::new(stamp.ctime().try_into().ok()?, stamp.ctime_nsec() as u32))
+    };
+    let birth_time = path.metadata().ok().as_ref().and_then(get_birth_time);
+    let time = birth_time.map(Duration::from_nanos).or_else(get_change_time);
+    if let Some(time) = time.filter(|time| time.subsec_nanos() == 0) {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        std::thread::sleep(MAX_TIME_RESOLUTION.saturating_sub(now.saturating_sub(time)));
+    }
+}
+
 fn format_number(number: u64) -> String {
     format!("{number:016x}")
 }
 
 impl StartRecordFile {
-    /// A simulated disk has no `disk_path`.
+    /// A simulated disk has no `disk_path`. May sleep for up to `MAX_TIME_RESOLUTION`.
     pub fn new(path: PathBuf, cluster_id: ClusterId, disk_path: Option<&Path>) -> Self {
+        wait_for_later_file_time(&path);
         let metadata = disk_path.and_then(|path| path.metadata().ok()).filter(Metadata::is_file);
         let disk_identity = metadata.as_ref().map_or(0, get_file_identity);
         Self {
