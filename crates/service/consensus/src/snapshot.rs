@@ -25,6 +25,8 @@ const MAX_CHUNK_BYTES: Limit<usize> = Limit::new(LimitName::SnapshotChunkBytes, 
 const STALL_TIMEOUT_FACTOR: u32 = 8;
 /// In election timeouts: the longest wait before the window is repeated.
 const MAX_RETRANSMIT_FACTOR: u32 = 8;
+/// Each consumed chunk shortens that wait by this fraction.
+const RETRANSMIT_DECAY_DIVISOR: u32 = 8;
 /// An unanswered transfer starts again once the tree has shrunk by this fraction, because it may fit then.
 const SHRINKAGE_DIVISOR: u64 = 8;
 
@@ -50,10 +52,12 @@ pub struct SnapshotSender {
     pub start_time: Timestamp,
     last_progress_time: Timestamp,
     last_send_time: Timestamp,
-    last_response_time: Option<Timestamp>,
+    last_response_time: Timestamp,
     has_new_response: bool,
     /// It applies if it exceeds the election timeout.
     retransmit_timeout: Duration,
+    /// The chunks below this index were outstanding at the last timeout.
+    recovery_end_index: u64,
     /// Whether the receiver has responded. It does not while it waits to format its disk.
     pub is_accepted: bool,
 }
@@ -75,9 +79,10 @@ impl SnapshotSender {
             start_time,
             last_progress_time: Timestamp(0),
             last_send_time: Timestamp(0),
-            last_response_time: None,
+            last_response_time: start_time,
             has_new_response: false,
             retransmit_timeout: Duration::ZERO,
+            recovery_end_index: 0,
             is_accepted: false,
         }
     }
@@ -88,7 +93,9 @@ impl SnapshotSender {
 
     pub fn release_chunks_below(&mut self, index: u64) {
         (self.is_accepted, self.has_new_response) = (true, true);
-        self.window.retain(|chunk| chunk.index >= index);
+        while self.window.pop_front_if(|chunk| chunk.index < index).is_some() {
+            self.retransmit_timeout -= self.retransmit_timeout / RETRANSMIT_DECAY_DIVISOR;
+        }
     }
 
     pub fn handle_block_loaded(&mut self, token: ReadToken) {
@@ -121,19 +128,24 @@ impl SnapshotSender {
     }
 
     /// On a slow link the window is still in the queue, and copies would delay every other message. So
-    /// each response restarts the timer, and the timeout follows their interval.
+    /// each response restarts the timer, and the timeout follows their longest recent interval. A timeout
+    /// repeats the first chunk alone, unless that was already outstanding at the previous one.
     fn retransmit_if_due(&mut self, context: &mut Context, peer: ReplicaIndex) {
         let (now, election) = (context.now(), context.config.timeouts.election);
+        let max_timeout = MAX_RETRANSMIT_FACTOR * election;
         if std::mem::take(&mut self.has_new_response) {
-            if let Some(previous_time) = self.last_response_time.replace(now) {
-                self.retransmit_timeout = 2 * (now - previous_time);
-            }
+            let interval = now - std::mem::replace(&mut self.last_response_time, now);
+            self.retransmit_timeout = self.retransmit_timeout.max(2 * interval).min(max_timeout);
             self.last_send_time = now;
         }
-        let timeout = self.retransmit_timeout.clamp(election, MAX_RETRANSMIT_FACTOR * election);
-        if !self.window.is_empty() && now - self.last_send_time >= timeout {
+        let timeout = self.retransmit_timeout.clamp(election, max_timeout);
+        if let (Some(first), Some(last)) = (self.window.front(), self.window.back())
+            && now - self.last_send_time >= timeout
+        {
+            let is_recovering = first.index < self.recovery_end_index;
             (self.last_send_time, self.retransmit_timeout) = (now, 2 * timeout);
-            for chunk in &self.window {
+            self.recovery_end_index = last.index + 1;
+            for chunk in self.window.iter().take(if is_recovering { usize::MAX } else { 1 }) {
                 context.send_message(peer, ConsensusMessage::SnapshotChunk(chunk.clone()));
             }
         }

@@ -13,3 +13,4 @@ mod random_faults;
 mod restart;
 mod restores;
 mod resumption;
+mod retransmission;
