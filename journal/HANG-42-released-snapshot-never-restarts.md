@@ -9,3 +9,4 @@ the runs from being merged, and the last pruning pass had left nothing to prune,
 **Fix.** The transfer also starts again once the store finds no background job to run on its unpinned tree, whatever the reason.
 
 **Test.** `store/released-snapshot-never-restarts-beside-damage.py`.
+It moves the leadership to whichever replica is low on space. Before that, it missed its trigger whenever only the follower was.

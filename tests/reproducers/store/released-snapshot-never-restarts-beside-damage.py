@@ -1,6 +1,6 @@
 # Bug: HANG-42
 # Race: the pause must begin before the leader has read the last chunk of its snapshot
-# Seconds: 55
+# Seconds: 35
 # Cores: 1
 """A rebuild must continue after a short pause of its receiver, also from a full leader with a damaged block.
 
@@ -10,6 +10,7 @@ prevents, and never starts the transfer again. With --control replica 2 does not
 """
 
 import os
+import re
 import time
 
 from reproducer import IS_CONTROL, require, run_reproducer, wait_until
@@ -34,6 +35,10 @@ def fill_shard(session, index):
 def has_table(path):
     with open(path, "rb") as file:
         return b"marker-" in os.pread(file.fileno(), 1 << 20, TABLE_OFFSET)
+
+
+def is_leader_low_on_space(cluster):
+    return f"s0r{cluster.get_status()['leader']}: is low on space" in cluster.format_status()
 
 
 def main():
@@ -62,8 +67,11 @@ def main():
             time.sleep(2.5)
             session.execute_request("setattr", path="/f2000", mode="600")
             time.sleep(3)
-            if is_low := f"s0r{cluster.get_status()['leader']}: is low on space" in cluster.format_status():
+            if is_low := is_leader_low_on_space(cluster):
                 break
+            # The replicas share a filesystem, so either one may be the first to lack space.
+            if match := re.search(r"s0r(\d): is low on space", cluster.format_status()):
+                cluster.run_command(f"cluster transfer-leader --shard 0 --replica {match[1]}", False)
         require(is_low, "the leader is not low on space")
 
         path = spare_mountpoint / "disk"
