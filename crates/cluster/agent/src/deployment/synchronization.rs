@@ -196,13 +196,20 @@ impl Deployment {
 
     pub(super) fn merge_state(&self, other: &ClusterState) -> Result<(), AgentError> {
         let mut state = self.state.lock();
-        let addresses: Vec<_> =
-            state.machines.iter().map(|machine| machine.agent.address).collect();
+        let previous = Vec::from_iter(
+            state.machines.iter().map(|machine| (machine.agent.address, machine.status)),
+        );
         Arc::make_mut(&mut state).merge(other);
+        // A new machine counts as removed, and has no connection, until a majority has stored it.
+        let needs_connection = |&agent: &usize| {
+            let machine = &state.machines[agent];
+            previous.get(agent).is_none_or(|&(address, status)| {
+                address != machine.agent.address
+                    || status == MachineStatus::Removed && machine.status != status
+            })
+        };
         let agents = 0..state.machines.len();
-        agents
-            .filter(|&agent| addresses.get(agent) != Some(&state.machines[agent].agent.address))
-            .try_for_each(|agent| self.connect_agent(&state, agent))
+        agents.filter(needs_connection).try_for_each(|agent| self.connect_agent(&state, agent))
     }
 
     pub(super) fn connect_agent(
