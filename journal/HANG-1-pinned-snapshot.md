@@ -13,7 +13,7 @@ unanswered transfer also starts again when the tree has shrunk by an eighth, bec
 With the replicas on one filesystem, the follower then stayed low on space, because the other disk files kept all that they had ever
 reserved. A store whose reservation exceeds its need by half now releases the excess, and it purges its deleted records while a peer is low on space.
 
-**Cost.** On a nearly full shard, a load that fills the log within one transfer postpones the rebuild. Letting the transfer
-continue would stop all mutations, removals too, for as long as it lasts.
+**Cost.** On a nearly full shard, a load that fills the log within one transfer makes it start again, and
+[is then throttled](HANG-61-loaded-full-shard-never-rebuilds.md).
 
 **Tests.** `transfer_to_a_follower_without_space_does_not_stop_the_leader` in the consensus crate, and the three scripts of HANG-1.

@@ -1,5 +1,4 @@
 # Bug: HANG-61
-# Expected failure: violation recovery-timeout: shard 0 did not recover
 # Seconds: 25
 # Cores: 1
 """A nearly full shard never rebuilds a follower while its clients fill the log faster than a snapshot travels.

@@ -4,7 +4,8 @@
 //! ordinary append, which is acknowledged after the flush or rejected if the install was abandoned.
 //!
 //! A transfer pins the leader's tables, so it yields to a compaction that the leader needs: when it makes no
-//! progress, or when the leader's log is full. It starts again after that compaction.
+//! progress, or when the leader's log is full. It starts again after that compaction. If a full log has ended
+//! one transfer, the next one throttles the leader's proposals instead, so that the log lasts until its end.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -41,8 +42,23 @@ enum Source {
     Outdated,
 }
 
+/// The spare log and the unsent part of the snapshot when the leader's checkpoints began to wait for space.
+#[derive(Clone, Copy)]
+struct LogBudget {
+    spare_log_bytes: u64,
+    unsent_bytes: u64,
+}
+
 pub struct SnapshotSender {
     source: Source,
+    /// An estimate, which is too high if the tree has overwritten records.
+    unsent_bytes: u64,
+    /// Whether proposals yield to this transfer while it makes progress.
+    may_throttle: bool,
+    /// Present while they do.
+    log_budget: Option<LogBudget>,
+    /// Whether the snapshot was dropped for a full log although the transfer made progress.
+    pub is_preempted: bool,
     configuration: Configuration,
     transfer_number: u64,
     /// `None` after the last chunk was read.
@@ -68,8 +84,13 @@ impl SnapshotSender {
         configuration: Configuration,
         transfer_number: u64,
         start_time: Timestamp,
+        may_throttle: bool,
     ) -> Self {
         Self {
+            unsent_bytes: snapshot.size_bytes(),
+            may_throttle,
+            log_budget: None,
+            is_preempted: false,
             source: Source::Pinned(Box::new(snapshot)),
             configuration,
             transfer_number,
@@ -115,6 +136,14 @@ impl SnapshotSender {
             && (self.window.len() as u64) < WINDOW_CHUNKS.get()
     }
 
+    /// Whether the leader has used a larger share of its spare log than the transfer has sent of the snapshot.
+    pub fn is_throttling(&self, store: &Store) -> bool {
+        self.log_budget.is_some_and(|budget| {
+            u128::from(store.count_spare_log_bytes()) * u128::from(budget.unsent_bytes)
+                < u128::from(budget.spare_log_bytes) * u128::from(self.unsent_bytes)
+        })
+    }
+
     /// Reads at most one chunk, so that a transfer adds little to the latency of other work.
     pub fn advance(&mut self, context: &mut Context, peer: ReplicaIndex) {
         if self.can_read_chunk() {
@@ -152,6 +181,8 @@ impl SnapshotSender {
     }
 
     fn yield_to_compaction(&mut self, store: &Store, is_stalled: bool) {
+        let is_progressing = self.is_accepted && !is_stalled;
+        let has_priority = self.may_throttle && is_progressing;
         match &self.source {
             Source::Pinned(snapshot) => {
                 let has_shrunk = || {
@@ -159,10 +190,12 @@ impl SnapshotSender {
                     store.estimate_snapshot_bytes() < size_bytes - size_bytes / SHRINKAGE_DIVISOR
                 };
                 // The window holds all that remains of a snapshot whose last chunk is read.
-                if self.next_index.is_none() && self.is_accepted
-                    || store.is_stopped_for_space()
+                let is_complete = self.next_index.is_none() && self.is_accepted;
+                if is_complete
+                    || store.is_stopped_for_space() && !has_priority
                     || is_stalled && (store.needs_compaction() || !self.is_accepted && has_shrunk())
                 {
+                    self.is_preempted = is_progressing && !is_complete;
                     self.source =
                         Source::Released { compaction_count: store.count_full_compactions() };
                 }
@@ -178,6 +211,15 @@ impl SnapshotSender {
             }
             Source::Outdated => {}
         }
+        let needs_budget = has_priority
+            && matches!(self.source, Source::Pinned(_))
+            && store.is_waiting_for_space();
+        self.log_budget = needs_budget.then(|| {
+            self.log_budget.unwrap_or(LogBudget {
+                spare_log_bytes: store.count_spare_log_bytes(),
+                unsent_bytes: self.unsent_bytes,
+            })
+        });
     }
 
     fn send_next_chunk(&mut self, context: &mut Context, peer: ReplicaIndex) {
@@ -203,6 +245,7 @@ impl SnapshotSender {
             is_last: content.is_last,
             damaged_ranges: snapshot.list_damaged_ranges(),
         };
+        self.unsent_bytes = self.unsent_bytes.saturating_sub(chunk.data.len() as u64);
         self.next_index = (!chunk.is_last).then_some(index + 1);
         (self.last_progress_time, self.last_send_time) = (context.now(), context.now());
         self.window.push_back(chunk.clone());

@@ -375,8 +375,20 @@ impl Store {
     }
 
     fn is_log_mostly_used(&self) -> bool {
-        let used_bytes = self.log_writer.queued_end_offset() - self.log_writer.start_offset();
-        used_bytes > 3 * (self.config.log_bytes / 4)
+        self.count_used_log_bytes() > self.max_used_log_bytes()
+    }
+
+    fn count_used_log_bytes(&self) -> u64 {
+        self.log_writer.queued_end_offset() - self.log_writer.start_offset()
+    }
+
+    fn max_used_log_bytes(&self) -> u64 {
+        3 * (self.config.log_bytes / 4)
+    }
+
+    /// The bytes that a leader can still append without a checkpoint.
+    pub fn count_spare_log_bytes(&self) -> u64 {
+        self.max_used_log_bytes().saturating_sub(self.count_used_log_bytes())
     }
 
     /// If false, no change of the log becomes durable before a checkpoint or an install frees space.

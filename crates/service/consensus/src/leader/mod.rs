@@ -115,8 +115,11 @@ impl Leader {
     }
 
     pub fn has_capacity(&self, context: &Context) -> bool {
+        let store = context.raft.store();
+        let mut snapshots = self.peers.iter().filter_map(|peer| peer.snapshot.as_ref());
         self.is_serving()
-            && !context.raft.store().is_full()
+            && !store.is_full()
+            && !snapshots.any(|sender| sender.is_throttling(store))
             && self.next_position(context).lsn.0 - context.raft.applied_lsn().0
                 <= MAX_UNAPPLIED_ENTRIES.get()
     }
@@ -382,6 +385,7 @@ impl Leader {
                     configuration,
                     self.snapshot_count,
                     context.now(),
+                    peer.was_snapshot_preempted,
                 ));
             }
             if let Some(sender) = &mut peer.snapshot {

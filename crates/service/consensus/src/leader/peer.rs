@@ -25,6 +25,8 @@ pub struct Peer {
     /// The peer has requested a snapshot, but the log might continue its state instead.
     pub may_match_log: bool,
     pub snapshot: Option<SnapshotSender>,
+    /// The `SnapshotSender::is_preempted` of the last transfer.
+    pub was_snapshot_preempted: bool,
     /// See `FollowerStatus::failed_snapshot_ms`.
     pub snapshot_end_time: Option<Timestamp>,
 }
@@ -42,6 +44,7 @@ impl Peer {
             has_requested_snapshot: false,
             may_match_log: false,
             snapshot: None,
+            was_snapshot_preempted: false,
             snapshot_end_time: None,
         }
     }
@@ -121,7 +124,9 @@ impl Peer {
 
     pub fn end_snapshot(&mut self, context: &mut Context) {
         (self.has_requested_snapshot, self.may_match_log) = (false, false);
-        if self.snapshot.take().is_some() && context.raft.is_awaiting_snapshot(self.index) {
+        let Some(sender) = self.snapshot.take() else { return };
+        self.was_snapshot_preempted = sender.is_preempted;
+        if context.raft.is_awaiting_snapshot(self.index) {
             context.raft.end_snapshot(self.index);
         }
     }
