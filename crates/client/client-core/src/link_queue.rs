@@ -21,9 +21,16 @@ pub(crate) struct LinkQueue {
 }
 
 impl LinkQueue {
-    pub(crate) fn record_answer(&mut self, now: Timestamp, send_time: Timestamp) {
+    /// The request had its first unanswered attempt at `send_time`, and its latest at `attempt_time`. A prompt
+    /// answer to the latter is not late, since the others may have been dropped. If not, a duplicate follows.
+    pub(crate) fn record_answer(
+        &mut self,
+        now: Timestamp,
+        send_time: Timestamp,
+        attempt_time: Timestamp,
+    ) {
         self.answered_send_time = self.answered_send_time.max(send_time);
-        if now - send_time > REORDER_TIME {
+        if now - attempt_time > REORDER_TIME {
             self.late_answer_time = Some(now);
         }
     }

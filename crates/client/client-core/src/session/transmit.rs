@@ -65,7 +65,8 @@ impl<T> PendingOperation<T> {
     pub(super) fn handle_answer(&mut self, shared: &mut Shared<T>, mut grant: CreditGrant) {
         let (now, queue_delay) = (shared.now, Duration::from_millis(grant.queue_delay_ms.into()));
         if let Some(time) = self.unanswered_time.take() {
-            shared.leader_mut(self.shard).link_queue.record_answer(now, time);
+            let attempt_time = self.attempt_time.unwrap_or(time);
+            shared.leader_mut(self.shard).link_queue.record_answer(now, time, attempt_time);
             if now - time > queue_delay + MAX_LINK_DELAY {
                 grant.change_percent = grant.change_percent.min(SLOW_LINK_PERCENT);
             }
@@ -293,7 +294,6 @@ impl<T> Session<T> {
         grant: CreditGrant,
     ) {
         let Some(operation) = self.operations.get_mut(&sequence) else { return };
-        operation.attempt_time = None;
         if reason == Refusal::Parked {
             // The leader delays an acknowledgement on purpose.
             operation.send_time = None;
@@ -305,6 +305,7 @@ impl<T> Session<T> {
             });
         }
         operation.handle_answer(shared, grant);
+        operation.attempt_time = None;
         if reason == Refusal::Parked {
             // It may wait for another shard, which must not delay the requests behind it.
             operation.release_credit(shared, RequestId { client: self.client, sequence });

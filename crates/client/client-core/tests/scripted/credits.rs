@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use flushline_client_core::Failure;
-use flushline_protocol::{CreditGrant, Refusal, ReplyMode, Request};
+use flushline_client_core::{ConnectionGroup, Failure};
+use flushline_protocol::{ClientId, CreditGrant, Durability, Refusal, ReplyMode, Request};
 
 use crate::fixture::*;
 
@@ -280,4 +280,27 @@ fn requests_in_the_queue_of_a_slow_link_are_not_repeated() {
     submit_reads(&mut fixture, 1000);
     let request_count = fixture.take_all_requests().len();
     assert!(request_count < 900, "late answers left {request_count} credits");
+}
+
+/// HANG-83: a prompt answer to a retransmission shows a lost message, and no queue on the link.
+#[test]
+fn answers_to_retransmissions_do_not_postpone_other_retransmissions() {
+    const REQUEST_COUNT: usize = 100;
+    let mut fixture = build_fixture(1000);
+    for client in (2000..).map(ClientId).take(REQUEST_COUNT) {
+        fixture.core.open_session(client, ConnectionGroup::default());
+        fixture.submit_as(client, build_read(0), Durability::Sync);
+        fixture.advance_ms(2);
+    }
+    fixture.advance_ms(1000);
+    assert!(fixture.take_all_requests().len() >= REQUEST_COUNT);
+    let mut answered_count = 0;
+    for _ in 0..3000 {
+        fixture.advance_ms(1);
+        for request in fixture.take_all_requests() {
+            fixture.send_success(&request);
+            answered_count += 1;
+        }
+    }
+    assert_eq!(answered_count, REQUEST_COUNT);
 }
