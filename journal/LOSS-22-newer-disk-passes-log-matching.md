@@ -28,6 +28,24 @@ crates/service/consensus/tests/replication/eras.rs; the rules `ForgetsCommittedE
 
 **Limit.** After a restore that [keeps a matching record](LOSS-23-unnoticed-restore.md), only the samples and `accept-rollback` apply.
 
-**Still open.** The model has no samples, and without them it has two counterexamples: the rule `RepairsAfterRestore`, and a
-resumption after an early return of the newer disk, which it therefore omits. Logs that do not overlap have no common sample.
+## A disk with an empty log
+
+**Found.** The model has no samples, and without them it has two counterexamples: the rule `RepairsAfterRestore`, and a resumption after
+an early return of the newer disk. A developer ran both on the consensus crate. The samples fenced the disk, unless it had been rebuilt while its
+shard was idle. It then kept its abandoned records as a follower.
+
+**Cause.** After a snapshot the log has a position but no entry, so there was nothing to compare. A snapshot whose position matched also counted
+as proof of a shared history.
+
+**Fix.** A snapshot carries the samples of its last eight entries. The receiver compares them, and stores them in its manifest. So does a store whose
+checkpoint leaves no log.
+
+**Test.** `leader_with_damage_does_not_continue_the_log_of_a_fenced_disk` and
+`resumption_from_a_replica_that_missed_the_era_fences_a_disk_with_reused_positions` in crates/service/consensus/tests/replication/eras.rs.
 Neither case has been tried on real processes.
+
+**Cost.** About 150 bytes in each chunk and in such a manifest. Manifests without the field still open.
+
+**Still open.** The samples can all agree although earlier entries differ. There are none if a start has discarded the damaged log before
+its checkpoint, or if an earlier release installed the snapshot. Replacing such a disk by a snapshot could erase the last good copy of a range, or
+a saved entry that the leader has not committed yet (the rule `AlwaysInstallsSnapshot`). Only a hash chain over all entries would close this.

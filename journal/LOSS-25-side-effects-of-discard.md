@@ -37,5 +37,8 @@
 - **No fix:** if no log has the decision either, the other participants know only their votes. Those are equal after a commit, after an
   abort and before any decision, and later calls may have changed the deciding shard's state in every way. The expected failure
   `store/discarded-decision-splits-rename.py` shows that, and requires the command to name the rename.
+- **Rejected:** inferring the commit from the deciding shard's records. A target that names the moved inode suggests it, but a missing source or
+  name can also stem from another call before the prepare, and a wrong guess would damage intact shards. A shard that refused to decide again would
+  leave the other one in doubt for good, and a command that refused would leave its own shard serving nobody.
 - **Not tried:** a lost prepare could be rebuilt from the effects in the other shard's decision, but only if its resolution is known not to
   have been applied. Updates of a directory's size are not idempotent. The command names that transaction too.

@@ -11,5 +11,6 @@
 - **Still open:** `tests/reproducers/simulation/striped-rmdir-waits-behind-backlog.py`. Behind 40,000 lookups on a slow simulated CPU, the
   rmdir has not executed 5 s after the failover, while a chmod ends within 0.3 s. Behind more than 4,096 mutations of its own
   session, the chmod waits too, for that session's window.
+- **Rejected:** priority for every rmdir. The client cannot tell which are striped, so the backlog of a recursive removal would overtake all older calls.
 - **Test:** `recreated_stripe_does_not_move_the_ctime_into_the_future` in `tests/cluster/damage.rs`.
 - **Cost:** none.

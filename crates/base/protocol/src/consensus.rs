@@ -198,6 +198,8 @@ pub struct SnapshotChunk {
     pub is_last: bool,
     /// The sender has no good copy of these keys, so the snapshot may lack some of their records.
     pub damaged_ranges: Vec<crate::KeyRange>,
+    /// Of the last entries up to `position`, which the receiver's log will lack.
+    pub samples: Vec<EntrySample>,
 }
 
 impl ConsensusMessage {

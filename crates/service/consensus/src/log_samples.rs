@@ -5,33 +5,24 @@
 //! because two histories differ from some entry on.
 
 use flushline_protocol::{EntrySample, Lsn};
-use flushline_store::{LogEntry, RecordDigest};
+use flushline_store::DENSE_SAMPLE_COUNT;
 
 use crate::context::Context;
-
-/// The number of consecutive entries at the end, which can all be the same in two histories.
-const DENSE_SAMPLE_COUNT: u64 = 8;
 
 pub const DIVERGENCE_MESSAGE: &str = "this disk and a peer's have different entries at one log \
     position, so one of them is from before a restore; see `cluster accept-rollback`";
 
-fn build_sample(entry: &LogEntry) -> EntrySample {
-    let mut digest = RecordDigest::default();
-    digest.add_record(&[], &entry.payload);
-    EntrySample { position: entry.position, hash: digest.0 }
-}
-
-/// Samples the retained entries up to `last`, at distances from it that double. Requires an open store.
+/// Samples the known entries up to `last`, at distances from it that double. Requires an open store.
 pub fn sample_log(context: &Context, last: Lsn) -> Vec<EntrySample> {
     let doubling = std::iter::successors(Some(DENSE_SAMPLE_COUNT), |it| it.checked_mul(2));
     let lsns = (0..DENSE_SAMPLE_COUNT).chain(doubling).map_while(|it| last.0.checked_sub(it));
-    lsns.map_while(|lsn| context.raft.store().log().get_entry(Lsn(lsn))).map(build_sample).collect()
+    lsns.map_while(|lsn| context.raft.store().log().get_sample(Lsn(lsn))).collect()
 }
 
 /// Whether the local log has another entry at the position of a sample. Requires an open store.
 pub fn has_conflict(context: &Context, samples: &[EntrySample]) -> bool {
     samples.iter().any(|sample| {
-        let entry = context.raft.store().log().get_entry(sample.position.lsn);
-        entry.is_some_and(|it| it.position == sample.position && build_sample(it) != *sample)
+        let own = context.raft.store().log().get_sample(sample.position.lsn);
+        own.is_some_and(|own| own.position == sample.position && own.hash != sample.hash)
     })
 }

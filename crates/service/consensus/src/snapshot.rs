@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use flushline_faults::{CrashPoint, Limit, LimitName};
 use flushline_protocol::{
-    Configuration, ConsensusMessage, LogPosition, ReplicaIndex, SnapshotChunk, Timestamp,
+    Configuration, ConsensusMessage, EntrySample, LogPosition, ReplicaIndex, SnapshotChunk,
+    Timestamp,
 };
 use flushline_store::{CacheMiss, ReadToken, Snapshot, Store, StoreError};
 
 use crate::context::Context;
 use crate::lineage::Lineage;
+use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
 
 /// The number of chunks that are sent but not yet consumed by the receiver's store.
 const WINDOW_CHUNKS: Limit<u64> = Limit::new(LimitName::SnapshotWindowChunks, 8);
@@ -60,6 +62,7 @@ pub struct SnapshotSender {
     /// Whether the snapshot was dropped for a full log although the transfer made progress.
     pub is_preempted: bool,
     configuration: Configuration,
+    samples: Vec<EntrySample>,
     transfer_number: u64,
     /// `None` after the last chunk was read.
     next_index: Option<u64>,
@@ -82,6 +85,7 @@ impl SnapshotSender {
     pub fn new(
         snapshot: Snapshot,
         configuration: Configuration,
+        samples: Vec<EntrySample>,
         transfer_number: u64,
         start_time: Timestamp,
         may_throttle: bool,
@@ -93,6 +97,7 @@ impl SnapshotSender {
             is_preempted: false,
             source: Source::Pinned(Box::new(snapshot)),
             configuration,
+            samples,
             transfer_number,
             next_index: Some(0),
             window: VecDeque::new(),
@@ -244,6 +249,7 @@ impl SnapshotSender {
             data: content.data,
             is_last: content.is_last,
             damaged_ranges: snapshot.list_damaged_ranges(),
+            samples: self.samples.clone(),
         };
         self.unsent_bytes = self.unsent_bytes.saturating_sub(chunk.data.len() as u64);
         self.next_index = (!chunk.is_last).then_some(index + 1);
@@ -287,6 +293,10 @@ impl SnapshotReceiver {
     ) -> Result<(), StoreError> {
         if chunk.transfer_number > self.transfer_number {
             self.abort_install(context);
+            if *lineage == Lineage::Unverified && has_conflict(context, &chunk.samples) {
+                tracing::error!("{DIVERGENCE_MESSAGE}");
+                *lineage = Lineage::Diverged;
+            }
             if is_snapshot_needed(context, chunk.position, *lineage) {
                 context.raft.store_mut().begin_install(chunk.size_bytes)?;
                 tracing::info!(%chunk.position, chunk.size_bytes, "receiving a snapshot");
@@ -357,6 +367,7 @@ impl SnapshotReceiver {
             if chunk.is_last {
                 context.raft.finish_install(install.position, *chunk.configuration);
                 let store = context.raft.store_mut();
+                store.set_base_samples(chunk.samples);
                 chunk
                     .damaged_ranges
                     .into_iter()

@@ -3,6 +3,7 @@
 use flushline_protocol::{
     Append, Configuration, ConsensusMessage, ForcedStart, LogPosition, MAX_MEMBER_COUNT, Term,
 };
+use flushline_store::DENSE_SAMPLE_COUNT;
 
 use crate::payload::decode_payload;
 
@@ -40,6 +41,8 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
                 && is_valid_position(chunk.position, chunk.term)
                 && is_valid_configuration(&chunk.configuration)
                 && chunk.configuration.position.lsn <= chunk.position.lsn
+                && chunk.samples.len() as u64 <= DENSE_SAMPLE_COUNT
+                && chunk.samples.iter().all(|sample| sample.position.lsn <= chunk.position.lsn)
         }
     }
 }

@@ -2,11 +2,14 @@
 
 use std::collections::VecDeque;
 
-use flushline_protocol::{LogPosition, Lsn, Term};
+use flushline_protocol::{EntrySample, LogPosition, Lsn, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::space::Extent;
-use crate::{HardState, LogEntry};
+use crate::{HardState, LogEntry, RecordDigest};
+
+/// The number of consecutive entries in [`Log::sample_entries`]. Fewer could all be the same in two histories.
+pub const DENSE_SAMPLE_COUNT: u64 = 8;
 
 /// The unit of a frame's body. Recovery applies the same changes as the running store did.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,13 +44,15 @@ impl LogChange {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Log {
     base: LogPosition,
+    /// Of entries up to `base`, if the log was empty when it got that base. They still identify its history.
+    pub(crate) base_samples: Vec<EntrySample>,
     entries: VecDeque<LogEntry>,
     hard_state: HardState,
 }
 
 impl Log {
     pub(crate) fn new(base: LogPosition, hard_state: HardState) -> Self {
-        Self { base, entries: VecDeque::new(), hard_state }
+        Self { base, base_samples: Vec::new(), entries: VecDeque::new(), hard_state }
     }
 
     /// The position before the first retained entry.
@@ -65,6 +70,22 @@ impl Log {
 
     pub fn get_entry(&self, lsn: Lsn) -> Option<&LogEntry> {
         self.entries.get(lsn.0.checked_sub(self.base.lsn.0)?.checked_sub(1)? as usize)
+    }
+
+    /// Also answers for the last entries up to the base, if their samples were kept.
+    pub fn get_sample(&self, lsn: Lsn) -> Option<EntrySample> {
+        let Some(entry) = self.get_entry(lsn) else {
+            return self.base_samples.iter().find(|sample| sample.position.lsn == lsn).copied();
+        };
+        let mut digest = RecordDigest::default();
+        digest.add_record(&[], &entry.payload);
+        Some(EntrySample { position: entry.position, hash: digest.0 })
+    }
+
+    /// Returns the known samples of the last [`DENSE_SAMPLE_COUNT`] entries up to `last`, newest first.
+    pub fn sample_entries(&self, last: Lsn) -> Vec<EntrySample> {
+        let lsns = (0..DENSE_SAMPLE_COUNT).map_while(|distance| last.0.checked_sub(distance));
+        lsns.map_while(|lsn| self.get_sample(Lsn(lsn))).collect()
     }
 
     /// Also answers for the base position.
@@ -99,10 +120,10 @@ impl Log {
     }
 
     /// Drops the entries up to `lsn`, if any are still retained.
-    pub(crate) fn truncate_prefix(&mut self, lsn: Lsn) {
+    pub(crate) fn truncate_prefix(&mut self, lsn: Lsn, base_samples: &[EntrySample]) {
         let count = lsn.0.saturating_sub(self.base.lsn.0) as usize;
         if let Some(entry) = self.entries.drain(..count).next_back() {
-            self.base = entry.position;
+            (self.base, self.base_samples) = (entry.position, base_samples.to_vec());
         }
     }
 }

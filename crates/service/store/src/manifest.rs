@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use flushline_protocol::{Configuration, KeyRange, LogPosition};
+use flushline_protocol::{Configuration, EntrySample, KeyRange, LogPosition};
 use flushline_random::derive_seed;
 use serde::{Deserialize, Serialize};
 
@@ -94,7 +94,7 @@ pub struct LogStart {
     pub hard_state: HardState,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Manifest {
     pub log_start: LogStart,
     /// The applied position of `runs`.
@@ -109,6 +109,25 @@ pub struct Manifest {
     pub fallback_log_start: Option<LogStart>,
     /// These must be repaired. Those after an empty range lack records, but have no wrong ones.
     pub suspect_ranges: Vec<KeyRange>,
+    /// See `Log::base_samples`. They are stored after the `FragmentMap`.
+    #[serde(skip)]
+    pub base_samples: Vec<EntrySample>,
+}
+
+/// Has only the serialized fields, whose meaning the golden files pin by this form.
+impl std::fmt::Debug for Manifest {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (formatter.debug_struct("Manifest"))
+            .field("log_start", &self.log_start)
+            .field("checkpoint", &self.checkpoint)
+            .field("runs", &self.runs)
+            .field("configuration", &self.configuration)
+            .field("dropped_blocks", &self.dropped_blocks)
+            .field("delete_count", &self.delete_count)
+            .field("fallback_log_start", &self.fallback_log_start)
+            .field("suspect_ranges", &self.suspect_ranges)
+            .finish()
+    }
 }
 
 /// Follows the manifest: `Extent::fragments` by extent id, for the tables that have any.
@@ -122,8 +141,8 @@ impl Manifest {
             .filter(|extent| !extent.fragments.is_empty())
             .map(|extent| (extent.id, extent.fragments.clone()))
             .collect();
-        let mut data =
-            postcard::to_stdvec(&(self, fragments)).expect("writing to a vector cannot fail");
+        let mut data = postcard::to_stdvec(&(self, fragments, &self.base_samples))
+            .expect("writing to a vector cannot fail");
         let id = allocator.generate_id();
         append_checksum(&mut data, 0, id);
         Ok((allocator.allocate_manifest(id, data.len())?, data))
@@ -133,10 +152,12 @@ impl Manifest {
         data.get(..extent.length as usize)
             .and_then(|data| verify_checksum(data, extent.id))
             .and_then(|content| {
-                postcard::from_bytes::<(Self, FragmentMap)>(&[content, &ABSENT_FIELDS].concat())
+                postcard::from_bytes::<(Self, FragmentMap, _)>(&[content, &ABSENT_FIELDS].concat())
                     .ok()
             })
-            .and_then(|(manifest, fragments)| manifest.attach_fragments(fragments))
+            .and_then(|(manifest, fragments, base_samples)| {
+                Self { base_samples, ..manifest }.attach_fragments(fragments)
+            })
             .filter(|manifest| {
                 let mut runs = manifest.runs.iter().rev().enumerate();
                 runs.all(|(older_count, run)| run.input_count <= older_count)

@@ -125,10 +125,12 @@ impl Recovery {
 
     fn start_replay(&mut self, io: &IoQueue, manifest: Manifest) {
         let start = &manifest.log_start;
+        let mut log = Log::new(start.base, start.hard_state);
+        log.base_samples.clone_from(&manifest.base_samples);
         *self = Self {
             stage: Stage::Log,
             owner: self.owner,
-            log: Log::new(start.base, start.hard_state),
+            log,
             index: FrameIndex::new(start.link, start.base.lsn),
             last: start.base,
             flushed_offset: start.min_end_offset,

@@ -380,9 +380,11 @@ impl Leader {
                 self.snapshot_count += 1;
                 let snapshot = context.raft.start_snapshot(peer.index);
                 let configuration = context.raft.configurations().applied().clone();
+                let samples = context.raft.store().log().sample_entries(snapshot.position().lsn);
                 peer.snapshot = Some(SnapshotSender::new(
                     snapshot,
                     configuration,
+                    samples,
                     self.snapshot_count,
                     context.now(),
                     peer.was_snapshot_preempted,

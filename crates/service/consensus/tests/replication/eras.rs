@@ -1,13 +1,23 @@
 //! A replica returns with a history that an operator has abandoned.
 
-use flushline_drive::{DriveFault, Latency};
-use flushline_protocol::{Era, Role};
+use flushline_disk::Image;
+use flushline_drive::{DriveFault, Latency, SectorDamage};
+use flushline_protocol::{ConsensusMessage, Era, Role};
 
 use crate::cluster::{Cluster, millis};
 
 /// Saves every disk, lets the shard go on through `restart_count` restarts, and returns replicas 0
 /// and 1 to the saved disks. All are left powered off, and replica 2 holds the abandoned history.
 fn abandon_history(seed: u64, restart_count: u64) -> Cluster {
+    abandon_history_after(seed, restart_count, |_| {})
+}
+
+/// `extend_history` adds the last steps of the abandoned history.
+fn abandon_history_after(
+    seed: u64,
+    restart_count: u64,
+    extend_history: fn(&mut Cluster),
+) -> Cluster {
     let mut cluster = Cluster::start_serving(seed, 3);
     let load_interval = cluster.load_interval.take();
     cluster.run_for(millis(300));
@@ -20,6 +30,7 @@ fn abandon_history(seed: u64, restart_count: u64) -> Cluster {
         cluster.check_progress();
     }
     cluster.run_for(millis(1 << (seed % 12)));
+    extend_history(&mut cluster);
     (0..3).for_each(|index| cluster.power_off(index));
     (0..2).for_each(|index| cluster.apply_disk_fault(index, DriveFault::RestoreSavedImage));
     cluster.oracle = oracle;
@@ -27,13 +38,17 @@ fn abandon_history(seed: u64, restart_count: u64) -> Cluster {
 }
 
 fn force_start(cluster: &mut Cluster, indexes: [usize; 2], min_new_era: Era) {
+    start_forced_replicas(cluster, indexes, min_new_era);
+    cluster.check_progress();
+}
+
+fn start_forced_replicas(cluster: &mut Cluster, indexes: [usize; 2], min_new_era: Era) {
     for index in indexes {
         let config = &mut cluster.replicas[index].config;
         (config.override_restart_rule, config.min_new_era) = (true, min_new_era);
         cluster.start_replica(index);
         cluster.replicas[index].config.override_restart_rule = false;
     }
-    cluster.check_progress();
 }
 
 #[test]
@@ -139,6 +154,83 @@ fn new_era_fences_a_disk_whose_terms_a_restored_shard_has_reused() {
         cluster.power_off(2);
         cluster.replicas[2].drive.replace_image(abandoned_image);
         cluster.start_all();
+        cluster.check_convergence();
+    }
+}
+
+/// Leaves replica 2 with a snapshot and an empty log.
+fn rebuild_idle_replica(cluster: &mut Cluster) {
+    let load_interval = cluster.load_interval.take();
+    cluster.power_off(2);
+    cluster.apply_disk_fault(2, DriveFault::Erase);
+    cluster.start_all();
+    cluster.run_for(millis(1200));
+    assert!(cluster.get_node(2).has_data());
+    cluster.load_interval = load_interval;
+}
+
+/// Returns a serving shard that has reused positions without an era, and the disk with their first
+/// entries. From `seed` 24 on, that disk has them only in a snapshot.
+fn reuse_positions(seed: u64) -> (Cluster, Image) {
+    let mut cluster =
+        abandon_history_after(seed, 1, if seed < 24 { |_| {} } else { rebuild_idle_replica });
+    let abandoned_image = cluster.replicas[2].drive.model().durable_image().clone();
+    cluster.apply_disk_fault(2, DriveFault::Erase);
+    cluster.start_all();
+    cluster.check_convergence();
+    cluster.load_interval = None;
+    cluster.run_for(millis(100));
+    (cluster, abandoned_image)
+}
+
+/// LOSS-22: a leader with damage matches logs below its frontier, so only the samples fence the disk.
+#[test]
+fn leader_with_damage_does_not_continue_the_log_of_a_fenced_disk() {
+    for seed in 0..48 {
+        let (mut cluster, abandoned_image) = reuse_positions(seed);
+        let (leader, now) = (cluster.wait_for_leader(), cluster.now);
+        cluster.get_node(leader).start_era(now);
+        cluster.run_for(millis(500));
+        (0..3).for_each(|index| cluster.power_off(index));
+        cluster.replicas[2].drive.replace_image(abandoned_image);
+        let sector = Some(8 + cluster.replicas[0].config.store.log_bytes / 512 + 9);
+        let invert_copies = |cluster: &mut Cluster| {
+            let fault =
+                DriveFault::DamageSector { damage: SectorDamage::Inverted, sector, seed: 1 };
+            (0..2).for_each(|index| cluster.apply_disk_fault(index, fault));
+        };
+        invert_copies(&mut cluster);
+        cluster.network.is_dropped =
+            |message| matches!(message, ConsensusMessage::Append(append) if !append.is_repairing);
+        cluster.start_all();
+        cluster.run_for(millis(3000));
+        cluster.network.is_dropped = |_| false;
+        let leader = cluster.wait_for_leader();
+        cluster.run_for(millis(2000));
+        assert!(cluster.get_node(leader).store().is_repairing());
+        invert_copies(&mut cluster);
+        cluster.check_convergence();
+    }
+}
+
+/// LOSS-22: the forced leader has no entry of an era, so its frontier does not fence the disk.
+#[test]
+fn resumption_from_a_replica_that_missed_the_era_fences_a_disk_with_reused_positions() {
+    for seed in 0..48 {
+        let (mut cluster, abandoned_image) = reuse_positions(seed);
+        (0..3).for_each(|index| cluster.power_off(index));
+        cluster.apply_disk_fault(1, DriveFault::Erase);
+        cluster.replicas[2].drive.replace_image(abandoned_image);
+        // The first entry of the era stays uncommitted until the disk has returned.
+        cluster.network.is_dropped =
+            |message| matches!(message, ConsensusMessage::SnapshotChunk(_));
+        start_forced_replicas(&mut cluster, [0, 1], Era(200));
+        cluster.wait_until("replica 0 leads", |cluster| {
+            cluster.get_node(0).get_status().role == Role::Leader
+        });
+        cluster.start_replica(2);
+        cluster.run_for(millis(500));
+        cluster.network.is_dropped = |_| false;
         cluster.check_convergence();
     }
 }

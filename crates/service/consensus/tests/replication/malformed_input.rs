@@ -74,6 +74,7 @@ impl MessageGenerator<'_> {
             },
             11 => ConsensusMessage::SnapshotChunk(SnapshotChunk {
                 damaged_ranges: Vec::new(),
+                samples: Vec::new(),
                 term,
                 transfer_number: number,
                 position,

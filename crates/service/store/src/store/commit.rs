@@ -141,7 +141,14 @@ impl Store {
             self.configurations.partition_point(|applied| applied.position.lsn <= checkpoint.lsn);
         let configuration = self.configurations[..covered_count].last().cloned();
         self.configurations.drain(..covered_count.saturating_sub(1));
+        let base = log_start.base;
+        let needs_samples = base == checkpoint || base == self.log.base_position();
         let manifest = Manifest {
+            base_samples: if needs_samples {
+                self.log.sample_entries(base.lsn)
+            } else {
+                Vec::new()
+            },
             log_start,
             checkpoint,
             runs: self.tree.runs.clone(),
@@ -192,7 +199,7 @@ impl Store {
         if log_start.link.offset > self.log_writer.start_offset() {
             self.volume.io.mark_crash_point(CrashPoint::CheckpointLogTruncated);
         }
-        self.log.truncate_prefix(log_start.base.lsn);
+        self.log.truncate_prefix(log_start.base.lsn, &commit.manifest.base_samples);
         self.log_writer.commit_start(log_start);
         (self.committer.superblock, self.committer.manifest) = (commit.superblock, commit.manifest);
         self.repairs.durable_checkpoint = self.repairs.committing_checkpoint;

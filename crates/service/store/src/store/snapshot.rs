@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flushline_protocol::{KeyRange, LogPosition};
+use flushline_protocol::{EntrySample, KeyRange, LogPosition};
 
 use super::Store;
 use super::repair::SurvivorFilter;
@@ -305,5 +305,11 @@ impl Store {
         self.log_writer.reset_to(position);
         self.memtable_offset = self.log_writer.queued_end_offset();
         self.committer.request_commit(None);
+    }
+
+    /// Stores the sender's [`Log::sample_entries`] atomically with the snapshot. Call it right after
+    /// [`Self::finish_install`].
+    pub fn set_base_samples(&mut self, samples: Vec<EntrySample>) {
+        self.log.base_samples = samples;
     }
 }
