@@ -7,3 +7,4 @@
   contended renames, that took the first reproducer from 4,754 timeouts to none.
 - **Still open:** renames that succeed have a capacity of a few flushes each, and no refusal protects it. No fix was attempted.
 - **Test:** `tests/reproducers/simulation/contended-calls-time-out.py`, which now has slower flushes and creates that let renames succeed.
+- **Regression test:** `tests/reproducers/simulation/contended-renames-time-out-on-fast-disks.py` has the first workload, which gave 4,754 timeouts.

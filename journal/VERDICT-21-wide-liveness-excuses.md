@@ -16,3 +16,4 @@
   probe of a link, or else timeouts make the run `inconclusive`. It is no `violation`, because a probe misses a lossy link or a rule for one port.
   `tests/reproducers/harness/outage-without-external-cause-passes.py` is the test.
 - **Limit.** If the service prolongs an outage that has an external cause, only the recovery timeout bounds it.
+  On hardware of 50 ms or more, statuses cannot tell a service that elects without end from elections that the latency causes, so both end as `inconclusive`.

@@ -50,8 +50,9 @@ impl LinkMonitor {
     }
 }
 
-/// Removes the parts of link outages during which a load agent could not reach one end of the link either.
-/// What remains of them are partitions between machines that were up.
+/// Removes each link outage throughout which a load agent could not reach one end of the link either.
+/// The others include a partition between machines that were up, and remain whole, because an operation
+/// may have waited through both parts.
 pub fn remove_machine_outages(
     periods: Vec<Starvation>,
     is_load_agent: impl Fn(usize) -> bool,
@@ -61,19 +62,19 @@ pub fn remove_machine_outages(
     let (machine_outages, mut periods): (Vec<_>, Vec<_>) = periods
         .into_iter()
         .partition(|period| period.peer.is_some() && period.agent.is_some_and(&is_load_agent));
-    for outage in machine_outages {
-        let subtract_outage = |period: Starvation| {
-            if period.peer.is_none() || ![period.agent, period.peer].contains(&outage.peer) {
-                return vec![period];
-            }
-            let prefix_duration = (outage.start - period.start).saturating_sub(margin);
-            let end = period.end.min(period.start + prefix_duration);
-            let start = period.start.max(outage.end + margin);
-            let parts = [Starvation { end, ..period.clone() }, Starvation { start, ..period }];
-            parts.into_iter().filter(|part| part.start < part.end).collect()
-        };
-        periods = periods.into_iter().flat_map(subtract_outage).collect();
-    }
+    // Both ends of a link can be down in turn.
+    let find_uncovered_time = |period: &Starvation| {
+        let mut outages = Vec::from_iter(
+            machine_outages
+                .iter()
+                .filter(|outage| [period.agent, period.peer].contains(&outage.peer)),
+        );
+        outages.sort_by_key(|outage| outage.start);
+        outages.into_iter().fold(period.start, |time, outage| {
+            if outage.start <= time + margin { time.max(outage.end + margin) } else { time }
+        })
+    };
+    periods.retain(|period| period.peer.is_none() || find_uncovered_time(period) < period.end);
     periods
 }
 
@@ -116,10 +117,15 @@ mod tests {
             peer,
             process: String::new(),
         };
-        let unaffected = [(0, Some(2), 20, 30), (1, None, 20, 30), (1, Some(0), 5, 9)];
-        let affected = [(3, Some(1), 20, 30), (2, Some(1), 19, 31), (1, Some(2), 10, 40)];
-        let periods = unaffected.into_iter().chain(affected).map(build_period).collect();
-        let expected = unaffected.into_iter().chain([(1, Some(2), 10, 18), (1, Some(2), 32, 40)]);
+        let expected = [
+            (0, Some(2), 20, 30),
+            (1, None, 20, 30),
+            (1, Some(0), 5, 9),
+            (1, Some(2), 10, 30),
+            (0, Some(1), 20, 40),
+        ];
+        let removed = [(3, Some(1), 20, 30), (2, Some(1), 19, 31)];
+        let periods = expected.into_iter().chain(removed).map(build_period).collect();
         assert_eq!(
             remove_machine_outages(periods, |agent| agent == 3),
             Vec::from_iter(expected.map(build_period))
