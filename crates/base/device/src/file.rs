@@ -16,6 +16,8 @@ use crate::{AtomicUnit, BlockDevice, IoCommand, IoError};
 
 /// A reservation leaves this much of its filesystem to log files and other small state.
 const MIN_FREE_BYTES: u64 = 8 << 20;
+/// The kernel reads a page of this size before it changes a part of it.
+const PAGE_BYTES: u64 = 4096;
 
 /// Holds an exclusive lock on the file, which ends with the process.
 pub struct FileDevice {
@@ -98,7 +100,9 @@ impl FileDevice {
                 return Ok(self.direct_reader.read_range(&self.file, offset, length, buffer)?);
             }
             IoCommand::Write { offset, data, fua } => {
-                self.file.write_all_at(&data, offset)?;
+                if let Err(error) = self.file.write_all_at(&data, offset) {
+                    self.replace_unreadable_page(offset, &data, error)?;
+                }
                 if fua {
                     self.flush_file()?;
                 }
@@ -108,6 +112,30 @@ impl FileDevice {
             IoCommand::Release { start_offset } => self.release_space(start_offset)?,
         }
         Ok(Bytes::new())
+    }
+
+    /// Repeats a write that has failed with `error` because it covers only the start of an unreadable page.
+    /// Zeros replace the rest of that page, which a store does not use yet. Otherwise returns `error`.
+    fn replace_unreadable_page(
+        &self,
+        offset: u64,
+        data: &[u8],
+        error: io::Error,
+    ) -> io::Result<()> {
+        let end_offset = offset + data.len() as u64;
+        let page_end = end_offset.next_multiple_of(PAGE_BYTES);
+        let padding = vec![0; (page_end - end_offset) as usize];
+        let is_medium_error = |error: &io::Error| Errno::from_io_error(error) == Some(Errno::IO);
+        let is_replaceable = is_medium_error(&error)
+            && !padding.is_empty()
+            && offset + PAGE_BYTES <= page_end
+            && page_end <= self.capacity_bytes
+            && self.file.read_at(&mut [0], end_offset).is_err_and(|error| is_medium_error(&error));
+        if is_replaceable {
+            self.file.write_all_at(&[data, &padding].concat(), offset)
+        } else {
+            Err(error)
+        }
     }
 
     /// Drops the file's clean pages from the page cache, and starts writing the others.
