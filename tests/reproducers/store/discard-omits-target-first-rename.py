@@ -11,7 +11,7 @@ With --control the two shards are exchanged.
 
 import time
 
-from reproducer import IS_CONTROL, require, run_reproducer
+from reproducer import IS_CONTROL, require, run_reproducer, wait_until
 from split_transaction_support import erase_checkpointed_entry
 from store_support import Session, damage_marker, print_event, start_cluster
 
@@ -35,11 +35,12 @@ def detect_bug():
         # The inodes then share no block with the decision.
         session.require_success("setxattr", path="/other/padding", name="user.a", value="x" * 12000)
         # Both renames then wait for their fetches at the same time.
-        cluster.run_command(f"fault pause --shard {INODE_SHARD} --replica all")
+        cluster.run_command(f"fault drop fetch --shard {NAME_SHARD} --replica all --message-count 100000")
         for index, writer in enumerate(writers):
             writer.send_request("rename", path=f"/d/new{index}", to=TARGET)
-        time.sleep(0.5)
-        cluster.run_command(f"fault resume --shard {INODE_SHARD} --replica all")
+        are_waiting = wait_until(lambda: cluster.get_status(NAME_SHARD)["replicas"][0]["waiter_count"] >= 2, 10)
+        require(are_waiting, "the renames do not wait")
+        cluster.run_command(f"fault restore-network --shard {NAME_SHARD} --replica all")
         # An idle replica takes a checkpoint within 2 s.
         time.sleep(5)
         status = cluster.run_command("cluster status", check=False).stdout
