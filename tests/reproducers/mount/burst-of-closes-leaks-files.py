@@ -23,6 +23,7 @@ from mount_support import Cluster
 from reproducer import IS_CONTROL, run_reproducer, wait_until
 
 PROCESS_COUNT, THREAD_COUNT, OPENS_PER_THREAD, FILE_COUNT, RECLAIM_TIMEOUT_S = 20, 8, 2000, 200, 70
+STALL_TIMEOUT_S = 30
 
 
 def hold_files(ready_pipe):
@@ -32,7 +33,19 @@ def hold_files(ready_pipe):
 
     list(ThreadPoolExecutor(THREAD_COUNT).map(open_files, range(THREAD_COUNT)))
     os.write(ready_pipe, b"x")
-    time.sleep(200)
+    signal.pause()
+
+
+def wait_for_opens(pids, read_pipe):
+    """Fails if no process has opened a file for `STALL_TIMEOUT_S`."""
+    ready_count, descriptor_count = 0, 0
+    while ready_count < len(pids):
+        if select.select([read_pipe], [], [], STALL_TIMEOUT_S)[0]:
+            ready_count += len(os.read(read_pipe, len(pids)))
+        else:
+            previous_count = descriptor_count
+            descriptor_count = sum(len(os.listdir(f"/proc/{pid}/fd")) for pid in pids)
+            assert descriptor_count > previous_count, f"the opens stopped at {descriptor_count} descriptors"
 
 
 def main():
@@ -45,10 +58,7 @@ def main():
         for index in range(FILE_COUNT):
             os.mknod(str(index))
         pids = [cluster.start_child(lambda: hold_files(ready_pipe)) for _ in range(PROCESS_COUNT)]
-        for _ in pids:
-            assert select.select([read_pipe], [], [], 90)[0] and os.read(read_pipe, 1), (
-                "a process did not open its files"
-            )
+        wait_for_opens(pids, read_pipe)
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
             time.sleep(0.7 * IS_CONTROL)
