@@ -12,7 +12,9 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
 use flushline_client::{Client, Credentials, FinalSymlink, InodeId, Name, XattrMode};
-use flushline_transfer::{ImportProgress, Source, TransferError, export_tree, import_tree};
+use flushline_transfer::{
+    EntryContent, ImportProgress, Source, TransferError, export_tree, import_tree,
+};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -590,6 +592,45 @@ fn export_names_the_file_that_it_cannot_read() {
     let export = export_tree(&client, "/a".as_ref(), |_| Ok(()));
     let error = tokio::runtime::Runtime::new().unwrap().block_on(export).unwrap_err();
     assert!(error.to_string().starts_with(r#""d/f": "#), "{error}");
+}
+
+/// HANG-79. The export reads the inode of `d` before it emits `a`, and the entries of `d` afterwards.
+#[test]
+fn export_lists_the_marker_of_a_directory_that_an_import_begins_to_fill() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    cluster.run("fs mkdir -p /tree/d");
+    cluster.run("fs create /tree/a");
+    let (client, mut records) = (Client::connect(cluster.path()).unwrap(), Vec::new());
+    let export = export_tree(&client, "/tree".as_ref(), |entry| {
+        if entry.path == b"a" {
+            cluster.run("fs setxattr user.flushline.import marker /tree/d");
+            cluster.run("fs create /tree/d/f");
+        }
+        let EntryContent::Inode { inode, .. } = entry.content else { panic!("{entry:?}") };
+        records.push((String::from_utf8(entry.path).unwrap(), inode.xattrs.len()));
+        Ok(())
+    });
+    tokio::runtime::Runtime::new().unwrap().block_on(export).unwrap();
+    assert_eq!(
+        records,
+        [("", 0), ("a", 0), ("d", 1), ("d/f", 0)].map(|(path, count)| (path.to_owned(), count))
+    );
+}
+
+/// HANG-79.
+#[test]
+fn resumed_import_omits_its_own_destination_but_not_that_of_another() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    cluster.run("fs mkdir /tree");
+    let listing = r#"{"path":"a","kind":"file"}{"path":"b","kind":"hardlink","target":"c"}"#;
+    let source = store_listing(&cluster, listing);
+    for path in ["/tree/own", "/tree/other", "/tree/own"] {
+        cluster.assert_fails(&format!("import {source} {path}"), 2, "its target");
+    }
+    store_listing(&cluster, &cluster.run("export /tree"));
+    let mut import = cluster.build_command(&format!("import {source} /tree/own"));
+    assert_eq!(list_omissions(&mut import), ["own"]);
+    assert_eq!(cluster.run("fs ls /tree/own"), "a\nother\n");
 }
 
 /// OTHER-29.

@@ -81,7 +81,7 @@ fn service_checks_the_operations_of_a_mount() {
         |expected| Operation::RmdirExpected { parent, name: to_name("target"), expected };
     let build_removal = |inode, size, is_open| {
         let changes = flushline_client::AttributeChanges { size, ..Default::default() };
-        Operation::RemoveCapability { inode, changes, is_open }
+        Operation::RemoveCapability { inode, changes, is_open, is_chown: false }
     };
     for (client, operation, expected) in [
         (&root, build_replace(source), Some(ENOENT)),

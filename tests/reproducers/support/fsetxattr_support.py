@@ -1,8 +1,11 @@
-"""An fsetxattr, which holds the inode's lock during its getattr, after a local truncation and another client's chmod."""
+"""An fsetxattr, which holds the inode's lock during its getattr, after calls that leave work for that request."""
 
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+
+from mount_support import Cluster
+from reproducer import IS_CONTROL
 
 MAX_LATENCY_S = 3
 
@@ -39,3 +42,20 @@ def is_fsetxattr_delayed(cluster, mount, next_action, has_chmod=True):
     stat_latency_s = measure_latency(os.stat, path)
     print(f"fsetxattr took {call.result()} s, and a concurrent stat {stat_latency_s} s")
     return call.result() > MAX_LATENCY_S
+
+
+def is_delayed_by_relocation(wrapper):
+    """`wrapper` runs the mount."""
+    with Cluster(disk="file") as cluster:
+        mount = cluster.start_mount(wrapper=wrapper)
+        os.makedirs(f"{mount}/s0/old/job")
+        os.mkdir(f"{mount}/s0/new")
+        descriptor = os.open(f"{mount}/s0", os.O_RDONLY)
+        cluster.run_command("fs mv /s0/old/job /s0/new/job")
+        os.open(f"{mount}/s0/new/job", os.O_PATH)
+        cluster.run_command("fs mv /s0/new /s0/renamed")
+        if IS_CONTROL:
+            os.fstat(descriptor)
+        latency_s = measure_latency(os.setxattr, descriptor, "user.name", b"value")
+        print(f"fsetxattr took {latency_s} s")
+        return latency_s > MAX_LATENCY_S

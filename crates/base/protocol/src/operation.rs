@@ -197,11 +197,13 @@ pub enum Operation {
         size: u64,
     },
     /// A [`Self::Setattr`] that also removes `security.capability`, as Linux does in a chown or a
-    /// truncation. With `is_open`, a new size needs no permission.
+    /// truncation. With `is_open`, a new size needs no permission. With `is_chown`, it clears setuid and setgid
+    /// even without a new uid or gid.
     RemoveCapability {
         inode: InodeId,
         changes: AttributeChanges,
         is_open: bool,
+        is_chown: bool,
     },
 }
 

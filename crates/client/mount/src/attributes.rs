@@ -7,8 +7,8 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use flushline_client::{
-    AttributeChanges, Attributes, Client, Credentials, Errno, Error, Operation, Success,
-    TimeChange, XattrMode, to_file_time,
+    AttributeChanges, Attributes, Client, Credentials, Errno, Error, FileKind, Operation,
+    Permissions, Success, TimeChange, XattrMode, to_file_time,
 };
 use flushline_protocol::CAPABILITY_XATTR;
 use fuser::{INodeNo, RequestId};
@@ -49,6 +49,11 @@ impl MountState {
         let remover = self.update_node(node, |node| node.capability_remover.take());
         let removes_capability = remover.is_ok_and(|remover| remover == Some(thread));
         self.check_root_setattr(client, thread, inode, &changes).await?;
+        // Linux sends no change for `chown(-1, -1)`, and leaves setuid and setgid to the filesystem.
+        let is_chown = changes == AttributeChanges::default() && self.has_set_id_bits(node).await?;
+        if is_chown || changes.uid.or(changes.gid).is_some() {
+            self.check_root_chown(client, thread, node).await?;
+        }
         if changes.mode.is_some_and(|mode| mode & SETGID == 0) {
             self.check_kernel_group(client.caller(), thread, node).await?;
         }
@@ -62,9 +67,11 @@ impl MountState {
             // The kernel has checked the permission of uid 0, and the service must not check the substitute's.
             size if removes_capability && truncation_client.is_some() => {
                 let changes = AttributeChanges { size, ..AttributeChanges::default() };
-                Operation::RemoveCapability { inode, changes, is_open: true }
+                Operation::RemoveCapability { inode, changes, is_open: true, is_chown: false }
             }
-            _ if removes_capability => Operation::RemoveCapability { inode, changes, is_open },
+            _ if removes_capability || is_chown => {
+                Operation::RemoveCapability { inode, changes, is_open, is_chown }
+            }
             // The kernel adds no other change to a truncation than that of the mtime.
             Some(size) if is_open || truncation_client.is_some() => {
                 Operation::Ftruncate { inode, size }
@@ -91,6 +98,18 @@ impl MountState {
             Ok(_) => Err(Error::UnexpectedReply(kind)),
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether a chown would change the mode of `node`.
+    pub async fn has_set_id_bits(&self, node: INodeNo) -> Result<bool, Error> {
+        const EXECUTABLE_SETGID: u16 = SETGID | libc::S_IXGRP as u16;
+        if self.update_node(node, |node| node.last_attributes.kind)? == FileKind::Directory {
+            return Ok(false);
+        }
+        let permissions = self.get_root_client().get_permissions(to_inode(node)).await;
+        Ok(ignore_missing(permissions)?.is_some_and(|Permissions { mode, .. }| {
+            mode & libc::S_ISUID as u16 != 0 || mode & EXECUTABLE_SETGID == EXECUTABLE_SETGID
+        }))
     }
 
     /// The kernel removes setgid from a new mode unless `caller` is in the group that it last saw.
@@ -173,7 +192,12 @@ impl MountState {
             self.get_xattr(&self.get_root_client(), node, name.clone()).await?;
             let changes = AttributeChanges::default();
             client
-                .execute(Operation::RemoveCapability { inode, changes, is_open: false })
+                .execute(Operation::RemoveCapability {
+                    inode,
+                    changes,
+                    is_open: false,
+                    is_chown: false,
+                })
                 .await
                 .map(drop)
         };

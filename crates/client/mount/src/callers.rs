@@ -51,7 +51,7 @@ pub(crate) fn read_status(thread: ThreadId) -> Result<ThreadStatus, Error> {
 }
 
 /// The request has not been sent, so it fails with `EAGAIN`.
-fn report_proc_error(error: io::Error) -> Error {
+pub(crate) fn report_proc_error(error: io::Error) -> Error {
     tracing::warn!(%error, "cannot read the credentials of a caller from /proc");
     Failure::Unavailable.into()
 }

@@ -161,6 +161,8 @@ impl MountState {
         reply: &mut ReplyDirectoryPlus,
     ) {
         for ListedEntry { next_offset, name, child, attributes } in entries {
+            // The kernel would subtract the removed link a second time.
+            let attributes = attributes.filter(|found| !self.is_unlink_pending(to_node(found.id)));
             let is_full = match attributes.zip(to_location(parent, &name).ok()) {
                 Some((attributes, location)) => {
                     self.add_entry(location, attributes);

@@ -190,6 +190,13 @@ impl MountState {
         UnlinkGuard(self.clone(), node)
     }
 
+    /// Whether the kernel may yet decrement the link count of `node`.
+    pub fn is_unlink_pending(&self, node: INodeNo) -> bool {
+        self.clear_applied_unlink(node);
+        self.update_node(node, |node| node.kernel_attributes.has_pending_unlink(ThreadId::UNKNOWN))
+            .unwrap_or(false)
+    }
+
     /// The caller of an unlink does not sleep between the reply and the decrement of the link count.
     fn clear_applied_unlink(&self, node: INodeNo) {
         let unlink = self.update_node(node, |node| node.kernel_attributes.pending_unlink.clone());
@@ -268,7 +275,7 @@ impl MountState {
         task.await.ok()
     }
 
-    fn replace_needs_refresh(&self, node: INodeNo, value: bool) -> bool {
+    pub fn replace_needs_refresh(&self, node: INodeNo, value: bool) -> bool {
         self.update_node(node, |node| {
             std::mem::replace(&mut node.kernel_attributes.needs_refresh, value)
         })

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use fuser::{INodeNo, RequestId};
 
 use crate::lock_waits::LOCK_TIMEOUT;
+use crate::requests::PendingRequest;
 use crate::state::{MountState, Tables};
 use crate::threads::ThreadId;
 
@@ -55,12 +56,19 @@ impl Tables {
     }
 
     /// Those requests have all their locks, so they wait for no other caller.
-    fn list_lock_holders(&self, old_parent: INodeNo) -> Vec<(ThreadId, Weak<()>)> {
-        let holders = self.requests.values().filter(|request| match request.held_lock {
+    fn iterate_lock_holders(
+        &mut self,
+        old_parent: INodeNo,
+    ) -> impl Iterator<Item = &mut PendingRequest> {
+        self.requests.values_mut().filter(move |request| match request.held_lock {
             Some(HeldLock::Rename) => true,
             Some(HeldLock::Inode(locked_node)) => locked_node == old_parent,
             None => false,
-        });
+        })
+    }
+
+    fn list_lock_holders(&mut self, old_parent: INodeNo) -> Vec<(ThreadId, Weak<()>)> {
+        let holders = self.iterate_lock_holders(old_parent);
         holders.map(|request| (request.thread, request.reply_token.clone())).collect()
     }
 }
@@ -86,6 +94,10 @@ impl MountState {
             let tables = &mut *self.lock_tables();
             let Some(old_parent) = tables.nodes.get_parent(node) else { return false };
             if old_parent == parent && tables.refused_move != Some((node, parent)) {
+                return false;
+            }
+            // The kernel sends the lookups of one name in turn, while all their callers hold the parent's lock.
+            if tables.iterate_lock_holders(old_parent).any(|holder| holder.has_outlasted_lookup) {
                 return false;
             }
             tables.moving_lookups.retain(|reply_token| reply_token.strong_count() > 0);
@@ -117,6 +129,12 @@ impl MountState {
                 break;
             }
             self.sleep_for(POLL_INTERVAL).await;
+        }
+        if is_expired() {
+            let tables = &mut *self.lock_tables();
+            tables
+                .iterate_lock_holders(old_parent)
+                .for_each(|holder| holder.has_outlasted_lookup = true);
         }
         // A rename may have been answered between two polls.
         let renamers =

@@ -7,9 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_client::{AttributeChanges, Attributes, Client, Errno, Error, FileKind, OpenFile};
+use flushline_client::{
+    AttributeChanges, Attributes, Client, Errno, Error, FileKind, InodeId, OpenFile, ShardId,
+};
 use fuser::{FileHandle, INodeNo, OpenFlags};
 use futures_util::{StreamExt, stream};
+use rustc_hash::FxHashMap;
+use tokio::task::JoinHandle;
 
 use crate::convert::{to_inode, to_node, to_saved_attributes};
 use crate::directory::DirectoryStream;
@@ -22,6 +26,7 @@ const EXECUTE_FLAG: i32 = 0x20;
 
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SESSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// For each shard.
 const MAX_CONCURRENT_REOPENS: usize = 256;
 
 impl MountState {
@@ -80,7 +85,7 @@ impl MountState {
                     self.update_node(node, |node| node.creator = Some(thread))?;
                     let handle = self.finish_open(thread, None);
                     match file {
-                        Ok(file) => self.attach_file(handle, file.value),
+                        Ok(file) => self.attach_file(handle, Some(file.value)),
                         // The create is saved, so the call must succeed.
                         Err(error) => {
                             self.get_runtime().spawn(self.clone().retry_open(node, handle, error));
@@ -121,7 +126,7 @@ impl MountState {
                 return;
             }
             match self.get_root_client().open(to_inode(node), 0).await {
-                Ok(file) => return self.attach_file(handle, file.value),
+                Ok(file) => return self.attach_file(handle, Some(file.value)),
                 Err(next_error) => error = next_error,
             }
         }
@@ -129,36 +134,38 @@ impl MountState {
     }
 
     /// Opens the files of each session that stops again in a new one, before their handles expire.
+    /// Each shard has its own task, so that a stopped one delays no files of another.
     pub async fn keep_files_open(self) {
-        let mut watched_client = self.get_root_client();
+        let mut tasks = FxHashMap::<ShardId, JoinHandle<()>>::default();
         loop {
             tokio::time::sleep(SESSION_POLL_INTERVAL).await;
-            if !watched_client.is_stopped() {
-                continue;
-            }
             if self.get_root_client().is_stopped() {
                 self.replace_session();
             }
-            let client = self.get_root_client();
-            match self.reopen_stopped_files(&client).await {
-                Ok(()) => watched_client = client,
-                Err(error) => _ = self.handle_error(&error),
+            tasks.retain(|_, task| !task.is_finished());
+            for (shard, files) in self.list_stopped_files() {
+                tasks
+                    .entry(shard)
+                    .or_insert_with(|| tokio::spawn(self.clone().reopen_files(files)));
             }
         }
     }
 
-    async fn reopen_stopped_files(&self, client: &Client) -> Result<(), Error> {
+    async fn reopen_files(self, files: Vec<(FileHandle, InodeId)>) {
+        let (state, client) = (&self, &self.get_root_client());
         let reopen_file = |(handle, inode)| async move {
-            if let Some(file) = ignore_missing(client.open(inode, 0).await)? {
-                self.attach_file(handle, file.value);
-            }
+            let file = ignore_missing(client.open(inode, 0).await)?;
+            state.attach_file(handle, file.map(|file| file.value));
             Ok(())
         };
-        let files = stream::iter(self.list_stopped_files());
-        // A stopped shard must not keep the files of other shards from being opened.
-        let results: Vec<_> =
-            files.map(reopen_file).buffer_unordered(MAX_CONCURRENT_REOPENS).collect().await;
-        results.into_iter().collect()
+        let reopens = stream::iter(files).map(reopen_file).buffer_unordered(MAX_CONCURRENT_REOPENS);
+        let results: Vec<Result<(), Error>> = reopens.collect().await;
+        // The next poll replaces a stopped session, once for all shards.
+        if let Some(Err(error)) = results.into_iter().find(Result::is_err)
+            && !client.is_stopped()
+        {
+            self.handle_error(&error);
+        }
     }
 
     /// Returns false if `thread` may have used up the kernel's single retry after `ESTALE`.

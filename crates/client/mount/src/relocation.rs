@@ -18,10 +18,10 @@ use std::time::{Duration, Instant};
 
 use flushline_client::{Attributes, Client, Errno, Error, Failure, InodeId, Name};
 use fuser::INodeNo;
-use rustix::fs::{CWD, Mode, OFlags, openat};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, openat, statx};
 
 use crate::convert::{to_inode, to_node};
-use crate::internal_calls::Purpose;
+use crate::internal_calls::{Purpose, open_by_handle};
 use crate::lock_waits::{LOCK_TIMEOUT, LockWait};
 use crate::nodes::Location;
 use crate::state::{MountState, Tables, ignore_missing};
@@ -181,6 +181,10 @@ impl MountState {
         lock_timeout: Duration,
     ) -> io::Result<()> {
         let mut wait = self.begin_lock_wait(thread, lock_timeout);
+        // The kernel has usually accepted that lookup, and `thread` may now hold a lock that a walk needs.
+        if destination == Destination::LastLookup && self.confirm_parent(node, &mut wait).await {
+            return Ok(());
+        }
         let (mut attempt_count, mut first_miss_time) = (0, None);
         let result = loop {
             attempt_count += 1;
@@ -209,6 +213,31 @@ impl MountState {
         };
         self.lock_tables().refused_move.take_if(|(refused_node, _)| *refused_node == node);
         result
+    }
+
+    /// Returns whether the kernel is known to have `node` under the parent of its latest lookup. It takes no
+    /// lock of a directory.
+    async fn confirm_parent(&self, node: INodeNo, wait: &mut LockWait) -> bool {
+        if !self.can_open_nodes() {
+            return false;
+        }
+        let find_parent = move |root: &Path| {
+            let parent = statx(
+                open_by_handle(root, node)?,
+                "..",
+                AtFlags::STATX_DONT_SYNC,
+                StatxFlags::INO,
+            )?;
+            Ok(INodeNo(parent.stx_ino))
+        };
+        let purpose = Purpose::Relocate(node, Destination::LastLookup);
+        let Ok(parent) = wait.run_internal_call(purpose, find_parent).await else { return false };
+        let nodes = &mut self.lock_tables().nodes;
+        let is_confirmed = nodes.get_parent(node) == Some(parent);
+        if let Some(node) = nodes.get_node(node) {
+            node.is_location_uncertain &= !is_confirmed;
+        }
+        is_confirmed
     }
 
     async fn try_relocation(

@@ -22,7 +22,7 @@ impl MountState {
         location: Location,
     ) -> Result<bool, Error> {
         let expected = self.find_kernel_child(thread, &location);
-        let _guard = self.begin_unlink_of_child(thread, expected).await;
+        let _guard = self.begin_unlink_of_child(thread, &location, expected).await?;
         let removed = client.unlink(to_inode(location.parent), location.name).await?.value;
         let node = to_node(expected.map_or(removed, |child| child.id));
         if expected.is_none() {
@@ -71,7 +71,10 @@ impl MountState {
         if target.is_none() && !no_replace {
             self.check_root_replacement(client, thread, to).await?;
         }
-        let _guard = self.begin_unlink_of_child(thread, target).await;
+        let _guard = match no_replace {
+            true => None,
+            false => self.begin_unlink_of_child(thread, to, target).await?,
+        };
         if let Some(Child { id: expected, kind: FileKind::Directory }) = target {
             let replace = Operation::ReplaceExpected {
                 parent,
@@ -92,13 +95,25 @@ impl MountState {
         self.finish_move(thread, client.execute(rename).await?.success, target).await
     }
 
+    /// `child` is what [`Self::find_kernel_child`] has found at `location`.
     async fn begin_unlink_of_child(
         &self,
         thread: ThreadId,
+        location: &Location,
         child: Option<Child>,
-    ) -> Option<UnlinkGuard> {
-        let child = child.filter(|child| child.kind != FileKind::Directory)?;
-        Some(self.begin_locked_unlink(thread, to_node(child.id)).await)
+    ) -> Result<Option<UnlinkGuard>, Error> {
+        let to_file_node =
+            |child: Child| (child.kind != FileKind::Directory).then(|| to_node(child.id));
+        if let Some(node) = child.and_then(to_file_node) {
+            return Ok(Some(self.begin_locked_unlink(thread, node).await));
+        } else if child.is_some() || !(self.is_caching() || thread == ThreadId::UNKNOWN) {
+            return Ok(None);
+        }
+        // The kernel's dentry is unknown, and differs from the entry only after another client's change.
+        let client = self.get_root_client();
+        let entry =
+            ignore_missing(client.lookup(to_inode(location.parent), location.name.clone()).await)?;
+        Ok(entry.and_then(to_file_node).map(|node| self.begin_unlink(thread, node)))
     }
 
     async fn finish_move(

@@ -43,6 +43,8 @@ pub(crate) struct PendingRequest {
     /// Whether it has begun to wait for an internal call.
     pub waits_for_kernel: bool,
     pub held_lock: Option<HeldLock>,
+    /// Whether a lookup has waited for `held_lock` until its timeout.
+    pub has_outlasted_lookup: bool,
     task: AbortHandle,
 }
 
@@ -123,6 +125,7 @@ impl MountState {
                 start_time: Instant::now(),
                 waits_for_kernel: false,
                 held_lock: None,
+                has_outlasted_lookup: false,
                 task,
             },
         );

@@ -1,12 +1,16 @@
-//! Checks for a caller with uid 0 that lacks capabilities, which the service takes for root.
+//! Checks for a caller with uid 0 that lacks capabilities, or has them only in a user namespace. The service
+//! takes it for root.
 //!
 //! The kernel checks such a caller, but a setattr against the owner that it last saw, and a rename
 //! only against a target that it has found.
 
+use std::ops::Range;
+
 use flushline_client::{AttributeChanges, Client, Credentials, Errno, Error, InodeId, TimeChange};
+use fuser::INodeNo;
 
 use crate::attributes::SETGID;
-use crate::callers::{OVERFLOW_ID, read_status};
+use crate::callers::{OVERFLOW_ID, read_status, report_proc_error};
 use crate::convert::to_inode;
 use crate::nodes::Location;
 use crate::state::{MountState, ignore_missing};
@@ -37,8 +41,25 @@ impl MountState {
         let needs_fowner = changes.size.is_none() && (changes.mode.is_some() || sets_time);
         let needs_chown = changes.uid.or(changes.gid).is_some();
         let mask = u64::from(needs_fowner) * CAP_FOWNER + u64::from(needs_chown) * CAP_CHOWN;
-        if mask != 0 && is_restricted_root(client, thread, mask)? {
-            self.check_root_ownership(inode).await?;
+        if mask != 0
+            && let Some(scope) = read_root_scope(client, thread, mask)?
+        {
+            self.check_root_ownership(&scope, inode).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails with `EPERM` if a chown would change the mode of `node`, and uid 0 may not do that.
+    pub async fn check_root_chown(
+        &self,
+        client: &Client,
+        thread: ThreadId,
+        node: INodeNo,
+    ) -> Result<(), Error> {
+        if let Some(scope) = read_root_scope(client, thread, CAP_FOWNER)?
+            && self.has_set_id_bits(node).await?
+        {
+            self.check_root_ownership(&scope, to_inode(node)).await?;
         }
         Ok(())
     }
@@ -50,10 +71,12 @@ impl MountState {
         thread: ThreadId,
         inode: InodeId,
     ) -> Result<(), Error> {
-        if is_restricted_root(client, thread, CAP_FOWNER)?
-            && is_restricted_root(client, thread, CAP_DAC_OVERRIDE)?
+        if let Some(owner_scope) = read_root_scope(client, thread, CAP_FOWNER)?
+            && let Some(override_scope) = read_root_scope(client, thread, CAP_DAC_OVERRIDE)?
             && let Some(permissions) = ignore_missing(client.get_permissions(inode).await)?
             && permissions.uid != 0
+            && !owner_scope.contains_uid(permissions.uid)
+            && !override_scope.contains_uid(permissions.uid)
         {
             let is_member = is_group_member(client, thread, permissions.gid)?;
             if permissions.mode & if is_member { GROUP_WRITE } else { OTHER_WRITE } == 0 {
@@ -72,8 +95,9 @@ impl MountState {
         mut changes: AttributeChanges,
     ) -> Result<AttributeChanges, Error> {
         if let Some(mode) = changes.mode.filter(|mode| mode & SETGID != 0)
-            && is_restricted_root(client, thread, CAP_FSETID)?
+            && let Some(scope) = read_root_scope(client, thread, CAP_FSETID)?
             && let Some(permissions) = ignore_missing(client.get_permissions(inode).await)?
+            && !scope.contains_uid(permissions.uid)
             && !is_group_member(client, thread, changes.gid.unwrap_or(permissions.gid))?
         {
             changes.mode = Some(mode & !SETGID);
@@ -81,14 +105,15 @@ impl MountState {
         Ok(changes)
     }
 
-    /// Returns a client whose truncation removes setuid and setgid, if uid 0 lacks `CAP_FSETID`.
+    /// Returns a client whose truncation removes setuid and setgid, if uid 0 lacks `CAP_FSETID`. Linux
+    /// does not accept that of a user namespace here.
     pub fn get_restricted_truncation_client(
         &self,
         client: &Client,
         thread: ThreadId,
     ) -> Result<Option<Client>, Error> {
         let caller = Credentials { uid: OVERFLOW_ID, gid: OVERFLOW_ID, groups: Vec::new() };
-        Ok(is_restricted_root(client, thread, CAP_FSETID)?.then(|| self.get_client(caller)))
+        Ok(read_root_scope(client, thread, CAP_FSETID)?.map(|_| self.get_client(caller)))
     }
 
     /// Fails with `EPERM` if the sticky bit forbids uid 0 to replace what is at `target`.
@@ -98,23 +123,27 @@ impl MountState {
         thread: ThreadId,
         target: &Location,
     ) -> Result<(), Error> {
-        if !is_restricted_root(client, thread, CAP_FOWNER)? {
-            return Ok(());
-        }
+        let Some(scope) = read_root_scope(client, thread, CAP_FOWNER)? else { return Ok(()) };
         let parent = client.get_permissions(to_inode(target.parent)).await?;
         if parent.mode & STICKY != 0
             && parent.uid != 0
             && let Some(child) =
                 ignore_missing(client.lookup(parent.id, target.name.clone()).await)?
         {
-            self.check_root_ownership(child.id).await?;
+            self.check_root_ownership(&scope, child.id).await?;
         }
         Ok(())
     }
 
-    async fn check_root_ownership(&self, inode: InodeId) -> Result<(), Error> {
+    async fn check_root_ownership(
+        &self,
+        scope: &CapabilityScope,
+        inode: InodeId,
+    ) -> Result<(), Error> {
         match ignore_missing(self.get_root_client().get_permissions(inode).await)? {
-            Some(permissions) if permissions.uid != 0 => Err(Errno::EPERM.into()),
+            Some(permissions) if permissions.uid != 0 && !scope.contains_uid(permissions.uid) => {
+                Err(Errno::EPERM.into())
+            }
             _ => Ok(()),
         }
     }
@@ -125,7 +154,26 @@ fn is_group_member(client: &Client, thread: ThreadId, gid: u32) -> Result<bool, 
     Ok(client.caller().gid == gid || read_status(thread)?.list_groups().contains(&gid))
 }
 
-/// Whether the caller has uid 0 and is known to lack a capability in `mask`.
-fn is_restricted_root(client: &Client, thread: ThreadId, mask: u64) -> Result<bool, Error> {
-    Ok(client.caller().uid == 0 && read_status(thread)?.lacks_capabilities(mask))
+/// The owners of the inodes to which a capability applies.
+struct CapabilityScope(Vec<Range<u64>>);
+
+impl CapabilityScope {
+    fn contains_uid(&self, uid: u32) -> bool {
+        self.0.iter().any(|range| range.contains(&uid.into()))
+    }
+}
+
+/// Returns `None` unless the caller has uid 0, and is known to lack a capability in `mask` for some inodes.
+fn read_root_scope(
+    client: &Client,
+    thread: ThreadId,
+    mask: u64,
+) -> Result<Option<CapabilityScope>, Error> {
+    if client.caller().uid != 0 {
+        Ok(None)
+    } else if read_status(thread)?.lacks_capabilities(mask) {
+        Ok(Some(CapabilityScope(Vec::new())))
+    } else {
+        Ok(thread.read_mapped_uids().map_err(report_proc_error)?.map(CapabilityScope))
+    }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flushline_client::{
-    Attributes, Child, Client, Credentials, Errno, Error, Failure, InodeId, OpenFile,
+    Attributes, Child, Client, Credentials, Errno, Error, Failure, InodeId, OpenFile, ShardId,
 };
 use fuser::{FileHandle, INodeNo, Notifier, RequestId};
 use rustc_hash::FxHashMap;
@@ -29,7 +29,7 @@ use crate::requests::PendingRequest;
 use crate::threads::{ThreadId, ThreadMap, ThreadStatus};
 
 pub(crate) enum Handle {
-    /// `None` if the service deleted the file before it was opened, or has not opened it yet.
+    /// `None` if the service deleted the file before it was opened or reopened, or has not opened it yet.
     File(Option<OpenFile>),
     Directory(Arc<tokio::sync::Mutex<DirectoryStream>>),
 }
@@ -165,16 +165,18 @@ impl MountState {
         tracing::warn!(client = %client.session_id(), "the mount continues in a new session");
     }
 
-    /// Returns the open files whose sessions have stopped.
-    pub fn list_stopped_files(&self) -> Vec<(FileHandle, InodeId)> {
-        Vec::from_iter(self.lock_tables().handles.iter().filter_map(
-            |(number, handle)| match handle {
-                Handle::File(Some(file)) if file.is_stopped() => {
-                    Some((FileHandle(*number), file.inode()))
-                }
-                _ => None,
-            },
-        ))
+    /// Returns the open files whose sessions have stopped, by shard.
+    pub fn list_stopped_files(&self) -> FxHashMap<ShardId, Vec<(FileHandle, InodeId)>> {
+        let mut files = FxHashMap::<_, Vec<_>>::default();
+        for (number, handle) in &self.lock_tables().handles {
+            if let Handle::File(Some(file)) = handle
+                && file.is_stopped()
+            {
+                let inode = file.inode();
+                files.entry(inode.shard()).or_default().push((FileHandle(*number), inode));
+            }
+        }
+        files
     }
 
     pub fn lock_tables(&self) -> MutexGuard<'_, Tables> {
@@ -212,8 +214,8 @@ impl MountState {
     }
 
     /// Closes `file` if the kernel has already released `handle`.
-    pub fn attach_file(&self, handle: FileHandle, file: OpenFile) {
-        let mut file = Handle::File(Some(file));
+    pub fn attach_file(&self, handle: FileHandle, file: Option<OpenFile>) {
+        let mut file = Handle::File(file);
         if let Some(slot) = self.lock_tables().handles.get_mut(&handle.0) {
             std::mem::swap(slot, &mut file);
         }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use flushline_client_core::RecentMap;
@@ -60,6 +61,18 @@ impl ThreadId {
     /// Any user has all capabilities in a user namespace of its own, but only over the ids that it maps.
     pub fn has_uid_map_of_mount(self) -> io::Result<bool> {
         Ok(self.read_proc_file("uid_map")? == read_visible_file("/proc/self/uid_map")?)
+    }
+
+    /// Returns the uids that the thread's user namespace maps, or `None` if the thread is unknown or has the
+    /// map of the mount.
+    pub fn read_mapped_uids(self) -> io::Result<Option<Vec<Range<u64>>>> {
+        let Some(map) = self.read_proc_file("uid_map")? else { return Ok(None) };
+        if read_visible_file("/proc/self/uid_map")?.as_ref() == Some(&map) {
+            return Ok(None);
+        }
+        // The second column has the uids of the reader's namespace.
+        let numbers = Vec::from_iter(map.split_whitespace().flat_map(str::parse::<u64>));
+        Ok(Some(numbers.chunks_exact(3).map(|line| line[1]..line[1] + line[2]).collect()))
     }
 
     /// Whether the thread is known to sleep or to have exited.

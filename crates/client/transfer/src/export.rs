@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 
-use flushline_client::{Client, Errno, Error, FileKind, FinalSymlink, InodeId, Name};
+use flushline_client::{
+    Attributes, Child, Client, Errno, Error, FileKind, FinalSymlink, InodeId, Name,
+};
 use flushline_protocol::{Inode, MAX_PAGE_ENTRIES};
 use futures_util::StreamExt;
 use futures_util::future::{LocalBoxFuture, try_join, try_join_all};
@@ -67,7 +69,7 @@ pub async fn export_tree(
     let fail = |error| TransferError::from_operation(path.display(), error);
     let read_root = client.call_on_path(path, FinalSymlink::Follow, |client, id| async move {
         match client.getattr(id).await?.kind {
-            FileKind::Directory => read_inode(&client, id).await,
+            kind @ FileKind::Directory => read_inode(&client, Child { id, kind }).await,
             _ => Err(Errno::ENOTDIR.into()),
         }
     });
@@ -79,13 +81,21 @@ pub async fn export_tree(
     let mut reader = PageReader::new(client, &permits, root_id);
     let mut stack = vec![reader.read_next_frame(Vec::new()).await?];
     while let Some(frame) = stack.last_mut() {
-        if let Some((name, inode)) = frame.page.entries.pop_front() {
+        if let Some((name, mut inode)) = frame.page.entries.pop_front() {
             let path = join_path(&frame.path, name.as_bytes());
-            let subdirectory = (inode.attributes.kind == FileKind::Directory).then(|| path.clone());
-            emit(links.build_entry(inode.attributes.id, path, inode)?)?;
-            if let Some(path) = subdirectory {
-                stack.push(reader.read_next_frame(path).await?);
+            let Attributes { id, kind, size, .. } = inode.attributes;
+            if kind == FileKind::Directory {
+                let frame = reader.read_next_frame(path.clone()).await?;
+                // It may have become the destination of this listing, whose import needs to see its marker.
+                if size == 0 && !frame.page.entries.is_empty() {
+                    let result =
+                        retry_refused_call(|| read_inode(client, Child { id, kind })).await;
+                    let fail = |error| TransferError::from_operation(quote_path(&path), error);
+                    inode = ignore_removal(result).map_err(fail)?.unwrap_or(inode);
+                }
+                stack.push(frame);
             }
+            emit(links.build_entry(id, path, inode)?)?;
         } else if let Some(Frame { path, page: Page { cursor: Some(_), .. } }) = stack.pop() {
             stack.push(reader.read_next_frame(path).await?);
         }
@@ -183,7 +193,7 @@ async fn read_page(
     let _permits = permits.acquire_many(page.entries.len() as u32).await;
     let reads = page.entries.into_iter().map(|entry| async move {
         let read_entry =
-            || client.call_on_entry(directory, &entry, |child| read_inode(client, child.id));
+            || client.call_on_entry(directory, &entry, |child| read_inode(client, child));
         match ignore_removal(retry_refused_call(read_entry).await) {
             Ok(inode) => Ok(inode.map(|inode| (entry.name, inode))),
             Err(error) => Err((Some(entry.name), error)),
@@ -192,8 +202,12 @@ async fn read_page(
     Ok(Page { entries: try_join_all(reads).await?.into_iter().flatten().collect(), cursor })
 }
 
-async fn read_inode(client: &Client, id: InodeId) -> Result<Box<Inode>, Error> {
-    let (attributes, names) = try_join(client.getattr(id), client.listxattr(id)).await?;
+async fn read_inode(client: &Client, Child { id, kind }: Child) -> Result<Box<Inode>, Error> {
+    let (attributes, names) = match kind {
+        // In this order, the entries that an import has added come with its marker.
+        FileKind::Directory => (client.getattr(id).await?, client.listxattr(id).await?),
+        _ => try_join(client.getattr(id), client.listxattr(id)).await?,
+    };
     let mut inode = Box::new(Inode::from(attributes));
     if attributes.kind == FileKind::Symlink {
         inode.symlink_target = client.readlink(id).await?;

@@ -20,7 +20,7 @@ use rustix::io::Errno;
 
 use crate::directory_identity::DirectoryIdentity;
 use crate::entry::{BLANK_ATTRIBUTES, join_path, quote_path, split_path};
-use crate::import::{TimeMarker, is_destination};
+use crate::import::{DESTINATION_REASON, TimeMarker, is_destination};
 use crate::limits::SourceInode;
 use crate::link_tracker::{InodeKey, LinkTracker};
 use crate::path_index::IndexKey;
@@ -37,7 +37,6 @@ const MAX_LINUX_XATTR_BYTES: usize = 1 << 16;
 /// Two files that are created within this time can have the same birth time.
 const MAX_CLOCK_GRANULARITY: Duration = Duration::from_secs(2);
 const MAX_CLOCK_TICK: Duration = Duration::from_millis(10);
-const DESTINATION_REASON: &str = "it is a destination of this import";
 /// They concern the machine or the whole source, so a repetition of the import can succeed.
 const FATAL_ERRORS: [Errno; 7] = [
     Errno::MFILE,
@@ -97,7 +96,26 @@ impl InodeKey for (u64, u64, Generation) {
     }
 }
 
+/// Returns the latest time up to `time` that a filesystem with any granularity can store.
+fn round_down_time(time: SystemTime) -> SystemTime {
+    let seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    SystemTime::UNIX_EPOCH
+        + Duration::from_secs(seconds - seconds % MAX_CLOCK_GRANULARITY.as_secs())
+}
+
+/// Returns a time that separates the ctimes of earlier changes below `root` from those of later ones.
+fn wait_for_start_time(root: &Metadata) -> SystemTime {
+    let now = SystemTime::now();
+    let start_time =
+        if root.ctime_nsec() == 0 { round_down_time(now) + MAX_CLOCK_GRANULARITY } else { now };
+    // The kernel's coarse clock must have passed it too.
+    std::thread::sleep(start_time.duration_since(now).unwrap_or_default() + MAX_CLOCK_TICK);
+    start_time
+}
+
+/// A ctime without nanoseconds may have been rounded down.
 pub(crate) fn has_changed_since(metadata: &Metadata, time: SystemTime) -> bool {
+    let time = if metadata.ctime_nsec() == 0 { round_down_time(time) } else { time };
     to_nanoseconds(metadata.ctime(), metadata.ctime_nsec())
         >= flushline_client::to_file_time(time).0.into()
 }
@@ -207,9 +225,8 @@ impl TreeReader<'_> {
         let flags = OpenInode::FLAGS | OFlags::DIRECTORY;
         let root = Arc::new(OpenInode(rustix::fs::open(self.root, flags, Mode::empty())?.into()));
         // Each path with the directory that holds it. The root holds itself, under an empty name.
-        let (mut round, start_time) = (vec![(Vec::new(), Arc::clone(&root))], SystemTime::now());
-        // A change from now on must get a later ctime than `start_time`, also from the kernel's coarse clock.
-        std::thread::sleep(MAX_CLOCK_TICK);
+        let mut round = vec![(Vec::new(), Arc::clone(&root))];
+        let start_time = wait_for_start_time(&root.0.metadata()?);
         let (mut links, mut directories) = (LinkTracker::new(), DirectoryStack::default());
         let (mut listing, mut listed) = (None, Vec::<(Vec<u8>, Arc<OpenInode>)>::new());
         // The files with several names that a change can separate, even if it leaves them one name.

@@ -41,6 +41,7 @@ impl<V: View> Context<'_, V> {
         id: InodeId,
         changes: &AttributeChanges,
         is_open: bool,
+        is_chown: bool,
     ) -> StepResult<Success, V> {
         let mut inode = self.read_inode(id, LockMode::Exclusive)?;
         let (caller, attributes) = (self.caller, &mut inode.attributes);
@@ -52,6 +53,10 @@ impl<V: View> Context<'_, V> {
         }
         let size = changes.size.filter(|_| !is_open);
         check_changes(caller, attributes, &AttributeChanges { size, ..*changes })?;
+        if is_chown && clear_set_id_bits(attributes.mode) != attributes.mode {
+            require(caller.is_owner_or_root(attributes), Errno::EPERM)?;
+            attributes.mode = clear_set_id_bits(attributes.mode);
+        }
         apply_changes(caller, attributes, changes, self.time);
         inode.xattrs.remove(CAPABILITY_XATTR);
         Ok(Success::Attributes(self.touch_inode(inode.into())))
@@ -95,6 +100,11 @@ fn check_changes(
     }
 }
 
+/// Without `GROUP_EXECUTE`, setgid grants nothing and stays.
+fn clear_set_id_bits(mode: u16) -> u16 {
+    mode & !(SETUID | if mode & GROUP_EXECUTE != 0 { SETGID } else { 0 })
+}
+
 fn apply_changes(
     caller: Caller,
     attributes: &mut Attributes,
@@ -104,10 +114,7 @@ fn apply_changes(
     let is_chown =
         (changes.uid.is_some() || changes.gid.is_some()) && attributes.kind != FileKind::Directory;
     if is_chown || (changes.size.is_some() && !caller.is_root()) {
-        attributes.mode &= !SETUID;
-        if attributes.mode & GROUP_EXECUTE != 0 {
-            attributes.mode &= !SETGID;
-        }
+        attributes.mode = clear_set_id_bits(attributes.mode);
     }
     attributes.uid = changes.uid.unwrap_or(attributes.uid);
     attributes.gid = changes.gid.unwrap_or(attributes.gid);

@@ -182,8 +182,8 @@ impl<V: View> Context<'_, V> {
                 Err(if value.is_some() { Errno::EEXIST } else { Errno::ENOENT }.into())
             }
             Operation::Ftruncate { inode, size } => self.execute_ftruncate(*inode, *size),
-            Operation::RemoveCapability { inode, changes, is_open } => {
-                self.execute_remove_capability(*inode, changes, *is_open)
+            Operation::RemoveCapability { inode, changes, is_open, is_chown } => {
+                self.execute_remove_capability(*inode, changes, *is_open, *is_chown)
             }
             Operation::RmdirExpected { parent, name, expected } => {
                 self.check_child(*parent, name, *expected)?;

@@ -233,7 +233,8 @@ impl Generator {
             Kind::Ftruncate => Ftruncate { inode, size: random.sample_choice(&FILE_SIZES) },
             Kind::RemoveCapability => {
                 let (changes, is_open) = (sample_changes(random), random.sample_bool(0.5));
-                RemoveCapability { inode, changes, is_open }
+                let is_chown = is_open && changes.size.is_none();
+                RemoveCapability { inode, changes, is_open, is_chown }
             }
             Kind::GrantIds => {
                 GrantIds { shard, count: sample_count(random, MAX_GRANT_IDS as usize) as u32 }

@@ -28,7 +28,7 @@ enum Claim {
 pub(super) struct Destination<'a> {
     client: &'a Client,
     path: &'a Path,
-    marker: Marker,
+    pub marker: Marker,
     /// The digests of all inodes in the first chunk.
     digests: &'a [u32],
     /// The final mode, if this attempt has restricted the mode.
@@ -71,6 +71,7 @@ impl<'a> Destination<'a> {
             }
             Claim::Held(stored) => {
                 destination.check_source(&stored)?;
+                destination.marker.continue_import(&stored);
                 destination.is_resumed = true
             }
             Claim::Finishing(stored) if stored == destination.marker.to_time_marker() => {

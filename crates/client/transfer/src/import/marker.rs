@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use flushline_client::generate_client_id;
-use flushline_protocol::FileTime;
 use flushline_protocol::codec::encode;
+use flushline_protocol::{FileTime, Inode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::source::STREAM_NAME;
 
 pub(crate) const MARKER_XATTR: &str = "user.flushline.import";
+pub(crate) const DESTINATION_REASON: &str = "it is a destination of this import";
 /// Each takes up to 11 bytes of the marker.
 const MAX_MARKER_DIGESTS: usize = 128;
 
@@ -52,6 +53,9 @@ pub(super) struct Marker {
     /// A random number of the attempt that wrote the marker last.
     #[serde(default)]
     pub attempt_id: u64,
+    /// The `attempt_id` of the attempt that began the import, if this one resumes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_attempt_id: Option<u64>,
     /// Only for people who watch the import. Anybody may have removed those entries since.
     saved_count: u64,
 }
@@ -59,7 +63,14 @@ pub(super) struct Marker {
 impl Marker {
     pub fn new(source: String, root_identity: Option<(u64, Option<i64>)>, digests: &[u32]) -> Self {
         let digests = digests[..digests.len().min(MAX_MARKER_DIGESTS)].to_vec();
-        Self { source, root_identity, digests, attempt_id: generate_client_id().0, saved_count: 0 }
+        Self {
+            source,
+            root_identity,
+            digests,
+            attempt_id: generate_client_id().0,
+            first_attempt_id: None,
+            saved_count: 0,
+        }
     }
 
     pub fn from_value(value: &[u8]) -> Self {
@@ -71,6 +82,23 @@ impl Marker {
 
     pub fn to_value(&self, saved_count: u64) -> Vec<u8> {
         serde_json::to_vec(&Self { saved_count, ..self.clone() }).expect("a marker is valid JSON")
+    }
+
+    fn get_first_attempt_id(&self) -> u64 {
+        self.first_attempt_id.unwrap_or(self.attempt_id)
+    }
+
+    pub fn continue_import(&mut self, stored: &Self) {
+        self.first_attempt_id = Some(stored.get_first_attempt_id());
+    }
+
+    /// Whether `directory`, as a listing describes it, has the marker of an attempt of this import.
+    pub fn is_on_directory(&self, directory: &Inode) -> bool {
+        let stored =
+            directory.xattrs.get(MARKER_XATTR.as_bytes()).map(|value| Self::from_value(value));
+        stored.is_some_and(|stored| stored.get_first_attempt_id() == self.get_first_attempt_id())
+            || TimeMarker::from_atime(directory.attributes.atime)
+                .is_some_and(|stored| stored == self.to_time_marker())
     }
 
     pub fn to_time_marker(&self) -> TimeMarker {

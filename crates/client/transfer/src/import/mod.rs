@@ -2,6 +2,7 @@
 
 mod batches;
 mod destination;
+mod destination_filter;
 mod marker;
 mod pipeline;
 
@@ -14,8 +15,9 @@ use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
 
 use self::destination::Destination;
+use self::destination_filter::DestinationFilter;
 use self::marker::Marker;
-pub(crate) use self::marker::{MARKER_XATTR, TimeMarker, is_destination};
+pub(crate) use self::marker::{DESTINATION_REASON, MARKER_XATTR, TimeMarker, is_destination};
 use self::pipeline::Pipeline;
 use crate::entry::quote_path;
 use crate::source::{ChunkReceiver, STREAM_NAME, digest_entries};
@@ -103,7 +105,8 @@ async fn send_entries(
     mut chunks: ChunkReceiver,
     mut report_event: impl FnMut(ImportEvent),
 ) -> Result<(), TransferError> {
-    pipeline.add_chunk(first_chunk)?;
+    let mut filter = DestinationFilter::new(&destination.marker);
+    pipeline.add_chunk(filter.filter_chunk(first_chunk))?;
     let mut timer = tokio::time::interval(CHECKPOINT_INTERVAL);
     timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     timer.reset();
@@ -126,7 +129,7 @@ async fn send_entries(
             chunk = receive_chunk(&mut chunks), if !is_source_read && pipeline.has_capacity() => {
                 let chunk = chunk?;
                 is_source_read = chunk.is_empty();
-                pipeline.add_chunk(chunk)?;
+                pipeline.add_chunk(filter.filter_chunk(chunk))?;
             }
             result = pipeline.wait_for_results(), if !pipeline.is_empty() => result?,
         }

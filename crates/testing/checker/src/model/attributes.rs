@@ -43,6 +43,7 @@ impl Evaluation<'_> {
         id: InodeId,
         changes: &AttributeChanges,
         is_open: bool,
+        is_chown: bool,
     ) -> Checked {
         let mut inode = self.read_inode(id)?;
         let attributes = &inode.attributes;
@@ -54,6 +55,12 @@ impl Evaluation<'_> {
         }
         let size = if is_open { None } else { changes.size };
         self.check_changes(attributes, &AttributeChanges { size, ..*changes })?;
+        if is_chown {
+            let (old_mode, attributes) = (attributes.mode, &mut inode.attributes);
+            clear_set_id_bits(attributes);
+            let is_owner = self.is_root() || self.caller.uid == attributes.uid;
+            require_condition(is_owner || attributes.mode == old_mode, EPERM)?;
+        }
         inode.xattrs.remove(CAPABILITY_XATTR);
         self.apply_changes(inode, changes)
     }
@@ -66,10 +73,7 @@ impl Evaluation<'_> {
         if (changes_owner && attributes.kind != FileKind::Directory)
             || (changes.size.is_some() && !self.is_root())
         {
-            attributes.mode &= !SETUID;
-            if attributes.mode & GROUP_EXECUTE != 0 {
-                attributes.mode &= !SETGID;
-            }
+            clear_set_id_bits(attributes);
         }
         attributes.uid = changes.uid.unwrap_or(attributes.uid);
         attributes.gid = changes.gid.unwrap_or(attributes.gid);
@@ -171,6 +175,13 @@ impl Evaluation<'_> {
             if name.starts_with(USER_PREFIX) { has_user_xattrs } else { self.is_root() },
             EPERM,
         )
+    }
+}
+
+fn clear_set_id_bits(attributes: &mut Attributes) {
+    attributes.mode &= !SETUID;
+    if attributes.mode & GROUP_EXECUTE != 0 {
+        attributes.mode &= !SETGID;
     }
 }
 

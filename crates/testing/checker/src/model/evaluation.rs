@@ -135,8 +135,8 @@ impl<'a> Evaluation<'a> {
                 Err(Errno::EEXIST.into())
             }
             Ftruncate { inode, size } => self.ftruncate(*inode, *size),
-            RemoveCapability { inode, changes, is_open } => {
-                self.remove_capability(*inode, changes, *is_open)
+            RemoveCapability { inode, changes, is_open, is_chown } => {
+                self.remove_capability(*inode, changes, *is_open, *is_chown)
             }
             RmdirExpected { parent, name, expected } => {
                 self.check_child(*parent, name, *expected)?;

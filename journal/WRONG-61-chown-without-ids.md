@@ -1,0 +1,8 @@
+# WRONG-61: `chown(-1, -1)` kept setuid
+
+- **Found by:** an independent tester of the mount, by a comparison with tmpfs.
+- **Symptom:** The call kept setuid and setgid. It succeeded for a caller who may not clear them, and so did any chown by uid 0 without `CAP_FOWNER`.
+- **Cause:** The kernel leaves those bits to the filesystem, and sends a setattr without changes.
+- **Fix:** If the file has such a bit, the mount sends remove_capability with the new field `is_chown`. A setattr with the present owner or the new mode could have reverted another client's change.
+- **Test:** `tests/reproducers/mount/chown-without-ids-keeps-setuid.py`.
+- **Cost:** One more read for such a call. No release has sent or stored remove_capability, so its encoding could change.
