@@ -1,4 +1,4 @@
-//! Maps inodes to paths in bounded memory. The older entries are in a B-tree in a temporary file.
+//! Maps keys, such as those of inodes, to paths in bounded memory. The older entries are in a B-tree in a temporary file.
 
 use std::fs::File;
 use std::io;
@@ -14,7 +14,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 96;
 const PAGE_CACHE_BYTES: usize = 32 << 20;
 const PATHS: TableDefinition<IndexKey, &[u8]> = TableDefinition::new("paths");
 
-/// The device, the inode number and the birth time in nanoseconds.
+/// Such as the device, the inode number and the birth time in nanoseconds.
 pub(crate) type IndexKey = (u64, u64, i64);
 
 pub(crate) struct PathIndex {

@@ -19,11 +19,13 @@ use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rustc_hash::{FxHashMap, FxHashSet};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::batches::{Batcher, Item, PendingBatch};
 use super::{ImportEvent, ImportProgress, MARKER_XATTR, TimeMarker};
 use crate::entry::{quote_path, split_path};
 use crate::flow_control::retry_refused_call;
+use crate::path_index::{MAX_INDEX_MEMORY_BYTES, PathIndex};
 use crate::{Entry, EntryContent, TransferError};
 
 /// The window must last for as many transactions in turn as the tree is deep.
@@ -76,6 +78,9 @@ pub(super) struct Pipeline<'a> {
     is_resumed: bool,
     /// A directory that changes can return a name twice.
     allows_duplicates: bool,
+    /// The names that a resumed listing has had so far, because the shards cannot tell a duplicate from an
+    /// entry of an earlier attempt. Only its keys are used.
+    listed_names: Option<PathIndex>,
     /// Hard links to these are omitted too.
     omitted_paths: FxHashSet<Vec<u8>>,
     directories: FxHashMap<Vec<u8>, Directory>,
@@ -106,6 +111,8 @@ impl<'a> Pipeline<'a> {
             root_id,
             is_resumed,
             allows_duplicates,
+            listed_names: (is_resumed && !allows_duplicates)
+                .then(|| PathIndex::new(MAX_INDEX_MEMORY_BYTES)),
             omitted_paths: FxHashSet::default(),
             omissions: Vec::new(),
             directories: FxHashMap::default(),
@@ -372,6 +379,9 @@ impl<'a> Pipeline<'a> {
         for (index, Item { chunk_number, path, is_ancestor, entry }) in (0..).zip(batch.items) {
             let found = existing.next_if(|&(other, _)| other == index).map(|(_, child)| child);
             let kind = entry.inode.as_new().map(|inode| inode.attributes.kind);
+            if !is_ancestor {
+                self.reject_repeated_name(&entry, &path)?;
+            }
             if let Some(child) = found {
                 let is_equal = kind.map_or(child.id == entry.inode.id(), |kind| child.kind == kind);
                 let may_exist =
@@ -408,6 +418,20 @@ impl<'a> Pipeline<'a> {
             }
         }
         Ok(())
+    }
+
+    fn reject_repeated_name(&mut self, entry: &ImportedEntry, path: &[u8]) -> Result {
+        let Some(names) = &mut self.listed_names else { return Ok(()) };
+        // The parent comes first, so that the names of a directory share pages of the index.
+        let hash = xxh3_128(entry.name.as_bytes());
+        let key = (entry.parent.0, (hash >> u64::BITS) as u64, hash as i64);
+        if names.find_path(key)?.is_some() {
+            return Err(TransferError::from_source(
+                quote_path(path),
+                "the source has this path twice",
+            ));
+        }
+        Ok(names.insert_path(key, &[])?)
     }
 
     fn release_directory(&mut self, path: Vec<u8>, id: InodeId) {
