@@ -1,5 +1,5 @@
 # Bug: OTHER-30
-# Expected failure: ^files read: \['stat', 'status'\]
+# Expected failure: ^files read: \['stat', 'status', 'uid_map'\]
 # Seconds: 5
 # Cores: 1.5
 """To end the deadlock of HANG-72, the mount reads the `stat` file of the last setattr's caller.
