@@ -101,6 +101,9 @@ impl Agent {
         {
             (own.agent.address, own.version) = (self.address(), own.version + 1);
         }
+        if let Err(error) = self.finish_missed_rotation(id, machine_index, &state) {
+            tracing::error!("cannot finish a missed rotation: {error:#}");
+        }
         let machine = self.open_machine(id, config, machine_index, state)?;
         // The volume of the disks may hang, and the agent must still answer.
         let context = machine.context.clone();

@@ -3,11 +3,13 @@
 
 use std::net::SocketAddr;
 
-use flushline_transport::{ClusterDirectory, FileError, Identity, Rotation, Secrets};
+use flushline_transport::{
+    BlockingConnection, ClusterDirectory, FileError, Identity, Rotation, Secrets,
+};
 
-use super::{Agent, reject_request};
-use crate::message::DeploymentId;
-use crate::{AgentError, AgentRole, SecretsRole};
+use super::{Agent, reject_request, run_in_parallel};
+use crate::message::{ClassifyStoredSecrets, DeploymentId, ReadStoredState};
+use crate::{AgentError, AgentRole, ClusterState, MachineStatus, SecretsRole};
 
 pub(crate) fn build_stale_rotation_error(address: SocketAddr) -> AgentError {
     AgentError::InvalidRequest(format!(
@@ -35,6 +37,42 @@ impl Agent {
             Some(Rotation { new, uses_new: true, .. }) if new == *secrets => SecretsRole::Active,
             _ => SecretsRole::Unknown,
         })
+    }
+
+    /// Finishes the agent's rotation if most other server machines have, and have not removed this one.
+    /// It has then missed the end, as after a rollback to a snapshot. Call it before the servers start.
+    pub(super) fn finish_missed_rotation(
+        &self,
+        id: DeploymentId,
+        machine_index: usize,
+        state: &ClusterState,
+    ) -> anyhow::Result<()> {
+        let directory = ClusterDirectory::new(&self.config.directory);
+        let Some(Rotation { new, .. }) = directory.load_rotation()? else { return Ok(()) };
+        let connector = new.get_credentials(Identity::Admin).create_connector(Identity::Admin)?;
+        let peers = state.list_server_machines().filter(|&peer| peer != machine_index);
+        let has_finished = run_in_parallel(peers, |peer| {
+            let address = state.machines[peer].agent.address;
+            let mut connection = BlockingConnection::new(address, &connector)?;
+            let request = ClassifyStoredSecrets { secrets: new.clone() };
+            let reply = id.call_agent(&mut connection, Some(peer), request);
+            let is_member = |stored: ClusterState| {
+                stored
+                    .machines
+                    .get(machine_index)
+                    .is_some_and(|it| it.status != MachineStatus::Removed)
+            };
+            Ok(matches!(reply, Ok((SecretsRole::Sole, _)))
+                && id
+                    .call_agent(&mut connection, Some(peer), ReadStoredState {})
+                    .is_ok_and(|stored| stored.is_some_and(is_member)))
+        })?;
+        if 2 * has_finished.iter().filter(|&&it| it).count() > has_finished.len() {
+            tracing::warn!("finishing a rotation that the other machines have finished");
+            directory.store_secrets(&new)?;
+            self.acceptor.replace_secrets(&directory.load_acceptor()?);
+        }
+        Ok(())
     }
 
     pub(super) fn store_rotation(
