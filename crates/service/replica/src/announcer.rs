@@ -33,7 +33,7 @@ impl Announcer {
     }
 
     fn send_hint(&self, host: &mut Host, connection: ConnectionId) {
-        let hint = host.leader_hint();
+        let hint = host.leader_hint_for_client();
         if hint.leader == Some(host.config.node.index) {
             let credit_count = MAX_WAITERS.get() / WAITERS_PER_CREDIT / self.clients.len();
             host.gate.send_initial_credits(connection, credit_count as u32);

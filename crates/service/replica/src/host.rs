@@ -89,4 +89,11 @@ impl Host {
     pub fn leader_hint(&self) -> LeaderHint {
         LeaderHint { term: self.node.term(), leader: self.node.leader() }
     }
+
+    /// Disks that may be copies serve only in a later era, and the current ones may return with a lower
+    /// term. A client never goes back to a lower term, so it learns of no leader on such disks.
+    pub fn leader_hint_for_client(&self) -> LeaderHint {
+        let leader = self.node.leader().filter(|_| self.node.is_history_current());
+        LeaderHint { leader, ..self.leader_hint() }
+    }
 }

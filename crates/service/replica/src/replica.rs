@@ -275,7 +275,10 @@ impl Replica {
                     Some(leader) => leader.handle_request(host, connection, request),
                     None => {
                         let requester = Requester { connection, id: request.id };
-                        host.gate.send_refusal(requester, Refusal::NotLeader(host.leader_hint()));
+                        host.gate.send_refusal(
+                            requester,
+                            Refusal::NotLeader(host.leader_hint_for_client()),
+                        );
                     }
                 }
             }

@@ -25,6 +25,9 @@ const MAX_RETRANSMIT_DELAY: Duration = Duration::from_secs(1);
 const BACKOFF_PER_MESSAGE: Duration = Duration::from_millis(1);
 /// Shorter than the time after which a participant drops a begin.
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// A known leader is forgotten once only earlier ones have been named for this long. It may have run on
+/// copies of the disks, whose terms the current disks have not reached.
+const UNCONFIRMED_HINT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Names a message that awaits an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +62,8 @@ impl Unanswered {
 #[derive(Default)]
 pub struct Exchanges {
     hints: FxHashMap<ShardId, LeaderHint>,
+    /// When a hint first contradicted that of `hints`, unless one has confirmed it since.
+    contradiction_times: FxHashMap<ShardId, Timestamp>,
     last_message_times: FxHashMap<ShardId, Timestamp>,
     next_probe_times: BTreeMap<ReplicaId, Timestamp>,
     /// At most one for each parked request, and a vote and a wound for each prepared transaction.
@@ -209,7 +214,18 @@ impl Exchanges {
     /// Returns whether `hint` names a new leader, which then gets every unanswered message.
     pub fn update_hint(&mut self, host: &mut Host, shard: ShardId, hint: LeaderHint) -> bool {
         let known = self.hints.entry(shard).or_default();
-        if hint.leader.is_none() || hint.term <= known.term {
+        if hint.leader.is_none() {
+            return false;
+        }
+        if hint != *known
+            && hint.term <= known.term
+            && host.now - *self.contradiction_times.entry(shard).or_insert(host.now)
+                < UNCONFIRMED_HINT_TIMEOUT
+        {
+            return false;
+        }
+        self.contradiction_times.remove(&shard);
+        if hint == *known {
             return false;
         }
         *known = hint;

@@ -133,7 +133,7 @@ impl Leader {
         if request.call.operation.origin_shard() != host.config.shard {
             host.gate.send_refusal(requester, Refusal::WrongShard);
         } else if is_for_other_term(host, &request) {
-            host.gate.send_refusal(requester, Refusal::NotLeader(host.leader_hint()));
+            host.gate.send_refusal(requester, Refusal::NotLeader(host.leader_hint_for_client()));
         } else if let Some((_, task)) = self.scheduler.find_parked_request(request.id) {
             (task.connection, task.deadline) = (connection, deadline);
         } else if self.is_overloaded(host) {
@@ -236,11 +236,14 @@ impl Leader {
             if self.is_loaded {
                 self.as_participant(host).retire_decisions();
                 self.state.sessions.drop_idle(host.now);
-                self.scheduler.start_reclaiming();
                 self.scheduler.wake_waiters(Wait::PeerCheck);
                 if self.state.rollback_detector.is_rollback_accepted(host) {
                     self.accept_rollback(host, None);
                 }
+            }
+            // Clients do not find this leader before that, so their silence means nothing.
+            if self.is_loaded && host.node.is_history_current() {
+                self.scheduler.start_reclaiming();
                 if let Some(max_lsn) =
                     self.sweep_schedule.poll_sweep(host.now, host.node.frontier().lsn)
                 {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    EntryLabel, LeaderHint, Proposal, ReplicaId, ShardId, TransactionMessage,
+    Decision, EntryLabel, LeaderHint, Proposal, ReplicaId, ShardId, TransactionMessage,
 };
 
 use super::Leader;
@@ -62,7 +62,10 @@ impl Leader {
             TransactionMessage::Retired(_) | TransactionMessage::QueryResolved
                 if !detector.is_checked(from.shard) => {}
             // This shard prepares nothing before an operator accepts its loss, so it is not available.
-            TransactionMessage::Fetch { .. } | TransactionMessage::Ping
+            // Nor may it report a resolution, which its current disks would lack if they came back.
+            TransactionMessage::Fetch { .. }
+            | TransactionMessage::Ping
+            | TransactionMessage::QueryResolved
                 if detector.find_rollback().is_some() => {}
             TransactionMessage::Ping => {
                 let answer = TransactionMessage::Pong.into();
@@ -126,6 +129,9 @@ impl Leader {
             | TransactionMessage::Wound(proposal) => {
                 self.handle_proposal_message(host, from, proposal, is_wound)
             }
+            TransactionMessage::Decision(Decision { transaction: id, .. })
+            | TransactionMessage::Retired(id)
+                if self.transactions.awaits_other_shard(id, from.shard) => {}
             TransactionMessage::Decision(decision) => {
                 detector.record_peer_lsn(from.shard, decision.position.lsn);
                 if self.transactions.prepared.contains_key(&decision.transaction) {
@@ -135,19 +141,21 @@ impl Leader {
                 }
             }
             TransactionMessage::Retired(id) => self.as_participant(host).handle_decision(id, None),
-            TransactionMessage::QueryResolved => {
-                let (position, next) = (*host.node.executed_position(), host.node.next_position());
-                let lsn = self.transactions.find_oldest_prepare(from.shard).unwrap_or(next.lsn);
-                let answer = Box::new(TransactionMessage::ResolvedBelow { lsn, position });
-                host.send_when_all_saved(Message::Transaction(from, answer));
-                self.as_participant(host).wound_prepares_that_retain_decisions(from.shard);
-            }
+            TransactionMessage::QueryResolved => self.report_resolutions(host, from),
             TransactionMessage::ResolvedBelow { lsn, position } => {
                 detector.record_peer_lsn(from.shard, position.lsn);
                 self.transactions.advance_resolved(from.shard, lsn)
             }
         }
         self.run_spawned_tasks(host);
+    }
+
+    fn report_resolutions(&mut self, host: &mut Host, to: ReplicaId) {
+        let (position, next) = (*host.node.executed_position(), host.node.next_position());
+        let lsn = self.transactions.find_oldest_prepare(to.shard).unwrap_or(next.lsn);
+        let answer = Box::new(TransactionMessage::ResolvedBelow { lsn, position });
+        host.send_when_all_saved(Message::Transaction(to, answer));
+        self.as_participant(host).wound_prepares_that_retain_decisions(to.shard);
     }
 
     fn handle_proposal_message(

@@ -88,6 +88,10 @@ impl RequestExecutor<'_> {
     pub fn run_request(&mut self, task_id: TaskId, task: &mut RequestTask) -> TaskResult {
         let Request { id, after, ref call, .. } = task.request;
         if self.state.rollback_detector.find_rollback().is_some() {
+            // The clients are alive, and must keep their sessions until the operator has decided.
+            for &client in list_owners(&task.request).iter().chain([&id.client]) {
+                self.state.load_session(self.host, client)?.active_at = self.host.now;
+            }
             return task.refuse(self.host, Refusal::Interrupted);
         }
         for &owner in list_owners(&task.request) {

@@ -278,3 +278,32 @@ fn only_the_first_leader_of_an_era_skips_ids() {
     cluster.restart_shard(1);
     assert_eq!(request_id_grant(&mut cluster, 3).0, second_id.0 + 1);
 }
+
+/// LOSS-48.
+#[test]
+fn a_shard_that_awaits_the_acceptance_of_its_rollback_evicts_no_live_client() {
+    let (mut cluster, _) = restore_old_disk(0);
+    cluster.is_dropped = |_| true;
+    cluster.run_for(Duration::from_secs(3));
+    let id = InodeId::new(ShardId(0), 7);
+    let create = Operation::Create {
+        parent: InodeId::ROOT,
+        name: build_name("file"),
+        id,
+        kind: FileKind::File,
+        mode: 0o644,
+        device: 0,
+    };
+    assert_succeeded(&cluster.call(build_request(2, 1, create)));
+    assert_succeeded(&cluster.call(build_request(2, 2, Operation::Open { inode: id, access: 0 })));
+    cluster.is_dropped = |_| false;
+    cluster.run_for(Duration::from_secs(2));
+    let getattr = || build_request(2, 3, Operation::Getattr { inode: id });
+    for _ in 0..10 {
+        assert_eq!(cluster.call(getattr()), [Err(Refusal::Interrupted)]);
+        cluster.run_for(SESSION_TIMEOUT / 4);
+    }
+    cluster.call_admin(0, AdminRequest::AcceptRollback);
+    assert_eq!(cluster.call_admin(0, AdminRequest::AcceptRollback), Some(AdminReply::Done));
+    assert_succeeded(&cluster.call(getattr()));
+}

@@ -186,6 +186,14 @@ impl Transactions {
         Some((id, self.prepared.get(&id)?))
     }
 
+    /// Whether `id` is prepared here, and `shard` does not decide it. After an accepted rollback, a shard
+    /// that was down can know another transaction by that id.
+    pub fn awaits_other_shard(&self, id: TransactionId, shard: ShardId) -> bool {
+        self.prepared
+            .get(&id)
+            .is_some_and(|prepared| find_deciding_shard(&prepared.proposal) != shard)
+    }
+
     pub fn find_oldest_prepare(&self, deciding_shard: ShardId) -> Option<Lsn> {
         let prepares = self.prepared.values();
         let prepares = prepares.filter(|it| find_deciding_shard(&it.proposal) == deciding_shard);

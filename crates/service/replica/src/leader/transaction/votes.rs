@@ -1,5 +1,7 @@
 //! Admits begins and votes. The deciding shard merges the votes of a parallel route first.
 
+use std::cmp::Ordering;
+
 use flushline_faults::Mutant;
 use flushline_protocol::{Object, Proposal};
 
@@ -18,7 +20,12 @@ impl Participant<'_> {
             return;
         }
         let merged = self.transactions.merged_votes.entry(id).or_insert_with(|| proposal.clone());
-        merge_vote(merged, proposal);
+        // After an accepted rollback, a transaction of an earlier term can have the same id.
+        match proposal.prepares[0].position.term.cmp(&merged.prepares[0].position.term) {
+            Ordering::Less => return,
+            Ordering::Equal => merge_vote(merged, proposal),
+            Ordering::Greater => *merged = proposal,
+        }
         if merged.prepares.len() + 1 == list_participants(merged).len() {
             self.scheduler.admit_proposal(self.host, merged.clone());
         }
