@@ -16,5 +16,5 @@ It also lacked `replace_expected` and `rmdir_expected` where it treats renames a
 `servers_and_model_agree_on_the_calls_of_a_mount` is the test. Both new keys are 0 by default and then draw no random number.
 
 - **Cost.** `ServerEvent` has a new last variant.
-- **Open.** No new sample of mutations was drawn, since its build alone takes 17 minutes on 4 cores. No script can show a survivor on
+- **Open.** The [third sample](mutation-testing.md#the-third-sample) had 24 survivors among 60 mutations. No script can show a survivor on
   the unchanged programs. Only `sim` checks the time of pre-votes, which cannot lose data.

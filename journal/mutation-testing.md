@@ -99,7 +99,22 @@ the 600 CPU-seconds, because the last doubling had added only four.
 
 The tables also count one that was labelled harmless and later gave a violation, so those labels are not certain. Most misses breach a documented time, rate or size without changing a result:
 a needless handover, an extra round trip, a queue limit. The others concern the votes of members that lost data, the comparison of replicas, and restores.
-[step-rules.md](step-rules.md), [shrunk-limits.md](shrunk-limits.md) and [store-and-control-checks.md](store-and-control-checks.md) have the rules that followed. No sample was drawn after them.
+[step-rules.md](step-rules.md), [shrunk-limits.md](shrunk-limits.md) and [store-and-control-checks.md](store-and-control-checks.md) have the rules that followed.
+
+## The third sample
+
+`scripts/test-mutations --seed 5 --count 60 --max-cpu-s 75` at `b8d6c25a` drew from 10,005 mutations. **36 of 60 gave `violation`:** 26 within 5
+CPU-seconds, and 33 within 38. That is the share of the second sample at that limit (62%), harmless mutations included. A model read the
+24 survivors, and labelled three as able to lose data or to change a result:
+
+| Mutated function | Effect | What detects it |
+|---|---|---|
+| `VerificationServer::handle_request` | A damaged or unscrubbed copy counts as verified | Only `disk_is_not_erased_while_its_peers_lack_a_good_copy`. `early-erasure` trusts the responses. |
+| `release_sessions` | Another set of evictions is retained | Only the session tests of the `replica` crate |
+| `Watches::send_notices` | A new subscription gets a notice of an earlier change | The new `watch_gets_no_notice_of_an_earlier_change_in_its_iteration`, and `wrong-notice` in 2 of 12 seeds with 10,000 random calls a second |
+
+Two others weaken the validation of malformed messages, which no campaign sends. The rest change a timer, a route, a cache, a size estimate or a
+statistic, or delay a call on all stripes.
 
 ## Known bugs, restored
 

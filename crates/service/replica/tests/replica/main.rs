@@ -10,6 +10,7 @@ mod imports;
 mod invalid_ids;
 mod lost_inodes;
 mod malformed_records;
+mod notices;
 mod outages;
 mod prepare_sizes;
 mod rollback;
