@@ -12,7 +12,8 @@ def run_seed(seed, campaign="", *options):
     pathlib.Path("campaign.toml").write_text(campaign)
     campaign_paths = ["campaign.toml"] if campaign else []
     output_directory = tempfile.mkdtemp()
-    result = run_flushline("sim", *campaign_paths, "--seed", seed, *options, "--output", output_directory)
+    # Its limits are in virtual time, and the runner's timeout ends a run that hangs.
+    result = run_flushline("sim", *campaign_paths, "--seed", seed, *options, "--output", output_directory, timeout_s=None)
     assert result.returncode in (0, 1, 3), f"`sim` exited with {result.returncode}: {result.stdout}"
     report = read_report(output_directory)
     shutil.rmtree(output_directory)
