@@ -1,4 +1,5 @@
 # Bug: OTHER-52
+# Race: replica 0 must still lead when the command starts, and the pause must come before its restart
 # Seconds: 20
 # Cores: 1
 """A drain removes the leader's member while `rolling-restart` runs. The command still tries to restart that member.
