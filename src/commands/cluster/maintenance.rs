@@ -150,11 +150,12 @@ fn resume_shards(operator: &Operator, accepts_data_loss: bool) -> anyhow::Result
         return Err(reject_input("nothing was changed; pass --accept-data-loss to resume"));
     }
     let (resumable, blocked): (Vec<_>, _) = shards.iter().partition(|shard| shard.can_resume());
-    for leader in operator.resume_shards(&resumable)? {
+    let leaders = operator.resume_shards(&resumable)?;
+    for leader in &leaders {
         println!("{leader} leads");
     }
     anyhow::ensure!(blocked.is_empty(), "{} shards remain stopped", blocked.len());
-    operator.wait_for_all_shards()?;
+    operator.wait_for_all_shards(&leaders)?;
     Ok("every shard has a leader".into())
 }
 

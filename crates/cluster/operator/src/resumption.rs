@@ -316,9 +316,13 @@ impl Operator<'_> {
         })
     }
 
-    /// Returns once every shard serves. Fails at once for a shard that needs `accept-rollback`.
-    pub fn wait_for_all_shards(&self) -> Result<(), AgentError> {
+    /// Returns once every shard serves. Fails at once for a shard that needs `accept-rollback`, unless one
+    /// of `resumed_leaders` is its member: a late answer of a peer reveals only the accepted loss.
+    pub fn wait_for_all_shards(&self, resumed_leaders: &[ReplicaId]) -> Result<(), AgentError> {
         self.deployment.get_state().topology.config().list_shards().try_for_each(|shard| {
+            if resumed_leaders.iter().any(|leader| leader.shard == shard) {
+                return self.wait_for_resumption(shard, Era(0), |_| true).map(drop);
+            }
             self.wait_until(shard, "a serving leader", |statuses| {
                 let status = &statuses[&find_leader(statuses, shard)?];
                 let to_error = |rollback| AgentError::Failed(format!("shard {shard}: {rollback}"));
