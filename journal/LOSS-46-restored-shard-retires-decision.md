@@ -9,7 +9,9 @@ reported a false rollback, and after `accept-rollback` a committed rename had bo
 with its own LSN, although another peer's check had failed. The deciding shard retired the decision, which the current
 disks still needed.
 
-**Fix.** A shard with a failed check does not answer `QueryResolved`. Its other messages name only entries from before
-the copy.
+**Fix.** A shard with a failed check ignores every message of a transaction. The first fix ignored only `QueryResolved`,
+on the wrong assumption that the other messages name only entries from before the copy (LOSS-51, HANG-85).
 
 **Test.** `tests/reproducers/backup/restored-shard-retires-decision.py`.
+
+**Cost.** A peer's prepare that the copy has already decided stays in doubt until the operator has acted.

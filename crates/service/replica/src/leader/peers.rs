@@ -41,6 +41,18 @@ fn is_valid_proposal(host: &Host, proposal: &Proposal, is_wound: bool) -> bool {
         && proposal.locks.contains(&build_reply_lock(&proposal.request))
 }
 
+/// A shard ignores these until an operator accepts its rollback. Its current disks may come back, so no
+/// peer may learn anything that only the copy has. Their senders repeat them.
+fn is_part_of_transaction(message: &TransactionMessage) -> bool {
+    !matches!(
+        message,
+        TransactionMessage::QueryKnownLsn
+            | TransactionMessage::KnownLsn(_)
+            | TransactionMessage::GrantSaved(_)
+            | TransactionMessage::StripeRequest(_)
+    )
+}
+
 impl Leader {
     pub fn handle_transaction_message(
         &mut self,
@@ -61,12 +73,7 @@ impl Leader {
             TransactionMessage::Fetch { .. } | TransactionMessage::Begin(..) if is_overloaded => {}
             TransactionMessage::Retired(_) | TransactionMessage::QueryResolved
                 if !detector.is_checked(from.shard) => {}
-            // This shard prepares nothing before an operator accepts its loss, so it is not available.
-            // Nor may it report a resolution, which its current disks would lack if they came back.
-            TransactionMessage::Fetch { .. }
-            | TransactionMessage::Ping
-            | TransactionMessage::QueryResolved
-                if detector.find_rollback().is_some() => {}
+            _ if is_part_of_transaction(&message) && detector.find_rollback().is_some() => {}
             TransactionMessage::Ping => {
                 let answer = TransactionMessage::Pong.into();
                 let dependency = Dependency::Entry(self.state.get_overdue_lsn());

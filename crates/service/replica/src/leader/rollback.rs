@@ -103,6 +103,7 @@ impl RollbackDetector {
         if let Some(lsn) = self.last_grant
             && peer != host.config.shard
             && self.is_checked(peer)
+            && self.find_rollback().is_none()
         {
             // If a failover lost the end of the check, the report would fail its repetition.
             let (dependency, report) = (
@@ -318,16 +319,14 @@ impl Participant<'_> {
         Ok(())
     }
 
-    /// Like [`ExecutedState::skip_abandoned_ids`], but if the counter is damaged and no peer can
-    /// repair it, only the grants wait for the skip.
+    /// Like [`ExecutedState::skip_abandoned_ids`], but if the counter is damaged, only the grants wait
+    /// for the skip. No peer may be able to repair it.
     pub fn skip_ids_or_defer(&mut self) -> TaskResult {
         if self.state.rollback_detector.has_deferred_skip {
             return Ok(());
         }
         let result = self.state.skip_abandoned_ids(self.host);
-        if !matches!(result, Err(Stop::Wait(Wait::Block(_))))
-            || self.host.cluster_map.replica_count() > 1
-        {
+        if !matches!(result, Err(Stop::Wait(Wait::Block(_)))) {
             return result;
         }
         let damaged_ranges = self.host.node.store().list_damaged_ranges();
