@@ -50,7 +50,10 @@ impl MountState {
         let removes_capability = remover.is_ok_and(|remover| remover == Some(thread));
         self.check_root_setattr(client, thread, inode, &changes).await?;
         // Linux sends no change for `chown(-1, -1)`, and leaves setuid and setgid to the filesystem.
-        let is_chown = changes == AttributeChanges::default() && self.has_set_id_bits(node).await?;
+        // It sends the same before a `fallocate`, which must fail without effect, but needs a writer.
+        let is_chown = changes == AttributeChanges::default()
+            && self.update_node(node, |node| node.writer_count == 0)?
+            && self.has_set_id_bits(node).await?;
         if is_chown || changes.uid.or(changes.gid).is_some() {
             self.check_root_chown(client, thread, node).await?;
         }

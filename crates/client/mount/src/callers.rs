@@ -3,6 +3,7 @@
 use std::io;
 
 use flushline_client::{Credentials, Error, Failure};
+use flushline_protocol::MAX_GROUP_COUNT;
 use fuser::Request;
 
 use crate::threads::{ThreadId, ThreadStatus};
@@ -29,12 +30,19 @@ pub(crate) fn read_open_credentials(
 
 /// For a read that follows a permission check by the kernel, so that the service repeats the check at the
 /// instant of the read. Returns root's credentials, which leave the decision to the kernel, unless the
-/// status of the thread shows all that the kernel's check has used.
-pub(crate) fn read_recheck_credentials(request: &Request) -> Result<Credentials, Error> {
+/// service can get all that the kernel's check of an inode of `owner_uid` has used.
+pub(crate) fn read_recheck_credentials(
+    request: &Request,
+    owner_uid: u32,
+) -> Result<Credentials, Error> {
     let (credentials, status) = read_caller(request)?;
+    // The capabilities of a user namespace apply only to the inodes whose owners it maps.
+    let has_override = status.has_permission_override(true)
+        && (ThreadId::from(request).read_mapped_uids().map_err(report_proc_error)?)
+            .is_none_or(|ranges| ranges.iter().any(|range| range.contains(&owner_uid.into())));
     let is_complete = request.uid().is_some_and(|uid| status.has_fsuid(uid))
-        && !status.has_permission_override(true);
-    Ok(if is_complete { credentials } else { Credentials::default() })
+        && credentials.groups.len() <= MAX_GROUP_COUNT;
+    Ok(if is_complete && !has_override { credentials } else { Credentials::default() })
 }
 
 fn read_caller(request: &Request) -> Result<(Credentials, ThreadStatus), Error> {

@@ -25,7 +25,7 @@ use crate::callers::{
 };
 use crate::convert::{
     BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
-    to_location, to_saved_attributes,
+    to_location, to_node, to_saved_attributes,
 };
 use crate::move_locks::HeldLock;
 use crate::open::to_access_mask;
@@ -70,11 +70,12 @@ impl Filesystem {
     }
 
     /// With caching the kernel decides alone, because a failed lookup makes it drop a dentry that others use.
-    fn get_recheck_client(&self, request: &Request) -> Result<Client, Error> {
+    fn get_recheck_client(&self, request: &Request, node: INodeNo) -> Result<Client, Error> {
         if self.state.is_caching() || self.state.get_purpose(request.into()).is_some() {
             return Ok(self.state.get_root_client());
         }
-        Ok(self.state.get_client(read_recheck_credentials(request)?))
+        let owner_uid = self.state.update_node(node, |node| node.last_attributes.uid).unwrap_or(0);
+        Ok(self.state.get_client(read_recheck_credentials(request, owner_uid)?))
     }
 
     fn spawn_empty<T: Send + 'static>(
@@ -188,7 +189,8 @@ impl fuser::Filesystem for Filesystem {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (state, thread) = (self.state.clone(), request.into());
-        let (client, location) = (self.get_recheck_client(request), to_location(parent, name));
+        let (client, location) =
+            (self.get_recheck_client(request, parent), to_location(parent, name));
         self.spawn_entry(request, reply, async move {
             state.lookup_entry(&client?, thread, location?).await
         });
@@ -390,8 +392,10 @@ impl fuser::Filesystem for Filesystem {
         let timeout = self.options.cache_timeout;
         let operation =
             async move { state.create_file(&client?, thread, location?, mode.bits(), flags).await };
+        let state = self.state.clone();
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, file| {
             let Some((attributes, handle)) = file else { return reply.error(fuser::Errno::ESTALE) };
+            state.add_to_writer_count(to_node(attributes.id), flags, 1);
             let attributes = to_file_attr(&attributes);
             reply.created(&timeout, &attributes, GENERATION, handle, OPEN_FLAGS);
         });
@@ -402,8 +406,10 @@ impl fuser::Filesystem for Filesystem {
         let (state, thread) = (self.state.clone(), request.into());
         let client = self.get_open_client(request, to_access_mask(flags));
         let operation = async move { state.open_file(&client?, thread, node, flags).await };
-        self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
+        let state = self.state.clone();
+        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, handle| {
             let Some(handle) = handle else { return reply.error(fuser::Errno::ESTALE) };
+            state.add_to_writer_count(node, flags, 1);
             reply.opened(handle, OPEN_FLAGS);
         });
     }
@@ -462,13 +468,14 @@ impl fuser::Filesystem for Filesystem {
     fn release(
         &self,
         _: &Request,
-        _: INodeNo,
+        node: INodeNo,
         handle: FileHandle,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         _: bool,
         reply: ReplyEmpty,
     ) {
+        self.state.add_to_writer_count(node, flags, -1);
         // The kernel ignores the result, so the close continues in the background.
         drop(self.state.remove_handle(handle));
         reply.ok();
@@ -606,7 +613,7 @@ impl fuser::Filesystem for Filesystem {
         let (state, name) = (self.state.clone(), to_bytes(name));
         // Only that namespace depends on the permissions of the inode.
         let client = if name.starts_with(b"user.") {
-            self.get_recheck_client(request)
+            self.get_recheck_client(request, node)
         } else {
             Ok(state.get_root_client())
         };

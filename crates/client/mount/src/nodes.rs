@@ -32,6 +32,8 @@ pub(crate) struct Node {
     pub forced_reply: Option<ForcedReply>,
     /// Unless the mount caches, each path walk through a directory increments this.
     pub getattr_count: u32,
+    /// The descriptors that are open for writing.
+    pub writer_count: u32,
     pub symlink_target: Option<Bytes>,
     /// Present once the service has deleted the inode. Later changes apply to this copy.
     pub deleted: Option<Box<DeletedInode>>,
@@ -51,6 +53,7 @@ impl Node {
             kernel_attributes: KernelAttributes::default(),
             forced_reply: None,
             getattr_count: 0,
+            writer_count: 0,
             symlink_target: None,
             deleted: None,
             creator: None,

@@ -51,6 +51,15 @@ impl MountState {
         Ok(Some(self.finish_open(thread, file.map(|file| file.value))))
     }
 
+    /// Counts the open or the release of a descriptor with `flags`.
+    pub fn add_to_writer_count(&self, node: INodeNo, flags: OpenFlags, difference: i32) {
+        if flags.0 & libc::O_ACCMODE != libc::O_RDONLY {
+            _ = self.update_node(node, |node| {
+                node.writer_count = node.writer_count.saturating_add_signed(difference);
+            });
+        }
+    }
+
     /// The service has no handles of directories, so a listing checks the read permission.
     pub async fn open_directory(
         &self,

@@ -179,10 +179,7 @@ impl<'a> Destination<'a> {
     }
 
     async fn read_marker(&self) -> Result<Option<Marker>, Error> {
-        match retry_refused_call(|| self.client.getxattr(self.id, MARKER_XATTR)).await {
-            Err(Error::Errno(Errno::ENODATA)) => Ok(None),
-            result => Ok(Some(Marker::from_value(&result?))),
-        }
+        read_marker(self.client, self.id).await
     }
 
     /// Must follow [`Self::read_marker`], because an import sets this marker before it removes the other.
@@ -287,6 +284,19 @@ impl<'a> Destination<'a> {
 }
 
 /// Returns the directory `path`, which it creates unless it exists.
+async fn read_marker(client: &Client, directory: InodeId) -> Result<Option<Marker>, Error> {
+    match retry_refused_call(|| client.getxattr(directory, MARKER_XATTR)).await {
+        Err(Error::Errno(Errno::ENODATA)) => Ok(None),
+        result => Ok(Some(Marker::from_value(&result?))),
+    }
+}
+
+/// Returns the marker of an earlier attempt at `path`. [`Destination::open`] reports any error.
+pub(super) async fn find_earlier_marker(client: &Client, path: &Path) -> Option<Marker> {
+    let directory = client.resolve_path(path, FinalSymlink::Follow).await.ok()?;
+    read_marker(client, directory.id).await.ok()?.filter(|marker| marker.attempt_id != 0)
+}
+
 async fn create_root(
     client: &Client,
     path: &Path,

@@ -89,7 +89,8 @@ impl Marker {
     }
 
     pub fn continue_import(&mut self, stored: &Self) {
-        self.first_attempt_id = Some(stored.get_first_attempt_id());
+        // All markers of earlier releases have the id 0.
+        self.first_attempt_id = Some(stored.get_first_attempt_id()).filter(|&id| id != 0);
     }
 
     /// Whether `directory`, as a listing describes it, has the marker of an attempt of this import.

@@ -14,13 +14,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
 
-use self::destination::Destination;
-use self::destination_filter::DestinationFilter;
+use self::destination::{Destination, find_earlier_marker};
+use self::destination_filter::FilteredReader;
 use self::marker::Marker;
 pub(crate) use self::marker::{DESTINATION_REASON, MARKER_XATTR, TimeMarker, is_destination};
 use self::pipeline::Pipeline;
 use crate::entry::quote_path;
-use crate::source::{ChunkReceiver, STREAM_NAME, digest_entries};
+use crate::source::{STREAM_NAME, digest_entries};
 use crate::{Entry, EntryContent, Source, TransferError};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,9 +56,13 @@ pub async fn import_tree(
     let (name, root_identity, is_tree) =
         (source.name.clone(), source.root_identity, source.is_tree());
     let (time, is_stream) = (to_file_time(SystemTime::now()), name == STREAM_NAME);
-    let mut chunks = source.spawn_reader(client.caller().clone(), time);
+    let chunks = source.spawn_reader(client.caller().clone(), time);
+    let mut reader = FilteredReader::new(chunks);
     // A source whose start is invalid changes nothing.
-    let first_chunk = receive_chunk(&mut chunks).await?;
+    let mut first_chunk = reader.receive_chunk().await?;
+    if is_stream && let Some(earlier_marker) = find_earlier_marker(client, path).await {
+        first_chunk = reader.replace_destination(&earlier_marker, first_chunk).await?;
+    }
     if !is_tree {
         reject_duplicates(&first_chunk)?;
     }
@@ -70,7 +74,7 @@ pub async fn import_tree(
 
     let mut pipeline = Pipeline::new(client, destination.id, destination.is_resumed, is_tree);
     let result =
-        send_entries(&destination, &mut pipeline, first_chunk, chunks, &mut report_event).await;
+        send_entries(&destination, &mut pipeline, first_chunk, reader, &mut report_event).await;
     // The correction of a pipe may change all the digests, so nothing else could resume this import.
     if is_stream
         && result.as_ref().is_err_and(TransferError::is_definite)
@@ -102,16 +106,15 @@ async fn send_entries(
     destination: &Destination<'_>,
     pipeline: &mut Pipeline<'_>,
     first_chunk: Vec<Entry>,
-    mut chunks: ChunkReceiver,
+    mut reader: FilteredReader,
     mut report_event: impl FnMut(ImportEvent),
 ) -> Result<(), TransferError> {
-    let mut filter = DestinationFilter::new(&destination.marker);
-    pipeline.add_chunk(filter.filter_chunk(first_chunk))?;
+    pipeline.add_chunk(reader.filter_chunk(&destination.marker, first_chunk))?;
     let mut timer = tokio::time::interval(CHECKPOINT_INTERVAL);
     timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     timer.reset();
-    let (mut checkpoints, mut is_source_read) = (FuturesUnordered::new(), false);
-    while !(is_source_read && pipeline.is_empty() && checkpoints.is_empty()) {
+    let mut checkpoints = FuturesUnordered::new();
+    while !(reader.is_finished && pipeline.is_empty() && checkpoints.is_empty()) {
         pipeline.omissions.drain(..).for_each(&mut report_event);
         tokio::select! {
             biased;
@@ -126,17 +129,11 @@ async fn send_entries(
                 }
             }
             Some(result) = checkpoints.next() => result?,
-            chunk = receive_chunk(&mut chunks), if !is_source_read && pipeline.has_capacity() => {
-                let chunk = chunk?;
-                is_source_read = chunk.is_empty();
-                pipeline.add_chunk(filter.filter_chunk(chunk))?;
+            chunk = reader.receive_chunk(), if !reader.is_finished && pipeline.has_capacity() => {
+                pipeline.add_chunk(reader.filter_chunk(&destination.marker, chunk?))?;
             }
             result = pipeline.wait_for_results(), if !pipeline.is_empty() => result?,
         }
     }
     Ok(())
-}
-
-async fn receive_chunk(chunks: &mut ChunkReceiver) -> Result<Vec<Entry>, TransferError> {
-    chunks.recv().await.expect("the reader thread panicked")
 }

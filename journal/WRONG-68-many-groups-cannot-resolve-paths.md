@@ -1,0 +1,11 @@
+# WRONG-68: a user with over 1,024 groups could resolve no path on the mount
+
+**Found by** an independent tester of the fixes to the mount and to imports.
+
+**Symptom.** `stat` and `getxattr` gave `EINVAL`.
+
+**Cause.** Since the fix of SECURITY-20 a lookup has the caller's credentials, and the service refuses that many groups.
+
+**Fix.** The kernel decides alone for such a caller.
+
+**Test.** `tests/reproducers/mount/many-groups-cannot-resolve-paths.py`.

@@ -1,0 +1,12 @@
+# WRONG-69: a resumed import took another unfinished import for its own destination
+
+**Found by** an independent tester of the fixes to the mount and to imports.
+
+**Symptom.** An import that commit `7c3aa55b` had begun omitted every other unfinished import of that release, with exit
+code 5.
+
+**Cause.** The fix of HANG-79 compares attempt ids, and all markers of that release have the id 0.
+
+**Fix.** An attempt that resumes such an import counts as its first.
+
+**Test.** `tests/reproducers/clients/resumed-import-omits-other-unfinished-import.py`.
