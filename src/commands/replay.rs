@@ -103,18 +103,43 @@ fn replay_directory(
     directory: &RunDirectory,
     reported_ids: impl Iterator<Item = u64>,
 ) -> anyhow::Result<Vec<ReplayResult>> {
-    let remote = RemoteRun::open_crashes(directory)?;
-    let mut results = match &remote {
-        Some(run) => run.replay_crashes(),
-        None => replay_crashes(directory, || ())?,
-    };
-    let replayed_ids = BTreeSet::from_iter(results.iter().flatten().map(|summary| summary.id));
-    let missing_paths = reported_ids
-        .filter(|id| !replayed_ids.contains(id))
+    let mut results = replay_crashes(directory, || ())?;
+    let mut unreplayed_ids = BTreeSet::from_iter(reported_ids);
+    match RemoteRun::open_crashes(directory) {
+        Ok(None) => {}
+        Ok(Some(run)) => results = add_remote_results(results, &run, &unreplayed_ids),
+        Err(error) if results.is_empty() => return Err(error),
+        Err(error) => tracing::warn!("{error:#}"),
+    }
+    results.iter().flatten().for_each(|summary| _ = unreplayed_ids.remove(&summary.id));
+    let missing_paths = (unreplayed_ids.into_iter())
         .map(|id| get_crash_path(&directory.crash_directory(), id))
-        .filter(|path| remote.is_some() || !path.exists());
+        .filter(|path| !path.exists());
     results.extend(missing_paths.map(|path| Err(format!("{} is missing", path.display()))));
     Ok(results)
+}
+
+/// A partial download explains the errors of `local_results`. So these, like the absence of an agent,
+/// are reported only if one of `reported_ids` is reproduced nowhere.
+fn add_remote_results(
+    local_results: Vec<ReplayResult>,
+    run: &RemoteRun,
+    reported_ids: &BTreeSet<u64>,
+) -> Vec<ReplayResult> {
+    let mut results = run.replay_crashes();
+    let mut replayed_ids = BTreeSet::from_iter(results.iter().flatten().map(|summary| summary.id));
+    let mut errors = Vec::new();
+    for result in local_results {
+        match result {
+            Ok(summary) => results.extend(replayed_ids.insert(summary.id).then_some(Ok(summary))),
+            Err(message) => errors.push(message),
+        }
+    }
+    if !reported_ids.is_subset(&replayed_ids) {
+        run.describe_absent_agents().iter().for_each(|reason| tracing::warn!("{reason}"));
+        results.extend(errors.into_iter().map(Err));
+    }
+    results
 }
 
 fn print_results(

@@ -43,6 +43,11 @@ impl Manifest {
     }
 }
 
+/// An interrupted download may have left one of `records` without the files on which it builds.
+fn has_crash_files(records: impl IntoIterator<Item = PathBuf>) -> bool {
+    list_crash_files(records).is_ok_and(|files| files.iter().all(|it| it.exists()))
+}
+
 impl Testbed {
     /// Rebuilds every crash image on the machine that recorded it. An agent that fails adds one error.
     pub fn replay_crashes(&self) -> Vec<Result<CrashSummary, String>> {
@@ -53,8 +58,8 @@ impl Testbed {
     }
 
     /// Downloads the logs and the recorded inputs of a stopped run. Its history, and its crash
-    /// records with their base images, each follow if they take at most `max_bytes`. If the record of
-    /// one of `crashes` does not arrive, later commands look for it on the agents.
+    /// records with their base images, each follow if they take at most `max_bytes`. If a file that
+    /// one of `crashes` needs does not arrive, later commands look for it on the agents.
     pub fn collect_files(
         &self,
         inventory_path: &Path,
@@ -93,7 +98,8 @@ impl Testbed {
             result = result.and(self.download_files(group, self.list_files(group)));
         }
         let crash_directory = self.directory.crash_directory();
-        if crashes.iter().any(|crash| !get_crash_path(&crash_directory, crash.id).exists()) {
+        if !has_crash_files(crashes.iter().map(|crash| get_crash_path(&crash_directory, crash.id)))
+        {
             result = result.and(write_manifest(true));
         }
         result
@@ -181,6 +187,11 @@ impl RemoteRun {
         self.testbed.replay_crashes()
     }
 
+    /// Returns why each agent that takes no part is unavailable.
+    pub fn describe_absent_agents(&self) -> Vec<String> {
+        self.testbed.absent_agents().values().map(ToString::to_string).collect()
+    }
+
     /// Downloads what the crashes `ids` need, unless `directory` has them: the records and the base
     /// images of their machines.
     pub fn download_crashes(
@@ -190,8 +201,7 @@ impl RemoteRun {
         let crash_directory = directory.crash_directory();
         let paths: BTreeSet<_> =
             ids.into_iter().map(|id| get_crash_path(&crash_directory, id)).collect();
-        // An interrupted download may have left a record without the files on which it builds.
-        if list_crash_files(paths.clone()).is_ok_and(|files| files.iter().all(|it| it.exists())) {
+        if has_crash_files(paths.clone()) {
             return Ok(());
         }
         let Some(Self { testbed, .. }) = Self::open_crashes(directory)? else { return Ok(()) };
