@@ -105,7 +105,8 @@ impl ClusterDirectory {
                     let owner_id = Some(topology.uid()).filter(|&id| id != 0);
                     // This fails for another user than root, whose file would exclude the owner.
                     if let Err(error) = fchown(&file, owner_id.or(Some(directory_owner_id)), None)
-                        && file.as_file().metadata()?.uid() != directory_owner_id
+                        && (owner_id.is_some()
+                            || file.as_file().metadata()?.uid() != directory_owner_id)
                     {
                         return Err(error);
                     }

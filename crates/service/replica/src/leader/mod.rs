@@ -110,7 +110,8 @@ impl Leader {
     }
 
     pub fn handle_block_loaded(&mut self, token: ReadToken) {
-        self.scheduler.wake_waiters(Block(token));
+        self.scheduler
+            .wake_block_waiters(token, MAX_TASKS_PER_ADVANCE.get() + self.extra_task_count);
         self.extra_task_count += 1;
     }
 

@@ -10,6 +10,7 @@ use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     ConnectionId, Lock, Lsn, Proposal, RequestId, ServerEvent, Timestamp, TransactionId,
 };
+use flushline_store::ReadToken;
 use rustc_hash::FxHashMap;
 
 use self::locks::{Blocker, LockDuration, LockSet, LockTable};
@@ -105,6 +106,20 @@ impl Scheduler {
                 ids.sort_unstable();
             }
             self.woken.extend(ids);
+        }
+    }
+
+    /// Wakes the waiters of a loaded block. The cache keeps it only briefly, so they overtake a backlog
+    /// of more than `max_backlog` woken tasks, behind which they would miss it again without end.
+    pub fn wake_block_waiters(&mut self, token: ReadToken, max_backlog: usize) {
+        if self.woken.len() <= max_backlog {
+            return self.wake_waiters(Wait::Block(token));
+        }
+        for id in self.waiting.remove(&Wait::Block(token)).into_iter().flatten().rev() {
+            self.woken.push_front(id);
+            if let Some(&oldest_time) = self.wake_times.front() {
+                self.wake_times.push_front(oldest_time);
+            }
         }
     }
 
@@ -302,6 +317,26 @@ impl Scheduler {
         {
             host.record_event(ServerEvent::LockWaitEnded { waiter });
             self.wake_waiters(Wait::LockRelease(task_id));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// HANG-89.
+    #[test]
+    fn waiters_of_a_loaded_block_overtake_only_a_backlog() {
+        for (max_backlog, expected) in [(2, [1, 2, 3, 4]), (1, [3, 4, 1, 2])] {
+            let (mut scheduler, token) = (Scheduler::default(), ReadToken(7));
+            for wait in [Wait::LogSpace, Wait::LogSpace, Wait::Block(token), Wait::Block(token)] {
+                let id = scheduler.allocate_id();
+                scheduler.park(id, Task::SkipAbandonedIds, wait);
+            }
+            scheduler.wake_waiters(Wait::LogSpace);
+            scheduler.wake_block_waiters(token, max_backlog);
+            assert_eq!(expected.map(|_| scheduler.take_woken().unwrap().0.1), expected);
         }
     }
 }
