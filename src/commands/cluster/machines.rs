@@ -60,6 +60,10 @@ pub struct RebuildOptions {
 }
 
 impl RebuildOptions {
+    pub fn has_value(&self) -> bool {
+        self.rebuild_delay.or(self.max_concurrent_rebuilds).is_some()
+    }
+
     pub fn apply_to(&self, settings: &mut ClusterSettings) {
         let ClusterSettings { rebuild_delay_s, max_concurrent_rebuilds, .. } = settings;
         *rebuild_delay_s = self.rebuild_delay.unwrap_or(*rebuild_delay_s);

@@ -128,7 +128,10 @@ impl StartOptions {
         // A start needs no majority of the machines, but a change does.
         let mut settings = deployment.get_state().settings;
         self.rebuild.apply_to(&mut settings);
-        let settings_error = (settings != deployment.get_state().settings)
+        // After a failed change, the agents have the new value only in memory.
+        let needs_commit = settings != deployment.get_state().settings
+            || self.rebuild.has_value() && deployment.absent_agents().is_empty();
+        let settings_error = needs_commit
             .then(|| operator.change_settings(|settings| self.rebuild.apply_to(settings)).err());
         for shard in cluster.list_shards() {
             for replica in operator.wait_until_started(shard)? {

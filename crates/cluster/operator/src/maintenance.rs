@@ -83,6 +83,8 @@ impl Operator<'_> {
             self.deployment.refresh_state()?;
             let pending = self.list_replicas(shard).filter(|replica| !restarted.contains(replica));
             let Some(replica) = pending.min_by_key(|&replica| replica == leader) else { break };
+            // A new member is in the map before its agent has opened it.
+            self.wait_until_healthy(shard)?;
             self.restart_replica(replica, || {
                 let result = self.deployment.restart_server(replica, RestartMode::KeepDisk);
                 self.ignore_error_if_removed(replica, result)

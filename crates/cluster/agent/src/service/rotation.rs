@@ -62,7 +62,7 @@ impl Agent {
                     .get(machine_index)
                     .is_some_and(|it| it.status != MachineStatus::Removed)
             };
-            Ok(matches!(reply, Ok((SecretsRole::Sole, _)))
+            Ok(matches!(reply, Ok((SecretsRole::Sole | SecretsRole::Old, _)))
                 && id
                     .call_agent(&mut connection, Some(peer), ReadStoredState {})
                     .is_ok_and(|stored| stored.is_some_and(is_member)))
