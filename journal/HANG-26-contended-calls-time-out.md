@@ -8,3 +8,4 @@
 - **Still open:** renames that succeed have a capacity of a few flushes each, and no refusal protects it. No fix was attempted.
 - **Test:** `tests/reproducers/simulation/contended-calls-time-out.py`, which now has slower flushes and creates that let renames succeed.
 - **Regression test:** `tests/reproducers/simulation/contended-renames-time-out-on-fast-disks.py` has the first workload, which gave 4,754 timeouts.
+- **Also seen:** seed 9413088 of `sim`, in which contended calls on a full disk timed out without a fault. It passes since the fix of HANG-89, but its longest call takes 18 of 20 s.

@@ -12,3 +12,5 @@ opened one later only if the address changed. Each call then failed like one to 
 **Test.** tests/reproducers/machines/cached-reservation-hides-added-machine.py.
 
 **Cost.** None.
+
+An independent tester of the operator's tools reported the same bug as WRONG-65.
