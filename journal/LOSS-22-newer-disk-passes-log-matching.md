@@ -49,3 +49,7 @@ On real processes both cases were tried before this fix, with up to 4 abandoned 
 **Still open.** The samples can all agree although earlier entries differ. There are none if a start has discarded the damaged log before
 its checkpoint, or if an earlier release installed the snapshot. Replacing such a disk by a snapshot could erase the last good copy of a range, or
 a saved entry that the leader has not committed yet (the rule `AlwaysInstallsSnapshot`). Only a hash chain over all entries would close this.
+
+A reviewer reproduced the equal samples on real processes, in 12 of 12 runs and on `7c3aa55b`. After the rollback of a filesystem, both histories
+set one attribute and changed their leader 17 times. The newer disk then led, and served the abandoned value. The expected failure is
+tests/reproducers/store/newer-disk-with-equal-samples-serves-abandoned-value.py.

@@ -10,7 +10,8 @@ know. The returning shard sent an unretired decision with a reused id, and a dec
 means an abort.
 
 **Fix.** Only the deciding shard of a prepare can resolve it. That shard decides each id once, so its decision for the
-old transaction is a valid abort of the new one. By reading, a parallel route could also merge the votes of two
-transactions with one id; it now keeps those of the later term. No test covers that second case.
+old transaction is a valid abort of the new one. A parallel route also merged the votes of two
+transactions with one id; it now keeps those of the later term.
 
-**Test.** `tests/reproducers/backup/old-decision-aborts-new-prepare.py`.
+**Test.** `tests/reproducers/backup/old-decision-aborts-new-prepare.py`, and for the merge
+`crates/service/replica/tests/replica/votes.rs`, which fails without the fix in either order of the votes.

@@ -7,12 +7,9 @@
 Expected: the shard grants no inode id again. With --control the filesystem is only mounted again.
 """
 
-import subprocess
-
-from reproducer import IS_CONTROL, require, run_reproducer, run_shell, wait_until
+from reproducer import IS_CONTROL, require, run_reproducer
 from store_support import Session, print_event, start_cluster
-
-MOUNT_COMMAND = "mount -o loop image volume"
+from volume_support import create_volume, remount_volume
 
 
 def create_file(cluster, path):
@@ -24,14 +21,8 @@ def create_file(cluster, path):
     return reply["id"]
 
 
-def remount_volume(cluster, command):
-    cluster.run_command("cluster down")
-    require(wait_until(lambda: subprocess.run(["umount", "volume"]).returncode == 0, 20, 0.1), "the volume is busy")
-    run_shell(f"{command}; {MOUNT_COMMAND}")
-
-
 def main():
-    run_shell(f"truncate -s 1G image; mkfs.ext4 -q image; mkdir volume; {MOUNT_COMMAND}")
+    create_volume("1G")
     with start_cluster("--shards 1 --replicas 1 --capacity-gib 1", "volume") as cluster:
         remount_volume(cluster, "cp --sparse=always image snapshot")
         first_id = create_file(cluster, "/first")

@@ -19,6 +19,7 @@ mod sessions;
 mod stripe_times;
 mod stripes;
 mod transactions;
+mod votes;
 mod waiters;
 
 use flushline_protocol::{FileKind, InodeId, Name, Operation, Outcome, Refusal};
