@@ -14,3 +14,7 @@ several names whose birth time cannot identify it. A walk cannot find the moved 
 
 **Cost.** An import of a tree in which any directory changes before it is listed exits with 5. Earlier releases refuse the key
 `count`.
+
+**Open.** The start time is that of the importing machine, so a source whose clock is behind hides a change. A reviewer reproduced that
+with an offset of 10 minutes: tests/reproducers/clients/import-misses-rename-on-lagging-source.py. No fix was tried. An import that only reads
+its source cannot ask for that clock.

@@ -13,5 +13,6 @@
   `violation_lists_the_process_and_the_shard_of_its_timeouts`.
 - **Cost.** During a run with an inventory, an agent has one thread and two handshakes per second for each other server machine.
   `report.json` has `machines`, `starvation[].peer` and `violations[].expiries`.
-- **Limit.** A probe shows the path between two machines. It cannot tell a firewall rule for a server's port alone from a server
-  that does not answer. [VERDICT-31](VERDICT-31-external-partition-is-a-violation.md) covers external faults.
+- **Open.** A probe shows the path between two machines. It cannot tell a firewall rule for a server's port alone from a server
+  that does not answer, so that still gives `violation`: `blocked-server-port-is-a-violation.py` is an expected failure.
+  [VERDICT-31](VERDICT-31-external-partition-is-a-violation.md) covers external faults.
