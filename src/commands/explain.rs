@@ -47,6 +47,7 @@ pub struct RecordedReport {
     #[serde(default)]
     pub errors: Vec<String>,
     abort_reason: Option<String>,
+    unexplained_outage: Option<String>,
     #[serde(default)]
     pub starvation: Vec<Starvation>,
     #[serde(default)]
@@ -75,7 +76,8 @@ impl RecordedReport {
         check.violations.extend(violations.map(|recorded| recorded.violation.clone()));
         let missed = self.requirements.iter().filter(|result| !result.is_met);
         check.gaps.extend(missed.map(ToString::to_string));
-        check.gaps.extend(self.errors.iter().chain(&self.abort_reason).cloned());
+        let reasons = self.errors.iter().chain(&self.abort_reason).chain(&self.unexplained_outage);
+        check.gaps.extend(reasons.cloned());
     }
 
     /// Returns how many records the run has checked.

@@ -9,7 +9,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use flushline_campaign::Starvation;
+use flushline_campaign::{MAX_PROBE_DELAY, Starvation};
 use flushline_protocol::Timestamp;
 use flushline_transport::read_clock;
 use parking_lot::Mutex;
@@ -57,7 +57,7 @@ pub fn remove_machine_outages(
     periods: Vec<Starvation>,
     is_load_agent: impl Fn(usize) -> bool,
 ) -> Vec<Starvation> {
-    // Two agents can measure the start or the end of one outage this far apart.
+    // Two agents can measure the end of one outage this far apart, and its start `MAX_PROBE_DELAY`.
     let margin = PROBE_INTERVAL + PROBE_TIMEOUT;
     let (machine_outages, mut periods): (Vec<_>, Vec<_>) = periods
         .into_iter()
@@ -71,7 +71,8 @@ pub fn remove_machine_outages(
         );
         outages.sort_by_key(|outage| outage.start);
         outages.into_iter().fold(period.start, |time, outage| {
-            if outage.start <= time + margin { time.max(outage.end + margin) } else { time }
+            let is_adjacent = outage.start <= time + MAX_PROBE_DELAY;
+            if is_adjacent { time.max(outage.end + margin) } else { time }
         })
     };
     periods.retain(|period| period.peer.is_none() || find_uncovered_time(period) < period.end);
@@ -106,7 +107,7 @@ fn probe_port(address: SocketAddr) -> bool {
 mod tests {
     use super::*;
 
-    /// VERDICT-31: agent 3 runs the load, and loses agent 1 from 20 s to 30 s.
+    /// VERDICT-31, VERDICT-44: agent 3 runs the load, and loses agent 1 from 20 s to 30 s.
     #[test]
     fn partition_remains_and_machine_outage_is_removed() {
         let origin = read_clock();
@@ -123,6 +124,7 @@ mod tests {
             (1, Some(0), 5, 9),
             (1, Some(2), 10, 30),
             (0, Some(1), 20, 40),
+            (2, Some(1), 18, 30),
         ];
         let removed = [(3, Some(1), 20, 30), (2, Some(1), 19, 31)];
         let periods = expected.into_iter().chain(removed).map(build_period).collect();

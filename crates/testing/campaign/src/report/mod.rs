@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::advice::{Advice, quote_path};
 pub use self::coverage::{Coverage, CoverageGroup, RecoveryPath};
+pub use self::external_outages::MAX_PROBE_DELAY;
 pub use self::named_load::{LoadRequirements, LoadSummary};
 pub use self::overload::Overload;
 pub use self::requirements::RequirementResult;
@@ -81,7 +82,7 @@ pub struct RunResults {
     pub trace_digest: Option<String>,
     pub starvation: Vec<Starvation>,
     /// When an agent could not reach another. Unlike `starvation`, it includes the outages of machines.
-    pub link_outages: Vec<std::ops::Range<Timestamp>>,
+    pub link_outages: Vec<Starvation>,
     pub machines: Vec<MachineContents>,
     /// Present if all processes ran on one real machine.
     pub core_count: Option<u64>,
@@ -121,6 +122,9 @@ pub struct Report {
     /// Why the run ended before it had tested what the campaign describes. It is one of `gaps`.
     #[serde(default)]
     pub abort_reason: Option<String>,
+    /// The outage for which a run with external faults saw no cause. It is one of `gaps`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unexplained_outage: Option<String>,
     #[serde(default)]
     pub starvation: Vec<Starvation>,
     /// By agent, with an inventory.
@@ -252,15 +256,9 @@ impl Report {
     pub fn new(campaign: &Campaign, mut results: RunResults) -> Self {
         excuse_data_loss(&mut results.check, results.data_loss_time);
         let coverage = Coverage::new(&results);
+        let unexplained_outage = external_outages::find_unexplained_outage(campaign, &results);
         let CheckReport { mut violations, mut gaps, measurements, .. } = results.check;
-        if measurements.operations.timed_out > 0 {
-            let (schedule, link_outages) = (&results.schedule, &results.link_outages);
-            gaps.extend(external_outages::find_unexplained_outage(
-                campaign,
-                schedule,
-                link_outages,
-            ));
-        }
+        gaps.extend(unexplained_outage.clone());
         let mut harness_violations = results.schedule.violations;
         let dismiss_violations = |violations| {
             dismiss_starved_violations(campaign, &results.starvation, &results.machines, violations)
@@ -294,6 +292,7 @@ impl Report {
             data_loss_time: results.data_loss_time,
             gaps,
             abort_reason,
+            unexplained_outage,
             starvation: results.starvation,
             machines: results.machines,
             errors: results.errors,

@@ -107,7 +107,10 @@ impl Testbed {
         self.deployment.start_servers(true)?;
         if self.config.has_external_faults {
             let replicas = self.config().cluster.list_replicas();
-            self.detach_agents(BTreeSet::from_iter(replicas.flat_map(|id| self.find_agent(id))))?;
+            let mut agents = BTreeSet::from_iter(replicas.flat_map(|id| self.find_agent(id)));
+            // One without replicas must also resume the run after a restart.
+            agents.extend((0..self.agents().len()).filter(|&agent| self.may_restart(agent)));
+            self.detach_agents(agents)?;
         }
         self.calibrate_clocks()
     }

@@ -4,7 +4,6 @@
 //! controller polls each agent that may restart, and converts its times at once.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use flushline_agent::{AgentRole, PendingReply};
@@ -89,13 +88,9 @@ impl Testbed {
     }
 
     /// Returns when any agent could not reach another, as of the last [`Self::fetch_starvation`].
-    pub fn list_link_outages(&self) -> Vec<Range<Timestamp>> {
+    pub fn list_link_outages(&self) -> Vec<Starvation> {
         let periods = self.starvation.iter().flat_map(|state| state.lock().clone_periods());
-        periods
-            .filter_map(|(peer, periods)| peer.and(Some(periods)))
-            .flatten()
-            .map(|it| it.start..it.end)
-            .collect()
+        periods.filter_map(|(peer, periods)| peer.and(Some(periods))).flatten().collect()
     }
 
     fn request_report(
