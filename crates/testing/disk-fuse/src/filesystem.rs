@@ -121,6 +121,13 @@ fn report_error(error: IoError) -> Errno {
 }
 
 impl Filesystem for DiskFilesystem {
+    /// With `FUSE_ASYNC_DIO`, an AIO or io_uring call releases the inode lock and its thread before
+    /// its requests are served, so neither would tell which call a request belongs to.
+    fn init(&mut self, _: &Request, config: &mut fuser::KernelConfig) -> io::Result<()> {
+        config.remove_capabilities(fuser::InitFlags::FUSE_ASYNC_DIO);
+        Ok(())
+    }
+
     fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
         match ENTRIES.iter().find(|(entry_name, _)| name == *entry_name) {
             Some((_, ino)) => {
