@@ -7,6 +7,9 @@
 **Cause.** The commit checks only the first machine's own lock, which a majority without that machine does not take
 over.
 
-**Fix.** None yet, and no code was tried. The commit would have to renew the lock on a majority.
+**Fix.** The command renews its lock on a majority before the first machine commits. That machine can still hold a placement
+alone, if the command is killed then. So the repetition of `add-shards` also moves the members of unopened shards away from
+removed machines.
 
-**Test.** The reproducer `suspended-add-shards-keeps-lock-of-first-machine.py`, an expected failure.
+**Test.** The reproducers `suspended-add-shards-keeps-lock-of-first-machine.py` and
+`killed-add-shards-places-on-removed-machine.py`.

@@ -8,7 +8,11 @@ entry.
 **Cause.** The fix of LOSS-44 relies on the close of the connection, which TCP retransmits later than the agent repeats
 its exclusion.
 
-**Fix.** None yet, and no code was tried. The command would have to confirm each attempt, so it must tell a refusal from
-an erasure whose reply was lost.
+**Fix.** While it waits, the command sends `ConfirmErasure`, one at a time. The agent erases only if two arrive within 5 s
+after the shard's permission. The second answers the reply to the first, so the command ran after the permission. Each
+request for an exclusion needs such a confirmation too. Without one, a stopped server restarts on its disk.
 
-**Test.** The reproducer `killed-replace-replica-erases-after-partition.py`, an expected failure.
+**Cost.** A new request to the agent, and about 40 ms for each confirmation. A suspended command erases nothing until it
+continues.
+
+**Test.** The reproducer `killed-replace-replica-erases-after-partition.py`.

@@ -6,12 +6,12 @@
 
 **Cause.** An agent locks its directory itself, and every reader of a directory can do so.
 
-**Fix.** The agent removes the read permission of other users from its directory, unless they may write it. A private agent
-does so once its cluster is up, so the output of a run keeps its mode. Such users can still open files by name. The wait for
-a descriptor that was opened before ends after 10 s with an error.
+**Fix.** The agent removes the read permission of the group and of other users from its directory, unless they may write it, or the
+group may read the admin token. A private agent does so once its cluster is up or upgraded, so the output of a run keeps its mode. Such
+users can still open files by name. The wait for a descriptor that was opened before ends after 10 s with an error.
 
 A lock file was rejected: the directory's lock must still be probed to find the agent of an earlier release.
 
-**Cost.** Other users cannot list the directory, or tell a stopped private agent from an unreachable one.
+**Cost.** Those users cannot list the directory, or tell a stopped private agent from an unreachable one.
 
-**Test.** The reproducer `any-user-locks-cluster-directory.py`.
+**Test.** The reproducers `any-user-locks-cluster-directory.py` and `group-member-locks-cluster-directory.py`.

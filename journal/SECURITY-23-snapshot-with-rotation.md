@@ -10,7 +10,11 @@
 finishes the rotation before it starts a server. One such answer would not do, because a replacement can have got only the new secrets.
 A machine that they have removed keeps the rotation, and is refused as in SECURITY-10.
 
-**Limit.** If too few answer within 2 s, the agent keeps the rotation. Waiting for them would keep every machine from starting alone
-during a rotation.
+If too few answer within 2 s, the agent starts its servers and keeps asking. Once most say that they have finished, it finishes too,
+closes its connections and restarts its servers.
 
-**Test.** The reproducer `machine-snapshot-revives-revoked-secrets.py`. `isolated-snapshot-revives-revoked-secrets.py` is an expected failure.
+**Limit.** Until then it accepts the revoked secrets. The machine holds the same bytes as one that restarts during a real rotation, so
+refusing them would reject the clients of every machine that starts alone then.
+
+**Test.** The reproducers `machine-snapshot-revives-revoked-secrets.py` and `isolated-snapshot-revives-revoked-secrets.py`.
+`snapshot-revives-secrets-during-outage.py` is an expected failure.

@@ -8,8 +8,10 @@ directory did not see the change.
 **Cause.** An agent keeps a state that it cannot store in memory, and counted toward the majority.
 
 **Fix.** `configure`, `grow-disks` and the options of `cluster up` fail unless a majority has the change in its files.
-Changes of machines and shards still succeed, because `add-machine`, `drain-machine` and `rebalance` are what relieves full
-filesystems. They return with the agent or the directory that has them. A whole fix needs space that is reserved for the
-state on every filesystem.
+`add-machine`, `drain-machine` and `rebalance` are what relieves full filesystems, so a command that changes machines or
+shards first carries out its change. It then stores the state again, and fails if agents that hold it only in memory still
+keep it from a durable majority.
 
-**Test.** The reproducer `setting-on-one-machine-is-lost.py`. `drain-on-one-machine-is-lost.py` is an expected failure.
+**Cost.** On full filesystems these commands exit with 4 although their change has taken effect. The error says so.
+
+**Test.** The reproducers `setting-on-one-machine-is-lost.py` and `drain-on-one-machine-is-lost.py`.

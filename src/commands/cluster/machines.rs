@@ -81,7 +81,7 @@ fn parse_address(text: &str) -> Result<AgentEntry, &'static str> {
 impl Command {
     /// Returns the message for the user.
     pub fn execute(self, operator: &Operator) -> anyhow::Result<String> {
-        Ok(match self {
+        let message = match self {
             Self::AddMachine { machine: MachineArgument { agent }, domain, first_server_port } => {
                 operator.add_machine(AgentEntry { domain, first_server_port, ..agent })?;
                 format!("{} is active", agent.address)
@@ -102,6 +102,7 @@ impl Command {
             Self::AddShards { count } => {
                 let shard_count =
                     operator.deployment.get_state().topology.open_shard_count() + count;
+                operator.vacate_removed_machines()?;
                 anyhow::ensure!(
                     operator.deployment.grow_cluster(shard_count, operator.timeout)?,
                     "another command has opened new shards meanwhile, so this one added none"
@@ -115,6 +116,8 @@ impl Command {
                     settings.rebuild_delay_s, settings.max_concurrent_rebuilds
                 )
             }
-        })
+        };
+        operator.deployment.require_durable_changes()?;
+        Ok(message)
     }
 }

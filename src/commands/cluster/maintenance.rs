@@ -149,12 +149,19 @@ fn resume_shards(operator: &Operator, accepts_data_loss: bool) -> anyhow::Result
     if !shards.is_empty() && !accepts_data_loss {
         return Err(reject_input("nothing was changed; pass --accept-data-loss to resume"));
     }
-    let (resumable, blocked): (Vec<_>, _) = shards.iter().partition(|shard| shard.can_resume());
-    let leaders = operator.resume_shards(&resumable)?;
+    let resumable = Vec::from_iter(shards.iter().filter(|shard| shard.can_resume()));
+    let results = operator.resume_shards(&resumable)?;
+    let leaders = Vec::from_iter(results.iter().flatten().copied());
     for leader in &leaders {
         println!("{leader} leads");
     }
-    anyhow::ensure!(blocked.is_empty(), "{} shards remain stopped", blocked.len());
+    let errors = results.iter().filter_map(|result| Some(format!("; {}", result.as_ref().err()?)));
+    let stopped_count = shards.len() - leaders.len();
+    anyhow::ensure!(
+        stopped_count == 0,
+        "{stopped_count} shards remain stopped{}",
+        String::from_iter(errors)
+    );
     operator.wait_for_all_shards(&leaders)?;
     Ok("every shard has a leader".into())
 }

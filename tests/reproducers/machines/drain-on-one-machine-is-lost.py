@@ -1,5 +1,4 @@
 # Bug: WRONG-58
-# Expected failure: the drained machine is active
 # Seconds: 5
 # Cores: 0.5
 """`drain-machine` succeeds although only one of three agents can store it. The other two restart, and lack the drain.

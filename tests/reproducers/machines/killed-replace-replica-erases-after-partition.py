@@ -1,6 +1,4 @@
 # Bug: LOSS-50
-# Expected failure: after the kill, the disk is erased$
-# Race: the permission must arrive before TCP retransmits the close of the connection
 # Seconds: 25
 # Cores: 0.5
 """LOSS-44 by another input. The agent is also cut off from the operator when `cluster replace-replica` is killed. After

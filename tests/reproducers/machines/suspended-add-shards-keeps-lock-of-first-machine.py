@@ -1,5 +1,4 @@
 # Bug: HANG-87
-# Expected failure: ^add-shards does not finish$
 # Race: the command must be suspended while it waits for the lock of a paused agent
 # Seconds: 50
 # Cores: 0.5

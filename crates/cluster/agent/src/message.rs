@@ -178,6 +178,8 @@ define_requests! {
     ReadStoredState {} -> Option<ClusterState>;
     /// Like [`ClassifySecrets`], also for an idle agent. The flag says whether it runs the cluster.
     ClassifyStoredSecrets { secrets: Secrets } -> (SecretsRole, bool);
+    /// Confirms this connection's [`ReplaceDisk`]. The caller sends one at a time until that returns.
+    ConfirmErasure {} -> ();
 }
 
 define_requests! {
@@ -219,7 +221,8 @@ define_requests! {
     /// Merges `state`. Fails unless this connection holds the lock of [`LockState`] throughout.
     /// Returns false if the agent holds it only in memory, as on a full filesystem.
     CommitChange { state: ClusterState } -> bool;
-    /// Restarts `replica` on a blank disk, if its shard permits that within `timeout`.
+    /// Restarts `replica` on a blank disk, if its shard permits that within `timeout`, and
+    /// [`ConfirmErasure`] follows the permission.
     ReplaceDisk { replica: ReplicaId, timeout: Duration } -> ();
     /// Reads the disk file of a current or removed member. Returns `None` if it is blank.
     ReadLogEnd { replica: ReplicaId } -> Option<LogPosition>;

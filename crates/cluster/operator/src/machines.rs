@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use flushline_agent::{
     AgentEntry, AgentError, ClusterState, Deployment, MachineRecord, MachineStatus, RebuildBlocker,
+    resolve_agent,
 };
 use flushline_protocol::ReplicaId;
 use flushline_transport::read_running_clock;
@@ -65,6 +66,18 @@ impl Operator<'_> {
         })
     }
 
+    /// Moves the members of unopened shards from removed machines. The first machine may have committed
+    /// their placement while it was cut off from the majority that made the removal.
+    pub fn vacate_removed_machines(&self) -> Result<(), AgentError> {
+        let state = self.deployment.get_state();
+        let is_unopened = |replica: ReplicaId| replica.shard.0 >= state.topology.open_shard_count();
+        let mut machines = (0..state.machines.len()).filter(|&machine| {
+            state.machines[machine].status == MachineStatus::Removed
+                && state.list_hosted_replicas(machine).any(is_unopened)
+        });
+        machines.try_for_each(|machine| self.wait_for_drain(machine))
+    }
+
     /// A new shard waits for all its members, so it could never replace one on the lost `machine`.
     fn start_unused_shards(&self, state: &ClusterState, machine: usize) -> Result<(), AgentError> {
         let is_unopened =
@@ -89,7 +102,8 @@ impl Operator<'_> {
             machine.agent.address == agent.address && machine.status != MachineStatus::Removed
         });
         if machines.len() < 2 {
-            return Ok(state.find_machine(agent.address)?);
+            let machine = state.find_machine(agent.address)?;
+            return self.check_unambiguous_selection(&state, machine, agent).map(|()| machine);
         }
         if agent.host_name.is_some() {
             machines.retain(|&index| state.machines[index].agent.host_name == agent.host_name);
@@ -104,6 +118,39 @@ impl Operator<'_> {
                 agent.address
             ))),
         }
+    }
+
+    /// Fails if `agent` may name another machine than `selected`, which has its address now. That is
+    /// the case when the removal of a lost machine is repeated after `selected` took over its address.
+    fn check_unambiguous_selection(
+        &self,
+        state: &ClusterState,
+        selected: usize,
+        agent: &AgentEntry,
+    ) -> Result<(), AgentError> {
+        let host_name = &state.machines[selected].agent.host_name;
+        let mut others = state.machines.iter().filter(|other| other.agent.host_name != *host_name);
+        let is_ambiguous = others.any(|other| {
+            other.agent.address == agent.address
+                || agent.host_name.is_some() && other.agent.host_name == agent.host_name
+        });
+        let Some(name) =
+            host_name.as_ref().filter(|_| is_ambiguous && agent.host_name != *host_name)
+        else {
+            return Ok(());
+        };
+        // Only the address can name a lost machine whose host name no longer resolves to it.
+        let named_address = format!("{name}:{}", agent.address.port());
+        if resolve_agent(&named_address).is_ok_and(|resolved| resolved.address == agent.address)
+            || self.deployment.identify_agent(agent.address) == Ok(Some(selected))
+        {
+            return Err(AgentError::InvalidRequest(format!(
+                "{name} has taken over the address {} from another machine, so nothing was changed; \
+                 to select {name}, pass {named_address}",
+                agent.address
+            )));
+        }
+        Ok(())
     }
 
     /// Moves replicas until none could go to a machine that has at least two fewer. Returns the

@@ -272,13 +272,18 @@ impl Operator<'_> {
         })
     }
 
-    /// Returns the new leaders. It forces all `shards` before it waits for one, so that their rollback
-    /// checks reach each other.
-    pub fn resume_shards(&self, shards: &[&StoppedShard]) -> Result<Vec<ReplicaId>, AgentError> {
+    /// Returns the new leader or the error of each shard. It forces all `shards` before it waits for
+    /// one, so that their rollback checks reach each other.
+    pub fn resume_shards(
+        &self,
+        shards: &[&StoppedShard],
+    ) -> Result<Vec<Result<ReplicaId, AgentError>>, AgentError> {
         let eras = run_for_each_shard(shards, |stopped| {
-            Ok((stopped.shard, self.force_members(stopped, stopped.list_forced_members())?))
+            Ok((stopped.shard, self.force_members(stopped, stopped.list_forced_members())))
         })?;
-        run_for_each_shard(&eras, |&(shard, era)| self.wait_for_resumption(shard, era, |_| true))
+        run_for_each_shard(&eras, |(shard, era)| {
+            Ok(era.clone().and_then(|era| self.wait_for_resumption(*shard, era, |_| true)))
+        })
     }
 
     /// Resumes the shard of `absent` if that member does not answer, and a quorum of the others have
@@ -291,7 +296,7 @@ impl Operator<'_> {
             && stopped.can_resume()
             && stopped.present.iter().all(|(_, disk)| *disk == unused)
         {
-            self.resume_shards(&[&stopped])?;
+            self.resume_shards(&[&stopped])?.pop().transpose()?;
         }
         Ok(())
     }

@@ -50,7 +50,11 @@ fn list_identities() -> [Identity; 4] {
 
 impl ClusterDirectory {
     pub fn has_secrets(&self) -> bool {
-        self.path().join(get_token_file_name(Identity::Admin)).exists()
+        self.get_token_path(Identity::Admin).exists()
+    }
+
+    pub fn get_token_path(&self, identity: Identity) -> std::path::PathBuf {
+        self.path().join(get_token_file_name(identity))
     }
 
     /// Needs only the token of `identity` and the certificate.

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flushline_transport::read_running_clock;
@@ -37,7 +38,8 @@ impl Deployment {
     }
 
     /// Like [`Self::commit_change`], but fails unless a majority also has the change in its files. A
-    /// change of the machines cannot require that, because it may have to relieve full filesystems.
+    /// change of the machines may have to relieve full filesystems, so its command carries it out first,
+    /// and ends with [`Self::require_durable_changes`].
     pub fn commit_durable_change<T>(
         &self,
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
@@ -46,6 +48,20 @@ impl Deployment {
         let message = "too few machines could write the change to a file, so it may last only until \
                        the agents restart; free space on them, and repeat the command";
         is_durable.then_some(output).ok_or(AgentError::Failed(message.into()))
+    }
+
+    /// Fails if the changes of this handle are still not in the files of a majority, because agents
+    /// hold them only in memory.
+    pub fn require_durable_changes(&self) -> Result<(), AgentError> {
+        let is_volatile = || self.has_volatile_change.load(Ordering::Relaxed);
+        // The moves of the command may have freed space. A failure leaves the flag set.
+        if is_volatile() && (self.publish_state().is_err() || is_volatile()) {
+            let message = "the change has taken effect, but too few machines could write it to a \
+                           file, so it may last only until the agents restart; free space on them \
+                           until `cluster configure` succeeds";
+            return Err(AgentError::Failed(message.into()));
+        }
+        Ok(())
     }
 
     /// Like [`Self::commit_change`], for a `change` that gives up `machine`. If that machine does not
@@ -96,7 +112,7 @@ impl Deployment {
             }
             let mut states = vec![(*base).clone(), changed, confirmed.clone()];
             states.dedup();
-            let mut is_durable = false;
+            let (mut is_durable, mut is_volatile) = (false, false);
             for state in states {
                 let is_complete = |replies: &Replies<bool>, _| {
                     has_majority(&base, &list_durable_copies(replies))
@@ -113,6 +129,7 @@ impl Deployment {
                     )));
                 }
                 is_durable = has_majority(&base, &list_durable_copies(&replies));
+                is_volatile = !is_durable && replies.values().any(|reply| *reply == Ok(false));
                 // A majority would rule out `add-machine` on full filesystems, which it is to relieve.
                 if state == confirmed && !replies.values().any(|reply| *reply == Ok(true)) {
                     state_files::store_state(&state, &self.directory).map_err(|error| {
@@ -122,6 +139,7 @@ impl Deployment {
                     })?;
                 }
             }
+            self.has_volatile_change.store(is_volatile, Ordering::Relaxed);
             self.merge_state(&confirmed)?;
             self.unlock_state();
             self.call_briefly(MergeState { state: confirmed });
@@ -129,6 +147,17 @@ impl Deployment {
             Ok((output, is_durable))
         };
         commit().inspect_err(|_| self.unlock_state())
+    }
+
+    /// Fails unless a majority still holds the lock of the current change, which has read `base`.
+    pub(super) fn renew_state_lock(&self, base: &ClusterState) -> Result<(), AgentError> {
+        let is_renewed = |replies: &Replies<bool>| has_majority(base, &list_successes(replies));
+        let (machines, request) =
+            (self.list_contacted_servers(), CommitChange { state: base.clone() });
+        let replies = self.poll_agents(&machines, request, |replies, _| is_renewed(replies));
+        let message =
+            "the command has lost its lock on the cluster state, and changed nothing; repeat it";
+        is_renewed(&replies).then_some(()).ok_or(AgentError::Failed(message.into()))
     }
 
     /// Merges the states of the machines that grant the lock, and returns those machines.

@@ -119,6 +119,8 @@ impl Deployment {
                             )));
                         }
                     }
+                    // A majority without `arbiter` may have taken over the lock, and removed a machine.
+                    self.renew_state_lock(current)?;
                     let request = CommitShards { state: state.clone(), previous_shard_count };
                     self.call_agent(arbiter, request).map(|()| _ = current.merge(state))
                 })?;

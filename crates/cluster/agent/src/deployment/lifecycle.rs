@@ -505,6 +505,7 @@ impl Deployment {
             connector: directory.load_connector(identity)?,
             private_agent: None,
             is_detached: false,
+            has_volatile_change: false.into(),
             manifest,
         };
         let state = deployment.get_state();

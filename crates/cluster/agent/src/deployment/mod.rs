@@ -15,10 +15,11 @@ mod synchronization;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
-use flushline_transport::{ClusterDirectory, Connector, Identity};
+use flushline_transport::{ClusterDirectory, Connector, Identity, read_running_clock};
 use parking_lot::Mutex;
 
 use self::links::AgentLinks;
@@ -26,7 +27,7 @@ pub use self::links::PendingReply;
 pub(crate) use self::manifest::Manifest;
 pub use self::removed_disks::RemovedDisk;
 use crate::message::{
-    GetStatus, ReadClock, ReplaceDisk, RestartServer, SetPollInterval, Subscribe,
+    ConfirmErasure, GetStatus, ReadClock, ReplaceDisk, RestartServer, SetPollInterval, Subscribe,
 };
 use crate::process::ChildProcess;
 use crate::{
@@ -36,6 +37,7 @@ use crate::{
 
 /// The number of agents that a controller can poll at its shortest intervals.
 const AGENTS_PER_POLL_INTERVAL: usize = 200;
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Every method blocks until the agents have answered, and may be called from any thread. Dropping
 /// the handle that started a cluster ends the cluster, unless it was detached.
@@ -50,6 +52,8 @@ pub struct Deployment {
     connector: Connector,
     private_agent: Option<ChildProcess>,
     is_detached: bool,
+    /// Whether the last change of the state lacks a durable majority because agents could not write it.
+    has_volatile_change: AtomicBool,
 }
 
 impl Deployment {
@@ -140,7 +144,15 @@ impl Deployment {
 
     /// Restarts `replica` on a blank disk, if its shard permits that within `timeout`.
     pub fn replace_disk(&self, replica: ReplicaId, timeout: Duration) -> Result<(), AgentError> {
-        self.call_agent(self.find_agent(replica)?, ReplaceDisk { replica, timeout })
+        let agent = self.find_agent(replica)?;
+        let reply = self.start_call(agent, ReplaceDisk { replica, timeout });
+        loop {
+            if let Some(result) = reply.wait_until(read_running_clock() + CONFIRMATION_INTERVAL) {
+                return result;
+            }
+            // A failure of the connection also ends `reply`.
+            let _ = self.call_agent(agent, ConfirmErasure {});
+        }
     }
 
     pub fn find_agent(&self, replica: ReplicaId) -> Result<usize, AgentError> {

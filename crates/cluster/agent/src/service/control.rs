@@ -65,6 +65,12 @@ impl Agent {
                 }
                 Ok(())
             }),
+            ControlRequest::ConfirmErasure(call) => call.answer_with(|_| {
+                let caller =
+                    self.connections.get(&connection).context("the connection is closed")?;
+                caller.confirmation_count.fetch_add(1, Ordering::SeqCst);
+                Ok(())
+            }),
             ControlRequest::RestartAgent(call) => call.answer_with(|_| self.request_restart(id)),
             ControlRequest::Close(call) => call.answer_with(|_| {
                 // An earlier request may have failed to remove it.

@@ -22,6 +22,26 @@ const SECOND_EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// have to commit before the second exclusion.
 const COMMIT_LATENCY_FACTOR: u32 = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Caller {
+    /// Returns once the command has sent a confirmation during this call. An open connection does not
+    /// prove that it runs, because a partition delays the close.
+    fn wait_for_confirmation(&self) -> anyhow::Result<()> {
+        // The first may have been in flight. The second follows the reply to the first.
+        let expected_count = self.confirmation_count.load(Ordering::SeqCst) + 2;
+        let deadline = read_running_clock() + CONFIRMATION_TIMEOUT;
+        while self.confirmation_count.load(Ordering::SeqCst) < expected_count {
+            ensure!(self.is_connected.load(Ordering::SeqCst), "the command has disconnected");
+            ensure!(
+                read_running_clock() < deadline,
+                "the command has sent no confirmation within {CONFIRMATION_TIMEOUT:?}"
+            );
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        Ok(())
+    }
+}
 
 struct ServingLeader {
     replica: ReplicaId,
@@ -56,7 +76,7 @@ impl MachineContext {
 
 impl ManagedServer {
     /// Restarts the server on a blank disk, if its shard permits that within `timeout`, and `caller`
-    /// is still connected then.
+    /// confirms its request afterwards.
     ///
     /// The permission is an exclusion that is proposed after the process has ended. Its commit proves
     /// that a quorum of other members has every saved entry. The shard excludes no other member on
@@ -77,6 +97,7 @@ impl ManagedServer {
             };
             let stop_timeout = SECOND_EXCLUSION_TIMEOUT + COMMIT_LATENCY_FACTOR * commit_latency;
             let permission = self.request_exclusion(caller, stop_timeout, stop_timeout);
+            let permission = permission.and_then(|_| caller.wait_for_confirmation());
             let mut slot = self.slot.lock();
             ensure!(
                 slot.epoch == epoch,
@@ -88,7 +109,7 @@ impl ManagedServer {
             self.start_process(&mut slot, mode)
                 .inspect_err(|_| slot.set_state(ServerState::Exited))?;
             if permission.is_ok() || read_running_clock() >= deadline {
-                return permission.map(drop).with_context(describe_refusal);
+                return permission.with_context(describe_refusal);
             }
         }
     }
@@ -104,6 +125,7 @@ impl ManagedServer {
     ) -> anyhow::Result<Duration> {
         let deadline = read_running_clock() + timeout;
         let attempt_exclusion = || {
+            caller.wait_for_confirmation()?;
             let leader = self.context.find_serving_leader(self.replica.shard)?;
             let mut leader = leader.context("its shard has no serving leader")?;
             let index = self.replica.index;

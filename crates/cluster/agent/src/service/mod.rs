@@ -26,7 +26,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use flushline_protocol::{ConnectionId, Timestamp, codec};
 use flushline_transport::{
-    Acceptor, ClusterDirectory, Endpoint, Event, Identity, Waker, read_running_clock,
+    Acceptor, ClusterDirectory, Endpoint, Event, Identity, Secrets, Waker, read_running_clock,
 };
 
 pub use self::context::MachineContext;
@@ -75,6 +75,7 @@ pub struct AgentConfig {
 enum Notification {
     Finished { connection: ConnectionId, call_id: u64, result: anyhow::Result<Bytes> },
     Observation(ServerObservation),
+    MissedRotation { id: DeploymentId, secrets: Box<Secrets> },
 }
 
 /// Passes notifications from other threads to the event loop, in order.
@@ -96,6 +97,8 @@ impl Notifier {
 struct Caller {
     connection: ConnectionId,
     is_connected: AtomicBool,
+    /// The number of its [`ConfirmErasure`](crate::message::ConfirmErasure) requests.
+    confirmation_count: AtomicU64,
 }
 
 struct ActiveDeployment {
@@ -151,14 +154,20 @@ pub(crate) fn lock_directory(
     }
 }
 
-/// Every reader of `directory` can take its lock. So this removes the read permission of other users,
-/// unless they may write it. They can still open its files by name.
+/// Every reader of `directory` can take its lock. So this removes the read permission of its group and
+/// of other users, unless they may write it, or the group may read the admin token. They can still open
+/// its files by name.
 fn restrict_directory(directory: &Path) {
-    let remove_permission = || match directory.metadata()?.mode() {
-        mode if mode & 0o006 == 0o004 => {
-            fs::set_permissions(directory, Permissions::from_mode(mode & !0o004))
+    let remove_permission = || {
+        let mode = directory.metadata()?.mode();
+        let token = ClusterDirectory::new(directory).get_token_path(Identity::Admin).metadata();
+        let admin_bits = token.map_or(0, |token| token.mode() & 0o040);
+        match mode & 0o044 & !((mode & 0o022) << 1) & !admin_bits {
+            0 => Ok(()),
+            excess_bits => {
+                fs::set_permissions(directory, Permissions::from_mode(mode & !excess_bits))
+            }
         }
-        _ => Ok(()),
     };
     if let Err(error) = remove_permission() {
         tracing::warn!(path = %directory.display(), %error, "any user can lock this directory");
@@ -172,7 +181,7 @@ fn lock_agent_directory(directory: &Path) -> anyhow::Result<Option<File>> {
     loop {
         ensure!(
             read_running_clock() < deadline,
-            "another process holds a lock on {}; end it, and prevent that with `chmod o-r`",
+            "another process holds a lock on {}; end it, and prevent that with `chmod go-r`",
             directory.display()
         );
         let lock = lock_directory(directory, File::try_lock)?;
@@ -289,7 +298,11 @@ impl Agent {
         while let Some(event) = self.endpoint.next_event() {
             match event {
                 Event::Accepted { connection, identity: Identity::Admin | Identity::Monitor } => {
-                    let caller = Caller { connection, is_connected: true.into() };
+                    let caller = Caller {
+                        connection,
+                        is_connected: true.into(),
+                        confirmation_count: 0.into(),
+                    };
                     self.connections.insert(connection, Arc::new(caller));
                 }
                 Event::Accepted { connection, .. } => {
@@ -356,6 +369,11 @@ impl Agent {
             Notification::Finished { connection, call_id, result } => {
                 self.running_request_count -= 1;
                 self.send_reply(connection, call_id, result);
+            }
+            Notification::MissedRotation { id, secrets } => {
+                if let Err(error) = self.revoke_revived_secrets(id, &secrets) {
+                    tracing::error!("cannot finish a missed rotation: {error:#}");
+                }
             }
             Notification::Observation(observation) => {
                 if let Some(subscriber) =

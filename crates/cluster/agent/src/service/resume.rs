@@ -15,7 +15,7 @@ use flushline_protocol::ReplicaId;
 use flushline_transport::{read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
-use super::{ActiveDeployment, Agent};
+use super::{ActiveDeployment, Agent, restrict_directory};
 use crate::message::DeploymentId;
 use crate::{DeploymentConfig, ServerState, build_command, state_files};
 
@@ -101,10 +101,12 @@ impl Agent {
         {
             (own.agent.address, own.version) = (self.address(), own.version + 1);
         }
-        if let Err(error) = self.finish_missed_rotation(id, machine_index, &state) {
-            tracing::error!("cannot finish a missed rotation: {error:#}");
-        }
+        let undecided_secrets = (self.finish_missed_rotation(id, machine_index, &state))
+            .inspect_err(|error| tracing::error!("cannot finish a missed rotation: {error:#}"));
         let machine = self.open_machine(id, config, machine_index, state)?;
+        if let Ok(Some(secrets)) = undecided_secrets {
+            machine.start_rotation_check(secrets)?;
+        }
         // The volume of the disks may hang, and the agent must still answer.
         let context = machine.context.clone();
         std::thread::Builder::new().name("disk-directory".into()).spawn(move || {
@@ -127,6 +129,7 @@ impl Agent {
         if self.config.is_private {
             // Any later start comes from `cluster up`, which may bring another configuration.
             self.remove_resume_file()?;
+            restrict_directory(&self.config.directory);
         }
         self.deployment = Some(ActiveDeployment::new(id, machine, None));
         Ok(())
