@@ -13,14 +13,20 @@
 | 142bbe64 | The shrunk limits in "wrapped log", "full log and queues" and "link limit" | 8 of 8 in each |
 | f5e02757 | The default `conflict_percent` of 3 in `long-rename-storm.toml` | Not run. The campaign needs 108 cores. |
 
-**Still open.** With the shrunk limits, "full disks" and "exhausted reserve" passed 8 of 8 seeds each. But of the embedded campaign's
-seeds 0 to 299, two of the five with "full disks" and shrunk limits failed, and no other did:
+**Still open.** With the shrunk limits, seeds 4 and 114 of the embedded campaign failed in the profile "full disks". Both pass at `f92c0bfa`.
+Seed 4 still timed out at `a2977554`, so its cause was probably [HANG-89](HANG-89-block-waiters-miss-behind-backlog.md). At `f92c0bfa`, with one
+profile and one group of limits selected, these seeds passed:
 
-- Seed 4 has 414 timeouts with `tasks_per_advance = 2`, and none with 16. Whether that limit only lowers the capacity below the load was not traced.
-- Seed 114 has a `recovery-timeout` with snapshot chunks of 512 bytes, after more than four minutes of wall time. Commit `7c3aa55b` fails it too.
+| Group of limits | "full disks" | "exhausted reserve" |
+|---|---|---|
+| Steps and pages | 24 of 24 | 24 of 24 |
+| What a leader remembers | 24 of 24 | 24 of 24 |
+| Snapshots, elections and reads | 9 of the 10 that ended within 700 s | 11 of 12 |
 
-Those two profiles therefore keep the real limits, and `tests/reproducers/simulation/full-disks-time-out-with-shrunk-limits.py`
-is an expected failure.
+In the failed seed of "exhausted reserve", a full log ends a follower's first snapshot transfer. The second throttles the mutations
+([HANG-88](HANG-88-throttled-shard-times-out-removals.md)), 24,000 requests wait, and the transfer falls from 180 chunks a second to about one.
+Why it does was not traced. Commit `b8d6c25a`, which has no throttle, fails that seed too. So those two profiles keep the real limits.
+`tests/reproducers/simulation/full-disks-time-out-with-shrunk-limits.py` is an expected failure with one such shard.
 
 No CI test guards the rule that a server with `batch_mutations = 1` reads each request at once, which `flush-window.toml` needs.
 The reduced campaign has too little load to start the batching. The size limit of datagrams does have tests:

@@ -16,5 +16,6 @@ It also lacked `replace_expected` and `rmdir_expected` where it treats renames a
 `servers_and_model_agree_on_the_calls_of_a_mount` is the test. Both new keys are 0 by default and then draw no random number.
 
 - **Cost.** `ServerEvent` has a new last variant.
-- **Open.** The [third sample](mutation-testing.md#the-third-sample) had 24 survivors among 60 mutations. No script can show a survivor on
-  the unchanged programs. Only `sim` checks the time of pre-votes, which cannot lose data.
+- **Open.** The [third sample](mutation-testing.md#the-third-sample) had 24 survivors among 60 mutations. A survivor needs a patched build, so CI has no
+  expected failure. To see one, replace `&&` by `||` in `VerificationServer::handle_request`. At `5895b70c` all 924 cases of `scenarios/` and
+  the seeds 0 to 149 then pass, while `disk_is_not_erased_while_its_peers_lack_a_good_copy` fails. Only `sim` checks the time of pre-votes, which cannot lose data.

@@ -1,7 +1,8 @@
 # Review of the changes to tests and promises since `7c3aa55b`
 
-A developer who had written none of them read every change to an existing test, scenario and campaign, and every change to `docs/`
-up to `f9bff599`, and compared the latter with the promises of `7c3aa55b`. The changes to tests were read again up to `ca7849c4`.
+Reviewers read every change to an existing test, scenario and campaign, and every change to `docs/`, and compared the latter with the
+promises of `7c3aa55b`. The first review covers the tests up to `ca7849c4` and the manual up to `f9bff599`. A reviewer who had written none of the
+later changes [read those](#later-changes).
 "Ran" marks a result that was seen. The others come from reading.
 
 ## Weakened, and restored
@@ -49,3 +50,25 @@ next touch, and `discard-damage` needs a leader.
 | The script of LOSS-18 removes empty `disks/` directories. | Without that, `cluster up` refuses those machines and names the file to delete (ran). It cannot tell them from absent volumes. |
 | The script of LOSS-23 no longer demands a refusal, and a scenario expects a wait. | `operations.md` says that restoring all shards from one copy serves. The new scripts check the ids instead. |
 | `mkdir_finds_a_moved_directory_during_a_rename` was deleted. | Its fix was undone, and WRONG-34 is an expected failure again. |
+
+## Later changes
+
+| Change | Finding |
+|---|---|
+| The scripts of HANG-87 and LOSS-50 | They equal their finders', apart from the header and one printed line. |
+| The script of HANG-82 | It is stricter than its finder's: a client that saw the copy must find the leader too. |
+| The script of SECURITY-24 omits its finder's variant with one machine down. | That variant is the remainder of SECURITY-23, whose row names it. |
+| HANG-27's script went from five seeds to three others. | The five old seeds pass too (ran). |
+| The script of `explore` went from seed 8 to 53. | On `7c3aa55b` seed 8 misses the trigger and seed 53 passes. Today both miss it, and `exploration_of_a_scenario_fails_only_with_its_mutant` fails without the fix (ran). |
+| HANG-26's script has slower disks and creates. | Its old workload is the ordinary test `contended-renames-time-out-on-fast-disks.py`. |
+| `run_seed` has the runner's timeout instead of 170 s, and OTHER-1's preparation is checked for progress instead of within 90 s. | Both are limits of wall time that no verdict uses. |
+| The scripts of HANG-42 and WRONG-54 have other preparations. | Their verdicts are unchanged. |
+| OTHER-52's script is a race. | Slightly weaker: a regression that it reaches still fails, but an unreachable trigger no longer does. |
+| OTHER-12's expected failure has another campaign. | Its old seeds no longer fail, and the bug remains. |
+| `replication.md`: throttled mutations can time out. | It is HANG-88. |
+| `import.md`: PATH must belong to a caller other than root. | Such an import failed before too (OTHER-53). |
+| `import.md`: the source's clock must not be behind. | It hid a remainder of LOSS-24, which now has a test (ran). |
+| `machines.md`: changes need a running cluster and a majority. | A cost of the fix of WRONG-19, with an upgrade step. |
+| `protocol.md` still let an expired provisional mutation end its session, and `semantics.md` denied that a workload sends the mount's operations. | The code keeps the stronger statements of `limits.md` and `workload.md`, so both pages were corrected. |
+
+The unit tests of HANG-89 and WRONG-56, and the test of LOSS-47's merge, fail with their fixes removed (ran).

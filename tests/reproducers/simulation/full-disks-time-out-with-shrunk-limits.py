@@ -1,29 +1,45 @@
 # Bug: OTHER-12
-# Expected failure: violation unexplained-timeout
-# Race: about 1 of 4 seeds with `tasks_per_advance = 2` times out
+# Expected failure: violation (unexplained-timeout|recovery-timeout)
+# Race: a full log must end the first transfer, as in about half of the seeds
 # Seconds: 70
 # Cores: 1
-"""The embedded campaign's profile "full disks" violates liveness with the shrunk limits that the other profiles have.
+"""One shard of the profile "exhausted reserve" violates liveness with the shrunk snapshot limits that other profiles have.
 
-Expected: every seed passes. With --control the profile keeps the real limits, as it does in the embedded campaign.
+A follower needs a snapshot. Its second transfer throttles the mutations, and then nearly stops itself.
+Expected: every seed passes. With --control the limits are the real ones, as in the embedded campaign's profile.
 """
-
-import pathlib
 
 from reproducer import IS_CONTROL, run_reproducer
 from simulation_support import run_seed
 
-PROFILE = 'name = "simulation: full disks"\npercent = 1.2\n'
-# These select that profile, and the group of limits with `tasks_per_advance`.
-SEEDS = 4, 79, 214, 415
+CAMPAIGN = """
+cluster = { shards = 1, replicas = 3 }
+disk = { capacity_bytes = 4194304, atomic_write_bytes = 4096, flush_latency_ms = { median = 0.1, p99 = 1 } }
+store.preset = "tiny"
+network.latency_ms = { median = 2, p99 = 15 }
+schedule.recovery_timeout_s = 20
+faults = [{ kind = "power-loss", target = "follower", duration_s = 1 }]
+require.offered_load_percent = 25
 
+[namespace]
+files = 29000
+depth = { min = 2, median = 3, max = 5 }
+name_bytes = { min = 1, median = 8, max = 40 }
+directory_sizes = [{ entries = [1, 8], percent_of_files = 100 }]
 
-def shows_bug():
-    campaign = (pathlib.Path(__file__).parents[3] / "campaigns/simulation.toml").read_text()
-    assert PROFILE + "limits = {}\n" in campaign
-    if not IS_CONTROL:
-        campaign = campaign.replace(PROFILE + "limits = {}\n", PROFILE)
-    return any(run_seed(seed, campaign)["violations"] for seed in SEEDS)
+[load]
+clients = 300
+ops_per_s = 1500
+zipf_exponent = 0
+mix_percent = { setattr = 30, open = 35, close = 2, rename = 10, create = 10, unlink = 3, lookup = 10 }
+"""
+LIMITS = """
+[limits]
+snapshot_window_chunks = 2
+snapshot_chunk_bytes = 512
+held_messages = 4
+applied_per_advance = 2
+pending_reads = 2
+"""
 
-
-run_reproducer(shows_bug)
+run_reproducer(lambda: any(run_seed(seed, CAMPAIGN + ("" if IS_CONTROL else LIMITS))["violations"] for seed in (3, 2)))
