@@ -9,4 +9,4 @@
 - **Test:** `tests/reproducers/clients/export-splits-newly-linked-file.py`, and in `crates/client/transfer`
   `name_that_is_added_during_the_walk_is_a_hard_link` and `latest_path_is_found_with_any_memory_limit`.
 - **Cost:** An export of 3 million files took 50 s instead of 44 s, and 276 MiB instead of 89 MiB (one run of a test build, on shared cores).
-  Beyond about a million files, it fails without space under `TMPDIR`. The crate `redb` is a new dependency.
+  Beyond about a million files, it uses space under `TMPDIR` (OTHER-62). The crate `redb` is a new dependency.

@@ -7,6 +7,6 @@ code 5.
 
 **Cause.** The fix of HANG-79 compares attempt ids, and all markers of that release have the id 0.
 
-**Fix.** An attempt that resumes such an import counts as its first.
+**Fix.** Such a marker gets an id of its own (WRONG-70).
 
 **Test.** `tests/reproducers/clients/resumed-import-omits-other-unfinished-import.py`.

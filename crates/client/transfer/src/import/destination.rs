@@ -201,6 +201,8 @@ impl<'a> Destination<'a> {
             self.check_source(&stored)?;
             match self.write_marker(saved_count, XattrMode::Replace).await {
                 Err(Error::Errno(Errno::ENODATA)) => {}
+                // The last steps of an attempt fill the space beside its marker, which serves as well.
+                Err(Error::Errno(Errno::ENOSPC)) if self.is_resumed => return Ok(()),
                 result => return result.map_err(fail),
             }
         }
@@ -283,20 +285,35 @@ impl<'a> Destination<'a> {
     }
 }
 
-/// Returns the directory `path`, which it creates unless it exists.
 async fn read_marker(client: &Client, directory: InodeId) -> Result<Option<Marker>, Error> {
-    match retry_refused_call(|| client.getxattr(directory, MARKER_XATTR)).await {
-        Err(Error::Errno(Errno::ENODATA)) => Ok(None),
-        result => Ok(Some(Marker::from_value(&result?))),
+    let value = match retry_refused_call(|| client.getxattr(directory, MARKER_XATTR)).await {
+        Err(Error::Errno(Errno::ENODATA)) => return Ok(None),
+        result => result?,
+    };
+    let marker = Marker::from_value(&value);
+    if marker.attempt_id != 0 {
+        return Ok(Some(marker));
+    }
+    let attributes = retry_refused_call(|| client.getattr(directory)).await?;
+    Ok(Some(marker.with_attempt_id(&value, attributes.atime)))
+}
+
+/// Returns the marker of an earlier attempt at `path`. [`Destination::open`] reports an errno.
+pub(super) async fn find_earlier_marker(
+    client: &Client,
+    path: &Path,
+) -> Result<Option<Marker>, TransferError> {
+    let read = async || {
+        let resolve = || client.resolve_path(path, FinalSymlink::Follow);
+        read_marker(client, retry_refused_call(resolve).await?.id).await
+    };
+    match read().await {
+        Err(Error::Errno(_)) => Ok(None),
+        result => result.map_err(|error| TransferError::from_operation(path.display(), error)),
     }
 }
 
-/// Returns the marker of an earlier attempt at `path`. [`Destination::open`] reports any error.
-pub(super) async fn find_earlier_marker(client: &Client, path: &Path) -> Option<Marker> {
-    let directory = client.resolve_path(path, FinalSymlink::Follow).await.ok()?;
-    read_marker(client, directory.id).await.ok()?.filter(|marker| marker.attempt_id != 0)
-}
-
+/// Returns the directory `path`, which it creates unless it exists.
 async fn create_root(
     client: &Client,
     path: &Path,

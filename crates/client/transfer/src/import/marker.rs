@@ -7,7 +7,7 @@ use flushline_client::generate_client_id;
 use flushline_protocol::codec::encode;
 use flushline_protocol::{FileTime, Inode};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::source::STREAM_NAME;
 
@@ -80,6 +80,15 @@ impl Marker {
         })
     }
 
+    /// Earlier releases stored no `attempt_id`. A hash of `value` and of its directory's `atime` stands for it,
+    /// because a listing has both, and neither changes before another attempt rewrites the marker.
+    pub fn with_attempt_id(mut self, value: &[u8], atime: FileTime) -> Self {
+        if self.attempt_id == 0 {
+            self.attempt_id = xxh3_64_with_seed(value, atime.0.cast_unsigned());
+        }
+        self
+    }
+
     pub fn to_value(&self, saved_count: u64) -> Vec<u8> {
         serde_json::to_vec(&Self { saved_count, ..self.clone() }).expect("a marker is valid JSON")
     }
@@ -89,14 +98,14 @@ impl Marker {
     }
 
     pub fn continue_import(&mut self, stored: &Self) {
-        // All markers of earlier releases have the id 0.
-        self.first_attempt_id = Some(stored.get_first_attempt_id()).filter(|&id| id != 0);
+        self.first_attempt_id = Some(stored.get_first_attempt_id());
     }
 
     /// Whether `directory`, as a listing describes it, has the marker of an attempt of this import.
     pub fn is_on_directory(&self, directory: &Inode) -> bool {
-        let stored =
-            directory.xattrs.get(MARKER_XATTR.as_bytes()).map(|value| Self::from_value(value));
+        let stored = (directory.xattrs.get(MARKER_XATTR.as_bytes())).map(|value| {
+            Self::from_value(value).with_attempt_id(value, directory.attributes.atime)
+        });
         stored.is_some_and(|stored| stored.get_first_attempt_id() == self.get_first_attempt_id())
             || TimeMarker::from_atime(directory.attributes.atime)
                 .is_some_and(|stored| stored == self.to_time_marker())

@@ -60,7 +60,7 @@ pub async fn import_tree(
     let mut reader = FilteredReader::new(chunks);
     // A source whose start is invalid changes nothing.
     let mut first_chunk = reader.receive_chunk().await?;
-    if is_stream && let Some(earlier_marker) = find_earlier_marker(client, path).await {
+    if is_stream && let Some(earlier_marker) = find_earlier_marker(client, path).await? {
         first_chunk = reader.replace_destination(&earlier_marker, first_chunk).await?;
     }
     if !is_tree {
