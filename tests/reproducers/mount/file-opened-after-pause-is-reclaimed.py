@@ -20,6 +20,13 @@ from reproducer import IS_CONTROL, run_reproducer
 PAUSE_S, POLL_COUNT = 65, 80
 
 
+def open_unlinked_file(path):
+    descriptor = os.open(path, os.O_CREAT | os.O_RDWR)
+    os.setxattr(descriptor, "user.state", b"saved")
+    os.unlink(path)
+    return descriptor
+
+
 def main():
     with Cluster(shard_count=2) as cluster:
         mount = cluster.start_mount()
@@ -31,10 +38,10 @@ def main():
         mount.process.send_signal(signal.SIGSTOP)
         time.sleep(PAUSE_S)
         mount.process.send_signal(signal.SIGCONT)
-        try_call(os.stat, f"{mount}/s0")  # The first call may report the eviction.
-        scratch = os.open(f"{mount}/s0/scratch", os.O_CREAT | os.O_RDWR)
-        os.setxattr(scratch, "user.state", b"saved")
-        os.unlink(f"{mount}/s0/scratch")
+        # Whichever call is pending when shard 1 answers reports the eviction.
+        if (scratch := try_call(open_unlinked_file, f"{mount}/s0/first")) == "ESHUTDOWN":
+            scratch = open_unlinked_file(f"{mount}/s0/second")
+        assert isinstance(scratch, int), scratch
         start, previous_value = time.monotonic(), None
         for _ in range(POLL_COUNT):
             if (value := try_call(os.getxattr, scratch, "user.state")) != previous_value:
