@@ -15,4 +15,4 @@ changes, and the service permits it only to the present owner or a writer.
 `service_checks_the_operations_of_a_mount`.
 
 **Cost.** A new last variant of the operations. A caller with `CAP_SETFCAP` or a hidden status, other than root, can remove the
-attribute as the owner and then be refused the chown. It cannot `ftruncate` such a file if it neither owns nor may write it.
+attribute as the owner and then be refused the chown. See also WRONG-24.

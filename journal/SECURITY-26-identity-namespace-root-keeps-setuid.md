@@ -6,7 +6,9 @@
 
 **Cause.** Its `uid_map` has the same text as that of the mount, and `status` does not name a user namespace.
 
-**Fix.** None. Only the link `/proc/PID/ns/user` tells the two apart. It needs the right to trace the caller, and the
-manual promises that the mount reads only `status` and `uid_map`.
+**Fix.** The mount negotiates `FUSE_HANDLE_KILLPRIV_V2`. `fuse_do_setattr` (fs/fuse/dir.c) then sets `FATTR_KILL_SUIDGID` in a
+truncation unless `capable(CAP_FSETID)`, which is the test of a local filesystem. The mount reads nothing more from `/proc`.
 
-**Test.** `tests/reproducers/mount/identity-namespace-root-keeps-setuid.py`, an expected failure.
+**Test.** `tests/reproducers/mount/identity-namespace-root-keeps-setuid.py`.
+
+**Cost.** None. Linux 5.10 lacks that flag, and so keeps the bug.

@@ -11,3 +11,10 @@
 **Open.** The fix of [SECURITY-11](SECURITY-11-refused-chown.md) removes the attribute at once for a caller with `CAP_SETFCAP`, which the service permits
 only to the owner or a writer. A reviewer reproduced the resulting `EPERM` of an `ftruncate`: tests/reproducers/mount/ftruncate-with-setfcap-gives-eperm.py.
 No fix was tried.
+
+**Second fix.** After SECURITY-11, a user with `CAP_SETFCAP` could not `ftruncate` such a file that it neither owned nor could write.
+That capability permits the removal on any file, so the mount sends it as root. The test is ftruncate-with-setfcap-gives-eperm.py.
+
+**Open.** The removal by a hidden caller, or by one with that capability in another user namespace, may be an explicit one, or precede
+a chown that the service refuses. Deferring it would lose the first, and sending it as root was SECURITY-11.
+hidden-caller-ftruncate-gives-eperm.py is an expected failure.

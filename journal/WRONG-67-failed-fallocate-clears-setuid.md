@@ -8,7 +8,7 @@
 **Cause.** The fix of WRONG-61 took every setattr without changes for `chown(-1, -1)`. The kernel sends the same request
 before those two calls.
 
-**Fix.** They need a descriptor that is open for writing, so that request has no effect while the mount has one. That
-leaves a remainder of WRONG-61, which changes nothing instead of too much.
+**Fix.** They need a descriptor that is open for writing, so that request had no effect while the mount had one. That is
+now only the fallback of the fix of WRONG-71.
 
 **Test.** `tests/reproducers/mount/failed-fallocate-clears-setuid.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of SECURITY-20 a lookup has the caller's credentials, and the service refuses that many groups.
 
-**Fix.** The kernel decides alone for such a caller.
+**Fix.** The kernel decided alone for such a caller. The mount now sends 1,024 of its groups (SECURITY-27).
 
 **Test.** `tests/reproducers/mount/many-groups-cannot-resolve-paths.py`.

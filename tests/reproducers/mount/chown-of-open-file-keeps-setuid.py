@@ -1,5 +1,4 @@
 # Bug: WRONG-61
-# Expected failure: ^mode after the chown: 4755$
 # Seconds: 5
 # Cores: 0.5
 """`fchown(-1, -1)` keeps setuid while the file is open for writing.

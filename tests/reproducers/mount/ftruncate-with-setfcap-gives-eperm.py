@@ -1,5 +1,4 @@
 # Bug: WRONG-24
-# Expected failure: ^exit codes of the local and the mounted file: \[0, 1\]$
 # Seconds: 5
 # Cores: 0.5
 """A user with `CAP_SETFCAP` cannot truncate a foreign, read-only file with capabilities through a writable descriptor.

@@ -1,5 +1,4 @@
 # Bug: SECURITY-26
-# Expected failure: ^size 5, mode 4755$
 # Seconds: 5
 # Cores: 0.5
 """SECURITY-22 remains in a user namespace that maps all uids to themselves: a truncation by its uid 0 keeps setuid.

@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use flushline_client::{Attributes, Errno, Error, FileKind, FileTime, InodeId};
 use fuser::INodeNo;
 use rustix::fs::{Mode, OFlags, open, openat};
+use rustix::process::{getegid, geteuid};
 
 use crate::convert::{to_inode, to_node};
 use crate::internal_calls::{Purpose, open_by_handle};
@@ -27,14 +28,20 @@ use crate::threads::ThreadId;
 
 /// No shard grants the number 0.
 const ALIAS_DIRECTORY: InodeId = InodeId(u64::MAX << InodeId::NUMBER_BITS);
+/// A file in that directory, on which the mount makes the calls that it does not support.
+pub(crate) const PROBE_FILE: INodeNo = INodeNo((u64::MAX - 1) << InodeId::NUMBER_BITS);
 
 static DIRECTORY_NAME: LazyLock<String> =
     LazyLock::new(|| format!(".flushline-{:016x}", RandomState::new().hash_one(())));
 static ALIAS_COUNT: AtomicU64 = AtomicU64::new(0);
 
-/// Returns the attributes of `node` if it is the directory of the aliases.
-pub(crate) fn get_alias_directory(node: INodeNo) -> Option<Attributes> {
-    (node == to_node(ALIAS_DIRECTORY)).then_some(Attributes {
+pub(crate) fn get_probe_path(mountpoint: &Path) -> PathBuf {
+    mountpoint.join(&*DIRECTORY_NAME).join("probe")
+}
+
+/// Returns the attributes of `node` if it is the directory of the aliases or [`PROBE_FILE`].
+pub(crate) fn get_internal_attributes(node: INodeNo) -> Option<Attributes> {
+    let directory = Attributes {
         id: ALIAS_DIRECTORY,
         kind: FileKind::Directory,
         mode: 0o111,
@@ -46,7 +53,13 @@ pub(crate) fn get_alias_directory(node: INodeNo) -> Option<Attributes> {
         atime: FileTime(0),
         mtime: FileTime(0),
         ctime: FileTime(0),
-    })
+    };
+    if node != PROBE_FILE {
+        return (node == to_node(ALIAS_DIRECTORY)).then_some(directory);
+    }
+    let (id, uid, gid) = (to_inode(node), geteuid().as_raw(), getegid().as_raw());
+    let kind = FileKind::File;
+    Some(Attributes { id, kind, mode: 0o600, uid, gid, link_count: 1, size: 2, ..directory })
 }
 
 impl MountState {
@@ -92,7 +105,9 @@ impl MountState {
         }
         let Purpose::RefreshAttributes(node) = self.get_purpose(thread)? else { return None };
         if is_directory {
-            return get_alias_directory(to_node(ALIAS_DIRECTORY)).map(Ok);
+            return get_internal_attributes(to_node(ALIAS_DIRECTORY)).map(Ok);
+        } else if node == PROBE_FILE {
+            return get_internal_attributes(node).map(Ok);
         }
         Some(self.resolve_alias(thread, node).await)
     }

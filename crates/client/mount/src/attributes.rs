@@ -13,15 +13,19 @@ use flushline_client::{
 use flushline_protocol::CAPABILITY_XATTR;
 use fuser::{INodeNo, RequestId};
 
-use crate::callers::read_status;
+use crate::aliases::get_internal_attributes;
+use crate::callers::{read_status, report_proc_error};
 use crate::convert::to_inode;
 use crate::state::{MountState, ignore_missing};
-use crate::threads::{CAP_SETFCAP, ThreadId};
+use crate::threads::{CAP_SETFCAP, ThreadId, ThreadStatus};
 
 pub(crate) const SETGID: u16 = libc::S_ISGID as u16;
 
 impl MountState {
     pub async fn fetch_attributes(&self, node: INodeNo) -> Result<Attributes, Error> {
+        if let Some(attributes) = get_internal_attributes(node) {
+            return Ok(attributes);
+        }
         match ignore_missing(self.get_root_client().getattr(to_inode(node)).await)? {
             Some(attributes) => Ok(attributes),
             None => self.update_deleted_inode(node, |deleted| deleted.inode.attributes).await,
@@ -32,7 +36,8 @@ impl MountState {
         Ok(self.fetch_attributes(node).await?.size)
     }
 
-    /// With `is_open`, a truncation needs no write permission, like `ftruncate`.
+    /// With `is_open`, a truncation needs no write permission, like `ftruncate`. `must_clear_set_id` is the
+    /// kernel's report that its caller lacks `CAP_FSETID`.
     pub async fn set_attributes(
         &self,
         client: &Client,
@@ -40,6 +45,7 @@ impl MountState {
         node: INodeNo,
         changes: AttributeChanges,
         is_open: bool,
+        must_clear_set_id: bool,
     ) -> Result<Attributes, Error> {
         let (inode, thread) = (to_inode(node), self.get_request_thread(request));
         // An internal call only waits for the inode's lock.
@@ -50,9 +56,10 @@ impl MountState {
         let removes_capability = remover.is_ok_and(|remover| remover == Some(thread));
         self.check_root_setattr(client, thread, inode, &changes).await?;
         // Linux sends no change for `chown(-1, -1)`, and leaves setuid and setgid to the filesystem.
-        // It sends the same before a `fallocate`, which must fail without effect, but needs a writer.
+        // It sends the same before a `fallocate` that is not disabled, which needs a writer.
         let is_chown = changes == AttributeChanges::default()
-            && self.update_node(node, |node| node.writer_count == 0)?
+            && (self.are_data_calls_disabled()
+                || self.update_node(node, |node| node.writer_count == 0)?)
             && self.has_set_id_bits(node).await?;
         if is_chown || changes.uid.or(changes.gid).is_some() {
             self.check_root_chown(client, thread, node).await?;
@@ -62,7 +69,7 @@ impl MountState {
         }
         let changes = self.restrict_root_setgid(client, thread, inode, changes).await?;
         let truncation_client = match changes.size {
-            Some(_) => self.get_restricted_truncation_client(client, thread)?,
+            Some(_) => self.get_restricted_truncation_client(client, thread, must_clear_set_id)?,
             None => None,
         };
         self.begin_forced_reply(request, node);
@@ -184,13 +191,19 @@ impl MountState {
     ) -> Result<(), Error> {
         let inode = to_inode(node);
         let is_capability = name == CAPABILITY_XATTR;
-        if is_capability && read_status(thread)?.lacks_capabilities(CAP_SETFCAP) {
+        let status = if is_capability { read_status(thread)? } else { ThreadStatus::default() };
+        if status.lacks_capabilities(CAP_SETFCAP) {
             // The kernel refuses such a caller's own removal, so this one is the first step of a setattr.
             // That may have been checked against an earlier owner, and may yet be refused.
             return self.update_node(node, |node| node.capability_remover = Some(thread));
         }
         let result = if !is_capability || client.caller().uid == 0 {
             client.removexattr(inode, name.clone()).await.map(drop)
+        } else if status.has_fsuid(client.caller().uid)
+            && thread.has_uid_map_of_mount().map_err(report_proc_error)?
+        {
+            // `CAP_SETFCAP` permits this removal on any file, and the service knows no capabilities.
+            self.get_root_client().removexattr(inode, name.clone()).await.map(drop)
         } else {
             self.get_xattr(&self.get_root_client(), node, name.clone()).await?;
             let changes = AttributeChanges::default();

@@ -1,6 +1,7 @@
 //! The credentials with which the service checks a request.
 
 use std::io;
+use std::ops::Range;
 
 use flushline_client::{Credentials, Error, Failure};
 use flushline_protocol::MAX_GROUP_COUNT;
@@ -28,21 +29,37 @@ pub(crate) fn read_open_credentials(
     Ok(if has_override { Credentials::default() } else { credentials })
 }
 
-/// For a read that follows a permission check by the kernel, so that the service repeats the check at the
-/// instant of the read. Returns root's credentials, which leave the decision to the kernel, unless the
-/// service can get all that the kernel's check of an inode of `owner_uid` has used.
+/// The default is root's, which leaves the decision to the kernel.
+#[derive(Default)]
+pub(crate) struct RecheckCredentials {
+    pub credentials: Credentials,
+    /// The owners of the inodes on which the caller may have more rights than `credentials`.
+    pub uncertain_owners: Vec<Range<u64>>,
+}
+
+/// For a read that follows the kernel's permission check of an inode of the group `inode_gid`.
 pub(crate) fn read_recheck_credentials(
     request: &Request,
-    owner_uid: u32,
-) -> Result<Credentials, Error> {
-    let (credentials, status) = read_caller(request)?;
-    // The capabilities of a user namespace apply only to the inodes whose owners it maps.
-    let has_override = status.has_permission_override(true)
-        && (ThreadId::from(request).read_mapped_uids().map_err(report_proc_error)?)
-            .is_none_or(|ranges| ranges.iter().any(|range| range.contains(&owner_uid.into())));
-    let is_complete = request.uid().is_some_and(|uid| status.has_fsuid(uid))
-        && credentials.groups.len() <= MAX_GROUP_COUNT;
-    Ok(if is_complete && !has_override { credentials } else { Credentials::default() })
+    inode_gid: Option<u32>,
+) -> Result<RecheckCredentials, Error> {
+    let (mut credentials, status) = read_caller(request)?;
+    if !request.uid().is_some_and(|uid| status.has_fsuid(uid)) {
+        return Ok(RecheckCredentials::default());
+    }
+    let mut uncertain_owners = Vec::new();
+    if status.has_permission_override(true) {
+        // The capabilities of a user namespace apply only to the inodes whose owners and groups it maps.
+        match ThreadId::from(request).read_mapped_uids().map_err(report_proc_error)? {
+            Some(ranges) => uncertain_owners = ranges,
+            None => return Ok(RecheckCredentials::default()),
+        }
+    }
+    if credentials.groups.len() > MAX_GROUP_COUNT {
+        credentials.groups.sort_by_key(|&gid| Some(gid) != inode_gid);
+        credentials.groups.truncate(MAX_GROUP_COUNT);
+        uncertain_owners.push(0..u64::MAX);
+    }
+    Ok(RecheckCredentials { credentials, uncertain_owners })
 }
 
 fn read_caller(request: &Request) -> Result<(Credentials, ThreadStatus), Error> {

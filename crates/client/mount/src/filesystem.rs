@@ -7,9 +7,10 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_client::{Attributes, Client, Error, InodeId, Mutation, Name, XattrMode};
+use flushline_client::{Attributes, Client, Errno, Error, InodeId, Mutation, Name, XattrMode};
 use fuser::{
     FileHandle, FileType, FopenFlags, INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner,
     LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
@@ -20,13 +21,13 @@ use fuser::{
 use tokio::runtime::{self, Runtime};
 
 use crate::MountOptions;
-use crate::callers::{
-    read_credentials, read_open_credentials, read_recheck_credentials, read_status,
-};
+use crate::aliases::PROBE_FILE;
+use crate::callers::{read_credentials, read_open_credentials, read_status};
 use crate::convert::{
     BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
     to_location, to_node, to_saved_attributes,
 };
+use crate::internal_calls::Purpose;
 use crate::move_locks::HeldLock;
 use crate::open::to_access_mask;
 use crate::requests::Target;
@@ -69,13 +70,14 @@ impl Filesystem {
         Ok(self.state.get_client(read_open_credentials(request, access_mask)?))
     }
 
-    /// With caching the kernel decides alone, because a failed lookup makes it drop a dentry that others use.
-    fn get_recheck_client(&self, request: &Request, node: INodeNo) -> Result<Client, Error> {
-        if self.state.is_caching() || self.state.get_purpose(request.into()).is_some() {
-            return Ok(self.state.get_root_client());
-        }
-        let owner_uid = self.state.update_node(node, |node| node.last_attributes.uid).unwrap_or(0);
-        Ok(self.state.get_client(read_recheck_credentials(request, owner_uid)?))
+    /// The reply to a refresh can have a link that the service has removed, so no call may get it from the cache.
+    fn get_cache_timeout(&self, request: &Request) -> Duration {
+        let is_refresh = self.state.is_caching()
+            && matches!(
+                self.state.get_purpose(request.into()),
+                Some(Purpose::RefreshAttributes(_))
+            );
+        if is_refresh { Duration::ZERO } else { self.options.cache_timeout }
     }
 
     fn spawn_empty<T: Send + 'static>(
@@ -93,7 +95,7 @@ impl Filesystem {
         reply: ReplyEntry,
         operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
-        let timeout = self.options.cache_timeout;
+        let timeout = self.get_cache_timeout(request);
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, entry| {
             let Some(attributes) = entry else { return reply.error(fuser::Errno::ESTALE) };
             reply.entry(&timeout, &to_file_attr(&attributes), GENERATION);
@@ -142,7 +144,7 @@ impl Filesystem {
         reply: ReplyAttr,
         operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
-        let timeout = self.options.cache_timeout;
+        let timeout = self.get_cache_timeout(request);
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, value| {
             let Some(value) = value else { return reply.error(fuser::Errno::ESTALE) };
             reply.attr(&timeout, &to_file_attr(&value));
@@ -177,6 +179,8 @@ impl fuser::Filesystem for Filesystem {
         if self.state.is_caching() {
             flags |= InitFlags::FUSE_DO_READDIRPLUS;
         }
+        // Since Linux 5.11, a truncation then says whether its caller lacks `CAP_FSETID`.
+        _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
         config
             .add_capabilities(flags)
             .map_err(|missing| io::Error::other(format!("the kernel lacks {missing:?}")))
@@ -189,10 +193,10 @@ impl fuser::Filesystem for Filesystem {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (state, thread) = (self.state.clone(), request.into());
-        let (client, location) =
-            (self.get_recheck_client(request, parent), to_location(parent, name));
+        let (recheck, location) =
+            (state.prepare_recheck(request, parent), to_location(parent, name));
         self.spawn_entry(request, reply, async move {
-            state.lookup_entry(&client?, thread, location?).await
+            state.lookup_entry(&recheck?, thread, location?).await
         });
     }
 
@@ -224,14 +228,23 @@ impl fuser::Filesystem for Filesystem {
         node: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
-        _: bool,
+        must_clear_set_id: bool,
         reply: ReplyAttr,
     ) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (id, changes) = (request.request_id(), to_changes(&changes));
         self.spawn_attributes(request, reply, async move {
             ignore_missing(
-                state.set_attributes(&client?, id, node, changes, handle.is_some()).await,
+                state
+                    .set_attributes(
+                        &client?,
+                        id,
+                        node,
+                        changes,
+                        handle.is_some(),
+                        must_clear_set_id,
+                    )
+                    .await,
             )
         });
     }
@@ -403,6 +416,9 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if node == PROBE_FILE {
+            return reply.opened(FileHandle(0), OPEN_FLAGS);
+        }
         let (state, thread) = (self.state.clone(), request.into());
         let client = self.get_open_client(request, to_access_mask(flags));
         let operation = async move { state.open_file(&client?, thread, node, flags).await };
@@ -463,6 +479,37 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyWrite,
     ) {
         reply.error(fuser::Errno::EOPNOTSUPP);
+    }
+
+    /// After `ENOSYS` the kernel fails each such call with `EOPNOTSUPP`. The default implementation logs it.
+    fn fallocate(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: u64,
+        _: u64,
+        _: fuser::FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        reply.error(fuser::Errno::ENOSYS);
+    }
+
+    /// After `ENOSYS` the kernel uses `read` and `write`.
+    fn copy_file_range(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: u64,
+        _: INodeNo,
+        _: FileHandle,
+        _: u64,
+        _: u64,
+        _: fuser::CopyFileRangeFlags,
+        reply: fuser::ReplyCopyFileRange,
+    ) {
+        reply.error(fuser::Errno::ENOSYS);
     }
 
     fn release(
@@ -610,14 +657,22 @@ impl fuser::Filesystem for Filesystem {
         capacity: u32,
         reply: ReplyXattr,
     ) {
+        if node == PROBE_FILE {
+            return reply.error(fuser::Errno::ENODATA);
+        }
         let (state, name) = (self.state.clone(), to_bytes(name));
         // Only that namespace depends on the permissions of the inode.
-        let client = if name.starts_with(b"user.") {
-            self.get_recheck_client(request, node)
-        } else {
-            Ok(state.get_root_client())
+        let recheck = name.starts_with(b"user.").then(|| state.prepare_recheck(request, node));
+        let operation = async move {
+            let (state, name) = (&state, &name);
+            let read = |client| async move { state.get_xattr(&client, node, name.clone()).await };
+            match recheck {
+                Some(recheck) => {
+                    Ok(state.read_with_recheck(&recheck?, read).await?.ok_or(Errno::ENOENT)?)
+                }
+                None => read(state.get_root_client()).await,
+            }
         };
-        let operation = async move { state.get_xattr(&client?, node, name).await };
         self.spawn_xattr(request, reply, capacity, operation);
     }
 

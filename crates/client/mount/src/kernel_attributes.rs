@@ -127,19 +127,27 @@ impl MountState {
         if !self.is_caching() && purpose != Some(Purpose::RefreshAttributes(node)) {
             _ = self.update_node(node, |node| node.kernel_attributes.add_reader(thread));
         }
-        // The lock keeps `expire_attributes` from discarding the replies of a refresh.
-        let _guard = if is_internal || needs_own_lookup || self.is_caching() {
-            None
-        } else {
-            self.refresh_kernel_attributes(thread, node).await
+        // With caching, the reply itself brings a change, unless the kernel must discard it.
+        let has_pending_unlink = || {
+            self.clear_applied_unlink(node);
+            self.update_node(node, |node| node.kernel_attributes.has_pending_unlink(thread))
+                .unwrap_or(false)
         };
+        // The lock keeps `expire_attributes` from discarding the replies of a refresh.
+        let guard =
+            if is_internal || needs_own_lookup || (self.is_caching() && !has_pending_unlink()) {
+                None
+            } else {
+                self.refresh_kernel_attributes(thread, node).await
+            };
         self.clear_applied_unlink(node);
         let is_visible = !is_internal && (kind == ReplyKind::Getattr || self.is_caching());
         let Ok((has_pending_unlink, has_changed)) = self.update_node(node, |node| {
             let kernel = &mut node.kernel_attributes;
-            let has_changed = kernel.needs_refresh;
-            kernel.needs_refresh &= !self.is_caching();
+            // A change that was recorded after a successful refresh is newer than `attributes`.
+            let has_changed = kernel.needs_refresh && guard.is_none();
             let has_pending_unlink = kernel.has_pending_unlink(thread) && attributes.link_count > 0;
+            kernel.needs_refresh &= !self.is_caching() || has_pending_unlink;
             kernel.has_extra_link |= has_pending_unlink && !is_visible;
             (has_pending_unlink, has_changed)
         }) else {
@@ -237,7 +245,7 @@ impl MountState {
         Some(root.last_attributes)
     }
 
-    /// Returns a lock that prevents another refresh.
+    /// Returns a lock that prevents another refresh, or `None` if the refresh has failed.
     async fn refresh_kernel_attributes(
         &self,
         thread: ThreadId,
@@ -260,6 +268,9 @@ impl MountState {
         let task = self.get_runtime().spawn(async move {
             state.mark_kernel_wait(thread);
             state.wait_for_forced_reply(thread, node).await;
+            if state.is_caching() {
+                state.expire_attributes(node);
+            }
             let stat_twice = |file: &File| file.metadata().and_then(|_| file.metadata()).map(drop);
             let mut wait = state.begin_lock_wait(thread, LOCK_TIMEOUT);
             if let Err(error) = state.run_on_node(node, &mut wait, LOOKUP_TIMEOUT, stat_twice).await
@@ -269,10 +280,11 @@ impl MountState {
                 if error.kind() != std::io::ErrorKind::TimedOut || state.can_open_nodes() {
                     state.replace_needs_refresh(node, true);
                 }
+                return None;
             }
-            guard
+            Some(guard)
         });
-        task.await.ok()
+        task.await.ok().flatten()
     }
 
     pub fn replace_needs_refresh(&self, node: INodeNo, value: bool) -> bool {

@@ -14,6 +14,7 @@ use fuser::INodeNo;
 use crate::convert::{to_inode, to_node};
 use crate::kernel_attributes::ReplyKind;
 use crate::nodes::Location;
+use crate::rechecks::Recheck;
 use crate::state::{MountState, Tables, ignore_missing};
 use crate::threads::ThreadId;
 
@@ -27,12 +28,22 @@ pub(crate) struct RenameSource {
     expected_getattrs: Vec<INodeNo>,
 }
 
+/// A rename into a removed directory, which the kernel is expected to repeat.
+#[derive(Clone, Copy)]
+pub(crate) struct RepeatedRename {
+    /// `None` once the repeated call has checked its permissions, which precedes the check of `new_parent`.
+    unchecked_parent: Option<INodeNo>,
+    new_parent: INodeNo,
+}
+
 impl Tables {
     /// Returns whether the getattr is expected as the check of a directory that `thread` is moving.
     pub fn record_getattr(&mut self, thread: ThreadId, node: INodeNo) -> bool {
         if let Some(node) = self.nodes.get_node(node) {
             node.getattr_count = node.getattr_count.wrapping_add(1);
         }
+        self.last_getattrs.remove(&thread);
+        self.directory_snapshots.remove(&thread);
         let Some(mut source) = self.rename_sources.remove(&thread) else { return false };
         let is_expected = source.expected_getattrs.pop() == Some(node);
         source.expected_getattrs.retain(|_| is_expected);
@@ -46,19 +57,23 @@ impl MountState {
     /// Returns `None` if the kernel must resolve the path again.
     pub async fn lookup_entry(
         &self,
-        client: &Client,
+        recheck: &Recheck,
         thread: ThreadId,
         location: Location,
     ) -> Result<Option<Attributes>, Error> {
         if let Some(result) = self.lookup_alias(thread, &location).await {
             return result.map(Some);
         }
-        let result = self.resolve_entry(client, thread, location.clone()).await;
+        let result = self.resolve_entry(recheck, thread, location.clone()).await;
         let tables = &mut *self.lock_tables();
         if matches!(result, Err(Error::Errno(Errno::ENOENT))) {
             tables.nodes.record_absence(&location);
         }
-        if thread != ThreadId::UNKNOWN && !self.is_caching() {
+        // That failure ends a repeated rename before it reaches its new parent.
+        if result.is_err() {
+            tables.removed_rename_parents.remove(&thread);
+        }
+        if self.can_follow_walks(thread) {
             let attributes = result.as_ref().ok().copied().flatten();
             let child = attributes.map(|Attributes { id, kind, .. }| Child { id, kind });
             tables.last_lookups.insert(thread, (location, child));
@@ -68,7 +83,7 @@ impl MountState {
 
     async fn resolve_entry(
         &self,
-        client: &Client,
+        recheck: &Recheck,
         thread: ThreadId,
         location: Location,
     ) -> Result<Option<Attributes>, Error> {
@@ -83,7 +98,9 @@ impl MountState {
         if let Some(source) = &source
             && self.is_move_into_removed_descendant(source, location.parent).await?
         {
-            self.lock_tables().removed_rename_parents.insert(thread, location.parent);
+            let (unchecked_parent, new_parent) = (Some(source.location.parent), location.parent);
+            let rename = RepeatedRename { unchecked_parent, new_parent };
+            self.lock_tables().removed_rename_parents.insert(thread, rename);
             return Ok(None);
         }
         if let Some(source) = &source
@@ -95,7 +112,16 @@ impl MountState {
         let mut may_wait = source.is_none() && self.get_purpose(thread).is_none();
         // A symlink's target is read now, because the link may be replaced before the readlink.
         let (attributes, symlink_target) = loop {
-            let attributes = self.lookup_attributes(client, &location).await?;
+            let entry = &location;
+            let lookup = |client| async move { self.lookup_attributes(&client, entry).await };
+            let Some(attributes) = self.read_with_recheck(recheck, lookup).await? else {
+                return Ok(None);
+            };
+            if self.is_moved_source_of_failing_rename(thread, &location, to_node(attributes.id))
+                || self.was_absent_since_snapshot(thread, &location, attributes.id).await?
+            {
+                return Err(Errno::ENOENT.into());
+            }
             if may_wait
                 && self.wait_for_move_locks(thread, to_node(attributes.id), location.parent).await
             {
@@ -106,7 +132,9 @@ impl MountState {
             if !self.lacks_symlink_target(&attributes) {
                 break (attributes, None);
             }
-            if let Some(target) = ignore_missing(client.readlink(attributes.id).await)? {
+            if let Some(target) =
+                ignore_missing(self.get_root_client().readlink(attributes.id).await)?
+            {
                 // The copy does not keep the receive buffer alive.
                 break (attributes, Some(target.to_vec().into()));
             }
@@ -134,7 +162,7 @@ impl MountState {
             tables.relocate_before_retry(thread, node, parent);
             return Ok(None);
         }
-        if source.is_none() && thread != ThreadId::UNKNOWN && !self.is_caching() {
+        if source.is_none() && self.can_follow_walks(thread) {
             let (location, inode) = (location.clone(), attributes.id);
             let source = RenameSource {
                 location,
@@ -202,8 +230,33 @@ impl MountState {
 
     /// Whether the getattr of `node` belongs to the repetition of a rename into that removed directory.
     pub fn is_removed_rename_parent(&self, thread: ThreadId, node: INodeNo) -> bool {
-        let parents = &mut self.lock_tables().removed_rename_parents;
-        parents.get(&thread) == Some(node) && parents.remove(&thread).is_some()
+        let renames = &mut self.lock_tables().removed_rename_parents;
+        let Some(mut rename) = renames.remove(&thread) else { return false };
+        if rename.unchecked_parent.is_none() && rename.new_parent == node {
+            return true;
+        }
+        rename.unchecked_parent.take_if(|parent| *parent == node);
+        renames.insert(thread, rename);
+        false
+    }
+
+    /// Whether `node` at `location` is the source of a rename into a removed directory, and has its dentry
+    /// in another parent. `ENOENT` then drops no dentry, whereas a move would use up the kernel's retry.
+    ///
+    /// Only the source of a rename is looked up directly after the permission check of another directory.
+    fn is_moved_source_of_failing_rename(
+        &self,
+        thread: ThreadId,
+        location: &Location,
+        node: INodeNo,
+    ) -> bool {
+        let tables = &mut *self.lock_tables();
+        tables.nodes.get_parent(node).is_some_and(|parent| parent != location.parent)
+            && tables.last_getattrs.get(&thread).is_some_and(
+                |Attributes { id, link_count, .. }| {
+                    link_count == 0 && to_node(id) != location.parent
+                },
+            )
     }
 
     /// The kernel refuses a rename if, by its dentries, one operand is an ancestor of the other.

@@ -55,6 +55,11 @@ impl Tables {
         }
     }
 
+    /// Whether the caller of a pending rename holds the kernel's rename lock.
+    pub fn is_rename_pending(&self) -> bool {
+        self.requests.values().any(|request| matches!(request.held_lock, Some(HeldLock::Rename)))
+    }
+
     /// Those requests have all their locks, so they wait for no other caller.
     fn iterate_lock_holders(
         &mut self,

@@ -93,6 +93,11 @@ impl NodeTable {
         self.get_parent(id) == Some(parent) && !self.nodes[&id].is_location_uncertain
     }
 
+    /// Whether the kernel may have a dentry of the directory `id` outside `parent`.
+    pub fn may_need_move(&self, id: INodeNo, parent: INodeNo) -> bool {
+        self.get_location(id).is_some() && !self.is_child_of(id, parent)
+    }
+
     pub fn is_ancestor_of(&self, id: INodeNo, descendant: INodeNo) -> bool {
         self.list_ancestors(descendant).any(|node| node == id)
     }

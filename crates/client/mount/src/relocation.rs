@@ -45,10 +45,26 @@ pub(crate) enum Destination {
 
 /// The move that is needed unless the kernel has `node` under `parent`.
 #[derive(Clone, Copy)]
-pub(crate) struct Relocation {
+struct Relocation {
     node: INodeNo,
     parent: INodeNo,
     destination: Destination,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct DeferredCheck {
+    relocation: Relocation,
+    cause: CheckCause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CheckCause {
+    /// A lookup of the thread that needed no move when it was answered.
+    Lookup,
+    /// A request of the thread that may have failed with `ESTALE`.
+    PossibleRetry,
+    /// A move of another thread that waits for the rename lock.
+    Yield,
 }
 
 enum Attempt {
@@ -63,11 +79,15 @@ impl Tables {
     /// Must accompany a lookup that shows `thread` the directory `node` in `parent`. The kernel may
     /// refuse that reply, or apply it after a newer one.
     pub fn check_location_later(&mut self, thread: ThreadId, node: INodeNo, parent: INodeNo) {
-        self.defer_check(thread, Relocation { node, parent, destination: Destination::LastLookup });
+        let needs_move = self.nodes.may_need_move(node, parent);
+        let cause = if needs_move { CheckCause::PossibleRetry } else { CheckCause::Lookup };
+        let relocation = Relocation { node, parent, destination: Destination::LastLookup };
+        self.defer_check(thread, DeferredCheck { relocation, cause });
     }
 
     pub fn relocate_before_retry(&mut self, thread: ThreadId, node: INodeNo, parent: INodeNo) {
-        self.defer_check(thread, Relocation { node, parent, destination: Destination::Current });
+        let relocation = Relocation { node, parent, destination: Destination::Current };
+        self.defer_check(thread, DeferredCheck { relocation, cause: CheckCause::PossibleRetry });
     }
 
     /// Keeps `thread`, which has renamed an entry, from taking the kernel's rename lock again while
@@ -76,12 +96,13 @@ impl Tables {
         self.last_rename_time = Some(Instant::now());
         self.record_renamer(thread);
         if let Some((node, parent)) = self.refused_move {
-            self.check_location_later(thread, node, parent);
+            let relocation = Relocation { node, parent, destination: Destination::LastLookup };
+            self.defer_check(thread, DeferredCheck { relocation, cause: CheckCause::Yield });
         }
     }
 
     /// The next getattr of `thread` runs `check`.
-    fn defer_check(&mut self, thread: ThreadId, check: Relocation) {
+    fn defer_check(&mut self, thread: ThreadId, check: DeferredCheck) {
         let mut checks = self.deferred_checks.remove(&thread).unwrap_or_default();
         checks.truncate(MAX_DEFERRED_CHECKS - 1);
         checks.insert(0, check);
@@ -90,14 +111,20 @@ impl Tables {
 }
 
 impl MountState {
-    /// Returns a directory that had to be relocated.
+    /// Returns a moved directory for which the kernel may be repeating the call of `thread`, also if another
+    /// thread has relocated it since.
     pub async fn run_deferred_checks(&self, thread: ThreadId) -> Option<INodeNo> {
         let checks = self.lock_tables().deferred_checks.remove(&thread);
         if self.get_purpose(thread).is_some() {
             return None;
         }
         let mut moved_directory = None;
-        for check @ Relocation { node, parent, destination } in checks.into_iter().flatten() {
+        for DeferredCheck { relocation, cause } in checks.into_iter().flatten() {
+            let Relocation { node, parent, destination } = relocation;
+            let needs_move = self.lock_tables().nodes.may_need_move(node, parent);
+            if cause == CheckCause::PossibleRetry || (cause == CheckCause::Lookup && needs_move) {
+                moved_directory.get_or_insert(node);
+            }
             if self.lock_tables().nodes.is_child_of(node, parent) {
                 continue;
             }
@@ -106,8 +133,7 @@ impl MountState {
                 || self.lock_tables().nodes.get_parent(node) == Some(parent)
             {
                 // If the call needs this directory, a later request of it reports the failure.
-                _ = self.relocate_directory(thread, check, RETRY_LOCK_TIMEOUT).await;
-                moved_directory.get_or_insert(node);
+                _ = self.relocate_directory(thread, relocation, RETRY_LOCK_TIMEOUT).await;
             }
         }
         moved_directory

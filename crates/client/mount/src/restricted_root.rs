@@ -106,14 +106,17 @@ impl MountState {
     }
 
     /// Returns a client whose truncation removes setuid and setgid, if uid 0 lacks `CAP_FSETID`. Linux
-    /// does not accept that of a user namespace here.
+    /// does not accept that of a user namespace here, and since 5.11 says so with `must_clear_set_id`.
     pub fn get_restricted_truncation_client(
         &self,
         client: &Client,
         thread: ThreadId,
+        must_clear_set_id: bool,
     ) -> Result<Option<Client>, Error> {
         let caller = Credentials { uid: OVERFLOW_ID, gid: OVERFLOW_ID, groups: Vec::new() };
-        Ok(read_root_scope(client, thread, CAP_FSETID)?.map(|_| self.get_client(caller)))
+        let is_restricted = (must_clear_set_id && client.caller().uid == 0)
+            || read_root_scope(client, thread, CAP_FSETID)?.is_some();
+        Ok(is_restricted.then(|| self.get_client(caller)))
     }
 
     /// Fails with `EPERM` if the sticky bit forbids uid 0 to replace what is at `target`.

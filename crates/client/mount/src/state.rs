@@ -16,15 +16,16 @@ use tokio::runtime;
 use tokio::sync::Semaphore;
 
 use crate::MountOptions;
+use crate::data_calls::DataCalls;
 use crate::directory::DirectoryStream;
 use crate::internal_calls::InternalThread;
-use crate::lookup::RenameSource;
+use crate::lookup::{RenameSource, RepeatedRename};
 use crate::mountpoint::Mountpoint;
 use crate::move_locks::Renamer;
 use crate::name_log::create_file_permits;
 use crate::nodes::{Location, Node, NodeTable};
-use crate::relocation::Relocation;
-use crate::repeated_walks::RepeatedWalk;
+use crate::relocation::DeferredCheck;
+use crate::repeated_walks::{DirectorySnapshot, RepeatedWalk};
 use crate::requests::PendingRequest;
 use crate::threads::{ThreadId, ThreadMap, ThreadStatus};
 
@@ -44,6 +45,7 @@ struct Shared {
     /// One for each temporary file that the listings may have.
     file_permits: Arc<Semaphore>,
     can_open_nodes: bool,
+    data_calls: DataCalls,
     client: Mutex<Client>,
     tables: Mutex<Tables>,
 }
@@ -57,20 +59,25 @@ pub(crate) struct Tables {
     pub internal_threads: FxHashMap<ThreadId, InternalThread>,
     /// What the latest lookup of each thread showed the kernel.
     pub last_lookups: ThreadMap<(Location, Option<Child>)>,
+    /// The reply to the latest getattr of each thread. Without caching, the kernel has checked the
+    /// permission for the thread's next lookup against it.
+    pub last_getattrs: ThreadMap<Attributes>,
     /// When the latest rename between directories ended.
     pub last_rename_time: Option<Instant>,
     /// The latest first.
     pub renamers: VecDeque<Renamer>,
     /// The reply tokens of the lookups after which the kernel moves a dentry.
     pub moving_lookups: Vec<Weak<()>>,
-    pub deferred_checks: ThreadMap<Vec<Relocation>>,
+    pub deferred_checks: ThreadMap<Vec<DeferredCheck>>,
     /// A directory whose dentry the mount is still trying to move, and its new parent.
     pub refused_move: Option<(INodeNo, INodeNo)>,
     /// The threads that may have resolved a stale `..`, unless their next request is a rename.
     pub skipped_relocations: ThreadMap<()>,
     pub repeated_walks: ThreadMap<RepeatedWalk>,
-    /// The removed directory into which each thread's rename, which got `ESTALE`, leads.
-    pub removed_rename_parents: ThreadMap<INodeNo>,
+    /// Each lasts until its thread's next getattr.
+    pub directory_snapshots: ThreadMap<DirectorySnapshot>,
+    /// The renames into a removed directory that got `ESTALE`.
+    pub removed_rename_parents: ThreadMap<RepeatedRename>,
     pub rename_sources: ThreadMap<RenameSource>,
     /// The threads whose last open got `ESTALE`.
     pub retried_opens: ThreadMap<()>,
@@ -90,6 +97,7 @@ impl MountState {
             session: OnceLock::new(),
             file_permits: create_file_permits(mountpoint),
             can_open_nodes: ThreadStatus::read_own().can_open_by_handle(),
+            data_calls: DataCalls::default(),
             client,
             tables,
         }))
@@ -109,12 +117,21 @@ impl MountState {
         !self.0.options.cache_timeout.is_zero()
     }
 
+    /// Whether the mount sees each step of the path walks of `thread`.
+    pub fn can_follow_walks(&self, thread: ThreadId) -> bool {
+        thread != ThreadId::UNKNOWN && !self.is_caching()
+    }
+
     pub fn get_operation_timeout(&self) -> Duration {
         self.0.options.operation_timeout
     }
 
     pub fn get_runtime(&self) -> &runtime::Handle {
         &self.0.runtime
+    }
+
+    pub fn get_data_calls(&self) -> &DataCalls {
+        &self.0.data_calls
     }
 
     pub fn can_open_nodes(&self) -> bool {

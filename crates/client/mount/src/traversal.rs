@@ -4,22 +4,18 @@
 //! wait while a directory's size, link count and times depend on a stopped shard.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use flushline_client::{Attributes, Client, Errno, Error, Failure, Permissions};
 use fuser::INodeNo;
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 
-use crate::aliases::get_alias_directory;
+use crate::aliases::get_internal_attributes;
 use crate::convert::{to_inode, to_node};
 use crate::kernel_attributes::ReplyKind;
 use crate::nodes::Location;
 use crate::state::{MountState, ignore_missing};
 use crate::threads::ThreadId;
-
-/// Longer than a failover.
-const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl MountState {
     /// Returns the attributes for the reply to a lookup. Of a directory that the kernel already has,
@@ -67,7 +63,7 @@ impl MountState {
         thread: ThreadId,
         node: INodeNo,
     ) -> Result<Option<Attributes>, Error> {
-        if let Some(attributes) = get_alias_directory(node) {
+        if let Some(attributes) = get_internal_attributes(node) {
             return Ok(Some(attributes));
         }
         if node == INodeNo::ROOT
@@ -96,6 +92,12 @@ impl MountState {
             Err(Error::Errno(Errno::ENOENT)) => return Ok(None),
             Err(error) => return Err(error),
         };
+        if node == INodeNo::ROOT {
+            self.disable_data_calls(thread).await;
+        }
+        if self.can_follow_walks(thread) {
+            self.lock_tables().last_getattrs.insert(thread, attributes);
+        }
         Ok(Some(self.prepare_reply(thread, attributes, ReplyKind::Getattr).await))
     }
 
@@ -110,13 +112,7 @@ impl MountState {
         }
         let moved_directory = self.run_deferred_checks(thread).await;
         self.yield_to_moving_lookups(thread).await;
-        if self.lock_tables().advance_repeated_walk(thread, node, moved_directory) {
-            // A listing waits for entries that are in doubt, which the walk may not need.
-            tokio::select! {
-                _ = self.relocate_children(thread, node) => {}
-                () = self.sleep_for(LISTING_TIMEOUT) => {}
-            }
-        }
+        let listing_scope = self.advance_repeated_walk(thread, node, moved_directory);
         let is_directory =
             node == INodeNo::ROOT || self.lock_tables().nodes.get_location(node).is_some();
         let fetch = pin!(self.fetch_attributes(node));
@@ -137,7 +133,14 @@ impl MountState {
                 return Ok(None);
             }
         }
-        fetch.await.map(Some)
+        let attributes = fetch.await?;
+        // A rename holds the locks that a move needs.
+        if let Some(scope) = listing_scope.filter(|_| is_directory && !is_rename_source) {
+            self.prepare_repeated_lookup(thread, node, scope).await;
+            // That can take long, and the server does not repeat every permission check.
+            return self.fetch_attributes(node).await.map(Some);
+        }
+        Ok(Some(attributes))
     }
 }
 
