@@ -45,7 +45,8 @@ fn merge_attributes(inodes: &[Inode], version: HistoryVersion) -> Attributes {
     });
     let subdirectory_counts = stripes.iter().map(|stripe| stripe.link_count.saturating_sub(2));
     Attributes {
-        size: stripes.iter().map(|stripe| stripe.size).sum(),
+        // A speculative update can take the size of one stripe below 0, where it wraps.
+        size: stripes.iter().map(|stripe| stripe.size).fold(0, u64::wrapping_add),
         link_count: subdirectory_counts.fold(2, u32::saturating_add),
         device: 0,
         mtime: if change_count == 0 { stripes[0].mtime } else { ctime },
@@ -163,5 +164,31 @@ impl Evaluation<'_> {
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// CRASH-8
+    #[test]
+    fn negative_size_of_one_stripe_is_subtracted() {
+        let stripes = [-1, 3].map(|size: i64| {
+            Inode::from(Attributes {
+                id: InodeId::ROOT,
+                kind: flushline_protocol::FileKind::Directory,
+                mode: 0o755,
+                uid: 0,
+                gid: 0,
+                link_count: 2,
+                size: size as u64,
+                device: 0,
+                atime: FileTime(0),
+                mtime: FileTime(0),
+                ctime: FileTime(0),
+            })
+        });
+        assert_eq!(merge_attributes(&stripes, HistoryVersion::Current).size, 2);
     }
 }
