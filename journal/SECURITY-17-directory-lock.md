@@ -15,3 +15,5 @@ A lock file was rejected: the directory's lock must still be probed to find the 
 **Cost.** Those users cannot list the directory, or tell a stopped private agent from an unreachable one.
 
 **Test.** The reproducers `any-user-locks-cluster-directory.py` and `group-member-locks-cluster-directory.py`.
+
+**Open.** Such a descriptor can still take the lock: `earlier-descriptor-locks-cluster-directory.py` is an expected failure.

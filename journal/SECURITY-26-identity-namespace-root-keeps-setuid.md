@@ -11,4 +11,4 @@ truncation unless `capable(CAP_FSETID)`, which is the test of a local filesystem
 
 **Test.** `tests/reproducers/mount/identity-namespace-root-keeps-setuid.py`.
 
-**Cost.** None. Linux 5.10 lacks that flag, and so keeps the bug.
+**Cost.** None. Linux 5.10 lacks that flag, and so keeps the bug. No test has run on that kernel.

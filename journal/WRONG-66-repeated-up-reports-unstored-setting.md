@@ -11,3 +11,5 @@ lost the value.
 commits only a difference, because a start must not need a majority (OTHER-44).
 
 **Test.** The reproducer `repeated-up-reports-unstored-setting.py`.
+
+**Open.** A reviewer reproduced the bug with an absent agent: `repeated-up-without-one-agent-reports-unstored-setting.py` is an expected failure.

@@ -6,3 +6,4 @@
 - **Fix:** Before its first reply with the root's attributes, the mount makes both calls on a file that only its own threads see. The kernel then refuses them by itself. If the mount's process cannot search the root, the fix of WRONG-67 applies instead, and this bug and the remainder of WRONG-61 stay.
 - **Test:** `tests/reproducers/mount/failed-fallocate-removes-file-capability.py`.
 - **Cost:** The first call on a mount waits for about ten local requests.
+- **Open:** `fallocate-removes-capability-below-closed-root.py` is the expected failure for such a mount.

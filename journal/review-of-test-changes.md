@@ -64,10 +64,13 @@ next touch, and `discard-damage` needs a leader.
 | `run_seed` has the runner's timeout instead of 170 s, and OTHER-1's preparation is checked for progress instead of within 90 s. | Both are limits of wall time that no verdict uses. |
 | The scripts of HANG-42 and WRONG-54 have other preparations. | Their verdicts are unchanged. |
 | OTHER-52's script is a race. | Slightly weaker: a regression that it reaches still fails, but an unreachable trigger no longer does. |
+| LOSS-13's script accepts one `ESHUTDOWN` from its open instead of from a `stat` before it. | Its verdict is unchanged, and it fails on `7c3aa55b` (ran). |
+| SECURITY-23's script waits for the isolated machine to restart its servers. | It now tests the fix. The time before that is another expected failure. |
 | OTHER-12's expected failure has another campaign. | Its old seeds no longer fail, and the bug remains. |
 | `replication.md`: throttled mutations can time out. | It is HANG-88. |
 | `import.md`: PATH must belong to a caller other than root. | Such an import failed before too (OTHER-53). |
 | `import.md`: the source's clock must not be behind. | It hid a remainder of LOSS-24, which now has a test (ran). |
+| `client.md`: two exceptions for a mount that may not search the root, and for Linux 5.10 | They are WRONG-71 and SECURITY-26, which have rows again. |
 | `machines.md`: changes need a running cluster and a majority. | A cost of the fix of WRONG-19, with an upgrade step. |
 | `protocol.md` still let an expired provisional mutation end its session, and `semantics.md` denied that a workload sends the mount's operations. | The code keeps the stronger statements of `limits.md` and `workload.md`, so both pages were corrected. |
 
