@@ -19,7 +19,7 @@ USER_SCRIPT = "exec 3< cluster && echo opened && read line && flock --shared 3 &
 def test_lock(testbed):
     os.mkdir("cluster")
     os.chmod("cluster", 0o755)
-    command = [*"setpriv --reuid 4321 --regid 4321 --clear-groups sh -c".split(), USER_SCRIPT]
+    command = ["setpriv", "--reuid=4321", "--regid=4321", "--clear-groups", "sh", "-c", USER_SCRIPT]
     user = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert user.stdout.readline() == "opened\n"
     testbed.run_command("cluster up --shards 1 --capacity-gib 1")
