@@ -6,11 +6,23 @@
 s, 76 s and over 305 s. Seed 9513876 has the same violation. Seeds 9301460, 9303139, 9501628 and 9516765 are
 `inconclusive`, because a shard was still catching up.
 
-**Cause.** In that seed, snapshots travel in two chunks of 512 bytes per round trip, and the load adds names of 255
-bytes faster than that. So each recovery meets a larger tree. Only a nearly full shard slows its clients for a transfer
-(HANG-61). Why the last transfer stopped counting as progress was not traced.
+**Cause.** In that seed, snapshots travel in two chunks of 512 bytes per round trip, and the data grows about four times
+as fast. A voter that had installed a snapshot reported itself as a follower, although the entries since then were only in
+the leader's memory. Campaigns and the maintenance commands wait for that role and for the frontier that they first saw,
+which the snapshot contains. So the next restart came at once and discarded those entries, and the voter needed another,
+larger snapshot. During the fourth the entries exceeded the leader's limit of 256 MiB, and the transfer began again.
 
-**Fix.** None, and no code was tried. Throttling every shard that has a slow follower would spread HANG-88, in which the
-throttle makes calls time out.
+**Fix.** After a snapshot, a voter reports the role `learner` until it has caught up, as an excluded member already did.
+It has caught up once reaching the leader's last frontier no longer halves its lag, so the wait ends on any hardware.
+Only the reported role changes, not votes or quorums.
 
-**Test.** `tests/reproducers/simulation/load-outruns-snapshot.py`, an expected failure.
+**Tests.** `follower_needs_no_second_snapshot_after_a_leader_restart` in the consensus crate, and
+`tests/reproducers/simulation/load-outruns-snapshot.py`, which has scripted faults instead of that seed.
+
+**Cost.** Maintenance commands and a campaign's next fault wait until those entries are flushed. So a campaign reaches a
+restart in that period only through a crash point or a fault with several steps.
+
+**Still open.** A shard that logs more than 256 MiB during each transfer never rebuilds its follower, as the expected
+failure `tests/reproducers/simulation/backlog-overflows-during-snapshot.py` shows. A throttle like that of HANG-61 was not
+tried: a follower whose link is slower than the load would then slow its healthy shard without end, and cause the
+timeouts of HANG-88.

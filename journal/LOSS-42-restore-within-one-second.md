@@ -5,10 +5,12 @@
 **Cause.** Without birth times, a record's identity is its inode number and the change time of its stamp. ext4 with inodes of 128 bytes
 stores whole seconds. A start, a copy, another start and the restore within one second gave the restored stamp the time that the copy names.
 
-**Fix.** If the previous record's time has no fraction, a server waits until that second has passed. Every later record or copy then has a later time.
+**Fix.** If the previous record's time has no fraction, a server waits for 1.05 s. It does not shorten that by the record's age, because a file server has its own clock. Every later record or copy then has a later time.
 
-**Test.** tests/reproducers/store/restore-within-one-second-keeps-matching-record.py, which failed in 8 of 8 runs without the fix.
+**Test.** tests/reproducers/store/restore-within-one-second-keeps-matching-record.py, which failed in 8 of 8 runs without the fix. Its rounds with a
+filesystem whose clock is 5 s behind fail if the wait is computed from the server's clock.
 
-**Cost.** On such a filesystem, a start within a second of the previous one waits for up to 1 s.
+**Cost.** On such a filesystem, every start but the first takes 1 s longer.
 
-**Limit.** The wait uses the server's clock, so it does not cover a file server whose clock is behind, or a clock that is set back to that second.
+**Limit.** No wait covers a filesystem's clock that is set back, so that the restore falls into the second of the copied start. That was not
+reproduced, because a test would have to set the host's clock. The inode's generation number would tell the files apart, and was not tried.

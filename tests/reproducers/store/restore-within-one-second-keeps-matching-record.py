@@ -1,15 +1,19 @@
 # Bug: LOSS-42
-# Seconds: 15
+# Seconds: 30
 # Cores: 0.5
 """A start, a copy, another start and a restore in place within one second must not leave a matching start record.
 
 ext4 with inodes of 128 bytes has no birth times, and change times in whole seconds. A hard link stands in for the
-reuse of the record's inode number. Expected: the cluster grants no inode id again.
+reuse of the record's inode number. Expected: the cluster grants no inode id again, also if the filesystem's clock is
+5 s behind that of the server, as a file server's can be.
 With --control the second start comes a second later.
 """
 
+import os
+import pathlib
 import time
 
+from clock_support import build_clock_environment
 from operator_support import Cluster
 from reproducer import IS_CONTROL, run_reproducer, run_shell
 
@@ -41,7 +45,12 @@ def repeats_id(directory):
 
 def main():
     run_shell("mkdir ext4; truncate -s 1200M image; mkfs.ext4 -q -I 128 image; mount -o loop image ext4")
-    return any(repeats_id(f"ext4/cluster{index}") for index in range(ROUND_COUNT))
+    for offset_s in (0, 5):
+        if offset_s:
+            os.environ.update(build_clock_environment(pathlib.Path.cwd(), offset_s))
+        if any(repeats_id(f"ext4/cluster{offset_s}-{index}") for index in range(ROUND_COUNT)):
+            return True
+    return False
 
 
 run_reproducer(main)

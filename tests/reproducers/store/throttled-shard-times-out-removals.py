@@ -1,6 +1,4 @@
 # Bug: HANG-88
-# Expected failure: ([2-9]|\d\d+) transfers; the longest unlink took .* the last returned .*(ETIMEDOUT|EAGAIN)
-# Race: the second transfer must throttle the shard enough for an unlink to wait 30 s
 # Seconds: 95
 # Cores: 1
 """A nearly full shard with two healthy replicas lets removals time out, for the snapshot of a follower on a slow link.

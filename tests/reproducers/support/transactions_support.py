@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 
 from batch_session import BatchProcess
+from clock_support import build_clock_environment
 from reproducer import BINARY
 
 
@@ -124,12 +125,4 @@ class Cluster:
 
     def build_clock_environment(self, offset_s):
         """Returns the environment of a client whose CLOCK_REALTIME is shifted by `offset_s`."""
-        library = self.directory / f"clock{offset_s}.so"
-        source = (
-            "#define _GNU_SOURCE\n#include <sys/syscall.h>\n#include <time.h>\n#include <unistd.h>\n"
-            "int clock_gettime(clockid_t clock, struct timespec *time) {\n"
-            "  int result = syscall(SYS_clock_gettime, clock, time);\n"
-            f"  if (clock == CLOCK_REALTIME) time->tv_sec += {offset_s};\n  return result;\n}}\n"
-        )
-        subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-o", library, "-"], input=source, text=True, check=True)
-        return {"LD_PRELOAD": str(library)}
+        return build_clock_environment(self.directory, offset_s)

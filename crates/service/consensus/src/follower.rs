@@ -22,6 +22,20 @@ pub struct Follower {
     read_round: ReadRound,
     last_response: (Nonce, Lsn, ReadRound),
     last_append_time: Option<Timestamp>,
+    /// The highest frontier that the leader has announced.
+    leader_frontier: Lsn,
+    /// Present from the installation of a snapshot until the leader's backlog is flushed here.
+    catch_up_round: Option<CatchUpRound>,
+}
+
+/// Under load the leader's frontier keeps moving. So a follower has caught up once a round no longer
+/// halves its lag, which takes at most 64 rounds on any hardware.
+#[derive(Clone, Copy)]
+struct CatchUpRound {
+    /// The leader's frontier at the start of the round.
+    target: Lsn,
+    /// The number of entries up to `target` that were unflushed then.
+    lag: u64,
 }
 
 impl Follower {
@@ -36,7 +50,15 @@ impl Follower {
             read_round: ReadRound(0),
             last_response: Default::default(),
             last_append_time: None,
+            leader_frontier: Lsn(0),
+            catch_up_round: None,
         }
+    }
+
+    /// Whether this replica has installed a snapshot, and still needs entries that only the leader's
+    /// memory may hold. Another leader would have to send another snapshot.
+    pub fn is_catching_up(&self) -> bool {
+        self.catch_up_round.is_some()
     }
 
     pub fn handle_append(&mut self, context: &mut Context, append: Append) {
@@ -45,6 +67,7 @@ impl Follower {
             context.clock.record_gap(context.now() - time);
         }
         self.nonce = nonce;
+        self.leader_frontier = self.leader_frontier.max(append.frontier);
         self.read_round = self.read_round.max(read_round);
         if self.lineage != Lineage::Diverged && has_conflict(context, &append.samples) {
             tracing::error!(leader = %self.leader, "{DIVERGENCE_MESSAGE}");
@@ -74,9 +97,17 @@ impl Follower {
 
     /// Sends one response for all appends and flushes since the last call.
     pub fn advance(&mut self, context: &mut Context) {
-        self.snapshot.advance(context, self.leader, &mut self.lineage);
+        let target = self.leader_frontier;
+        if self.snapshot.advance(context, self.leader, &mut self.lineage) {
+            self.catch_up_round = Some(CatchUpRound { target, lag: u64::MAX });
+        }
         let Self { term, nonce, matched, read_round, .. } = *self;
         let mut flushed = matched.min(*context.raft.flushed_lsn());
+        if let Some(round) = self.catch_up_round.filter(|round| flushed >= round.target) {
+            let lag = target.0.saturating_sub(flushed.0);
+            self.catch_up_round =
+                (1..=round.lag / 2).contains(&lag).then_some(CatchUpRound { target, lag });
+        }
         if Mutant::AcknowledgeBeforeFlush.is_active() {
             flushed = matched;
         }

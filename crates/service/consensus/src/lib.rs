@@ -30,6 +30,7 @@ mod validation;
 pub use config::{NodeConfig, Timeouts};
 pub use flushline_protocol::ReadRound;
 pub use integrity::ScrubNumber;
+pub use leader::ProposalPriority;
 pub use membership::MembershipError;
 pub use node::Node;
 pub use output::{NodeError, NodeOutput, TransferError};

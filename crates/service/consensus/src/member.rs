@@ -42,10 +42,14 @@ impl Member {
         let mut memberships = context.configuration().iter_memberships().chain([applied]);
         let is_voter =
             memberships.all(|membership| membership.voters.contains(&context.config.index));
+        let is_catching_up = context.raft.leader().is_some()
+            && self.follower.as_ref().is_some_and(Follower::is_catching_up);
         match context.raft.role() {
             StateRole::Leader => Role::Leader,
             StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
-            StateRole::Follower if self.has_lost_data() || !is_voter => Role::Learner,
+            StateRole::Follower if self.has_lost_data() || !is_voter || is_catching_up => {
+                Role::Learner
+            }
             StateRole::Follower => Role::Follower,
         }
     }

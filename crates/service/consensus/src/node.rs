@@ -16,7 +16,7 @@ use flushline_store::{CacheMiss, Store, WriteBatch, WriteBatchBuilder};
 use crate::context::Context;
 use crate::health::{HandoverReason, Health};
 use crate::integrity::{Integrity, ScrubNumber, VerificationQuery};
-use crate::leader::Leader;
+use crate::leader::{Leader, ProposalPriority};
 use crate::member::Member;
 use crate::payload::{decode_payload, encode_invalidation, encode_payload};
 use crate::position::{ExecutedPosition, SavedPosition};
@@ -270,7 +270,12 @@ impl Node {
     /// Whether the node is serving and new work should be admitted. `propose` works regardless, so
     /// that work which was already admitted can finish.
     pub fn has_capacity(&self) -> bool {
-        self.state.as_leader().is_some_and(|leader| leader.has_capacity(&self.context))
+        self.has_capacity_for(ProposalPriority::Normal)
+    }
+
+    /// Like [`Self::has_capacity`], for work of `priority`.
+    pub fn has_capacity_for(&self, priority: ProposalPriority) -> bool {
+        self.state.as_leader().is_some_and(|leader| leader.has_capacity(&self.context, priority))
     }
 
     /// The position that the next proposal will get. Requires `is_serving`.
@@ -295,7 +300,7 @@ impl Node {
         let position = leader.next_position(&self.context);
         let payload = encode_payload(&mut leader.payload_buffer, label, batch);
         let batch = WriteBatch::decode(payload.slice(payload.len() - batch.as_bytes().len()..));
-        leader.queue_proposal(payload);
+        leader.queue_mutation(&self.context, payload);
         (ExecutedPosition(position), batch.expect("a builder encodes a valid batch"))
     }
 

@@ -6,6 +6,7 @@
 //! A transfer pins the leader's tables, so it yields to a compaction that the leader needs: when it makes no
 //! progress, or when the leader's log is full. It starts again after that compaction. If a full log has ended
 //! one transfer, the next one throttles the leader's proposals instead, so that the log lasts until its end.
+//! A part of that log is reserved for priority proposals, which would otherwise wait behind all others.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -32,6 +33,8 @@ const MAX_RETRANSMIT_FACTOR: u32 = 8;
 const RETRANSMIT_DECAY_DIVISOR: u32 = 8;
 /// An unanswered transfer starts again once the tree has shrunk by this fraction, because it may fit then.
 const SHRINKAGE_DIVISOR: u64 = 8;
+/// This fraction of a throttled leader's spare log is reserved for priority proposals.
+const PRIORITY_RESERVE_DIVISOR: u64 = 8;
 
 enum Source {
     Pinned(Box<Snapshot>),
@@ -47,8 +50,11 @@ enum Source {
 /// The spare log and the unsent part of the snapshot when the leader's checkpoints began to wait for space.
 #[derive(Clone, Copy)]
 struct LogBudget {
+    /// Without the reserve.
     spare_log_bytes: u64,
     unsent_bytes: u64,
+    /// What remains of the reserve for priority proposals.
+    reserve_bytes: u64,
 }
 
 pub struct SnapshotSender {
@@ -142,11 +148,26 @@ impl SnapshotSender {
     }
 
     /// Whether the leader has used a larger share of its spare log than the transfer has sent of the snapshot.
-    pub fn is_throttling(&self, store: &Store) -> bool {
+    /// `queued_bytes` are proposed, but not in the log yet.
+    pub fn is_throttling(&self, store: &Store, queued_bytes: u64) -> bool {
         self.log_budget.is_some_and(|budget| {
-            u128::from(store.count_spare_log_bytes()) * u128::from(budget.unsent_bytes)
+            let spare_bytes =
+                store.count_spare_log_bytes().saturating_sub(queued_bytes + budget.reserve_bytes);
+            u128::from(spare_bytes) * u128::from(budget.unsent_bytes)
                 < u128::from(budget.spare_log_bytes) * u128::from(self.unsent_bytes)
         })
+    }
+
+    /// Whether priority proposals may pass the throttle.
+    pub fn has_reserve(&self) -> bool {
+        self.log_budget.is_some_and(|budget| budget.reserve_bytes > 0)
+    }
+
+    /// Accounts for a proposal that has passed the throttle.
+    pub fn consume_reserve(&mut self, size_bytes: u64) {
+        if let Some(budget) = &mut self.log_budget {
+            budget.reserve_bytes = budget.reserve_bytes.saturating_sub(size_bytes);
+        }
     }
 
     /// Reads at most one chunk, so that a transfer adds little to the latency of other work.
@@ -220,8 +241,10 @@ impl SnapshotSender {
             && matches!(self.source, Source::Pinned(_))
             && store.is_waiting_for_space();
         self.log_budget = needs_budget.then(|| {
+            let reserve_bytes = store.count_spare_log_bytes() / PRIORITY_RESERVE_DIVISOR;
             self.log_budget.unwrap_or(LogBudget {
-                spare_log_bytes: store.count_spare_log_bytes(),
+                spare_log_bytes: store.count_spare_log_bytes() - reserve_bytes,
+                reserve_bytes,
                 unsent_bytes: self.unsent_bytes,
             })
         });
@@ -333,7 +356,13 @@ impl SnapshotReceiver {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, leader: ReplicaIndex, lineage: &mut Lineage) {
+    /// Returns whether this call has completed an installation.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        leader: ReplicaIndex,
+        lineage: &mut Lineage,
+    ) -> bool {
         if self
             .install
             .as_ref()
@@ -341,7 +370,7 @@ impl SnapshotReceiver {
         {
             self.abort_install(context);
         }
-        self.install_chunks(context, lineage);
+        let is_installed = self.install_chunks(context, lineage);
         if std::mem::take(&mut self.is_response_due) {
             let response = ConsensusMessage::SnapshotResponse {
                 term: context.raft.term(),
@@ -350,9 +379,10 @@ impl SnapshotReceiver {
             };
             context.send_message(leader, response);
         }
+        is_installed
     }
 
-    fn install_chunks(&mut self, context: &mut Context, lineage: &mut Lineage) {
+    fn install_chunks(&mut self, context: &mut Context, lineage: &mut Lineage) -> bool {
         while let Some(install) = &mut self.install
             && context.raft.store().can_install_chunk()
             && let Some(chunk) = install.window.remove(&install.next_index)
@@ -361,7 +391,8 @@ impl SnapshotReceiver {
             self.is_response_due = true;
             if let Err(error) = context.raft.store_mut().install_chunk(chunk.data) {
                 tracing::warn!(%error, "abandoned a snapshot");
-                return self.abort_install(context);
+                self.abort_install(context);
+                return false;
             }
             context.report_crash_point(CrashPoint::SnapshotChunkReceived);
             if chunk.is_last {
@@ -375,7 +406,9 @@ impl SnapshotReceiver {
                 (context.has_data, *lineage) = (true, Lineage::Shared);
                 context.report_crash_point(CrashPoint::SnapshotInstalled);
                 self.install = None;
+                return true;
             }
         }
+        false
     }
 }

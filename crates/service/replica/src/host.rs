@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_consensus::{Node, NodeConfig};
+use flushline_consensus::{Node, NodeConfig, ProposalPriority};
 use flushline_faults::CrashPoint;
 use flushline_namespace::{can_grow_shard, needs_space};
 use flushline_protocol::{ClusterMap, LeaderHint, Lsn, Operation, ServerEvent, ShardId, Timestamp};
@@ -46,6 +46,18 @@ pub struct Host {
     pub pause_deadline: Option<Timestamp>,
 }
 
+fn is_removal(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Unlink { .. } | Operation::Rmdir { .. } | Operation::RmdirExpected { .. }
+    )
+}
+
+/// Only a nearly full shard is throttled, and removals free its space.
+pub fn get_priority(operation: &Operation) -> ProposalPriority {
+    if is_removal(operation) { ProposalPriority::High } else { ProposalPriority::Normal }
+}
+
 impl Host {
     pub fn record_event(&mut self, event: ServerEvent) {
         if self.config.is_test {
@@ -64,7 +76,12 @@ impl Host {
 
     /// Whether this replica leads and may start an entry now.
     pub fn can_append(&self) -> bool {
-        self.node.has_capacity() && self.pause_deadline.is_none_or(|deadline| self.now >= deadline)
+        self.can_append_with(ProposalPriority::Normal)
+    }
+
+    pub fn can_append_with(&self, priority: ProposalPriority) -> bool {
+        self.node.has_capacity_for(priority)
+            && self.pause_deadline.is_none_or(|deadline| self.now >= deadline)
     }
 
     /// Whether this shard is too low on space for `operation`.
@@ -77,13 +94,7 @@ impl Host {
 
     /// Whether a session must not take another reply slot for `operation`. A removal frees more.
     pub fn lacks_reply_space(&self, operation: &Operation) -> bool {
-        self.node.used_reserve_percent() >= MAX_REPLY_RESERVE_PERCENT
-            && !matches!(
-                operation,
-                Operation::Unlink { .. }
-                    | Operation::Rmdir { .. }
-                    | Operation::RmdirExpected { .. }
-            )
+        self.node.used_reserve_percent() >= MAX_REPLY_RESERVE_PERCENT && !is_removal(operation)
     }
 
     pub fn leader_hint(&self) -> LeaderHint {

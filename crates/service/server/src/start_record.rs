@@ -7,7 +7,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use flushline_device::{get_directory, sync_with_directory};
 use flushline_protocol::ClusterId;
@@ -58,9 +58,9 @@ fn wait_for_later_file_time(path: &Path) {
     };
     let birth_time = path.metadata().ok().as_ref().and_then(get_birth_time);
     let time = birth_time.map(Duration::from_nanos).or_else(get_change_time);
-    if let Some(time) = time.filter(|time| time.subsec_nanos() == 0) {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        std::thread::sleep(MAX_TIME_RESOLUTION.saturating_sub(now.saturating_sub(time)));
+    // The age of the record is unknown, because a file server has its own clock.
+    if time.is_some_and(|time| time.subsec_nanos() == 0) {
+        std::thread::sleep(MAX_TIME_RESOLUTION);
     }
 }
 
@@ -69,7 +69,7 @@ fn format_number(number: u64) -> String {
 }
 
 impl StartRecordFile {
-    /// A simulated disk has no `disk_path`. May sleep for up to `MAX_TIME_RESOLUTION`.
+    /// A simulated disk has no `disk_path`. May sleep for `MAX_TIME_RESOLUTION`.
     pub fn new(path: PathBuf, cluster_id: ClusterId, disk_path: Option<&Path>) -> Self {
         wait_for_later_file_time(&path);
         let metadata = disk_path.and_then(|path| path.metadata().ok()).filter(Metadata::is_file);

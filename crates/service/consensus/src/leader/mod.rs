@@ -28,6 +28,15 @@ const MAX_UNAPPLIED_ENTRIES: Limit<u64> = Limit::new(LimitName::UnappliedEntries
 const QUORUM_TIMEOUT_FACTOR: u32 = 2;
 /// In election timeouts: how long a snapshot stays pinned for a follower that does not respond.
 const SNAPSHOT_TIMEOUT_FACTOR: u32 = 20;
+/// An estimate of the log space that an entry needs besides its payload.
+const ENTRY_OVERHEAD_BYTES: u64 = 64;
+
+/// Whether a proposal may use a reserve of the log while a snapshot transfer throttles the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProposalPriority {
+    Normal,
+    High,
+}
 
 pub struct Leader {
     pub term: Term,
@@ -39,6 +48,8 @@ pub struct Leader {
     reconfiguration: Reconfiguration,
     /// Proposed since the last `advance`.
     proposals: Vec<Bytes>,
+    /// The log space of those `proposals` that came from `queue_mutation`.
+    queued_bytes: u64,
     pub payload_buffer: BytesMut,
     heartbeat_deadline: Timestamp,
     deferral: AppendDeferral,
@@ -78,6 +89,7 @@ impl Leader {
             peers_position: None,
             reconfiguration: Reconfiguration::default(),
             proposals: Vec::new(),
+            queued_bytes: 0,
             payload_buffer: BytesMut::new(),
             heartbeat_deadline: context.now(),
             deferral: AppendDeferral::default(),
@@ -114,12 +126,15 @@ impl Leader {
         self.phase == Phase::Serving
     }
 
-    pub fn has_capacity(&self, context: &Context) -> bool {
+    pub fn has_capacity(&self, context: &Context, priority: ProposalPriority) -> bool {
         let store = context.raft.store();
         let mut snapshots = self.peers.iter().filter_map(|peer| peer.snapshot.as_ref());
         self.is_serving()
             && !store.is_full()
-            && !snapshots.any(|sender| sender.is_throttling(store))
+            && snapshots.all(|sender| {
+                !sender.is_throttling(store, self.queued_bytes)
+                    || priority == ProposalPriority::High && sender.has_reserve()
+            })
             && self.next_position(context).lsn.0 - context.raft.applied_lsn().0
                 <= MAX_UNAPPLIED_ENTRIES.get()
     }
@@ -131,6 +146,18 @@ impl Leader {
 
     pub fn queue_proposal(&mut self, payload: Bytes) {
         self.proposals.push(payload);
+    }
+
+    /// Like `queue_proposal`, and counts `payload` against the throttles of the transfers.
+    pub fn queue_mutation(&mut self, context: &Context, payload: Bytes) {
+        let size_bytes = payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
+        for sender in self.peers.iter_mut().filter_map(|peer| peer.snapshot.as_mut()) {
+            if sender.is_throttling(context.raft.store(), self.queued_bytes) {
+                sender.consume_reserve(size_bytes);
+            }
+        }
+        self.queued_bytes += size_bytes;
+        self.queue_proposal(payload);
     }
 
     pub fn next_deadline(&self, context: &Context) -> Timestamp {
@@ -309,6 +336,7 @@ impl Leader {
     pub fn append_proposals(&mut self, context: &mut Context) {
         if !self.proposals.is_empty() {
             context.raft.append_payloads(self.proposals.drain(..));
+            self.queued_bytes = 0;
             self.update_peers(context);
         }
     }

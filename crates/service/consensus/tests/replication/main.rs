@@ -1,5 +1,6 @@
 //! Runs whole shards of nodes on simulated disks and a simulated network, in virtual time.
 
+mod catch_up;
 mod cluster;
 mod deferral;
 mod eras;
@@ -14,3 +15,4 @@ mod restart;
 mod restores;
 mod resumption;
 mod retransmission;
+mod throttle;

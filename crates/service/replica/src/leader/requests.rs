@@ -16,7 +16,7 @@ use super::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use super::state::ExecutedState;
 use super::transaction::origin::Prediction;
 use crate::gate::{CrashScope, Dependency, Message, Requester};
-use crate::host::Host;
+use crate::host::{Host, get_priority};
 
 pub struct RequestTask {
     pub connection: ConnectionId,
@@ -257,7 +257,8 @@ impl RequestExecutor<'_> {
             }
             None => (EntryLabel::Lost(id), Outcome::Lost, Vec::new()),
         };
-        let mut draft = self.state.draft_entry(self.host, &effects)?;
+        let priority = get_priority(&task.request.call.operation);
+        let mut draft = self.state.draft_entry_with(self.host, &effects, priority)?;
         if is_out_of_space {
             self.host.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }

@@ -3,7 +3,7 @@
 //! An entry holds plain writes, so followers apply it without reading or executing anything. A task
 //! first drafts its entry, which may have to wait, and only then changes the leader's memory.
 
-use flushline_consensus::{ExecutedPosition, MAX_PROPOSAL_BYTES};
+use flushline_consensus::{ExecutedPosition, MAX_PROPOSAL_BYTES, ProposalPriority};
 use flushline_namespace::effects::{count_created_inodes, encode_effect};
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value;
@@ -77,7 +77,16 @@ impl DraftEntry {
 impl ExecutedState {
     /// Drafts an entry with those of `effects` that belong to this shard.
     pub fn draft_entry(&self, host: &mut Host, effects: &[Effect]) -> TaskResult<DraftEntry> {
-        if !host.can_append() {
+        self.draft_entry_with(host, effects, ProposalPriority::Normal)
+    }
+
+    pub fn draft_entry_with(
+        &self,
+        host: &mut Host,
+        effects: &[Effect],
+        priority: ProposalPriority,
+    ) -> TaskResult<DraftEntry> {
+        if !host.can_append_with(priority) {
             return Err(Stop::Wait(Wait::LogSpace));
         }
         let mut draft = DraftEntry {

@@ -9,6 +9,7 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
+use flushline_consensus::ProposalPriority;
 use flushline_faults::CrashPoint::{
     TransactionApplyExecuted, TransactionApplySaved, TransactionDecisionExecuted,
     TransactionDecisionSaved, TransactionDecisionSent, TransactionPrepareExecuted,
@@ -30,7 +31,7 @@ use super::records::{ProposalKey, Transactions, get_transaction_id};
 use super::route::{find_deciding_shard, list_later_shards, list_next_shards, list_participants};
 use super::wounds::{begins_delayed_time_change, prioritize_time_change};
 use crate::gate::Dependency;
-use crate::host::Host;
+use crate::host::{Host, get_priority};
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::requests::{build_reply_lock, fail_for_space, has_conflict, is_for_other_term};
 use crate::leader::scheduler::Scheduler;
@@ -200,7 +201,8 @@ impl Participant<'_> {
         })?;
         self.wait_for_later_participants(task_id, &vote, checks)?;
         let facts = self.state.read_facts(self.host, &locks)?;
-        let mut draft = self.state.draft_entry(self.host, &[])?;
+        let priority = get_priority(&vote.request.call.operation);
+        let mut draft = self.state.draft_entry_with(self.host, &[], priority)?;
 
         vote.request.age_ms = task_id.compute_age_ms(self.host.now);
         prioritize_time_change(&mut vote);
@@ -300,7 +302,8 @@ impl Participant<'_> {
             Some(execution) => (Some(execution.result.into()), execution.effects),
             None => (None, Vec::new()),
         };
-        let mut draft = self.state.draft_entry(self.host, &effects)?;
+        // The other participants hold locks until they learn the decision.
+        let mut draft = self.state.draft_entry_with(self.host, &effects, ProposalPriority::High)?;
         if is_out_of_space {
             self.host.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }
@@ -404,7 +407,7 @@ impl Participant<'_> {
         let scope = self.host.gate.outbox.get_crash_scope(proposal);
         let outcome = decision.and_then(|decision| decision.outcome.as_ref());
         let effects = decision.map_or(&[][..], |decision| &decision.effects);
-        let mut draft = self.state.draft_entry(self.host, effects)?;
+        let mut draft = self.state.draft_entry_with(self.host, effects, ProposalPriority::High)?;
         if let Some(outcome) = outcome.filter(|_| is_origin) {
             load_requester(self.host, self.state, proposal)?;
             self.state.sessions.record_reply(self.host, &mut draft, request, outcome.clone());
