@@ -87,6 +87,8 @@ pub enum TransactionMessage {
         /// The rename would fail with `ENOSPC`, which the origin cannot predict.
         lacks_space: bool,
     },
+    /// Like `KnownLsn`, from a shard that may have lost entries itself, and so may have seen a later LSN.
+    TentativeKnownLsn(Lsn),
 }
 
 /// A unit of locking and of dependency tracking.

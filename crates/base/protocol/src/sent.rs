@@ -230,6 +230,7 @@ impl Sent {
             | TransactionMessage::Pong
             | TransactionMessage::QueryKnownLsn
             | TransactionMessage::KnownLsn(_)
+            | TransactionMessage::TentativeKnownLsn(_)
             | TransactionMessage::QueryResolved => Self::Advisory,
         }
     }

@@ -9,6 +9,7 @@ use crate::adapter::AppendOutcome;
 use crate::context::Context;
 use crate::lineage::Lineage;
 use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
+use crate::payload::decode_payload;
 use crate::snapshot::SnapshotReceiver;
 
 pub struct Follower {
@@ -69,7 +70,10 @@ impl Follower {
         self.nonce = nonce;
         self.leader_frontier = self.leader_frontier.max(append.frontier);
         self.read_round = self.read_round.max(read_round);
-        if self.lineage != Lineage::Diverged && has_conflict(context, &append.samples) {
+        if self.lineage != Lineage::Diverged
+            && (has_conflict(context, &append.samples)
+                || replaces_committed_entry(context, &append))
+        {
             tracing::error!(leader = %self.leader, "{DIVERGENCE_MESSAGE}");
             self.lineage = Lineage::Diverged;
         }
@@ -119,4 +123,24 @@ impl Follower {
             context.send_message(self.leader, response);
         }
     }
+}
+
+/// Whether `append` would replace a local entry of its era that the local log proves to be committed. That
+/// reveals two histories that have no position in common, after a restart has reset the committed LSN.
+///
+/// A leader proposes labeled entries only after the first entry of its term is committed.
+fn replaces_committed_entry(context: &Context, append: &Append) -> bool {
+    let log = context.raft.store().log();
+    let mut entries = (append.previous.lsn.0..u64::MAX).zip(&append.entries);
+    let conflict = entries.find(|(previous, entry)| {
+        log.get_term(Lsn(previous + 1)).is_some_and(|term| term != entry.term)
+    });
+    let kept_term = conflict.and_then(|(previous, _)| log.get_term(Lsn(previous)));
+    kept_term.filter(|_| context.applied_era() == append.term.era()).is_some_and(|kept_term| {
+        log.iter().any(|entry| {
+            entry.position.term > kept_term
+                && entry.position.term.era() == append.term.era()
+                && decode_payload(entry.payload.clone()).is_some_and(|(label, _)| !label.is_empty())
+        })
+    })
 }

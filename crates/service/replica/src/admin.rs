@@ -81,7 +81,7 @@ impl Replica {
                 return self.scans.start_salvage(host, connection, request);
             }
             AdminRequest::Correct(batch) => match &mut self.leader {
-                Some(leader) if is_serving => {
+                Some(leader) if is_serving && !leader.has_rollback() => {
                     return leader.handle_corrections(host, connection, batch);
                 }
                 _ => refuse("this replica is not the serving leader"),
@@ -97,13 +97,13 @@ impl Replica {
                 _ => refuse("this replica is not the leader"),
             },
             AdminRequest::ListEvictions { start } => match &mut self.leader {
-                Some(leader) if is_serving => {
+                Some(leader) if is_serving && !leader.has_rollback() => {
                     return leader.list_evictions(host, connection, start);
                 }
                 _ => refuse("this replica is not the serving leader"),
             },
             AdminRequest::EvictClient(client) => match &mut self.leader {
-                Some(leader) if is_serving => {
+                Some(leader) if is_serving && !leader.has_rollback() => {
                     return leader.handle_eviction_request(host, connection, client);
                 }
                 _ => refuse("this replica is not the serving leader"),

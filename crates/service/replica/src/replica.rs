@@ -65,7 +65,12 @@ fn is_peer_check(input: &Input) -> bool {
     let Input::Peer { message: PeerMessage::Transaction(message), .. } = input else {
         return false;
     };
-    matches!(**message, TransactionMessage::QueryKnownLsn | TransactionMessage::KnownLsn(_))
+    matches!(
+        **message,
+        TransactionMessage::QueryKnownLsn
+            | TransactionMessage::KnownLsn(_)
+            | TransactionMessage::TentativeKnownLsn(_)
+    )
 }
 
 impl Replica {

@@ -5,6 +5,7 @@ mod transactions;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fmt;
+use std::hash::{BuildHasher, RandomState};
 
 use flushline_agent::AgentError;
 use flushline_backup::skip_inode_numbers;
@@ -17,6 +18,9 @@ use flushline_protocol::{
 
 use super::copies::{ShardCopies, Visitor};
 use crate::Operator;
+
+/// A rebuilt id counter skips between this many further ids and twice as many.
+const MIN_RANDOM_SKIP: u64 = 1 << 38;
 
 #[derive(Debug)]
 pub enum Loss {
@@ -172,7 +176,10 @@ impl<'a> LossSurvey<'a> {
             inode_count += 1;
         })?;
         let next_number = skip_inode_numbers(max_number + 1).unwrap_or(max_number + 1);
-        Ok(encode_counters(next_number, inode_count)
+        // The lost ids may follow an earlier skip from the same number. Grants resume before the new era.
+        let random_count = MIN_RANDOM_SKIP + RandomState::new().hash_one(shard) % MIN_RANDOM_SKIP;
+        let remaining_count = InodeId::GRANTED_NUMBER_LIMIT.saturating_sub(next_number);
+        Ok(encode_counters(next_number + random_count.min(remaining_count / 2), inode_count)
             .map(|(key, value)| (key.to_vec(), value))
             .into())
     }

@@ -198,6 +198,11 @@ impl Leader {
         self.run_spawned_tasks(host);
     }
 
+    /// While it has, the current disks may replace these, and undo whatever an operator changes.
+    pub fn has_rollback(&self) -> bool {
+        self.state.rollback_detector.find_rollback().is_some()
+    }
+
     pub fn has_unfenced_rollback(&self, host: &Host) -> bool {
         self.state.rollback_detector.has_unfenced_rollback(host)
     }
@@ -263,6 +268,7 @@ impl Leader {
         }
         let ExecutedState { rollback_detector, first_mutation, .. } = &mut self.state;
         rollback_detector.report_first_mutation(host, &mut self.exchanges, *first_mutation);
+        rollback_detector.send_final_answers(host);
         self.exchanges.send_queued_fetches(host);
         self.advance_stripes(host);
         self.state.watches.send_notices(&mut host.gate);

@@ -48,6 +48,7 @@ fn is_part_of_transaction(message: &TransactionMessage) -> bool {
         message,
         TransactionMessage::QueryKnownLsn
             | TransactionMessage::KnownLsn(_)
+            | TransactionMessage::TentativeKnownLsn(_)
             | TransactionMessage::GrantSaved(_)
             | TransactionMessage::StripeRequest(_)
     )
@@ -88,13 +89,7 @@ impl Leader {
                 self.handle_stripe_response(host, response)
             }
             TransactionMessage::QueryKnownLsn if !host.node.is_serving() => {}
-            TransactionMessage::QueryKnownLsn => {
-                // A deposed leader does not know the LSNs that its successor has seen.
-                let answer = TransactionMessage::KnownLsn(detector.get_peer_lsn(from.shard)).into();
-                let (round, answer) =
-                    (host.node.request_read_round(), Message::Transaction(from, answer));
-                host.gate.send_when_confirmed_and_saved(round, Dependency::None, answer);
-            }
+            TransactionMessage::QueryKnownLsn => detector.answer_check(host, from),
             TransactionMessage::GrantSaved(lsn) => {
                 detector.record_peer_lsn(from.shard, lsn);
                 self.scheduler.spawn_task(Task::StorePeerLsn(from))
@@ -106,6 +101,11 @@ impl Leader {
                     self.exchanges.end_exchange(Exchange::GrantReport);
                 }
                 self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))
+            }
+            TransactionMessage::TentativeKnownLsn(lsn) => {
+                if detector.record_tentative_answer(from.shard, lsn) {
+                    self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))
+                }
             }
             TransactionMessage::Fetch { request, objects, is_retry, retried_locks } => {
                 self.scheduler.spawn_task(Task::Fetch {

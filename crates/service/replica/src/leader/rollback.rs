@@ -8,7 +8,8 @@
 //! it knows one that high, this shard has lost saved entries.
 //!
 //! A shard that cannot prove that it runs on its current disks serves nothing until every check has
-//! passed, and then begins an era. An operator ends that wait by beginning the era earlier.
+//! passed, and then begins an era. An operator ends that wait by beginning the era earlier. Its own answers are
+//! tentative until no peer's answer has shown a rollback, and another such shard waits for a final one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -70,6 +71,10 @@ pub struct RollbackDetector {
     /// The peers whose LSN the next entry has to write.
     unwritten_peers: BTreeSet<ShardId>,
     checks: BTreeMap<ShardId, PeerCheck>,
+    /// The peers of required checks whose tentative answer has shown no rollback.
+    tentative_peers: BTreeSet<ShardId>,
+    /// The leaders that have got only a tentative answer from this one.
+    tentative_receivers: BTreeMap<ShardId, ReplicaId>,
     /// The rollback that is known to be saved. A deposed leader may find one that is not real.
     pub saved_rollback: Option<Rollback>,
     /// The entry that ended the latest check. A message that relies on that end must wait for it.
@@ -132,6 +137,51 @@ impl RollbackDetector {
         self.peer_lsns.get(&peer).copied().unwrap_or_default()
     }
 
+    /// Requires that the node is serving.
+    pub fn answer_check(&mut self, host: &mut Host, to: ReplicaId) {
+        let known_lsn = self.get_peer_lsn(to.shard);
+        let answer = if self.can_answer_finally() {
+            TransactionMessage::KnownLsn(known_lsn)
+        } else {
+            self.tentative_receivers.insert(to.shard, to);
+            TransactionMessage::TentativeKnownLsn(known_lsn)
+        };
+        // A deposed leader does not know the LSNs that its successor has seen.
+        let (round, answer) =
+            (host.node.request_read_round(), Message::Transaction(to, answer.into()));
+        host.gate.send_when_confirmed_and_saved(round, Dependency::None, answer);
+    }
+
+    /// Saves the receivers of tentative answers the wait for their next query.
+    pub fn send_final_answers(&mut self, host: &mut Host) {
+        if !self.tentative_receivers.is_empty()
+            && self.can_answer_finally()
+            && host.node.is_serving()
+        {
+            for to in std::mem::take(&mut self.tentative_receivers).into_values() {
+                self.answer_check(host, to);
+            }
+        }
+    }
+
+    fn can_answer_finally(&self) -> bool {
+        self.find_rollback().is_none() && !self.has_unanswered_required_check()
+    }
+
+    /// Returns whether the answer ends the check of `peer`. Otherwise the query is repeated.
+    pub fn record_tentative_answer(&mut self, peer: ShardId, known_lsn: Lsn) -> bool {
+        let is_open =
+            matches!(self.checks.get(&peer), Some(PeerCheck::Required(lsn)) if known_lsn < *lsn);
+        self.tentative_peers.extend(is_open.then_some(peer));
+        !is_open
+    }
+
+    fn has_unanswered_required_check(&self) -> bool {
+        self.checks.iter().any(|(peer, check)| {
+            matches!(check, PeerCheck::Required(_)) && !self.tentative_peers.contains(peer)
+        })
+    }
+
     pub fn find_last_peer(&self) -> Option<ShardId> {
         self.peer_lsns.keys().next_back().copied()
     }
@@ -167,13 +217,16 @@ impl RollbackDetector {
                 && self.checks.values().any(|check| matches!(check, PeerCheck::Pending(_)))
     }
 
-    /// Yields none after a failed check, which no other answer can change.
+    /// Yields none after a failed check, which no other answer can change. While a shard has not answered at
+    /// all, those that have answered tentatively wait for it too, and are omitted.
     pub fn iter_awaited_shards(&self) -> impl Iterator<Item = ShardId> {
         let has_failed = self.find_rollback().is_some();
+        let omits_tentative = self.has_unanswered_required_check();
         let checks = self.checks.iter();
         checks
             .filter(move |(_, check)| !has_failed && matches!(check, PeerCheck::Required(_)))
             .map(|(peer, _)| *peer)
+            .filter(move |peer| !omits_tentative || !self.tentative_peers.contains(peer))
     }
 
     pub fn is_era_due(&self) -> bool {
