@@ -18,3 +18,13 @@ several names whose birth time cannot identify it. A walk cannot find the moved 
 **Open.** The start time is that of the importing machine, so a source whose clock is behind hides a change. A reviewer reproduced that
 with an offset of 10 minutes: tests/reproducers/clients/import-misses-rename-on-lagging-source.py. No fix was tried. An import that only reads
 its source cannot ask for that clock.
+
+**Second fix.** If the source's clock was behind, the old directory's ctime was before the start, and the import still exited with 0.
+The new directory has been examined by then, so the walk now examines every directory again at its end, and compares the two ctimes.
+On a local filesystem it reports only a new ctime that is before the start. The test is
+tests/reproducers/clients/import-misses-rename-on-lagging-source.py. No test has a file server's own clock, or a changed file with
+several names under a lagging clock.
+
+**Its cost.** A second `stat` and about 80 bytes of memory for each directory. On a network or FUSE filesystem, any change of a
+directory during the walk gives exit code 5. A ctime that stays equal, as within one second on a filesystem without nanoseconds, or
+that the kernel has cached, still hides a change.

@@ -1,5 +1,4 @@
 # Bug: LOSS-24
-# Expected failure: ^exit code 0, and [1-9]\d* files are missing$
 # Race: the import must be suspended before it has listed the last directories
 # Seconds: 10
 # Cores: 1
@@ -35,18 +34,18 @@ def main():
         compiler_command = f"cc -shared -fPIC -DOFFSET_S={0 if IS_CONTROL else 600} -o clock.so -x c -"
         subprocess.run(compiler_command.split(), input=CLOCK_SOURCE, text=True, check=True)
         for directory in range(DIRECTORY_COUNT):
-            os.makedirs(f"source/{directory}")
+            os.makedirs(f"source/{directory}/inner")
             for file in range(FILE_COUNT):
-                os.mknod(f"source/{directory}/file-{directory}-{file}")
+                os.mknod(f"source/{directory}/inner/file-{directory}-{file}")
         session = cluster.start_batch()
         environment = {**os.environ, "LD_PRELOAD": os.path.abspath("clock.so")}
         process = cluster.start_command("import source /copy", env=environment, stderr=subprocess.DEVNULL)
         has_entries = wait_until(lambda: session.execute_request("stat", path="/copy").get("size"), 20, 0)
         require(has_entries, "the import did not start")
         process.send_signal(signal.SIGSTOP)
-        # The import has listed the root, and lists these directories last.
+        # The import has listed the root, and examines these directories last.
         for directory in os.listdir("source")[:20]:
-            os.rename(f"source/{directory}/file-{directory}-0", f"source/file-{directory}-0")
+            os.rename(f"source/{directory}/inner/file-{directory}-0", f"source/file-{directory}-0")
         process.send_signal(signal.SIGCONT)
         process.wait()
         paths = [record["path"] for record in cluster.export_records("/copy") if record["kind"] == "file"]

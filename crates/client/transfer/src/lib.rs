@@ -4,6 +4,7 @@
 //! with the import operation, which skips the names that exist, so any part may be repeated.
 //! [`export_tree`] yields the same values again.
 
+mod directory_changes;
 mod directory_identity;
 mod entry;
 mod error;

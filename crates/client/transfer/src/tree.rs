@@ -14,10 +14,11 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use flushline_protocol::{Attributes, FileKind, FileTime, Inode};
 use rayon::prelude::*;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{FileType, Mode, OFlags, getxattr, listxattr, openat, readlinkat};
 use rustix::io::Errno;
 
+use crate::directory_changes::ExaminedDirectories;
 use crate::directory_identity::DirectoryIdentity;
 use crate::entry::{BLANK_ATTRIBUTES, join_path, quote_path, split_path};
 use crate::import::{DESTINATION_REASON, TimeMarker, is_destination};
@@ -37,6 +38,7 @@ const MAX_LINUX_XATTR_BYTES: usize = 1 << 16;
 /// Two files that are created within this time can have the same birth time.
 const MAX_CLOCK_GRANULARITY: Duration = Duration::from_secs(2);
 const MAX_CLOCK_TICK: Duration = Duration::from_millis(10);
+const CHANGE_REASON: &str = "it changed during the import, so a renamed entry may be missing; the rest of the directory is imported";
 /// They concern the machine or the whole source, so a repetition of the import can succeed.
 const FATAL_ERRORS: [Errno; 7] = [
     Errno::MFILE,
@@ -230,7 +232,10 @@ impl TreeReader<'_> {
         let (mut links, mut directories) = (LinkTracker::new(), DirectoryStack::default());
         let (mut listing, mut listed) = (None, Vec::<(Vec<u8>, Arc<OpenInode>)>::new());
         // The files with several names that a change can separate, even if it leaves them one name.
-        let mut separable_files = FxHashSet::default();
+        // Each has its first ctime.
+        let mut separable_files = FxHashMap::default();
+        let (mut examined, mut changed_paths) =
+            (ExaminedDirectories::default(), FxHashSet::default());
         while !(round.is_empty() && listed.is_empty()) {
             let read_inode = |(path, directory): &(Vec<u8>, Arc<OpenInode>)| {
                 self.read_inode(directory, split_path(path).1)
@@ -240,8 +245,8 @@ impl TreeReader<'_> {
             for (path, directory) in listed.drain(..) {
                 let metadata = directory.0.metadata();
                 if !metadata.is_ok_and(|metadata| !has_changed_since(&metadata, start_time)) {
-                    let reason = "it changed during the import, so a renamed entry may be missing; the rest of the directory is imported";
-                    emit(Entry::from_omission(path, reason))?;
+                    changed_paths.insert(path.clone());
+                    emit(Entry::from_omission(path, CHANGE_REASON))?;
                 }
             }
             for ((path, parent), result) in round.drain(..).zip(inodes) {
@@ -257,18 +262,20 @@ impl TreeReader<'_> {
                         emit(Entry::from_omission(path, DESTINATION_REASON))?;
                         continue;
                     }
+                    examined.add_directory(&path, &metadata);
                     directories.push_directory(path.clone(), &metadata, &parent);
                 }
                 let (inode, omission) = inode.apply_limits(&path, self.skips_unsupported_xattrs);
                 let key = (metadata.dev(), metadata.ino(), Generation::new(&metadata, start_time));
                 let is_separable =
                     matches!(key.2, Generation::Attributes { .. }) && !metadata.is_dir();
+                let ctime_ns = to_nanoseconds(metadata.ctime(), metadata.ctime_nsec());
                 if is_separable && metadata.nlink() > 1 {
-                    separable_files.insert(get_identity(&metadata));
+                    separable_files.entry(get_identity(&metadata)).or_insert(ctime_ns);
                 }
                 if is_separable
-                    && has_changed_since(&metadata, start_time)
-                    && separable_files.contains(&get_identity(&metadata))
+                    && let Some(&first_ctime_ns) = separable_files.get(&get_identity(&metadata))
+                    && (has_changed_since(&metadata, start_time) || ctime_ns != first_ctime_ns)
                 {
                     let (parent, name) = split_path(&path);
                     let reason = format!(
@@ -315,7 +322,14 @@ impl TreeReader<'_> {
                 }
             }
         }
-        Ok(())
+        examined.report_changes(&root.0, start_time, |path, result| match result {
+            Ok(()) if !changed_paths.contains(&path) => {
+                emit(Entry::from_omission(path, CHANGE_REASON))
+            }
+            Ok(()) => Ok(()),
+            // Only a fatal error matters, because the loss of a path changes one of its ancestors.
+            Err(error) => build_omission(path, "cannot examine it again", error).map(drop),
+        })
     }
 
     fn is_own_destination(&self, directory: &SourceInode) -> bool {
