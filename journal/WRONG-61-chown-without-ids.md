@@ -7,3 +7,4 @@
 - **Test:** `tests/reproducers/mount/chown-without-ids-keeps-setuid.py`.
 - **Second fix:** The kernel sends the same request before a `fallocate` (WRONG-67), so the bits first stayed while the file was open for writing, or its release was queued. The mount now disables that call at its start (WRONG-71). The test is `chown-of-open-file-keeps-setuid.py`.
 - **Cost:** One more read for such a call. No release has sent or stored remove_capability, so its encoding could change.
+- **Remainder:** A mount whose process may not search the root cannot disable it. `mount-without-search-permission-keeps-setuid.py` is an expected failure.
