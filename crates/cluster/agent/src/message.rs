@@ -148,7 +148,7 @@ define_requests! {
     /// Returns `None` if the agent's state has `known_digest`.
     GetState { known_digest: StateDigest } -> Option<ClusterState>;
     /// Takes effect in the agent at once, and in each server when it next starts. Refused unless the
-    /// agent has this rotation, or only its old secrets.
+    /// agent has this rotation, or only its old secrets. One that has only the new secrets in use ignores it.
     StoreRotation { rotation: Box<Rotation> } -> ();
     /// Also closes the agent's other connections, which may have presented an old token. Refused
     /// unless the agent uses `secrets` as its new or only ones.

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use flushline_agent::{AgentError, ClusterSettings, SecretsRole};
+use flushline_agent::{AgentError, ClusterSettings, MachineStatus, SecretsRole};
 use flushline_transport::{Rotation, Secrets, TlsIdentity};
 
 use crate::Operator;
@@ -39,20 +39,40 @@ impl Operator<'_> {
         let mut unchanged = Vec::new();
         let state = self.deployment.get_state();
         for machine in state.list_server_machines() {
-            self.deployment.wait_for_agent(machine, None, PENDING_RESTART_TIMEOUT)?;
+            let result = self.deployment.wait_for_agent(machine, None, PENDING_RESTART_TIMEOUT);
+            self.ignore_error_if_machine_removed(machine, result)?;
         }
         for machine in state.list_server_machines() {
             tracing::info!("restarting {}", state.machines[machine].agent.address);
             let replicas =
                 Vec::from_iter(self.deployment.refresh_state()?.list_hosted_replicas(machine));
             self.prepare_restart(&replicas)?;
-            let path = self.deployment.restart_agent(machine, self.timeout)?;
+            let result = self.deployment.restart_agent(machine, self.timeout);
+            let path = self.ignore_error_if_machine_removed(machine, result)?;
             unchanged.extend(path.map(|path| (state.machines[machine].agent.address, path)));
             replicas
                 .iter()
                 .try_for_each(|replica| self.wait_until_healthy(replica.shard).map(drop))?;
         }
         Ok(unchanged)
+    }
+
+    /// Returns the `result` of a step on `machine`, or the default if `remove-machine` has ended its part
+    /// in the cluster. That command closes the drained agent before it commits the removal.
+    fn ignore_error_if_machine_removed<T: Default>(
+        &self,
+        machine: usize,
+        result: Result<T, AgentError>,
+    ) -> Result<T, AgentError> {
+        let Err(error) = result else { return result };
+        let state = self.deployment.refresh_state()?;
+        let is_closed =
+            error == AgentError::NotRunning && state.list_hosted_replicas(machine).next().is_none();
+        match state.machines[machine].status {
+            MachineStatus::Removed => Ok(T::default()),
+            MachineStatus::Draining if is_closed => Ok(T::default()),
+            _ => Err(error),
+        }
     }
 
     pub fn grow_disks(&self, capacity_bytes: u64) -> Result<(), AgentError> {
@@ -113,6 +133,8 @@ impl Operator<'_> {
         match directory.load_rotation()? {
             Some(rotation) if !rotation.uses_new => return Ok(rotation),
             Some(rotation) if !roles.contains(&SecretsRole::Sole) => return Ok(rotation),
+            // Step 1 is incomplete, and a replacement has got only the new secrets.
+            Some(rotation) if roles.contains(&SecretsRole::Accepted) => return Ok(rotation),
             _ if is_sole => {}
             _ => return Err(explain_roles(&roles)),
         }

@@ -15,7 +15,9 @@ use std::time::Duration;
 use flushline_transport::read_running_clock;
 
 use super::Deployment;
-use crate::message::{BRIEF_TIMEOUT, CommitChange, LockState, MergeState, UnlockState};
+use crate::message::{
+    BRIEF_TIMEOUT, CommitChange, LockState, MergeState, ReadStoredState, UnlockState,
+};
 use crate::{AgentError, ClusterState, MachineStatus, Request, state_files};
 
 /// Limits the wait for a majority. An agent whose filesystem hangs grants the lock, but stores nothing.
@@ -27,6 +29,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 type Replies<T> = BTreeMap<usize, Result<T, AgentError>>;
 
+/// Whether each state of a change must be in the files of a majority before the next is sent. Otherwise
+/// a restart can leave the last on a minority, where it ties with a later change.
+#[derive(Clone, Copy, PartialEq)]
+enum Durability {
+    Optional,
+    Required,
+}
+
 impl Deployment {
     /// Applies an operator's change, which has taken effect when this returns. It needs a majority of
     /// the active server machines.
@@ -34,7 +44,7 @@ impl Deployment {
         &self,
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
     ) -> Result<T, AgentError> {
-        self.order_change(|_| true, change).map(|(output, _)| output)
+        self.order_change(Durability::Optional, |_| true, change)
     }
 
     /// Like [`Self::commit_change`], but fails unless a majority also has the change in its files. A
@@ -44,10 +54,16 @@ impl Deployment {
         &self,
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
     ) -> Result<T, AgentError> {
-        let (output, is_durable) = self.order_change(|_| true, change)?;
-        let message = "too few machines could write the change to a file, so it may last only until \
-                       the agents restart; free space on them, and repeat the command";
-        is_durable.then_some(output).ok_or(AgentError::Failed(message.into()))
+        self.order_change(Durability::Required, |_| true, change)
+    }
+
+    /// Whether a majority has the current settings in its files, whatever else it lacks there.
+    pub fn has_durable_settings(&self) -> bool {
+        let (state, mut replies) = (self.get_state(), self.call_briefly(ReadStoredState {}));
+        replies.retain(
+            |_, reply| matches!(reply, Ok(Some(stored)) if stored.settings == state.settings),
+        );
+        has_majority(&state, &list_successes(&replies))
     }
 
     /// Fails if the changes of this handle are still not in the files of a majority, because agents
@@ -71,7 +87,7 @@ impl Deployment {
         machine: usize,
         change: impl FnOnce(&mut ClusterState) -> Result<(), AgentError>,
     ) -> Result<(), AgentError> {
-        self.order_change(|holders| holders.contains(&machine), change).map(drop)
+        self.order_change(Durability::Optional, |holders| holders.contains(&machine), change)
     }
 
     /// Like [`Self::commit_change`], for a `change` that ends the drain of `machine`. If that machine
@@ -81,21 +97,21 @@ impl Deployment {
         machine: usize,
         change: impl FnOnce(&mut ClusterState) -> Result<(), AgentError>,
     ) -> Result<(), AgentError> {
-        self.order_change(|holders| !holders.contains(&machine), change).map(drop)
+        self.order_change(Durability::Optional, |holders| !holders.contains(&machine), change)
     }
 
     /// Sends the merged state of this directory and of the agents to those that answer.
     pub fn publish_state(&self) -> Result<(), AgentError> {
-        self.order_change(|_| false, |_| Ok(())).map(drop)
+        self.order_change(Durability::Optional, |_| false, |_| Ok(()))
     }
 
-    /// `needs_majority` receives the machines that have granted the lock. The flag in the result says
-    /// whether a majority has the change in its files.
+    /// `needs_majority` receives the machines that have granted the lock.
     fn order_change<T>(
         &self,
+        durability: Durability,
         needs_majority: impl Fn(&BTreeSet<usize>) -> bool,
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
-    ) -> Result<(T, bool), AgentError> {
+    ) -> Result<T, AgentError> {
         let commit = || {
             let holders = self.lock_state(&needs_majority)?;
             let base = self.get_state();
@@ -112,11 +128,13 @@ impl Deployment {
             }
             let mut states = vec![(*base).clone(), changed, confirmed.clone()];
             states.dedup();
-            let (mut is_durable, mut is_volatile) = (false, false);
+            let mut is_volatile = false;
             for state in states {
                 let is_complete = |replies: &Replies<bool>, _| {
                     has_majority(&base, &list_durable_copies(replies))
-                        || state != confirmed && has_majority(&base, &list_successes(replies))
+                        || durability == Durability::Optional
+                            && state != confirmed
+                            && has_majority(&base, &list_successes(replies))
                 };
                 let replies =
                     self.poll_agents(&holders, CommitChange { state: state.clone() }, is_complete);
@@ -128,7 +146,12 @@ impl Deployment {
                         reason.map_or("timeout".into(), |error| error.to_string())
                     )));
                 }
-                is_durable = has_majority(&base, &list_durable_copies(&replies));
+                let is_durable = has_majority(&base, &list_durable_copies(&replies));
+                if durability == Durability::Required && !is_durable {
+                    let message = "too few machines could write the change to a file, so it may not \
+                                   take effect or last; free space on them, and repeat the command";
+                    return Err(AgentError::Failed(message.into()));
+                }
                 is_volatile = !is_durable && replies.values().any(|reply| *reply == Ok(false));
                 // A majority would rule out `add-machine` on full filesystems, which it is to relieve.
                 if state == confirmed && !replies.values().any(|reply| *reply == Ok(true)) {
@@ -144,7 +167,7 @@ impl Deployment {
             self.unlock_state();
             self.call_briefly(MergeState { state: confirmed });
             self.cache_state();
-            Ok((output, is_durable))
+            Ok(output)
         };
         commit().inspect_err(|_| self.unlock_state())
     }

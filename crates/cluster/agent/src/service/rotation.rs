@@ -167,6 +167,8 @@ impl Agent {
         {
             (SecretsRole::Sole, _) | (SecretsRole::Old, SecretsRole::Accepted) => {}
             (SecretsRole::Old, SecretsRole::Active) => rotation.uses_new = true,
+            // The old secrets must not become valid here.
+            (_, SecretsRole::Sole) if rotation.uses_new => return Ok(()),
             _ => {
                 return Err(reject_request(format!(
                     "the agent at {} has another rotation or other secrets than this directory",

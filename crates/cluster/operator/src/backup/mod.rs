@@ -10,11 +10,16 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use flushline_agent::{AgentError, Deployment};
 use flushline_backup::{AttemptError, Coordinator, Manifest, Output};
-use flushline_protocol::{AdminRequest, LogPosition, MAX_BACKUP_PAGE_BYTES};
+use flushline_protocol::{
+    AdminReply, AdminRequest, BackupReply, BackupRequest, LogPosition, MAX_BACKUP_PAGE_BYTES,
+};
 use flushline_transport::read_running_clock;
 
 use self::connections::AdminConnections;
 pub use self::directory::{Backup, BackupWriter};
+
+/// A copy that writes nothing for this long refreshes the map, because its sources may have been removed.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
@@ -68,10 +73,28 @@ pub fn take_backup(
     let mut unix_time_s = 0;
     // The coordinator has at most one pending request for each replica.
     let mut delayed_requests = BTreeMap::new();
+    // `None` outside a copy.
+    let mut stall_deadline = None;
     loop {
         coordinator.advance(read_running_clock());
         while let Some(output) = coordinator.poll_output() {
             match output {
+                Output::Cut { .. } | Output::Append { .. } => {
+                    stall_deadline = Some(read_running_clock() + STALL_TIMEOUT)
+                }
+                Output::Retry(_) => stall_deadline = None,
+                _ => {}
+            }
+            match output {
+                // The snapshots of a removed member end with its server.
+                Output::Request {
+                    to,
+                    request:
+                        AdminRequest::Backup(BackupRequest::Read { .. } | BackupRequest::Retain(_)),
+                } if deployment.get_state().topology.is_removed(to) => {
+                    let reply = AdminReply::Backup(BackupReply::SnapshotLost);
+                    coordinator.handle_reply(read_running_clock(), to, Some(reply));
+                }
                 Output::Request { to, request } => match select_action(&request) {
                     RequestAction::Send => connections.send_request(to, &request),
                     RequestAction::Delay(delay) => {
@@ -112,6 +135,10 @@ pub fn take_backup(
                     });
                 }
             }
+        }
+        if stall_deadline.is_some_and(|deadline| read_running_clock() >= deadline) {
+            deployment.refresh_state()?;
+            stall_deadline = Some(read_running_clock() + STALL_TIMEOUT);
         }
         let now = read_running_clock();
         for (to, (_, request)) in delayed_requests.extract_if(.., |_, (due, _)| *due <= now) {
