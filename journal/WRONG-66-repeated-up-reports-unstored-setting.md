@@ -7,9 +7,10 @@ lost the value.
 
 **Cause.** The agents had it in memory, so the command saw nothing to change.
 
-**Fix.** With such an option, the command commits the settings whenever all agents answer. With an absent agent it still
-commits only a difference, because a start must not need a majority (OTHER-44).
+**Fix.** With such an option, the command commits the settings if a majority answers and no majority has them in its files.
 
-**Test.** The reproducer `repeated-up-reports-unstored-setting.py`.
+**Limit.** Without a majority it commits only a difference. The minority cannot tell whether the others have stored its value,
+and failing then would make a start need a majority (OTHER-44).
 
-**Open.** A reviewer reproduced the bug with an absent agent: `repeated-up-without-one-agent-reports-unstored-setting.py` is an expected failure.
+**Test.** The reproducers `repeated-up-reports-unstored-setting.py` and `repeated-up-without-one-agent-reports-unstored-setting.py`.
+`repeated-up-without-majority-reports-unstored-setting.py` is an expected failure.

@@ -130,9 +130,7 @@ impl StartOptions {
         self.rebuild.apply_to(&mut settings);
         // After a failed change, the agents have the new value only in memory.
         let needs_commit = settings != deployment.get_state().settings
-            || self.rebuild.has_value()
-                && deployment.absent_agents().is_empty()
-                && !deployment.has_durable_settings();
+            || self.rebuild.has_value() && deployment.lacks_durable_settings();
         let settings_error = needs_commit
             .then(|| operator.change_settings(|settings| self.rebuild.apply_to(settings)).err());
         for shard in cluster.list_shards() {

@@ -57,13 +57,14 @@ impl Deployment {
         self.order_change(Durability::Required, |_| true, change)
     }
 
-    /// Whether a majority has the current settings in its files, whatever else it lacks there.
-    pub fn has_durable_settings(&self) -> bool {
+    /// Whether a majority answers, and no majority has the current settings in its files.
+    pub fn lacks_durable_settings(&self) -> bool {
         let (state, mut replies) = (self.get_state(), self.call_briefly(ReadStoredState {}));
+        let has_quorum = has_majority(&state, &list_successes(&replies));
         replies.retain(
             |_, reply| matches!(reply, Ok(Some(stored)) if stored.settings == state.settings),
         );
-        has_majority(&state, &list_successes(&replies))
+        has_quorum && !has_majority(&state, &list_successes(&replies))
     }
 
     /// Fails if the changes of this handle are still not in the files of a majority, because agents
@@ -147,19 +148,22 @@ impl Deployment {
                     )));
                 }
                 let is_durable = has_majority(&base, &list_durable_copies(&replies));
-                if durability == Durability::Required && !is_durable {
-                    let message = "too few machines could write the change to a file, so it may not \
-                                   take effect or last; free space on them, and repeat the command";
-                    return Err(AgentError::Failed(message.into()));
-                }
+                let is_refused = durability == Durability::Required && !is_durable;
                 is_volatile = !is_durable && replies.values().any(|reply| *reply == Ok(false));
                 // A majority would rule out `add-machine` on full filesystems, which it is to relieve.
-                if state == confirmed && !replies.values().any(|reply| *reply == Ok(true)) {
+                if (state == confirmed || is_refused)
+                    && !replies.values().any(|reply| *reply == Ok(true))
+                {
                     state_files::store_state(&state, &self.directory).map_err(|error| {
                         AgentError::Failed(format!(
                             "the change lasts only until the agents restart, because no file has it: {error}"
                         ))
                     })?;
+                }
+                if is_refused {
+                    let message = "too few machines could write the change to a file, so it may not \
+                                   take effect or last; free space on them, and repeat the command";
+                    return Err(AgentError::Failed(message.into()));
                 }
             }
             self.has_volatile_change.store(is_volatile, Ordering::Relaxed);

@@ -1,0 +1,14 @@
+# Bug: WRONG-66
+# Expected failure: ^exit codes \[4, 0\], and the setting is lost$
+# Seconds: 10
+# Cores: 0.5
+"""`cluster up --rebuild-delay` fails because only one agent of three can store the change. While the other two are down, its
+repetition sees the value on that agent and succeeds. The setting is then lost.
+
+Expected: a command that succeeds has stored the setting on a majority. With --control all agents can store it.
+"""
+
+from reproducer import run_reproducer
+from unstored_change_support import test_repeated_up
+
+run_reproducer(lambda: test_repeated_up(absent_agents=[1, 2]))
