@@ -2,8 +2,8 @@
 # Expected failure: ^exit codes \[4, 0\], and the setting is lost$
 # Seconds: 10
 # Cores: 0.5
-"""`cluster up --rebuild-delay` fails because only one agent of three can store the change. While the other two are down, its
-repetition sees the value on that agent and succeeds. The setting is then lost.
+"""`cluster configure --rebuild-delay` fails because only one agent of three can store the change. While the other two are
+down, `cluster up` with that option sees nothing to change and succeeds. The setting is then lost.
 
 Expected: a command that succeeds has stored the setting on a majority. With --control all agents can store it.
 """

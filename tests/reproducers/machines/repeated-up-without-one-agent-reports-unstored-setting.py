@@ -1,8 +1,8 @@
 # Bug: WRONG-66
 # Seconds: 10
 # Cores: 0.5
-"""`cluster up --rebuild-delay` fails because only one agent of three can store the change. While one agent is down, its
-repetition sees the value in the others' memory and succeeds. The setting is then lost.
+"""`cluster configure --rebuild-delay` fails because only one agent of three can store the change. While one agent is
+down, `cluster up` with that option sees nothing to change and succeeds. The setting is then lost.
 
 Expected: a command that succeeds has stored the setting on a majority. With --control all agents can store it.
 """

@@ -30,18 +30,18 @@ def run_change_and_restart(command, machine_count):
 
 
 def test_repeated_up(absent_agents):
-    """Returns whether `cluster up`, repeated without `absent_agents`, confirms a setting that only agent 0 has stored."""
-    command = "cluster up --rebuild-delay 86400"
+    """Returns whether `cluster up`, without `absent_agents`, confirms a setting that only agent 0 has stored."""
+    option = "--rebuild-delay 86400"
     cluster = Cluster()
     cluster.run_command(f"cluster up --shards 1 --replicas 1 --capacity-gib 1 {cluster.start_agents(3)}")
     shutil.copytree("cluster", "second")
     lock_paths = [] if IS_CONTROL else glob.glob("cluster-agent[12]/deployments/*/placement.lock")
     for path in lock_paths:
         run_shell(f"rm {path}; mkdir {path}")
-    exit_codes = [cluster.run_command(command, False).returncode]
+    exit_codes = [cluster.run_command(f"cluster configure {option}", False).returncode]
     for index in absent_agents:
         cluster.kill_agent(index)
-    exit_codes.append(cluster.run_command(command, False).returncode)
+    exit_codes.append(cluster.run_command(f"cluster up {option}", False).returncode)
     for index in list(cluster.agents):
         cluster.kill_agent(index)
     for path in lock_paths:
