@@ -212,7 +212,7 @@ impl<T> ClientCore<T> {
                 let client = reply.id.client;
                 // A leader without a quorum still sends provisional replies.
                 if !matches!(reply.outcome, Outcome::Provisional(_)) {
-                    self.shared.leader_mut(sender.shard).credits.count_result(now, reply.grant);
+                    self.shared.leader_mut(sender.shard).count_result(now, reply.grant);
                 }
                 if let Some(session) = self.sessions.get_mut(&client) {
                     // An fsync is never pending, so its replies are no duplicates.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flushline_protocol::{
-    ClientId, LeaderHint, Lsn, ReplicaIndex, SESSION_RELEASE_TIMEOUT, Term, Timestamp,
+    ClientId, CreditGrant, LeaderHint, Lsn, ReplicaIndex, SESSION_RELEASE_TIMEOUT, Term, Timestamp,
 };
 
 use crate::Config;
@@ -47,6 +47,8 @@ pub(crate) struct LeaderTracker {
     /// False from a refusal or a broken connection until the next claim. Requests wait meanwhile.
     is_confirmed: bool,
     pending_count: usize,
+    /// When the silence began, if it has outlasted all operations that were pending in it.
+    earlier_silence_start: Option<Timestamp>,
     pub(crate) credits: Credits,
     /// The smoothed time from a request to its first answer.
     latency: Duration,
@@ -92,8 +94,7 @@ impl LeaderTracker {
     /// Returns whether another shard is to be asked for this one's members, and then counts that.
     pub(crate) fn start_member_query(&mut self, now: Timestamp) -> bool {
         let is_due = self.pending_count > 0
-            && now - self.credits.silence_start.max(self.last_member_query)
-                >= MEMBER_QUERY_INTERVAL;
+            && now - self.get_silence_start().max(self.last_member_query) >= MEMBER_QUERY_INTERVAL;
         if is_due {
             self.last_member_query = now;
         }
@@ -145,8 +146,21 @@ impl LeaderTracker {
         self.pending_count += 1;
     }
 
-    pub(crate) fn remove_operation(&mut self) {
+    pub(crate) fn remove_operation(&mut self, now: Timestamp) {
         self.pending_count -= 1;
+        if self.pending_count == 0 && self.credits.silence_start < now {
+            self.earlier_silence_start = Some(self.get_silence_start());
+        }
+    }
+
+    pub(crate) fn count_result(&mut self, now: Timestamp, grant: CreditGrant) {
+        self.earlier_silence_start = None;
+        self.credits.count_result(now, grant);
+    }
+
+    /// Spans consecutive operations, each of which may time out before a probe is due.
+    fn get_silence_start(&self) -> Timestamp {
+        self.earlier_silence_start.unwrap_or(self.credits.silence_start)
     }
 
     pub(crate) fn admit_operation(&mut self, now: Timestamp, is_mutation: bool) -> bool {
@@ -227,17 +241,17 @@ impl LeaderTracker {
             Duration::ZERO
         };
         let Some(last_probe) = probe.last_probe else {
-            return self.credits.silence_start + timeout;
+            return self.get_silence_start() + timeout;
         };
         if probe.is_subscribed {
-            return last_probe.max(self.credits.silence_start)
+            return last_probe.max(self.get_silence_start())
                 + MAX_PROBE_INTERVAL
                 + self.get_answer_delay()
                 + self.get_probe_backoff();
         }
-        let interval = (last_probe - self.credits.silence_start) / PROBE_INTERVAL_DIVISOR;
+        let interval = (last_probe - self.get_silence_start()) / PROBE_INTERVAL_DIVISOR;
         let min_interval = MIN_PROBE_INTERVAL.max(self.get_probe_backoff() / 2);
         let repeat_time = last_probe + interval.min(MAX_PROBE_INTERVAL).max(min_interval);
-        repeat_time.max(self.credits.silence_start + timeout)
+        repeat_time.max(self.get_silence_start() + timeout)
     }
 }

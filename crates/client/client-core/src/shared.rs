@@ -169,8 +169,9 @@ impl<T> Shared<T> {
     }
 
     pub(crate) fn remove_operation(&mut self, shard: ShardId) {
+        let now = self.now;
         self.pending_count -= 1;
-        self.leader_mut(shard).remove_operation();
+        self.leader_mut(shard).remove_operation(now);
     }
 
     /// Makes `timer`, which is queued for `queued_time` if that is set, fire no later than `time`.

@@ -285,3 +285,26 @@ fn dependents_of_an_expired_provisional_mutation_do_not_execute() {
     let attempts = fixture.take_requests().map(|request| (request.id, request.mode));
     assert_eq!(attempts, [(dependent.id, flushline_protocol::ReplyMode::Cancel)]);
 }
+
+/// HANG-94.
+#[test]
+fn calls_with_a_short_timeout_repeat_lost_probes_and_ask_for_the_members() {
+    for timeout_ms in [10, 200] {
+        let mut fixture = Fixture::with_config(|config| {
+            config.operation_timeout = std::time::Duration::from_millis(timeout_ms);
+        });
+        let expire_reads = |fixture: &mut Fixture| {
+            for _ in 0..2000 / timeout_ms {
+                fixture.submit_sync(build_read(0));
+                fixture.advance_ms(timeout_ms + 1);
+            }
+        };
+        fixture.hints[0] = None;
+        expire_reads(&mut fixture);
+        assert!(!fixture.member_queries.is_empty());
+        assert!(fixture.take_all_requests().is_empty());
+        fixture.hints[0] = build_hint(2, 1);
+        expire_reads(&mut fixture);
+        assert!(!fixture.take_all_requests().is_empty());
+    }
+}
