@@ -7,7 +7,7 @@
 - **Fix:** An eighth of the spare log is a reserve for removals, their prepares, decisions and resolutions, which pass the throttle
   until it is used. They then queue with the others, so they starve nobody. The throttle also counts the entries that are proposed but not
   yet in the log, or one batch of them could take the reserve.
-- **Tests:** `tests/reproducers/store/throttled-shard-times-out-removals.py`, whose longest unlink now takes under 0.1 s, and
+- **Tests:** `tests/reproducers/store/throttled-shard-times-out-removals.py`, whose longest unlink now takes at most 0.2 s, and
   `priority_proposals_pass_the_throttle_until_their_reserve_is_used` in the consensus crate. No test has a transaction on a throttled shard.
 - **Cost:** The other mutations get an eighth less of the log during such a transfer.
 - **Still open:** Those can time out, as `tests/reproducers/simulation/throttled-shard-times-out-changes.py` shows. The spare log is fixed, so
