@@ -11,4 +11,6 @@ machine restarted in the last second.
 and only from 1 s before its first failed probe on. A restart of one of the shard's servers still explains its whole
 outage, because the time at which the process ended is unknown.
 
+[VERDICT-50](VERDICT-50-link-failure-excuses-later-hang.md) limits the end of that period.
+
 **Test.** `tests/reproducers/harness/unrelated-link-excuses-hung-shard.py`.

@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
-/// The kernel splits a call only after 256 segments, and each segment of a loop device has at least
-/// 512 bytes. So a shorter request of a loop device is the last one of its call.
-pub const MIN_SPLIT_LOOP_REQUEST_BYTES: usize = 256 * 512;
+/// The block layer splits a write to a loop device only after 128 segments of at least 512 bytes, and
+/// FUSE after 256. So a write that begins with a shorter request has no other one.
+pub const MIN_SPLIT_LOOP_REQUEST_BYTES: usize = 128 * 512;
+/// A thread that has sent a request soon sleeps, and only then shows its system call.
+const SLEEP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// From Linux 6.15 on, FUSE adds each call to the thread's `write_bytes` before its first request,
 /// and a loop device makes one call for a whole command instead of one for each page.
@@ -23,26 +26,58 @@ static HAS_OWN_PROCFS: LazyLock<bool> = LazyLock::new(|| {
 const SYNCHRONOUS_WRITE_CALLS: [libc::c_long; 5] =
     [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
 
-/// Requests with different ids belong to different calls.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Requests with different counters belong to different calls.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct CallId {
     pub thread_id: u32,
     /// Advances when a synchronous system call returns, and never for asynchronous I/O.
     pub finished_write_count: u64,
     /// Advances when any call begins, if `HAS_CALL_ACCOUNTING`.
     pub submitted_bytes: u64,
-    /// Whether requests with equal ids are known to belong to one call.
+    /// Whether requests with equal counters are known to belong to one call.
     pub is_unique: bool,
+    /// Such as that of a loop device, whose calls can be parts of one write of a program.
+    pub is_kernel_thread: bool,
+    /// Whether the call is known to have no other request.
+    pub is_single_request: bool,
+}
+
+impl CallId {
+    pub fn has_same_counters(&self, other: &Self) -> bool {
+        let get_counters = |id: &Self| (id.thread_id, id.finished_write_count, id.submitted_bytes);
+        get_counters(self) == get_counters(other)
+    }
+}
+
+fn read_thread_file(thread_id: u32, name: &str) -> Option<String> {
+    let path = HAS_OWN_PROCFS.then(|| format!("/proc/{thread_id}/task/{thread_id}/{name}"))?;
+    Some(String::from_utf8_lossy(&fs::read(path).ok()?).into_owned())
+}
+
+/// Returns the number and the third argument of the system call in which `thread_id` waits.
+fn read_system_call(thread_id: u32) -> Option<(libc::c_long, usize)> {
+    let deadline = Instant::now() + SLEEP_TIMEOUT;
+    loop {
+        let text = read_thread_file(thread_id, "syscall")?;
+        if !text.starts_with("running") || Instant::now() > deadline {
+            let mut words = text.split(' ');
+            let (number, argument) = (words.next()?, words.nth(2)?.strip_prefix("0x")?);
+            return number.parse().ok().zip(usize::from_str_radix(argument, 16).ok());
+        }
+        std::thread::yield_now();
+    }
+}
+
+/// Returns the length of the call of `thread_id`, if that is a `write` or a `pwrite`.
+pub fn read_write_length(thread_id: u32) -> Option<usize> {
+    let (number, length) = read_system_call(thread_id)?;
+    [libc::SYS_write, libc::SYS_pwrite64].contains(&number).then_some(length)
 }
 
 /// `thread_id` must be waiting for the reply to a write request. It is 0 for a thread outside our
 /// PID namespace.
 pub fn identify_call(thread_id: u32) -> CallId {
-    let read_thread_file = |name| {
-        let path = HAS_OWN_PROCFS.then(|| format!("/proc/{thread_id}/task/{thread_id}/{name}"))?;
-        fs::read_to_string(path).ok()
-    };
-    let Some(counters) = read_thread_file("io") else {
+    let Some(counters) = read_thread_file(thread_id, "io") else {
         return CallId { thread_id, ..CallId::default() };
     };
     let get_counter = |prefix| {
@@ -50,8 +85,23 @@ pub fn identify_call(thread_id: u32) -> CallId {
     };
     let submitted_bytes = if *HAS_CALL_ACCOUNTING { get_counter("write_bytes: ") } else { 0 };
     let is_unique = submitted_bytes > 0
-        || read_thread_file("syscall")
-            .and_then(|text| text.split(' ').next()?.parse().ok())
-            .is_some_and(|number| SYNCHRONOUS_WRITE_CALLS.contains(&number));
-    CallId { thread_id, finished_write_count: get_counter("syscw: "), submitted_bytes, is_unique }
+        || read_system_call(thread_id)
+            .is_some_and(|(number, _)| SYNCHRONOUS_WRITE_CALLS.contains(&number));
+    CallId {
+        thread_id,
+        finished_write_count: get_counter("syscw: "),
+        submitted_bytes,
+        is_unique,
+        is_kernel_thread: read_thread_file(thread_id, "stat")
+            .is_some_and(|text| has_kernel_flag(&text)),
+        is_single_request: false,
+    }
+}
+
+/// The flags are the seventh field after the name, which can contain any character.
+fn has_kernel_flag(stat_text: &str) -> bool {
+    let flags = stat_text.rsplit(')').next().and_then(|text| text.split_whitespace().nth(6));
+    flags
+        .and_then(|text| text.parse::<u32>().ok())
+        .is_some_and(|flags| flags & libc::PF_KTHREAD as u32 != 0)
 }

@@ -18,7 +18,7 @@ use fuser::{
     ReplyOpen, ReplyWrite, ReplyXattr, Request, Session, SetAttr, WriteFlags,
 };
 
-use crate::call_id::identify_call;
+use crate::call_id::{CallId, identify_call, read_write_length};
 use crate::served_disk::{POWER_LOST, PowerCycle, ServedDisk};
 
 const DISK_INODE: INodeNo = INodeNo(2);
@@ -218,8 +218,12 @@ impl Filesystem for DiskFilesystem {
             self.write_control(data)
         } else {
             let fua = flags.0 & libc::O_DSYNC != 0;
-            self.lock_disk().write_bytes(PowerCycle(handle.0), offset, data, fua, || {
-                identify_call(request.pid())
+            let mut disk = self.lock_disk();
+            let is_interrupted = disk.is_power_off_due();
+            disk.write_bytes(PowerCycle(handle.0), offset, data, fua, || CallId {
+                is_single_request: is_interrupted
+                    && read_write_length(request.pid()) == Some(data.len()),
+                ..identify_call(request.pid())
             })
         };
         match result {

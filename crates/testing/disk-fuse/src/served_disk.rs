@@ -46,6 +46,8 @@ struct PartialSector {
     data: Bytes,
     request_end: u64,
     fua: bool,
+    /// Whether the next call of a loop device can continue the same write of a program.
+    is_loop_write: bool,
 }
 
 type Observer = Box<dyn FnMut(&IoCommand, Option<Continuation>) + Send>;
@@ -61,8 +63,8 @@ pub struct ServedDisk {
     /// Takes effect when the system call that wrote `partial_sector` has ended.
     deferred_power_off: Option<PowerOff>,
     partial_sector: Option<PartialSector>,
-    /// A shorter write request is known to be the last one of its call.
-    min_split_request_bytes: usize,
+    /// Whether all writes are known to come from a loop device.
+    has_loop_device: bool,
     last_crash: Option<CrashSummary>,
     /// The last crash, if its record could not be written. The power stays off until it is.
     unrecorded_crash: Option<Crash>,
@@ -83,7 +85,7 @@ impl ServedDisk {
             scheduled_power_off: None,
             deferred_power_off: None,
             partial_sector: None,
-            min_split_request_bytes: 0,
+            has_loop_device: false,
             last_crash: None,
             unrecorded_crash: None,
             failed_offsets: HashSet::new(),
@@ -102,9 +104,7 @@ impl ServedDisk {
     /// Declares that only a loop device writes. Its calls can then be told apart without procfs,
     /// in which a container does not see the device's threads.
     pub fn assume_loop_device(&mut self) {
-        if *HAS_CALL_ACCOUNTING {
-            self.min_split_request_bytes = MIN_SPLIT_LOOP_REQUEST_BYTES;
-        }
+        self.has_loop_device = true;
     }
 
     pub fn is_powered(&self) -> bool {
@@ -144,6 +144,12 @@ impl ServedDisk {
             ControlRequest::PowerOff(request) => self.power_off(request)?,
         }
         Ok(())
+    }
+
+    /// Returns whether a scheduled power loss will interrupt the next request.
+    pub fn is_power_off_due(&self) -> bool {
+        let request = self.scheduled_power_off.as_ref();
+        request.is_some_and(|request| request.command_number == Some(NonZeroU64::MIN))
     }
 
     /// Returns whether a power loss is waiting for [`Self::finish_call`].
@@ -190,10 +196,16 @@ impl ServedDisk {
     ) -> Result<usize, IoError> {
         let call = LazyCell::new(identify_call);
         let is_continued = |sector: &PartialSector| {
-            (sector.request_end, sector.fua) == (offset, fua) && sector.call == *call
+            (sector.request_end, sector.fua) == (offset, fua)
+                && (sector.is_loop_write || sector.call.has_same_counters(&call))
         };
-        let is_continuation =
-            cycle == self.power_cycle() && self.partial_sector.as_ref().is_some_and(is_continued);
+        let continuation = (self.partial_sector.as_ref())
+            .filter(|sector| cycle == self.power_cycle() && is_continued(sector))
+            .map(|sector| match call.is_unique && sector.call.has_same_counters(&call) {
+                true => Continuation::SameCall,
+                false => Continuation::UnknownCall,
+            });
+        let is_continuation = continuation.is_some();
         if !is_continuation {
             self.finish_call()?;
         }
@@ -218,17 +230,20 @@ impl ServedDisk {
         let (unit_bytes, request_end) =
             (self.model.atomic_unit().bytes(), offset + data.len() as u64);
         let write = IoCommand::Write { offset: aligned.start, data: payload.clone(), fua };
-        let continuation = is_continuation.then(|| {
-            if call.is_unique { Continuation::SameCall } else { Continuation::UnknownCall }
-        });
         (self.observer)(&write, continuation);
-        let may_continue = request_end < aligned.end && data.len() >= self.min_split_request_bytes;
+        let is_loop_write =
+            || *HAS_CALL_ACCOUNTING && (self.has_loop_device || call.is_kernel_thread);
+        let may_continue = request_end < aligned.end
+            && !call.is_single_request
+            && (is_continuation || data.len() >= MIN_SPLIT_LOOP_REQUEST_BYTES || !is_loop_write());
+        let is_loop_write = may_continue && is_loop_write();
         self.partial_sector = may_continue.then(|| PartialSector {
             call: *call,
             offset: aligned.end - unit_bytes,
             data: payload.split_off(payload.len() - unit_bytes as usize),
             request_end,
             fua,
+            is_loop_write,
         });
         let mut offset = aligned.start;
         if is_continuation && fua {

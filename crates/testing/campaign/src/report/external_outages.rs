@@ -3,23 +3,27 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use flushline_protocol::{ShardId, Timestamp};
+use flushline_protocol::Timestamp;
 
 use super::RunResults;
-use crate::{Campaign, Starvation};
+use crate::{Campaign, OutageWithoutRestart, Starvation};
 
 /// A probe fails up to this long after its link.
 pub const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
+/// After a link's last failed probe, a poll of a healthy replica can still fail for this long.
+const MAX_RECONNECTION_TIME: Duration = Duration::from_secs(3);
 
 /// Returns a gap if operations timed out, and outages without a restart filled over half of their deadline
-/// before any link of their shard failed. It is no violation, because a probe can miss a fault of the network.
+/// while the links of their shard worked. It is no violation, because a probe can miss a fault of the network.
 pub(super) fn find_unexplained_outage(campaign: &Campaign, results: &RunResults) -> Option<String> {
     if results.check.measurements.operations.timed_out == 0 {
         return None;
     }
     let outages = Vec::from_iter(
         (results.schedule.outages_without_restart.iter())
-            .map(|(shard, outage)| (shard, find_unexplained_prefix(results, *shard, outage)))
+            .flat_map(|outage| {
+                list_unexplained_parts(results, outage).into_iter().map(|part| (outage.shard, part))
+            })
             .filter(|(_, outage)| !outage.is_empty()),
     );
     let deadline_s = campaign.load.operation_deadline_s;
@@ -39,12 +43,10 @@ pub(super) fn find_unexplained_outage(campaign: &Campaign, results: &RunResults)
     })
 }
 
-/// Returns the part of `outage` before a machine of `shard` became unreachable for another one or for the load.
-fn find_unexplained_prefix(
-    results: &RunResults,
-    shard: ShardId,
-    outage: &Range<f64>,
-) -> Range<f64> {
+/// Returns the parts of `outage` in which the machines of its shard were reachable for each other and for the
+/// load. After a link's failure the shard may be recovering, so only a replica that does not answer counts.
+fn list_unexplained_parts(results: &RunResults, outage: &OutageWithoutRestart) -> Vec<Range<f64>> {
+    let shard = outage.shard;
     let to_load_time_s = |time: Timestamp| (time - results.schedule.load_start_time).as_secs_f64();
     let get_machine = |agent: Option<usize>| results.machines.get(agent?);
     let is_needed = |link: &&Starvation| {
@@ -53,10 +55,18 @@ fn find_unexplained_prefix(
                 machine.shards.contains(&shard) || !machine.load_processes.is_empty()
             })
     };
-    let failure_times = (results.link_outages.iter().filter(is_needed))
-        .filter(|link| outage.start <= to_load_time_s(link.end))
-        .map(|link| to_load_time_s(link.start))
-        .filter(|&start_s| start_s <= outage.end)
-        .map(|start_s| start_s - MAX_PROBE_DELAY.as_secs_f64());
-    outage.start..failure_times.fold(outage.end, f64::min)
+    let mut failures =
+        Vec::from_iter(results.link_outages.iter().filter(is_needed).filter(|link| {
+            outage.start_s <= to_load_time_s(link.end) && to_load_time_s(link.start) <= outage.end_s
+        }));
+    failures.sort_by_key(|link| link.start);
+    let (mut parts, mut remainder) = (Vec::new(), outage.start_s..outage.end_s);
+    for link in failures {
+        let failure_s = to_load_time_s(link.start) - MAX_PROBE_DELAY.as_secs_f64();
+        parts.push(remainder.start..remainder.end.min(failure_s));
+        let return_s = to_load_time_s(link.end + MAX_RECONNECTION_TIME);
+        remainder = remainder.start.max(return_s)..outage.last_unreachable_s;
+    }
+    parts.push(remainder);
+    parts
 }

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use self::interpreter::{Context, RunningFault};
 use self::monitor::{ClusterMonitor, ShardMonitor};
 use self::outages::OutageTracker;
+pub use self::outages::OutageWithoutRestart;
 use self::plan::Planner;
 use self::queue::{QueuedFault, build_queue};
 pub use self::target::Placement;
@@ -84,7 +85,7 @@ pub struct ScheduleReport {
     /// External outages in which all replicas of a shard were down at once, and restarted.
     pub whole_shard_outage_count: u64,
     /// External outages in which no replica restarted, in seconds since `load_start_time`.
-    pub outages_without_restart: Vec<(ShardId, std::ops::Range<f64>)>,
+    pub outages_without_restart: Vec<OutageWithoutRestart>,
     /// The attempts that have ended, in that order.
     pub faults: Vec<FaultRecord>,
     /// Shards that did not recover and processes that exited without a cause.

@@ -32,6 +32,17 @@ struct Outage {
     unreachable: BTreeSet<ReplicaId>,
     restarted: BTreeSet<ReplicaId>,
     max_unreachable_count: usize,
+    last_unreachable_time: Timestamp,
+}
+
+/// Its times count from the start of the load.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OutageWithoutRestart {
+    pub shard: ShardId,
+    pub start_s: f64,
+    pub end_s: f64,
+    /// When a replica last failed to answer, or 0.
+    pub last_unreachable_s: f64,
 }
 
 impl OutageTracker {
@@ -65,6 +76,7 @@ impl FaultRecord {
 impl Scheduler {
     pub(super) fn handle_unreachable(&mut self, now: Timestamp, replica: ReplicaId) {
         let outage = self.add_outage_target(now, replica);
+        outage.last_unreachable_time = now;
         let is_new = outage.unreachable.insert(replica);
         outage.max_unreachable_count = outage.max_unreachable_count.max(outage.unreachable.len());
         if is_new {
@@ -145,7 +157,11 @@ impl Scheduler {
         self.context.outputs.push_back(SchedulerOutput::Record(event));
         self.report.whole_shard_outage_count += u64::from(is_whole_shard);
         if outage.restarted.is_empty() {
-            self.report.outages_without_restart.push((shard, record.start_s..record.end_s));
+            let (start_s, end_s) = (record.start_s, record.end_s);
+            let last_unreachable_s =
+                (outage.last_unreachable_time - self.report.load_start_time).as_secs_f64();
+            let outage = OutageWithoutRestart { shard, start_s, end_s, last_unreachable_s };
+            self.report.outages_without_restart.push(outage);
         }
         self.report.failover_count += record.failover_count;
         self.report.faults.push(record);
