@@ -15,11 +15,7 @@ several names whose birth time cannot identify it. A walk cannot find the moved 
 **Cost.** An import of a tree in which any directory changes before it is listed exits with 5. Earlier releases refuse the key
 `count`.
 
-**Open.** The start time is that of the importing machine, so a source whose clock is behind hides a change. A reviewer reproduced that
-with an offset of 10 minutes: tests/reproducers/clients/import-misses-rename-on-lagging-source.py. No fix was tried. An import that only reads
-its source cannot ask for that clock.
-
-**Second fix.** If the source's clock was behind, the old directory's ctime was before the start, and the import still exited with 0.
+**Second fix.** A reviewer reproduced a remainder. If the source's clock was behind, the old directory's ctime was before the start, and the import still exited with 0.
 The new directory has been examined by then, so the walk now examines every directory again at its end, and compares the two ctimes.
 On a local filesystem it reports only a new ctime that is before the start. The test is
 tests/reproducers/clients/import-misses-rename-on-lagging-source.py. No test has a file server's own clock, or a changed file with

@@ -66,6 +66,9 @@ next touch, and `discard-damage` needs a leader.
 | OTHER-52's script is a race. | Slightly weaker: a regression that it reaches still fails, but an unreachable trigger no longer does. |
 | LOSS-13's script accepts one `ESHUTDOWN` from its open instead of from a `stat` before it. | Its verdict is unchanged, and it fails on `7c3aa55b` (ran). |
 | SECURITY-23's script waits for the isolated machine to restart its servers. | It now tests the fix. The time before that is another expected failure. |
+| LOSS-54's script waits 30 s instead of 3 s for the rollback, and OTHER-66's has the default timeout. | Both still fail without their fixes, and OTHER-66's original passes (ran). |
+| The scripts of LOSS-24, WRONG-66 and HANG-90 got other workloads with their fixes. | The earlier workloads pass, and the new ones fail without the fixes (ran). |
+| The script of VERDICT-44 | It missed its race in both runs without the fix, so `partition_remains_and_machine_outage_is_removed` is the guard. |
 | OTHER-12's expected failure has another campaign. | Its old seeds no longer fail, and the bug remains. |
 | `replication.md`: throttled mutations can time out. | It is HANG-88. |
 | `import.md`: PATH must belong to a caller other than root. | Such an import failed before too (OTHER-53). |
