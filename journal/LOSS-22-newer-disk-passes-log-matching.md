@@ -46,10 +46,26 @@ On real processes both cases were tried before this fix, with up to 4 abandoned 
 
 **Cost.** About 150 bytes in each chunk and in such a manifest. Manifests without the field still open.
 
-**Still open.** The samples can all agree although earlier entries differ. There are none if a start has discarded the damaged log before
-its checkpoint, or if an earlier release installed the snapshot. Replacing such a disk by a snapshot could erase the last good copy of a range, or
-a saved entry that the leader has not committed yet (the rule `AlwaysInstallsSnapshot`). Only a hash chain over all entries would close this.
+## Equal samples
 
-A reviewer reproduced the equal samples on real processes, in 12 of 12 runs and on `7c3aa55b`. After the rollback of a filesystem, both histories
-set one attribute and changed their leader 17 times. The newer disk then led, and served the abandoned value. The expected failure is
+**Found.** A reviewer, on real processes, in 12 of 12 runs and on `7c3aa55b`. After the rollback of a filesystem, both histories
+set one attribute and changed their leader 17 times. The newer disk then led, and served the abandoned value.
+
+**Cause.** Each sample hashed one entry, and the entries of elections are equal in every history. There were no samples at all if a start had
+discarded the damaged log before its checkpoint.
+
+**Fix.** A log keeps a running sum of its payload hashes, and each sample hashes all entries since the next older one. Every manifest and snapshot
+carries the samples up to its position, so the sums outlive the entries. The ranges end at multiples of powers of two, which keeps them
+comparable between logs that were truncated at different positions. Two logs that share a sampled position are thus compared in all earlier entries.
+
+A random number in each term's first entry was rejected: it would also fence a disk whose history differs in nothing but an election.
+
+**Test.** `samples_reveal_any_different_entry_and_no_equal_log` in crates/service/store/src/log.rs, and
 tests/reproducers/store/newer-disk-with-equal-samples-serves-abandoned-value.py.
+
+**Cost.** One hash per appended entry, and 8 bytes of memory per retained one. About one sample per bit of the LSN, or up to about 600 bytes, in each
+manifest and snapshot chunk. No layout has changed.
+
+**No fix.** Entries that an earlier release has dropped left no hash, so a disk of that release is compared only in the entries that it retains.
+Replacing such a disk by a snapshot could erase the last good copy of a range, or a saved entry that the leader has not committed yet (the rule
+`AlwaysInstallsSnapshot`).

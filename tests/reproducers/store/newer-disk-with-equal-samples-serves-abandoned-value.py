@@ -1,9 +1,8 @@
 # Bug: LOSS-22
-# Expected failure: ^the shard serves the value 'abandoned'$
 # Race: both histories must have the same terms, and the read must precede the comparison of its range
 # Seconds: 10
 # Cores: 0.5
-"""A disk from before a restore passes log matching, because its log differs only in entries that no sample covers.
+"""A disk from before a restore must not pass log matching although its log differs only in one early entry.
 
 The filesystem is rolled back with its start records, so the shard begins no era. Both histories set one attribute and
 then change their leader 17 times. Replica 2 returns on its disk from before the rollback, and gets the leadership.
@@ -14,7 +13,7 @@ from reproducer import IS_CONTROL, require, run_reproducer, run_shell, wait_unti
 from store_support import Session, create_files, print_event, start_cluster
 from volume_support import create_volume, remount_volume
 
-# The samples are 0 to 8, 16 and 32 entries before the end of a log.
+# Hashes of single entries 0 to 8, 16 and 32 before the end of a log would all be equal.
 TRANSFER_COUNT = 17
 # A comparison needs about 15 s for the files before the last one.
 FILE_COUNT = 250

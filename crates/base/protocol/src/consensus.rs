@@ -137,7 +137,8 @@ pub struct Append {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntrySample {
     pub position: LogPosition,
-    /// Of the payload.
+    /// The sum of the payload hashes after the next sample of the list, which is older, and up to
+    /// `position`. The last sample hashes one entry.
     pub hash: u64,
 }
 
@@ -198,7 +199,7 @@ pub struct SnapshotChunk {
     pub is_last: bool,
     /// The sender has no good copy of these keys, so the snapshot may lack some of their records.
     pub damaged_ranges: Vec<crate::KeyRange>,
-    /// Of the last entries up to `position`, which the receiver's log will lack.
+    /// Of the entries up to `position`, which the receiver's log will lack.
     pub samples: Vec<EntrySample>,
 }
 

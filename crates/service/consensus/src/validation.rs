@@ -3,7 +3,7 @@
 use flushline_protocol::{
     Append, Configuration, ConsensusMessage, ForcedStart, LogPosition, MAX_MEMBER_COUNT, Term,
 };
-use flushline_store::DENSE_SAMPLE_COUNT;
+use flushline_store::MAX_SAMPLE_COUNT;
 
 use crate::payload::decode_payload;
 
@@ -41,7 +41,7 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
                 && is_valid_position(chunk.position, chunk.term)
                 && is_valid_configuration(&chunk.configuration)
                 && chunk.configuration.position.lsn <= chunk.position.lsn
-                && chunk.samples.len() as u64 <= DENSE_SAMPLE_COUNT
+                && chunk.samples.len() as u64 <= MAX_SAMPLE_COUNT
                 && chunk.samples.iter().all(|sample| sample.position.lsn <= chunk.position.lsn)
         }
     }

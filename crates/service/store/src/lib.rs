@@ -52,7 +52,7 @@ pub use bulk::{BulkLoader, TableBatch, measure_table};
 pub use checkpoint_reader::CheckpointReader;
 pub use config::{MAX_ENTRY_BYTES, StoreConfig};
 pub use identity::{DiskIdentity, ForeignContent};
-pub use log::{DENSE_SAMPLE_COUNT, Log};
+pub use log::{Log, MAX_SAMPLE_COUNT};
 pub use merge_step::MergeStep;
 pub use prefetch::{RunSearcher, SearchResults};
 pub use start_ids::{StartId, StartRecord};

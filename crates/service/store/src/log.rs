@@ -1,6 +1,6 @@
 //! The retained tail of the log, in memory.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use flushline_protocol::{EntrySample, LogPosition, Lsn, Term};
 use serde::{Deserialize, Serialize};
@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::space::Extent;
 use crate::{HardState, LogEntry, RecordDigest};
 
-/// The number of consecutive entries in [`Log::sample_entries`]. Fewer could all be the same in two histories.
-pub const DENSE_SAMPLE_COUNT: u64 = 8;
+/// The number of consecutive entries at the start of [`Log::sample_entries`].
+const DENSE_SAMPLE_COUNT: u64 = 8;
+/// Bounds the result of [`Log::sample_entries`], which adds two LSNs per power of two, and the oldest.
+pub const MAX_SAMPLE_COUNT: u64 = DENSE_SAMPLE_COUNT + 2 * u64::BITS as u64 + 1;
 
 /// The unit of a frame's body. Recovery applies the same changes as the running store did.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,15 +46,17 @@ impl LogChange {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Log {
     base: LogPosition,
-    /// Of entries up to `base`, if the log was empty when it got that base. They still identify its history.
+    /// Of the entries up to a checkpoint at or after `base`. They identify the history before `base`.
     pub(crate) base_samples: Vec<EntrySample>,
     entries: VecDeque<LogEntry>,
+    /// For each of `entries`, the sum of the payload hashes after `base` and up to it.
+    digests: VecDeque<u64>,
     hard_state: HardState,
 }
 
 impl Log {
     pub(crate) fn new(base: LogPosition, hard_state: HardState) -> Self {
-        Self { base, base_samples: Vec::new(), entries: VecDeque::new(), hard_state }
+        Self { base, hard_state, ..Self::default() }
     }
 
     /// The position before the first retained entry.
@@ -72,20 +76,66 @@ impl Log {
         self.entries.get(lsn.0.checked_sub(self.base.lsn.0)?.checked_sub(1)? as usize)
     }
 
-    /// Also answers for the last entries up to the base, if their samples were kept.
-    pub fn get_sample(&self, lsn: Lsn) -> Option<EntrySample> {
-        let Some(entry) = self.get_entry(lsn) else {
-            return self.base_samples.iter().find(|sample| sample.position.lsn == lsn).copied();
-        };
-        let mut digest = RecordDigest::default();
-        digest.add_record(&[], &entry.payload);
-        Some(EntrySample { position: entry.position, hash: digest.0 })
+    /// Returns the sum of the payload hashes up to `lsn`, minus the sum up to the base. Before the
+    /// base, it is known only at the bounds of `base_samples`.
+    fn get_digest(&self, lsn: Lsn) -> Option<u64> {
+        if let Some(entry_count) = lsn.0.checked_sub(self.base.lsn.0) {
+            let index = (entry_count as usize).checked_sub(1);
+            return index.map_or(Some(0), |index| self.digests.get(index).copied());
+        }
+        let newest = self.base_samples.first().filter(|sample| self.contains(sample.position))?;
+        let mut digest = self.get_digest(newest.position.lsn)?;
+        iter_sample_ranges(&self.base_samples).find_map(|(sample, previous)| {
+            digest = digest.wrapping_sub(sample.hash);
+            (previous == lsn).then_some(digest)
+        })
     }
 
-    /// Returns the known samples of the last [`DENSE_SAMPLE_COUNT`] entries up to `last`, newest first.
+    /// Returns the position and the digest of a retained entry, or of one in `base_samples`.
+    fn get_sample_bound(&self, lsn: Lsn) -> Option<(LogPosition, u64)> {
+        let mut base_positions = self.base_samples.iter().map(|sample| sample.position);
+        let position = self.get_entry(lsn).map(|entry| entry.position);
+        position.or_else(|| base_positions.find(|it| it.lsn == lsn)).zip(self.get_digest(lsn))
+    }
+
+    /// Returns samples that together hash every known entry up to `last`, newest first.
+    ///
+    /// Their ranges double in length and end at multiples of it. So a log that has only `base_samples`
+    /// of some entries shares bounds with the samples of any later position.
     pub fn sample_entries(&self, last: Lsn) -> Vec<EntrySample> {
-        let lsns = (0..DENSE_SAMPLE_COUNT).map_while(|distance| last.0.checked_sub(distance));
-        lsns.map_while(|lsn| self.get_sample(Lsn(lsn))).collect()
+        let dense = (0..DENSE_SAMPLE_COUNT).map_while(|distance| last.0.checked_sub(distance));
+        let shifts = DENSE_SAMPLE_COUNT.ilog2()..u64::BITS - last.0.leading_zeros();
+        let aligned = shifts.flat_map(|shift| [0, 1].map(|it| ((last.0 >> shift) - it) << shift));
+        let oldest = self.base_samples.last().map(|sample| sample.position.lsn);
+        let oldest = oldest.filter(|&lsn| {
+            lsn <= self.base.lsn && self.get_digest(Lsn(lsn.0.saturating_sub(1))).is_some()
+        });
+        let oldest = oldest.map_or(self.base.lsn.0 + 1, |lsn| lsn.0);
+        let lsns = BTreeSet::from_iter(dense.chain(aligned).chain([oldest]));
+        let Some(mut previous_digest) = self.get_digest(Lsn(oldest.saturating_sub(1))) else {
+            return Vec::new();
+        };
+        let lsns = lsns.into_iter().filter(|lsn| (oldest..=last.0).contains(lsn));
+        let bounds = lsns.filter_map(|lsn| self.get_sample_bound(Lsn(lsn)));
+        let mut samples = Vec::from_iter(bounds.map(|(position, digest)| {
+            let hash = digest.wrapping_sub(std::mem::replace(&mut previous_digest, digest));
+            EntrySample { position, hash }
+        }));
+        samples.reverse();
+        samples
+    }
+
+    /// Whether this log has the position of one of a peer's `samples`, but other entries up to it.
+    pub fn conflicts_with(&self, samples: &[EntrySample]) -> bool {
+        let mut expected_digest = None;
+        iter_sample_ranges(samples).any(|(sample, previous)| {
+            let digest = expected_digest.or_else(|| {
+                let (position, digest) = self.get_sample_bound(sample.position.lsn)?;
+                (position == sample.position).then_some(digest)
+            });
+            expected_digest = digest.map(|digest| digest.wrapping_sub(sample.hash));
+            expected_digest.zip(self.get_digest(previous)).is_some_and(|(peer, own)| peer != own)
+        })
     }
 
     /// Also answers for the base position.
@@ -110,9 +160,15 @@ impl Log {
                 return false;
             }
             self.entries.truncate((lsn.0 - self.base.lsn.0) as usize);
+            self.digests.truncate(self.entries.len());
         }
         match change {
-            LogChange::Append(entry) => self.entries.push_back(entry),
+            LogChange::Append(entry) => {
+                let mut hash = RecordDigest::default();
+                hash.add_record(&[], &entry.payload);
+                self.digests.push_back(self.digests.back().unwrap_or(&0).wrapping_add(hash.0));
+                self.entries.push_back(entry);
+            }
             LogChange::Install(_) => {}
             LogChange::HardState(hard_state) => self.hard_state = hard_state,
         }
@@ -124,6 +180,79 @@ impl Log {
         let count = lsn.0.saturating_sub(self.base.lsn.0) as usize;
         if let Some(entry) = self.entries.drain(..count).next_back() {
             (self.base, self.base_samples) = (entry.position, base_samples.to_vec());
+        }
+        let base_digest = self.digests.drain(..count).next_back();
+        if let Some(base_digest) = base_digest {
+            self.digests.iter_mut().for_each(|digest| *digest = digest.wrapping_sub(base_digest));
+        }
+    }
+}
+
+/// Yields each sample with the LSN before the first entry that it hashes.
+fn iter_sample_ranges(samples: &[EntrySample]) -> impl Iterator<Item = (&EntrySample, Lsn)> {
+    samples.iter().enumerate().map(|(index, sample)| {
+        let previous = samples.get(index + 1).map(|older| older.position.lsn);
+        (sample, previous.unwrap_or(Lsn(sample.position.lsn.0.saturating_sub(1))))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LAST_LSN: u64 = 100;
+
+    /// Only the entry at `changed_lsn` depends on the history. The log is truncated at each of `bases`,
+    /// with a checkpoint up to ten entries later.
+    fn build_log(changed_lsn: u64, bases: &[u64]) -> Log {
+        let mut log = Log::default();
+        for lsn in 1..=LAST_LSN {
+            let position = LogPosition { term: Term(1 + lsn / 3), lsn: Lsn(lsn) };
+            let payload = vec![lsn as u8; 1 + usize::from(lsn == changed_lsn)].into();
+            // The next append replaces this entry.
+            log.apply_change(LogChange::Append(LogEntry { position, payload: vec![0].into() }));
+            log.apply_change(LogChange::Append(LogEntry { position, payload }));
+        }
+        for &base in bases {
+            log.truncate_prefix(
+                Lsn(base),
+                &log.sample_entries(Lsn(LAST_LSN.min(base + base % 11))),
+            );
+        }
+        log
+    }
+
+    /// LOSS-22.
+    #[test]
+    fn samples_reveal_any_different_entry_and_no_equal_log() {
+        let base_lists = [&[][..], &[5], &[64], &[30, 77], &[7, 41, 97], &[LAST_LSN]];
+        for (sender_bases, receiver_bases) in
+            base_lists.iter().flat_map(|sender| base_lists.map(|receiver| (sender, receiver)))
+        {
+            let samples = build_log(0, sender_bases).sample_entries(Lsn(LAST_LSN));
+            for changed_lsn in 0..=LAST_LSN {
+                assert_eq!(
+                    build_log(changed_lsn, receiver_bases).conflicts_with(&samples),
+                    changed_lsn != 0,
+                    "entry {changed_lsn}, bases {sender_bases:?} and {receiver_bases:?}"
+                );
+            }
+        }
+    }
+
+    /// Manifests of earlier releases have no samples, and a leader may lack those of its snapshot's position.
+    #[test]
+    fn equal_logs_do_not_conflict_with_any_base_samples() {
+        let complete = build_log(0, &[]);
+        for (base, sampled_lsn) in (1..=LAST_LSN)
+            .flat_map(|base| [(base, 0), (base, base / 2), (base, base), (base, LAST_LSN)])
+        {
+            let mut log = complete.clone();
+            log.truncate_prefix(Lsn(base), &complete.sample_entries(Lsn(sampled_lsn)));
+            for last in (0..=LAST_LSN).map(Lsn) {
+                assert!(!log.conflicts_with(&complete.sample_entries(last)), "{base}, {last}");
+                assert!(!complete.conflicts_with(&log.sample_entries(last)), "{base}, {last}");
+            }
         }
     }
 }

@@ -148,6 +148,12 @@ impl Manifest {
         Ok((allocator.allocate_manifest(id, data.len())?, data))
     }
 
+    /// Returns the encoded size of the elements of `base_samples`.
+    pub fn count_sample_bytes(&self) -> u64 {
+        let encodings = self.base_samples.iter().flat_map(postcard::to_stdvec);
+        encodings.map(|encoding| encoding.len() as u64).sum()
+    }
+
     pub fn decode(data: &[u8], extent: &Extent) -> Result<Self, StoreError> {
         data.get(..extent.length as usize)
             .and_then(|data| verify_checksum(data, extent.id))

@@ -179,10 +179,12 @@ impl Store {
         self.replace_damaged_structures();
         self.tree.empty_ranges.handle_tick();
         // Peers can repair a table but not a log frame, so an idle store moves its writes to a table.
-        let manifest_bytes =
-            self.committer.superblock.manifest.as_ref().map_or(0, |extent| extent.length);
+        // The samples do not count, or the writes of a single call would stay below the threshold.
+        let manifest_bytes = self.committer.superblock.manifest.as_ref().map_or(0, |extent| {
+            u64::from(extent.length).saturating_sub(self.committer.manifest.count_sample_bytes())
+        });
         let is_checkpoint_due = !self.compactor.has_writes_since_tick()
-            && self.tree.memtable.size_bytes > manifest_bytes.into();
+            && self.tree.memtable.size_bytes > manifest_bytes;
         if self.compactor.handle_tick(&self.tree, &self.volume) || is_checkpoint_due {
             self.rotate_memtable();
         }

@@ -141,14 +141,8 @@ impl Store {
             self.configurations.partition_point(|applied| applied.position.lsn <= checkpoint.lsn);
         let configuration = self.configurations[..covered_count].last().cloned();
         self.configurations.drain(..covered_count.saturating_sub(1));
-        let base = log_start.base;
-        let needs_samples = base == checkpoint || base == self.log.base_position();
         let manifest = Manifest {
-            base_samples: if needs_samples {
-                self.log.sample_entries(base.lsn)
-            } else {
-                Vec::new()
-            },
+            base_samples: self.log.sample_entries(checkpoint.lsn),
             log_start,
             checkpoint,
             runs: self.tree.runs.clone(),
