@@ -7,9 +7,9 @@ use flushline_faults::CrashPoint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BadLink, ClientId, ClusterMap, IntegrityStatus, LatencyHistogram, LogPosition, Lsn, Membership,
-    MembershipChange, NamespaceRecord, NetworkRule, RecordKey, ReplicaIndex, RequestId, ShardId,
-    Term, TransactionId, Verification,
+    BadLink, ClientId, ClusterMap, Configuration, IntegrityStatus, LatencyHistogram, LogPosition,
+    Lsn, Membership, MembershipChange, NamespaceRecord, NetworkRule, RecordKey, ReplicaIndex,
+    RequestId, ShardId, Term, TransactionId, Verification,
 };
 
 pub const MAX_SCAN_RECORDS: u32 = 8192;
@@ -210,6 +210,9 @@ pub struct LogStatus {
     pub is_disk_open: bool,
     /// Whether the disk is open and has entries or bulk-loaded records.
     pub has_data: bool,
+    /// The last one in the log, by which the replica counts votes. After a restart, `membership`
+    /// is only that of the last checkpoint.
+    pub latest_configuration: Box<Configuration>,
 }
 
 /// What a leader knows about another member.

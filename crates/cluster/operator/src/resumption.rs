@@ -11,12 +11,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use flushline_agent::{AgentError, RemovedDisk, RestartMode, run_in_parallel};
 use flushline_protocol::{
-    AdminRequest, Era, ForcedStart, LogPosition, LogStatus, ReplicaId, Role, ShardId,
+    AdminRequest, Configuration, Era, ForcedStart, LogPosition, LogStatus, Membership, ReplicaId,
+    Role, ShardId,
 };
 use flushline_transport::read_running_clock;
 
 use crate::Operator;
-use crate::status::{Statuses, fetch_statuses, find_latest_membership, find_leader};
+use crate::status::{Statuses, fetch_statuses, find_leader};
 
 /// Bounds the threads and file descriptors of a resumption.
 const MAX_PARALLEL_SHARDS: usize = 64;
@@ -33,8 +34,10 @@ pub struct StoppedShard {
     /// The members that can vote once forced, the most advanced first.
     present: Vec<(ReplicaId, DiskState)>,
     absent: Vec<ReplicaId>,
-    /// Whether the cluster map has a new member beside the one that it replaces.
-    is_rebuilding: bool,
+    /// Whether `present` and `absent` may replace the voters of a log that lacks a promotion.
+    are_members_final: bool,
+    /// Whether every quorum that can have saved an operation has a member in `present` with data.
+    has_copy_in_every_quorum: bool,
     /// The only data of the shard, after a restore of disks that predate all members.
     removed_disk: Option<RemovedDisk>,
     /// Why its disks could not be reopened or copied. It is then not resumed.
@@ -62,7 +65,86 @@ impl DiskState {
     }
 }
 
+/// Whether `replica` is a voter or an excluded member.
+fn holds_copy(membership: &Membership, replica: ReplicaId) -> bool {
+    membership.contains(replica.index) && !membership.learners.contains_key(&replica.index)
+}
+
+/// Returns the last configuration in the most advanced of `logs`.
+fn find_latest_configuration<'a>(
+    logs: &BTreeMap<ReplicaId, &'a LogStatus>,
+) -> Option<&'a Configuration> {
+    let log = logs.values().filter(|log| log.has_data).max_by_key(|log| log.flushed_position)?;
+    Some(&log.latest_configuration)
+}
+
 impl StoppedShard {
+    /// `members` are those of the cluster map, each with its status if it answers.
+    fn new(
+        shard: ShardId,
+        replica_count: usize,
+        mut members: BTreeMap<ReplicaId, Option<&LogStatus>>,
+    ) -> Self {
+        let quorum_size = replica_count / 2 + 1;
+        // During a rebuild, the map has a new member beside the one that it replaces.
+        let is_rebuilding = members.len() > replica_count;
+        let newest_member = members.keys().next_back().copied();
+        let mut logs = BTreeMap::from_iter(
+            members
+                .iter()
+                .filter_map(|(&replica, log)| Some((replica, (*log)?)))
+                .filter(|(_, log)| !matches!(log.role, Role::Foreign | Role::Removed)),
+        );
+        let terms = logs.values().map(|log| log.term.max(log.flushed_position.term));
+        let era = terms.max().unwrap_or_default().era();
+        if is_rebuilding && let Some(latest) = find_latest_configuration(&logs) {
+            members.retain(|replica, _| !latest.membership.is_removed(replica.index));
+            logs.retain(|replica, _| members.contains_key(replica));
+        }
+        let configuration = find_latest_configuration(&logs);
+        let mut present =
+            Vec::from_iter(logs.iter().map(|(&id, log)| (id, DiskState::from_status(log))));
+        let best_disk = present.iter().map(|(_, disk)| *disk).max();
+        // An unfinished change is completed if its members have a quorum and the most advanced log.
+        let next = configuration.and_then(|it| it.next.as_ref()).filter(|next| {
+            let mut copies = present.iter().filter(|(replica, _)| holds_copy(next, *replica));
+            members.keys().filter(|&&replica| holds_copy(next, replica)).count() == replica_count
+                && copies.clone().count() >= quorum_size
+                && copies.any(|(_, disk)| Some(*disk) == best_disk)
+        });
+        let lacks_vote = |replica: ReplicaId| match (next, configuration) {
+            _ if !is_rebuilding => false,
+            (Some(next), _) => !holds_copy(next, replica),
+            (None, Some(Configuration { membership, .. })) => {
+                membership.learners.contains_key(&replica.index)
+                    || Some(replica) == newest_member && !membership.contains(replica.index)
+            }
+            (None, None) => false,
+        };
+        present.sort_by_key(|&(replica, disk)| (Reverse(disk), lacks_vote(replica)));
+        // A learner counts only if it is ahead of every other member, and is then promoted to lead.
+        let first = present.first().map(|(replica, _)| *replica);
+        let copies = present.iter().filter(|(_, disk)| matches!(disk, DiskState::Flushed(_)));
+        let copies = BTreeSet::from_iter(copies.map(|(replica, _)| replica.index));
+        present.retain(|&(replica, _)| !lacks_vote(replica) || Some(replica) == first);
+        let absent = members.into_keys().filter(|id| !logs.contains_key(id) && !lacks_vote(*id));
+        Self {
+            shard,
+            quorum_size,
+            era,
+            present,
+            absent: absent.collect(),
+            are_members_final: !is_rebuilding || next.is_some(),
+            has_copy_in_every_quorum: configuration.is_some_and(|configuration| {
+                configuration.iter_memberships().all(|membership| {
+                    membership.voters.difference(&copies).count() < membership.quorum_size()
+                })
+            }) && copies.len() >= quorum_size,
+            removed_disk: None,
+            preparation_error: None,
+        }
+    }
+
     pub fn can_resume(&self) -> bool {
         self.preparation_error.is_none()
             && self.present.len() >= self.quorum_size
@@ -98,7 +180,7 @@ impl StoppedShard {
         let present = self.present.iter().map(|(replica, _)| replica);
         let members = present.chain(&self.absent).map(|replica| replica.index);
         ForcedStart {
-            members: members.filter(|_| !self.is_rebuilding).collect(),
+            members: members.filter(|_| self.are_members_final).collect(),
             era: clock_era.max(Era(self.era.0 + 1)),
             min_position: self.iter_positions().next().unwrap_or_default(),
         }
@@ -132,7 +214,7 @@ impl fmt::Display for StoppedShard {
                 "It cannot resume until {quorum_size} members run and one has data."
             );
         };
-        if self.iter_positions().count() >= self.quorum_size {
+        if self.has_copy_in_every_quorum {
             write!(
                 formatter,
                 "Operations saved after {position} exist only if one of these disks is an old copy, and are then lost."
@@ -370,39 +452,9 @@ impl Operator<'_> {
     }
 
     fn describe_shard(&self, shard: ShardId, statuses: &Statuses) -> StoppedShard {
-        let membership = find_latest_membership(statuses, self.list_replicas(shard));
+        let members = self.list_replicas(shard).map(|id| (id, statuses.get(&id).map(|it| &it.log)));
         let replica_count = usize::from(self.deployment.config().cluster.replicas);
-        let is_rebuilding = self.list_replicas(shard).count() > replica_count;
-        let is_learner = |replica: ReplicaId| {
-            is_rebuilding
-                && membership
-                    .is_some_and(|membership| membership.learners.contains_key(&replica.index))
-        };
-        let (mut present, mut absent, mut era) = (Vec::new(), Vec::new(), Era(0));
-        for replica in self.list_replicas(shard) {
-            match statuses.get(&replica).map(|status| &status.log) {
-                Some(log) if !matches!(log.role, Role::Foreign | Role::Removed) => {
-                    era = era.max(log.term.max(log.flushed_position.term).era());
-                    present.push((replica, DiskState::from_status(log)));
-                }
-                _ if is_learner(replica) => {}
-                _ => absent.push(replica),
-            }
-        }
-        present.sort_by_key(|&(replica, disk)| (Reverse(disk), is_learner(replica)));
-        // A learner counts only if it is ahead of every other member, and is then promoted to lead.
-        let first = present.first().map(|(replica, _)| *replica);
-        present.retain(|&(replica, _)| !is_learner(replica) || Some(replica) == first);
-        StoppedShard {
-            shard,
-            quorum_size: replica_count / 2 + 1,
-            era,
-            present,
-            absent,
-            is_rebuilding,
-            removed_disk: None,
-            preparation_error: None,
-        }
+        StoppedShard::new(shard, replica_count, members.collect())
     }
 }
 
@@ -412,22 +464,97 @@ mod tests {
 
     use super::*;
 
+    fn build_position(lsn: u64) -> LogPosition {
+        LogPosition { term: Term(1), lsn: Lsn(lsn) }
+    }
+
+    fn build_membership(voters: &[u8], learners: &[u8]) -> Membership {
+        Membership {
+            voters: voters.iter().copied().map(ReplicaIndex).collect(),
+            learners: learners.iter().map(|&index| (ReplicaIndex(index), None)).collect(),
+            index_count: voters.iter().chain(learners).max().map_or(0, |&it| u16::from(it) + 1),
+            ..Membership::default()
+        }
+    }
+
+    /// Each of `logs` is a replica's index and last LSN, which is 0 for an empty disk.
+    fn build_shard(
+        members: &[u8],
+        logs: &[(u8, u64)],
+        membership: &Membership,
+        next: Option<&Membership>,
+    ) -> StoppedShard {
+        let (membership, next) = (membership.clone(), next.cloned());
+        let configuration = Configuration { membership, next, ..Configuration::default() };
+        let logs = BTreeMap::from_iter(logs.iter().map(|&(index, lsn)| {
+            let log = LogStatus {
+                role: Role::Restarting,
+                is_disk_open: true,
+                has_data: lsn > 0,
+                flushed_position: build_position(lsn),
+                latest_configuration: Box::new(configuration.clone()),
+                ..LogStatus::default()
+            };
+            (index, log)
+        }));
+        let members = members.iter().map(|index| {
+            (ReplicaId { shard: ShardId(0), index: ReplicaIndex(*index) }, logs.get(index))
+        });
+        StoppedShard::new(ShardId(0), 3, members.collect())
+    }
+
+    fn list_forced_indexes(stopped: &StoppedShard) -> Vec<u8> {
+        stopped.list_forced_members().map(|replica| replica.index.0).collect()
+    }
+
     /// LOSS-8.
     #[test]
     fn forced_start_has_the_most_advanced_log_as_its_floor() {
-        let build_position = |lsn| LogPosition { term: Term(1), lsn: Lsn(lsn) };
-        let disks = [9, 4].map(|lsn| DiskState::Flushed(build_position(lsn)));
-        let replicas = (0..).map(|it| ReplicaId { shard: ShardId(0), index: ReplicaIndex(it) });
-        let stopped = StoppedShard {
-            shard: ShardId(0),
-            quorum_size: 2,
-            era: Era(0),
-            present: replicas.zip(disks).collect(),
-            absent: Vec::new(),
-            is_rebuilding: false,
-            removed_disk: None,
-            preparation_error: None,
-        };
+        let stopped = build_shard(&[0, 1, 2], &[(0, 4), (1, 9)], &Membership::new(3), None);
         assert_eq!(stopped.build_forced_start().min_position, build_position(9));
+    }
+
+    /// LOSS-56.
+    #[test]
+    fn learner_is_no_copy_of_the_saved_operations() {
+        let membership = build_membership(&[0, 1, 2], &[3]);
+        for (logs, is_loss_possible) in
+            [(&[(2, 4), (3, 9)][..], true), (&[(0, 4), (2, 4), (3, 9)], false)]
+        {
+            let text = build_shard(&[0, 1, 2, 3], logs, &membership, None).to_string();
+            assert_eq!(text.ends_with("may exist, and are lost."), is_loss_possible, "{text}");
+        }
+    }
+
+    /// HANG-93.
+    #[test]
+    fn only_members_with_a_vote_in_the_latest_configuration_are_forced() {
+        let promoted = build_membership(&[0, 2, 3], &[]);
+        let removal = build_shard(&[0, 1, 2, 3], &[(0, 8), (1, 9), (3, 8)], &promoted, None);
+        assert_eq!(list_forced_indexes(&removal), [0, 3]);
+        assert_eq!(removal.build_forced_start().min_position, build_position(8));
+        for membership in [promoted, build_membership(&[0, 2, 3], &[4])] {
+            let stopped = build_shard(&[0, 2, 3, 4], &[(2, 9), (3, 9), (4, 0)], &membership, None);
+            assert_eq!(list_forced_indexes(&stopped), [2, 3]);
+            assert!(stopped.has_copy_in_every_quorum);
+        }
+    }
+
+    /// HANG-93.
+    #[test]
+    fn unfinished_promotion_resumes_with_the_voters_that_have_the_most_advanced_log() {
+        let (old, new) = (build_membership(&[0, 1, 2], &[3]), build_membership(&[0, 2, 3], &[]));
+        for (logs, forced, named, has_every_copy) in [
+            (&[(0, 9), (3, 8)][..], [0, 3], &[0, 2, 3][..], false),
+            (&[(0, 9), (1, 9), (3, 9)], [0, 3], &[0, 2, 3], true),
+            (&[(0, 8), (1, 9), (3, 8)], [1, 0], &[], true),
+            (&[(0, 9), (1, 9)], [0, 1], &[], false),
+        ] {
+            let stopped = build_shard(&[0, 1, 2, 3], logs, &old, Some(&new));
+            let members = stopped.build_forced_start().members;
+            assert_eq!(list_forced_indexes(&stopped), forced, "{logs:?}");
+            assert_eq!(Vec::from_iter(members.iter().map(|it| it.0)), named, "{logs:?}");
+            assert_eq!(stopped.has_copy_in_every_quorum, has_every_copy, "{logs:?}");
+        }
     }
 }

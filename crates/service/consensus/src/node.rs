@@ -453,6 +453,7 @@ impl Node {
             is_unfit_to_lead: !self.context.health.is_fit(self.context.clock.driver_time()),
             is_disk_open: self.is_store_open(),
             has_data: self.has_data(),
+            latest_configuration: Box::new(self.context.configuration().clone()),
             followers: self
                 .state
                 .as_leader()
