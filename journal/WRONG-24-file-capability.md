@@ -18,3 +18,8 @@ That capability permits the removal on any file, so the mount sends it as root. 
 **Open.** The removal by a hidden caller, or by one with that capability in another user namespace, may be an explicit one, or precede
 a chown that the service refuses. Deferring it would lose the first, and sending it as root was SECURITY-11.
 hidden-caller-ftruncate-gives-eperm.py is an expected failure.
+
+**Restriction of the second fix.** An independent tester of that fix saw a refused `chown(-1, -1)` remove the capabilities of a foreign setuid file.
+The kernel sends the same removal before that call, and the service refuses the call only for a file with setuid or setgid. Such a file
+therefore needs its owner or a writer again, and others get `EPERM` without effect. The test is refused-chown-with-setfcap-removes-capability.py.
+A writer with `CAP_SETFCAP`, who may remove them explicitly, still loses them in such a refused call.

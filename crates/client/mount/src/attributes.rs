@@ -201,8 +201,10 @@ impl MountState {
             client.removexattr(inode, name.clone()).await.map(drop)
         } else if status.has_fsuid(client.caller().uid)
             && thread.has_uid_map_of_mount().map_err(report_proc_error)?
+            && !self.has_set_id_bits(node).await?
         {
-            // `CAP_SETFCAP` permits this removal on any file, and the service knows no capabilities.
+            // `CAP_SETFCAP` permits this removal on any file, and the service knows no capabilities. With
+            // setuid or setgid, it may be the first step of a `chown(-1, -1)` that the service refuses.
             self.get_root_client().removexattr(inode, name.clone()).await.map(drop)
         } else {
             self.get_xattr(&self.get_root_client(), node, name.clone()).await?;

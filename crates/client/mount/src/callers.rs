@@ -35,6 +35,8 @@ pub(crate) struct RecheckCredentials {
     pub credentials: Credentials,
     /// The owners of the inodes on which the caller may have more rights than `credentials`.
     pub uncertain_owners: Vec<Range<u64>>,
+    /// The caller's groups that exceed the limit of `credentials`.
+    pub omitted_groups: Vec<u32>,
 }
 
 /// For a read that follows the kernel's permission check of an inode of the group `inode_gid`.
@@ -54,12 +56,12 @@ pub(crate) fn read_recheck_credentials(
             None => return Ok(RecheckCredentials::default()),
         }
     }
+    let mut omitted_groups = Vec::new();
     if credentials.groups.len() > MAX_GROUP_COUNT {
         credentials.groups.sort_by_key(|&gid| Some(gid) != inode_gid);
-        credentials.groups.truncate(MAX_GROUP_COUNT);
-        uncertain_owners.push(0..u64::MAX);
+        omitted_groups = credentials.groups.split_off(MAX_GROUP_COUNT);
     }
-    Ok(RecheckCredentials { credentials, uncertain_owners })
+    Ok(RecheckCredentials { credentials, uncertain_owners, omitted_groups })
 }
 
 fn read_caller(request: &Request) -> Result<(Credentials, ThreadStatus), Error> {

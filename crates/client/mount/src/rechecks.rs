@@ -33,23 +33,39 @@ impl MountState {
         Recheck { thread, node, caller }: &Recheck,
         read: impl Fn(Client) -> F,
     ) -> Result<Option<T>, Error> {
-        match read(self.get_client(caller.credentials.clone())).await {
-            Err(Error::Errno(Errno::EACCES)) if !caller.uncertain_owners.is_empty() => {}
+        let RecheckCredentials { credentials, uncertain_owners, omitted_groups } = caller;
+        let is_complete = uncertain_owners.is_empty() && omitted_groups.is_empty();
+        match read(self.get_client(credentials.clone())).await {
+            Err(Error::Errno(Errno::EACCES)) if !is_complete => {}
             result => return result.map(Some),
         }
-        let result = read(self.get_root_client()).await;
-        let permissions = self.get_root_client().get_permissions(to_inode(*node)).await;
-        let Some(Permissions { id, mode, uid, gid, .. }) = ignore_missing(permissions)? else {
-            return result.map(Some);
+        let has_uncertain_owner = |found: &Permissions| {
+            uncertain_owners.iter().any(|range| range.contains(&found.uid.into()))
         };
-        // The lookup of a rename's source follows the check of another directory, but the service checks the rename.
-        let checked = self.lock_tables().last_getattrs.get(thread).filter(|found| found.id == id);
-        if checked.is_none_or(|found| (found.mode, found.uid, found.gid) == (mode, uid, gid)) {
-            result.map(Some)
-        } else if caller.uncertain_owners.iter().any(|range| range.contains(&uid.into())) {
-            Ok(None)
-        } else {
-            Err(Errno::EACCES.into())
+        let (root_client, inode) = (self.get_root_client(), to_inode(*node));
+        let mut permissions = ignore_missing(root_client.get_permissions(inode).await)?;
+        // Equal permissions before and after a read do not exclude a reverted change. So root reads only
+        // where the caller's capability may override every mode.
+        if permissions.as_ref().is_some_and(has_uncertain_owner) {
+            let result = read(self.get_root_client()).await;
+            permissions = ignore_missing(root_client.get_permissions(inode).await)?;
+            if let Some(Permissions { mode, uid, gid, .. }) =
+                permissions.filter(has_uncertain_owner)
+            {
+                // The lookup of a rename's source follows the check of another directory, but the service checks the rename.
+                let checked = self.lock_tables().last_getattrs.get(thread);
+                let has_changed = checked.is_some_and(|found| {
+                    found.id == inode && (found.mode, found.uid, found.gid) != (mode, uid, gid)
+                });
+                return if has_changed { Ok(None) } else { result.map(Some) };
+            }
         }
+        // The refusal may have been for an earlier owner or group, so the service decides again.
+        let mut credentials = credentials.clone();
+        if let Some(found) = permissions.filter(|found| omitted_groups.contains(&found.gid)) {
+            credentials.groups.pop();
+            credentials.groups.push(found.gid);
+        }
+        read(self.get_client(credentials)).await.map(Some)
     }
 }

@@ -67,6 +67,14 @@ enum CheckCause {
     Yield,
 }
 
+/// A directory for whose move the kernel may be repeating a call.
+pub(crate) struct MovedDirectory {
+    pub node: INodeNo,
+    /// The parents in the thread's lookups since its previous getattr. If the kernel has accepted those
+    /// lookups, the thread may hold their locks.
+    pub lookup_parents: Vec<INodeNo>,
+}
+
 enum Attempt {
     Moved,
     /// The kernel could not take a lock.
@@ -113,17 +121,20 @@ impl Tables {
 impl MountState {
     /// Returns a moved directory for which the kernel may be repeating the call of `thread`, also if another
     /// thread has relocated it since.
-    pub async fn run_deferred_checks(&self, thread: ThreadId) -> Option<INodeNo> {
+    pub async fn run_deferred_checks(&self, thread: ThreadId) -> Option<MovedDirectory> {
         let checks = self.lock_tables().deferred_checks.remove(&thread);
         if self.get_purpose(thread).is_some() {
             return None;
         }
-        let mut moved_directory = None;
+        let (mut moved_directory, mut lookup_parents) = (None, Vec::new());
         for DeferredCheck { relocation, cause } in checks.into_iter().flatten() {
             let Relocation { node, parent, destination } = relocation;
             let needs_move = self.lock_tables().nodes.may_need_move(node, parent);
             if cause == CheckCause::PossibleRetry || (cause == CheckCause::Lookup && needs_move) {
                 moved_directory.get_or_insert(node);
+            }
+            if destination == Destination::LastLookup && cause != CheckCause::Yield {
+                lookup_parents.push(parent);
             }
             if self.lock_tables().nodes.is_child_of(node, parent) {
                 continue;
@@ -136,7 +147,7 @@ impl MountState {
                 _ = self.relocate_directory(thread, relocation, RETRY_LOCK_TIMEOUT).await;
             }
         }
-        moved_directory
+        moved_directory.map(|node| MovedDirectory { node, lookup_parents })
     }
 
     /// Returns the reply if `thread` looks up `location` as a [`Destination::LastLookup`].

@@ -15,6 +15,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::convert::{to_inode, to_node};
 use crate::nodes::Location;
+use crate::relocation::MovedDirectory;
 use crate::state::MountState;
 use crate::threads::ThreadId;
 
@@ -32,6 +33,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct RepeatedWalk {
     start: INodeNo,
     moved_directory: INodeNo,
+    /// Whether the getattr of `start` may instead be the check of an `rmdir` or a rename, which holds the
+    /// lock that a move into `start` needs. Only `moved_directory` and its descendants are then listed.
+    may_hold_lock: bool,
     /// A second getattr of one of them may come from a caller that holds its lock.
     listed_directories: Vec<INodeNo>,
 }
@@ -58,15 +62,18 @@ impl MountState {
         &self,
         thread: ThreadId,
         node: INodeNo,
-        moved_directory: Option<INodeNo>,
+        moved_directory: Option<MovedDirectory>,
     ) -> Option<ListingScope> {
         let tables = &mut *self.lock_tables();
         let walk = tables.repeated_walks.remove(&thread);
         // Had the kernel accepted the lookup of that directory, it would ask for its attributes next.
-        let mut walk = match moved_directory.filter(|&moved| moved != node) {
-            Some(moved_directory) => {
-                RepeatedWalk { start: node, moved_directory, listed_directories: Vec::new() }
-            }
+        let mut walk = match moved_directory.filter(|moved| moved.node != node) {
+            Some(moved) => RepeatedWalk {
+                start: node,
+                moved_directory: moved.node,
+                may_hold_lock: moved.lookup_parents.contains(&node),
+                listed_directories: Vec::new(),
+            },
             None => walk.filter(|walk| {
                 walk.start != node && walk.listed_directories.len() < MAX_DIRECTORY_COUNT
             })?,
@@ -76,7 +83,8 @@ impl MountState {
         } else if tables.nodes.is_ancestor_of(walk.moved_directory, node) {
             Some(ListingScope::AllPages)
         } else {
-            self.can_follow_walks(thread).then_some(ListingScope::FirstPage)
+            (self.can_follow_walks(thread) && !walk.may_hold_lock)
+                .then_some(ListingScope::FirstPage)
         };
         walk.listed_directories.extend(scope.map(|_| node));
         tables.repeated_walks.insert(thread, walk);
