@@ -66,6 +66,7 @@ tests/reproducers/store/newer-disk-with-equal-samples-serves-abandoned-value.py.
 **Cost.** One hash per appended entry, and 8 bytes of memory per retained one. About one sample per bit of the LSN, or up to about 600 bytes, in each
 manifest and snapshot chunk. No layout has changed.
 
-**No fix.** Entries that an earlier release has dropped left no hash, so a disk of that release is compared only in the entries that it retains.
+**Open.** Entries that an earlier release has dropped left no hash, so a disk of that release is compared only in the entries that it retains.
 Replacing such a disk by a snapshot could erase the last good copy of a range, or a saved entry that the leader has not committed yet (the rule
 `AlwaysInstallsSnapshot`).
+No test shows that, because it needs two histories that such a release has written.

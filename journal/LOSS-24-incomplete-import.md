@@ -24,3 +24,4 @@ several names under a lagging clock.
 **Its cost.** A second `stat` and about 80 bytes of memory for each directory. On a network or FUSE filesystem, any change of a
 directory during the walk gives exit code 5. A ctime that stays equal, as within one second on a filesystem without nanoseconds, or
 that the kernel has cached, still hides a change.
+The expected failure for whole seconds is tests/reproducers/clients/import-misses-rename-within-one-lagging-second.py.

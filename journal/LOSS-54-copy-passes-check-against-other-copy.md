@@ -16,5 +16,6 @@ Tentative answers suffice to give final ones, so shards that are all restored do
 **Cost.** A new wire message. Shards that start on copies together, as after an upgrade, need one more message each.
 They all wait while one of them has a rollback.
 
-**Limit.** By the code, three restored shards in a chain of witnesses can still miss a loss: the first keeps the final answer of the second,
+**Open.** Three restored shards in a chain of witnesses can still miss a loss: the first keeps the final answer of the second,
 which learns of its own rollback only when the third has its current disks back.
+A reviewer reproduced that on four shards: `tests/reproducers/store/copy-serves-behind-chain-of-copies.py` is an expected failure.

@@ -6,3 +6,4 @@
 - **Fix:** Only the source of a rename is looked up directly after the permission check of another directory. If that one is removed and the source has moved, the lookup gives `ENOENT`, so the rename needs no retry. An unmoved source cannot get that answer, which would drop its dentry and unmount what is below it. For it, the failing permission check now counts only after that of the source's parent, and not after a failed lookup.
 - **Test:** `tests/reproducers/mount/failed-rename-makes-fstat-fail.py`, which now also demands `ENOENT` from the rename.
 - **Remainder:** By the code, that check can still outlive its rename if further races of WRONG-17 take the retry or end the repeated call. The thread must then walk the source's parent before it uses the removed directory. The kernel reports no end of a call, and no test has shown this.
+- **Not reproduced:** A reviewer moved four combinations of the source's ancestors before the rename, and walked its parent in three ways afterwards. On five kinds of mount, no `fstat` gave `ENOENT`. No move was concurrent with the rename.
