@@ -6,3 +6,4 @@
 - **Fix:** If the first getattr after such a lookup is that of the lookup's parent, the caller may hold its lock. The mount then lists only the moved directory and its descendants, as before the fix of WRONG-72.
 - **Test:** `tests/reproducers/mount/rmdir-of-moved-directory-waits-for-own-lock.py`.
 - **Cost:** A repeated walk that starts in the new parent has no protection from a second moved directory outside the first one (WRONG-17).
+- **Open:** A call that ends after such a lookup, as a `mkdir` with `EEXIST` does, makes the thread's next one count as a repeated walk. `call-after-eexist-waits-for-stalled-rename.py` is an expected failure.

@@ -16,3 +16,6 @@ does for different hashes. Raft never sends such an append, so no other case cha
 
 **Limit.** The proof covers only first entries of terms. A copy of a stopped shard always precedes one. A copy of running disks, which the
 manual forbids, need not.
+
+A snapshot from the copies is not guarded either. Two attempts to provoke one lost nothing: with a checkpoint after the copy, and with 45 MB of
+later entries.

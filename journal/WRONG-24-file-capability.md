@@ -22,4 +22,5 @@ hidden-caller-ftruncate-gives-eperm.py is an expected failure.
 **Restriction of the second fix.** An independent tester of that fix saw a refused `chown(-1, -1)` remove the capabilities of a foreign setuid file.
 The kernel sends the same removal before that call, and the service refuses the call only for a file with setuid or setgid. Such a file
 therefore needs its owner or a writer again, and others get `EPERM` without effect. The test is refused-chown-with-setfcap-removes-capability.py.
-A writer with `CAP_SETFCAP`, who may remove them explicitly, still loses them in such a refused call.
+A writer with `CAP_SETFCAP`, who may remove them explicitly, still loses them in such a refused call:
+`refused-chown-of-writer-removes-capability.py` is an expected failure.

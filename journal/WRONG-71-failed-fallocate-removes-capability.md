@@ -7,3 +7,4 @@
 - **Test:** `tests/reproducers/mount/failed-fallocate-removes-file-capability.py`.
 - **Cost:** The first call on a mount waits for about ten local requests.
 - **Open:** `fallocate-removes-capability-below-closed-root.py` is the expected failure for such a mount.
+  A tester saw the remainder of WRONG-61 also on a mount that was read-only at its first call, or had an `RLIMIT_FSIZE` of 0.
