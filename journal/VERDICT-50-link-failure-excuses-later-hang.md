@@ -6,7 +6,7 @@
 
 **Cause.** Everything after the first failure of a link counted as recovery.
 
-**Fix.** From 3 s after a link's last failed probe, the time until a replica last failed to answer counts as
+**Fix.** From 3 s after a link's last failed probe, the time in which a replica does not answer counts as
 unexplained. A shard whose replicas all answer may still take the recovery timeout.
 
 **Test.** `tests/reproducers/harness/short-link-failure-excuses-later-hang.py`.

@@ -13,7 +13,7 @@ use crate::exit::{Exit, reject_input};
 
 const JOINED_WRITE_REASON: &str = "that ended inside a sector could not occur, because procfs did not \
     tell whether the next write belonged to the same call; use Linux 6.15 or later and the writer's PID \
-    namespace, or write whole sectors of --atomic-write-bytes from aligned buffers";
+    namespace, or write whole sectors of --atomic-write-bytes";
 
 /// Expose a simulated disk as the file MOUNTPOINT/disk, where fsync is a flush
 ///

@@ -36,7 +36,7 @@ pub struct CallId {
     pub submitted_bytes: u64,
     /// Whether requests with equal counters are known to belong to one call.
     pub is_unique: bool,
-    /// Such as that of a loop device, whose calls can be parts of one write of a program.
+    /// Such as that of a loop device.
     pub is_kernel_thread: bool,
     /// Whether the call is known to have no other request.
     pub is_single_request: bool,

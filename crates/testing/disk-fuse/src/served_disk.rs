@@ -46,8 +46,6 @@ struct PartialSector {
     data: Bytes,
     request_end: u64,
     fua: bool,
-    /// Whether the next call of a loop device can continue the same write of a program.
-    is_loop_write: bool,
 }
 
 type Observer = Box<dyn FnMut(&IoCommand, Option<Continuation>) + Send>;
@@ -63,8 +61,11 @@ pub struct ServedDisk {
     /// Takes effect when the system call that wrote `partial_sector` has ended.
     deferred_power_off: Option<PowerOff>,
     partial_sector: Option<PartialSector>,
-    /// Whether all writes are known to come from a loop device.
+    /// Whether all writes come from a loop device that makes one call for each command. Its next
+    /// call can then continue the same write of a program.
     has_loop_device: bool,
+    /// The end of the latest write request, if that was long enough to be a part of a split write.
+    long_request_end: Option<u64>,
     last_crash: Option<CrashSummary>,
     /// The last crash, if its record could not be written. The power stays off until it is.
     unrecorded_crash: Option<Crash>,
@@ -86,6 +87,7 @@ impl ServedDisk {
             deferred_power_off: None,
             partial_sector: None,
             has_loop_device: false,
+            long_request_end: None,
             last_crash: None,
             unrecorded_crash: None,
             failed_offsets: HashSet::new(),
@@ -104,7 +106,7 @@ impl ServedDisk {
     /// Declares that only a loop device writes. Its calls can then be told apart without procfs,
     /// in which a container does not see the device's threads.
     pub fn assume_loop_device(&mut self) {
-        self.has_loop_device = true;
+        self.has_loop_device = *HAS_CALL_ACCOUNTING;
     }
 
     pub fn is_powered(&self) -> bool {
@@ -197,7 +199,7 @@ impl ServedDisk {
         let call = LazyCell::new(identify_call);
         let is_continued = |sector: &PartialSector| {
             (sector.request_end, sector.fua) == (offset, fua)
-                && (sector.is_loop_write || sector.call.has_same_counters(&call))
+                && (self.has_loop_device || sector.call.has_same_counters(&call))
         };
         let continuation = (self.partial_sector.as_ref())
             .filter(|sector| cycle == self.power_cycle() && is_continued(sector))
@@ -231,19 +233,22 @@ impl ServedDisk {
             (self.model.atomic_unit().bytes(), offset + data.len() as u64);
         let write = IoCommand::Write { offset: aligned.start, data: payload.clone(), fua };
         (self.observer)(&write, continuation);
-        let is_loop_write =
-            || *HAS_CALL_ACCOUNTING && (self.has_loop_device || call.is_kernel_thread);
+        let is_long = data.len() >= MIN_SPLIT_LOOP_REQUEST_BYTES;
+        let previous_end =
+            std::mem::replace(&mut self.long_request_end, is_long.then_some(request_end));
+        let has_earlier_part =
+            is_continuation || self.has_loop_device && previous_end == Some(offset);
+        let is_loop_command =
+            || self.has_loop_device || *HAS_CALL_ACCOUNTING && call.is_kernel_thread;
         let may_continue = request_end < aligned.end
             && !call.is_single_request
-            && (is_continuation || data.len() >= MIN_SPLIT_LOOP_REQUEST_BYTES || !is_loop_write());
-        let is_loop_write = may_continue && is_loop_write();
+            && (is_long || has_earlier_part || !is_loop_command());
         self.partial_sector = may_continue.then(|| PartialSector {
             call: *call,
             offset: aligned.end - unit_bytes,
             data: payload.split_off(payload.len() - unit_bytes as usize),
             request_end,
             fua,
-            is_loop_write,
         });
         let mut offset = aligned.start;
         if is_continuation && fua {
@@ -264,6 +269,7 @@ impl ServedDisk {
     pub fn flush_cache(&mut self, cycle: PowerCycle) -> Result<(), IoError> {
         // The kernel holds the inode lock throughout a write call, and throughout an `fsync`.
         self.finish_call()?;
+        self.long_request_end = None;
         self.check_power(cycle)?;
         (self.observer)(&IoCommand::Flush, None);
         self.execute_request(Some(IoCommand::Flush))
@@ -440,6 +446,32 @@ mod tests {
         let counts = (0..40).map(|seed| crash_during_requests(5, seed, false, false)[0]);
         assert_eq!(HashSet::from_iter(counts), HashSet::from([0, 1500, 3000, 4096]));
         assert_eq!(crash_during_requests(2, 0, true, false), [1500, 0]);
+    }
+
+    /// VERDICT-51.
+    #[test]
+    fn long_commands_of_a_loop_device_are_joined_only_if_that_device_is_assumed() {
+        for is_assumed in [false, true] {
+            let directory = TempDir::new().unwrap();
+            let model = DiskModel::new(Image::new(1 << 20), AtomicUnit::Bytes4096);
+            let mut disk = ServedDisk::new(model, 1, directory.path()).unwrap();
+            disk.has_loop_device = is_assumed;
+            let (sender, receiver) = std::sync::mpsc::channel();
+            disk.set_observer(move |_, continuation| sender.send(continuation).unwrap());
+            let data = [1; MIN_SPLIT_LOOP_REQUEST_BYTES + 512];
+            for offset in [0, data.len() as u64] {
+                let submitted_bytes = offset + data.len() as u64;
+                let call = CallId {
+                    submitted_bytes,
+                    is_unique: true,
+                    is_kernel_thread: true,
+                    ..CallId::default()
+                };
+                disk.write_bytes(disk.power_cycle(), offset, &data, false, || call).unwrap();
+            }
+            let expected = [None, is_assumed.then_some(Continuation::UnknownCall)];
+            assert_eq!(Vec::from_iter(receiver.try_iter()), expected);
+        }
     }
 
     #[test]

@@ -60,13 +60,19 @@ fn list_unexplained_parts(results: &RunResults, outage: &OutageWithoutRestart) -
             outage.start_s <= to_load_time_s(link.end) && to_load_time_s(link.start) <= outage.end_s
         }));
     failures.sort_by_key(|link| link.start);
-    let (mut parts, mut remainder) = (Vec::new(), outage.start_s..outage.end_s);
-    for link in failures {
-        let failure_s = to_load_time_s(link.start) - MAX_PROBE_DELAY.as_secs_f64();
-        parts.push(remainder.start..remainder.end.min(failure_s));
-        let return_s = to_load_time_s(link.end + MAX_RECONNECTION_TIME);
-        remainder = remainder.start.max(return_s)..outage.last_unreachable_s;
+    let get_failure_s =
+        |link: &Starvation| to_load_time_s(link.start) - MAX_PROBE_DELAY.as_secs_f64();
+    let Some(first) = failures.first() else {
+        return vec![Range { start: outage.start_s, end: outage.end_s }];
+    };
+    let mut parts = vec![Range { start: outage.start_s, end: get_failure_s(first) }];
+    let mut return_s = outage.start_s;
+    for (index, link) in failures.iter().enumerate() {
+        return_s = return_s.max(to_load_time_s(link.end + MAX_RECONNECTION_TIME));
+        let failure_s = failures.get(index + 1).map_or(outage.end_s, |next| get_failure_s(next));
+        parts.extend(outage.unreachable_periods.iter().map(|period| {
+            return_s.max(to_load_time_s(period.start))..failure_s.min(to_load_time_s(period.end))
+        }));
     }
-    parts.push(remainder);
     parts
 }

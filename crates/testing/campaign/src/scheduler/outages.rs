@@ -4,6 +4,7 @@
 //! answer or has a new process. It ends when every replica has caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use flushline_faults::ActionKind;
@@ -32,17 +33,17 @@ struct Outage {
     unreachable: BTreeSet<ReplicaId>,
     restarted: BTreeSet<ReplicaId>,
     max_unreachable_count: usize,
-    last_unreachable_time: Timestamp,
+    unreachable_periods: Vec<Range<Timestamp>>,
 }
 
-/// Its times count from the start of the load.
 #[derive(Clone, Debug, PartialEq)]
 pub struct OutageWithoutRestart {
     pub shard: ShardId,
+    /// From the start of the load, like `end_s`.
     pub start_s: f64,
     pub end_s: f64,
-    /// When a replica last failed to answer, or 0.
-    pub last_unreachable_s: f64,
+    /// When any replica did not answer.
+    pub unreachable_periods: Vec<Range<Timestamp>>,
 }
 
 impl OutageTracker {
@@ -76,7 +77,10 @@ impl FaultRecord {
 impl Scheduler {
     pub(super) fn handle_unreachable(&mut self, now: Timestamp, replica: ReplicaId) {
         let outage = self.add_outage_target(now, replica);
-        outage.last_unreachable_time = now;
+        match outage.unreachable_periods.last_mut().filter(|_| !outage.unreachable.is_empty()) {
+            Some(period) => period.end = now,
+            None => outage.unreachable_periods.push(now..now),
+        }
         let is_new = outage.unreachable.insert(replica);
         outage.max_unreachable_count = outage.max_unreachable_count.max(outage.unreachable.len());
         if is_new {
@@ -158,9 +162,8 @@ impl Scheduler {
         self.report.whole_shard_outage_count += u64::from(is_whole_shard);
         if outage.restarted.is_empty() {
             let (start_s, end_s) = (record.start_s, record.end_s);
-            let last_unreachable_s =
-                (outage.last_unreachable_time - self.report.load_start_time).as_secs_f64();
-            let outage = OutageWithoutRestart { shard, start_s, end_s, last_unreachable_s };
+            let unreachable_periods = outage.unreachable_periods;
+            let outage = OutageWithoutRestart { shard, start_s, end_s, unreachable_periods };
             self.report.outages_without_restart.push(outage);
         }
         self.report.failover_count += record.failover_count;
