@@ -1,11 +1,11 @@
-# HANG-96: `cluster up` does not finish an `add-shards` with a member on a removed machine
+# HANG-96: `cluster up` did not finish an `add-shards` with a member on a removed machine
 
 **Found by** an independent tester of the fixes to the operator's commands.
 
-**Symptom.** Every `cluster up` times out on the unopened shard, until `add-shards` is repeated.
+**Symptom.** Each `cluster up` timed out on the unopened shard.
 
-**Cause.** Only `add-shards` has the fix of [HANG-87](HANG-87-suspended-add-shards-keeps-lock-of-first-machine.md), which moves such members.
+**Cause.** The fix of HANG-87 moved such members only in `add-shards`.
 
-**Open.** No fix was tried.
+**Fix.** `cluster up` also moves them before it waits for the shards, if no machine is absent.
 
-**Test.** `tests/reproducers/machines/up-does-not-vacate-removed-machine.py` is an expected failure.
+**Test.** The reproducer `up-does-not-vacate-removed-machine.py`.

@@ -1,13 +1,14 @@
-# LOSS-57: a repeated `remove-machine` of a host name removes another machine
+# LOSS-57: the host name of a removed machine removed another one
 
 **Found by** an independent tester of the fixes to the operator's commands.
 
-**Symptom.** The machine that had taken over the removed one's address was rebooting, and its own name resolved elsewhere. The repetition
-removed it. No data is lost, because the command drains it first.
+**Symptom.** A repeated `remove-machine` removed the machine that had taken over the address, while that one was rebooting.
 
-**Cause.** The check that [LOSS-52](LOSS-52-repeated-removal-removes-another-machine.md) added accepts a silent machine whose name resolves
-elsewhere, even if the argument is the host name of another record.
+**Cause.** The fix of LOSS-52 accepted an ambiguous argument for a silent machine whose host name resolved elsewhere,
+because no other argument could select it.
 
-**Open.** No fix was tried.
+**Fix.** A stored host name now selects its machine without resolving to it, so an ambiguous argument is always refused.
 
-**Test.** `tests/reproducers/machines/removed-host-name-removes-another-machine.py` is an expected failure.
+**Test.** The reproducer `removed-host-name-removes-another-machine.py`.
+
+**Cost.** A lost machine whose address a removed one had under another name must be named by its host name.

@@ -1,13 +1,13 @@
-# OTHER-67: a machine that was added again cannot be drained by its address
+# OTHER-67: no argument could drain a machine that was added again
 
 **Found by** an independent tester of the fixes to the operator's commands.
 
-**Symptom.** It was added by IP address, removed, and added by host name. `drain-machine` refuses its address, and cannot use a name that
-no longer resolves.
+**Symptom.** A machine was added by its IP address, removed, and added by its host name. Once that name did not resolve,
+`drain-machine` and `remove-machine` refused both.
 
-**Cause.** A regression of the fix of [LOSS-52](LOSS-52-repeated-removal-removes-another-machine.md), which was the worse bug. Its check takes the
-machine's own removed record for another machine.
+**Cause.** The fix of LOSS-52 demanded the host name, and the argument had to resolve.
 
-**Open.** No fix was tried.
+**Fix.** Both commands accept a stored host name that does not resolve. They still refuse the address and give that name,
+because the records look the same as after the takeover of a lost machine's address.
 
-**Test.** `tests/reproducers/machines/added-again-machine-cannot-be-drained.py` is an expected failure.
+**Test.** The reproducer `added-again-machine-cannot-be-drained.py`.

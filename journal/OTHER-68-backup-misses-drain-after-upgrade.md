@@ -1,11 +1,12 @@
-# OTHER-68: a backup fails beside a drain if the agents have restarted during it
+# OTHER-68: a backup failed beside a drain after the agents had restarted
 
 **Found by** an independent tester of the fixes to the operator's commands.
 
-**Symptom.** The command takes no new cut after a sole replica has moved, and exits with 4 on a healthy cluster.
+**Symptom.** `cluster backup` exited with 4 on a healthy cluster.
 
-**Cause.** The fix of [OTHER-66](OTHER-66-backup-fails-beside-drain.md) calls `refresh_state`, which does not reconnect to restarted agents.
+**Cause.** A stalled copy asked for the cluster map over connections that the restart had closed.
 
-**Open.** No fix was tried.
+**Fix.** The command reconnects to the agents that do not answer. A campaign's backups do not, because they share their
+connections with other threads.
 
-**Test.** `tests/reproducers/machines/backup-misses-drain-after-upgrade.py` is an expected failure.
+**Test.** The reproducer `backup-misses-drain-after-upgrade.py`.

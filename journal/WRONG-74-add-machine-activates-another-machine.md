@@ -1,11 +1,11 @@
-# WRONG-74: `add-machine` of a host name ends the drain of another machine
+# WRONG-74: `add-machine` ended the drain of another machine
 
 **Found by** an independent tester of the fixes to the operator's commands.
 
-**Symptom.** The named machine had taken over the address of a lost one. The command exited with 0, and the named one stayed draining.
+**Symptom.** Of two machines with one address, the host name of the second activated the first.
 
-**Cause.** `add_machine` selects the first record with the address, and ignores the host name.
+**Cause.** `add_machine` took the first record with the address.
 
-**Open.** No fix was tried.
+**Fix.** Given a host name or a shared address, it selects a known machine as `drain-machine` does.
 
-**Test.** `tests/reproducers/machines/add-machine-activates-another-machine.py` is an expected failure.
+**Test.** The reproducer `add-machine-activates-another-machine.py`.

@@ -1,12 +1,14 @@
-# WRONG-75: a failed `configure` overrides a later one that restores the previous value
+# WRONG-75: a failed `configure` overrode a later one that restored the previous value
 
 **Found by** an independent tester of the fixes to the operator's commands.
 
-**Symptom.** Only one agent had stored the failed change. The later command succeeded without that agent, whose return undid it.
+**Symptom.** The failed value prevailed once the only agent that had stored it returned.
 
-**Cause.** `change_settings` raises no version for an unchanged value, so the fix of
-[WRONG-73](WRONG-73-failed-setting-overrides-later-setting.md) does not apply.
+**Cause.** `change_settings` raised no version for an unchanged value.
 
-**Open.** No fix was tried.
+**Fix.** It always raises the version. `configure` without options still changes nothing.
 
-**Test.** `tests/reproducers/machines/failed-setting-overrides-its-reversal.py` is an expected failure.
+**Test.** The reproducer `failed-setting-overrides-its-reversal.py`.
+
+**Cost.** A `configure` that repeats a stored value can fail on full filesystems. `cluster up` must work there (OTHER-63),
+so it still commits no value that a majority has stored. The known issue WRONG-73 includes that case.

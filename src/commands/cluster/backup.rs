@@ -50,9 +50,10 @@ impl BackupArguments {
             }
             BackupProgress::Retry(error) => eprintln!("starting again, since {error}"),
         };
-        let manifest = take_backup(&deployment, writer, options.timeout, report_progress, |_| {
-            RequestAction::Send
-        })?;
+        let manifest =
+            take_backup(&deployment, true, writer, options.timeout, report_progress, |_| {
+                RequestAction::Send
+            })?;
         Ok(format!(
             "wrote the backup to {} (shards: {}, records: {}, size: {})",
             self.backup_directory.display(),

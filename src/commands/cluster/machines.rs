@@ -20,9 +20,9 @@ pub enum Command {
         first_server_port: Option<u16>,
     },
     /// Rebuild a machine's replicas on other machines, and give it no new ones
-    DrainMachine(MachineArgument),
+    DrainMachine(MemberArgument),
     /// Drain a machine, which may be lost, and then forget it
-    RemoveMachine(MachineArgument),
+    RemoveMachine(MemberArgument),
     /// Record that a machine's agent has another address, and move its servers to that IP address
     ChangeAddress {
         #[command(flatten)]
@@ -46,6 +46,13 @@ pub enum Command {
 pub struct MachineArgument {
     /// The address of the machine's agent
     #[arg(value_name = "HOST:PORT", value_parser = parse_address)]
+    agent: AgentEntry,
+}
+
+#[derive(clap::Args)]
+pub struct MemberArgument {
+    /// The address of the machine's agent
+    #[arg(value_name = "HOST:PORT", value_parser = parse_member_address)]
     agent: AgentEntry,
 }
 
@@ -78,6 +85,19 @@ fn parse_address(text: &str) -> Result<AgentEntry, &'static str> {
     agent.ok_or("expected an address at which other machines reach the agent")
 }
 
+/// Also accepts a host name that does not resolve, and gives it the unspecified IP address.
+fn parse_member_address(text: &str) -> Result<AgentEntry, &'static str> {
+    let name_and_port =
+        text.rsplit_once(':').and_then(|(name, port)| Some((name, port.parse().ok()?)));
+    match (flushline_agent::resolve_agent(text), name_and_port) {
+        (Err(_), Some((name, port))) => Ok(AgentEntry {
+            host_name: Some(name.into()),
+            ..AgentEntry::new(([0; 4], port).into())
+        }),
+        _ => parse_address(text),
+    }
+}
+
 impl Command {
     /// Returns the message for the user.
     pub fn execute(self, operator: &Operator) -> anyhow::Result<String> {
@@ -86,11 +106,13 @@ impl Command {
                 operator.add_machine(AgentEntry { domain, first_server_port, ..agent })?;
                 format!("{} is active", agent.address)
             }
-            Self::DrainMachine(MachineArgument { agent }) => {
+            Self::DrainMachine(MemberArgument { agent }) => {
+                let agent = operator.locate_machine(agent)?;
                 operator.drain_machine(&agent)?;
                 format!("{} is drained", agent.address)
             }
-            Self::RemoveMachine(MachineArgument { agent }) => {
+            Self::RemoveMachine(MemberArgument { agent }) => {
+                let agent = operator.locate_machine(agent)?;
                 operator.remove_machine(&agent)?;
                 format!("{} is removed", agent.address)
             }
@@ -110,7 +132,12 @@ impl Command {
                 format!("the cluster has {shard_count} shards")
             }
             Self::Configure(options) => {
-                let settings = operator.change_settings(|settings| options.apply_to(settings))?;
+                let settings = match options.has_value() {
+                    true => operator.change_settings(|settings| options.apply_to(settings))?,
+                    false => {
+                        operator.deployment.commit_durable_change(|state| Ok(state.settings))?
+                    }
+                };
                 format!(
                     "--rebuild-delay {} --max-concurrent-rebuilds {}",
                     settings.rebuild_delay_s, settings.max_concurrent_rebuilds

@@ -133,6 +133,9 @@ impl StartOptions {
             || self.rebuild.has_value() && deployment.lacks_durable_settings();
         let settings_error = needs_commit
             .then(|| operator.change_settings(|settings| self.rebuild.apply_to(settings)).err());
+        if deployment.absent_agents().is_empty() {
+            operator.vacate_removed_machines()?;
+        }
         for shard in cluster.list_shards() {
             for replica in operator.wait_until_started(shard)? {
                 eprintln!(

@@ -1,5 +1,4 @@
 # Bug: WRONG-74
-# Expected failure: ^statuses of mds3 and mds4: \['active', 'draining'\]$
 # Seconds: 20
 # Cores: 0.5
 """mds4 has taken over the IP address of the lost mds3, which has a replica. Both are draining. `add-machine mds4:7400`
@@ -42,9 +41,7 @@ def test_return(testbed):
     testbed.run_command("cluster machines")
     testbed.run_command("cluster add-machine mds4:7400")
     testbed.run_command("cluster machines")
-    statuses = [row[2] for row in list_rows()[3:]]
-    print("statuses of mds3 and mds4:", statuses)
-    return statuses != ["draining", "active"]
+    return [row[2] for row in list_rows()[3:]] != ["draining", "active"]
 
 
 run_test(test_return)

@@ -1,5 +1,4 @@
 # Bug: OTHER-67
-# Expected failure: has taken over the address \S+ from another machine
 # Seconds: 3
 # Cores: 0.5
 """A machine is added by its IP address, removed, and added again by its host name. `drain-machine` of the address that

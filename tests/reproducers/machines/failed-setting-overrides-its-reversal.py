@@ -1,5 +1,4 @@
 # Bug: WRONG-75
-# Expected failure: ^--rebuild-delay 86400 
 # Seconds: 10
 # Cores: 0.5
 """`configure --rebuild-delay 86400` fails, because only agent 0 can store it. The agents restart without agent 0, and

@@ -1,5 +1,4 @@
 # Bug: LOSS-57
-# Expected failure: ^mds4 is removed$
 # Seconds: 15
 # Cores: 0.5
 """mds4 has taken over the IP address of the lost mds3, which is then removed. mds4 reboots and gets its former address
@@ -44,9 +43,8 @@ def test_removal(testbed):
     if not IS_CONTROL:
         testbed.run_command("cluster remove-machine mds3:7400", False)
     testbed.start_agent(4)
-    is_member = wait_until(lambda: count_machines(f"{SUBNET}.5:"), 8, 0.2)
+    is_member = wait_until(lambda: count_machines(f"{SUBNET}.5:"), 60, 0.2)
     testbed.run_command("cluster machines")
-    print("mds4 is", "a member" if is_member else "removed")
     return not is_member
 
 

@@ -1,5 +1,4 @@
 # Bug: HANG-96
-# Expected failure: ^the shard does not open$
 # Race: the command must be killed before it has sent the placement to a second machine
 # Seconds: 20
 # Cores: 0.5
@@ -48,9 +47,7 @@ def test_growth(testbed):
     run_shell(f"ip route delete blackhole {testbed.ip_addresses[0]}")
     change_routes("delete")
     assert wait_until(lambda: has_placement(1) and has_placement(2), 60), "the placement does not spread"
-    exit_code = testbed.run_command("cluster up --timeout 15", False).returncode
-    print("the shard does not open" if exit_code else "the shard is open")
-    return exit_code
+    return testbed.run_command("cluster up", False).returncode
 
 
 run_test(test_growth)

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use flushline_agent::{
     AgentEntry, AgentError, ClusterState, Deployment, MachineRecord, MachineStatus, RebuildBlocker,
-    resolve_agent,
 };
 use flushline_protocol::ReplicaId;
 use flushline_transport::read_running_clock;
@@ -32,6 +31,11 @@ impl Operator<'_> {
             }
             state.check_new_address(None, entry.address).map_err(AgentError::InvalidRequest)?;
             return self.deployment.add_agent(entry);
+        };
+        let is_shared = list_machines_at(&state, entry.address).len() > 1;
+        let machine = match is_shared || entry.host_name.is_some() {
+            true => self.select_machine(&entry)?,
+            false => machine,
         };
         let known = &state.machines[machine].agent;
         if entry.domain.is_some() && entry.domain != known.domain
@@ -96,14 +100,10 @@ impl Operator<'_> {
     /// and the bare address the latter.
     fn select_machine(&self, agent: &AgentEntry) -> Result<usize, AgentError> {
         let state = self.get_inventory_state()?;
-        let mut machines = Vec::from_iter(0..state.machines.len());
-        machines.retain(|&index| {
-            let machine = &state.machines[index];
-            machine.agent.address == agent.address && machine.status != MachineStatus::Removed
-        });
+        let mut machines = list_machines_at(&state, agent.address);
         if machines.len() < 2 {
             let machine = state.find_machine(agent.address)?;
-            return self.check_unambiguous_selection(&state, machine, agent).map(|()| machine);
+            return check_unambiguous_selection(&state, machine, agent).map(|()| machine);
         }
         if agent.host_name.is_some() {
             machines.retain(|&index| state.machines[index].agent.host_name == agent.host_name);
@@ -120,37 +120,29 @@ impl Operator<'_> {
         }
     }
 
-    /// Fails if `agent` may name another machine than `selected`, which has its address now. That is
-    /// the case when the removal of a lost machine is repeated after `selected` took over its address.
-    fn check_unambiguous_selection(
-        &self,
-        state: &ClusterState,
-        selected: usize,
-        agent: &AgentEntry,
-    ) -> Result<(), AgentError> {
-        let host_name = &state.machines[selected].agent.host_name;
-        let mut others = state.machines.iter().filter(|other| other.agent.host_name != *host_name);
-        let is_ambiguous = others.any(|other| {
-            other.agent.address == agent.address
-                || agent.host_name.is_some() && other.agent.host_name == agent.host_name
+    /// Gives `agent` the address of the machine that the cluster knows by its host name, unless the name
+    /// resolves to a machine that it may mean. The IP address of an unresolved name is unspecified.
+    pub fn locate_machine(&self, agent: AgentEntry) -> Result<AgentEntry, AgentError> {
+        let state = self.get_inventory_state()?;
+        let Some(name) = &agent.host_name else { return Ok(agent) };
+        let is_resolved = state.machines.iter().any(|machine| {
+            machine.agent.address == agent.address
+                && match &machine.agent.host_name {
+                    Some(other) => other == name,
+                    None => machine.status != MachineStatus::Removed,
+                }
         });
-        let Some(name) =
-            host_name.as_ref().filter(|_| is_ambiguous && agent.host_name != *host_name)
-        else {
-            return Ok(());
-        };
-        // Only the address can name a lost machine whose host name no longer resolves to it.
-        let named_address = format!("{name}:{}", agent.address.port());
-        if resolve_agent(&named_address).is_ok_and(|resolved| resolved.address == agent.address)
-            || self.deployment.identify_agent(agent.address) == Ok(Some(selected))
-        {
-            return Err(AgentError::InvalidRequest(format!(
-                "{name} has taken over the address {} from another machine, so nothing was changed; \
-                 to select {name}, pass {named_address}",
-                agent.address
-            )));
+        let named = state.machines.iter().filter(|machine| {
+            machine.status != MachineStatus::Removed && has_same_name(&machine.agent, &agent)
+        });
+        match Vec::from_iter(named)[..] {
+            [machine] if !is_resolved => Ok(AgentEntry { address: machine.agent.address, ..agent }),
+            _ if agent.address.ip().is_unspecified() => Err(AgentError::InvalidRequest(format!(
+                "expected a resolvable HOST:PORT, or the host name of exactly one machine, not {name}:{}",
+                agent.address.port()
+            ))),
+            _ => Ok(agent),
         }
-        Ok(())
     }
 
     /// Moves replicas until none could go to a machine that has at least two fewer. Returns the
@@ -314,6 +306,44 @@ impl Operator<'_> {
             return Err(AgentError::InvalidRequest(message.into()));
         }
         Ok(self.deployment.get_state())
+    }
+}
+
+/// Omits the removed machines.
+fn list_machines_at(state: &ClusterState, address: SocketAddr) -> Vec<usize> {
+    Vec::from_iter((0..state.machines.len()).filter(|&index| {
+        let machine = &state.machines[index];
+        machine.agent.address == address && machine.status != MachineStatus::Removed
+    }))
+}
+
+fn has_same_name(first: &AgentEntry, second: &AgentEntry) -> bool {
+    first.host_name.is_some()
+        && first.host_name == second.host_name
+        && first.address.port() == second.address.port()
+}
+
+/// Fails if `agent` may name another machine than `selected`, which has its address now. That is
+/// the case when the removal of a lost machine is repeated after `selected` took over its address.
+fn check_unambiguous_selection(
+    state: &ClusterState,
+    selected: usize,
+    agent: &AgentEntry,
+) -> Result<(), AgentError> {
+    let host_name = &state.machines[selected].agent.host_name;
+    let mut others = state.machines.iter().filter(|other| other.agent.host_name != *host_name);
+    let is_ambiguous = others
+        .any(|other| other.agent.address == agent.address || has_same_name(&other.agent, agent));
+    match host_name {
+        Some(name) if is_ambiguous && agent.host_name != *host_name => {
+            Err(AgentError::InvalidRequest(format!(
+                "{} may name an earlier machine instead of {name}, so nothing was changed; \
+                 to select {name}, pass {name}:{}",
+                agent.address,
+                agent.address.port()
+            )))
+        }
+        _ => Ok(()),
     }
 }
 

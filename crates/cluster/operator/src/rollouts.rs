@@ -19,9 +19,9 @@ impl Operator<'_> {
         change: impl Fn(&mut ClusterSettings),
     ) -> Result<ClusterSettings, AgentError> {
         self.deployment.commit_durable_change(|state| {
-            let previous = state.settings;
             change(&mut state.settings);
-            state.settings.version += u32::from(state.settings != previous);
+            // An unchanged value must also prevail over a failed change that an absent agent has.
+            state.settings.version += 1;
             Ok(state.settings)
         })
     }

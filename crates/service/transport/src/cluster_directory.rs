@@ -76,19 +76,32 @@ impl ClusterDirectory {
 
     /// Merges `map` into the stored topology. Several processes may do so at once.
     pub fn update_topology(&self, map: &ClusterMap) -> Result<(), FileError> {
+        self.merge_topology(map, Ownership::default())
+    }
+
+    /// Like [`Self::update_topology`], but fails instead of taking the file from a user other than root.
+    pub fn cache_topology(&self, map: &ClusterMap) -> Result<(), FileError> {
+        self.merge_topology(map, Ownership { must_keep_user: true, ..Ownership::default() })
+    }
+
+    fn merge_topology(&self, map: &ClusterMap, ownership: Ownership) -> Result<(), FileError> {
         if !self.load_topology()?.map.merge(map) {
             return Ok(());
         }
         let _lock = self.acquire_lock(LOCK_FILE)?;
         let mut topology = self.load_topology()?;
-        if topology.map.merge(map) { self.store_topology(&topology) } else { Ok(()) }
+        if !topology.map.merge(map) {
+            return Ok(());
+        }
+        let path = self.0.join(TOPOLOGY_FILE);
+        write_text(&path, &encode_toml(&path, &TopologyFile::new(&topology))?, ownership)
     }
 
     /// Like [`write_toml`], but if root creates the file `name`, it belongs to the owner of `topology.toml`.
     pub fn store_file(&self, name: &str, value: &impl Serialize) -> Result<(), FileError> {
         let (path, topology) = (self.0.join(name), self.0.join(TOPOLOGY_FILE).metadata());
         let ownership =
-            Ownership { new_owner_id: topology.ok().map(|it| it.uid()), may_change: false };
+            Ownership { new_owner_id: topology.ok().map(|it| it.uid()), ..Ownership::default() };
         write_text(&path, &encode_toml(&path, value)?, ownership)
     }
 
@@ -152,6 +165,8 @@ pub(crate) struct Ownership {
     pub new_owner_id: Option<u32>,
     /// Whether any user who can replace the file may become its owner, if it cannot keep the present one.
     pub may_change: bool,
+    /// Whether even the directory's owner may take the file only from root.
+    pub must_keep_user: bool,
 }
 
 pub(crate) fn write_text(path: &Path, text: &str, ownership: Ownership) -> Result<(), FileError> {
@@ -173,6 +188,7 @@ pub(crate) fn write_text(path: &Path, text: &str, ownership: Ownership) -> Resul
                 // A user who only shares the directory must not take a file from its owner.
                 if !ownership.may_change
                     && directory.metadata()?.uid() != file.as_file().metadata()?.uid()
+                    || ownership.must_keep_user && previous.uid() != 0
                 {
                     return Err(error);
                 }

@@ -119,7 +119,8 @@ impl ClusterDirectory {
             self.path().join(get_token_file_name(Identity::Peer(Default::default())));
         let owner_id = peer_token_path.metadata().ok().map(|file| file.uid());
         let path = self.path().join(ROTATION_FILE);
-        let ownership = Ownership { new_owner_id: owner_id, may_change: true };
+        let ownership =
+            Ownership { new_owner_id: owner_id, may_change: true, must_keep_user: false };
         write_text(&path, &encode_toml(&path, rotation)?, ownership)?;
         self.write_secret_files(rotation.active())
     }
@@ -149,7 +150,7 @@ impl ClusterDirectory {
         let path = self.path().join(name);
         let is_current = read_text(&path).is_ok_and(|stored| stored == text);
         // A rotation that stopped here would leave the directory with secrets of two generations.
-        let ownership = Ownership { new_owner_id: None, may_change: true };
+        let ownership = Ownership { new_owner_id: None, may_change: true, must_keep_user: false };
         if is_current { Ok(()) } else { write_text(&path, text, ownership) }
     }
 

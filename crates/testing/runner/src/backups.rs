@@ -84,7 +84,7 @@ impl BackupContext<'_> {
         };
         let writer = BackupWriter::create(&directory)?;
         let mut random = Random::new(derive_seed(self.run.campaign.seed, number.into()));
-        let result = take_backup(self.deployment, writer, timeout, record_cut, |request| {
+        let result = take_backup(self.deployment, false, writer, timeout, record_cut, |request| {
             if self.is_run_ending.load(Ordering::Relaxed)
                 || killed_at.is_some_and(|step| step.is_reached_before(request))
             {

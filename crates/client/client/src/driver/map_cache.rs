@@ -62,7 +62,7 @@ impl MapCache {
             let stored =
                 directory.load_topology().ok().filter(|stored| stored.cluster_id == cluster_id)?;
             // A client's directory may be read-only.
-            if let Err(error) = directory.update_topology(&map) {
+            if let Err(error) = directory.cache_topology(&map) {
                 tracing::debug!(%error, "cannot cache the cluster map");
             }
             sender.send(stored.map).ok()

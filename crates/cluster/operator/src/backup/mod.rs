@@ -55,13 +55,19 @@ pub enum RequestAction {
 
 /// Writes a backup of the running `deployment`, and returns once it is durable. It fails if it
 /// can write nothing for `timeout`. `select_action` sees each request before it is sent.
+/// `may_reconnect` lets it replace the connections to silent agents, which fails other threads' calls.
 pub fn take_backup(
     deployment: &Deployment,
+    may_reconnect: bool,
     mut writer: BackupWriter,
     timeout: Duration,
     mut report_progress: impl FnMut(BackupProgress),
     mut select_action: impl FnMut(&AdminRequest) -> RequestAction,
 ) -> Result<Manifest, BackupError> {
+    let refresh_state = || match may_reconnect {
+        true => deployment.refresh_state_and_reconnect(),
+        false => deployment.refresh_state(),
+    };
     let mut state = deployment.get_state();
     let mut connections = AdminConnections::new(deployment)?;
     let mut coordinator = Coordinator::new(
@@ -122,7 +128,7 @@ pub fn take_backup(
                 }
                 Output::Retry(error) => report_progress(BackupProgress::Retry(&error)),
                 Output::RefreshMap => {
-                    state = deployment.refresh_state()?;
+                    state = refresh_state()?;
                     coordinator.set_cluster_map(read_running_clock(), state.topology.map.clone());
                 }
                 Output::Finished(shards) => {
@@ -137,7 +143,7 @@ pub fn take_backup(
             }
         }
         if stall_deadline.is_some_and(|deadline| read_running_clock() >= deadline) {
-            deployment.refresh_state()?;
+            refresh_state()?;
             stall_deadline = Some(read_running_clock() + STALL_TIMEOUT);
         }
         let now = read_running_clock();
