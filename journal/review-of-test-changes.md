@@ -71,6 +71,7 @@ next touch, and `discard-damage` needs a leader.
 | The script of VERDICT-44 | It missed its race in both runs without the fix, so `partition_remains_and_machine_outage_is_removed` is the guard. |
 | The fix of HANG-90 delays a campaign's next fault until a voter has the entries after its snapshot. | No test setting changed, and `campaigns.md` always required every replica to have caught up. But only crash points and faults with several steps still reach that period, in which a real restart costs another snapshot (HANG-28). |
 | HANG-95's script needs five slow calls of five, instead of one above 2 s. | The bug delays every call, and the script fails without the fix (ran). |
+| The scripts of LOSS-57, HANG-96 and OTHER-68 got longer timeouts with their fixes. | They also pass with the shorter ones, and still fail without the fixes (ran). |
 | OTHER-12's expected failure has another campaign. | Its old seeds no longer fail, and the bug remains. |
 | `replication.md`: throttled mutations can time out. | It is HANG-88. |
 | `import.md`: PATH must belong to a caller other than root. | Such an import failed before too (OTHER-53). |
