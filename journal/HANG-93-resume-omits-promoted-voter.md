@@ -7,7 +7,8 @@
   looked like the learner, and a removed member or an empty learner was forced in its place.
 - **Fix:** a replica's status has the last configuration of its log, and the command uses that of the most advanced log. It omits
   removed members, and a new member that no log knows yet. If that configuration is in the middle of a promotion, the forced start
-  names the new voters, provided that a quorum of them runs and one has the most advanced log.
+  names the new voters, provided that a quorum of them runs, one has the most advanced log, and no quorum of the previous ones runs
+  ([LOSS-59](LOSS-59-resume-leaves-old-quorum.md)).
 - **Test:** the tests in crates/cluster/operator/src/resumption.rs, and
   `tests/reproducers/machines/resume-omits-member-of-earlier-drain.py`.
 - **Cost:** one more field in a replica's status.

@@ -105,10 +105,19 @@ impl StoppedShard {
         let mut present =
             Vec::from_iter(logs.iter().map(|(&id, log)| (id, DiskState::from_status(log))));
         let best_disk = present.iter().map(|(_, disk)| *disk).max();
-        // An unfinished change is completed if its members have a quorum and the most advanced log.
+        // The previous voters are preferred, because one that is not forced could elect a second
+        // leader with an absent one.
+        let has_previous_quorum =
+            configuration.is_some_and(|Configuration { membership, .. }| {
+                present.iter().filter(|(replica, _)| holds_copy(membership, *replica)).count()
+                    >= quorum_size
+            });
+        // Otherwise an unfinished change is completed if its members have a quorum and the most advanced log.
         let next = configuration.and_then(|it| it.next.as_ref()).filter(|next| {
             let mut copies = present.iter().filter(|(replica, _)| holds_copy(next, *replica));
-            members.keys().filter(|&&replica| holds_copy(next, replica)).count() == replica_count
+            !has_previous_quorum
+                && members.keys().filter(|&&replica| holds_copy(next, replica)).count()
+                    == replica_count
                 && copies.clone().count() >= quorum_size
                 && copies.any(|(_, disk)| Some(*disk) == best_disk)
         });
@@ -540,13 +549,14 @@ mod tests {
         }
     }
 
-    /// HANG-93.
+    /// HANG-93, LOSS-59.
     #[test]
     fn unfinished_promotion_resumes_with_the_voters_that_have_the_most_advanced_log() {
         let (old, new) = (build_membership(&[0, 1, 2], &[3]), build_membership(&[0, 2, 3], &[]));
         for (logs, forced, named, has_every_copy) in [
             (&[(0, 9), (3, 8)][..], [0, 3], &[0, 2, 3][..], false),
-            (&[(0, 9), (1, 9), (3, 9)], [0, 3], &[0, 2, 3], true),
+            (&[(0, 9), (1, 9), (3, 9)], [0, 1], &[], true),
+            (&[(0, 9), (1, 8), (3, 9)], [0, 1], &[], true),
             (&[(0, 8), (1, 9), (3, 8)], [1, 0], &[], true),
             (&[(0, 9), (1, 9)], [0, 1], &[], false),
         ] {
