@@ -1,11 +1,10 @@
 # Bug: OTHER-69
-# Expected failure: error: shard 0: timed out after 10s waiting for a serving leader
 # Seconds: 20
 # Cores: 0.5
 """All shards start on moved files, and shard 1 on an older copy. `cluster resume` times out on shard 0 and does not name the rollback.
 
 Shard 0 now waits for the final answer of shard 1, and `wait_for_all_shards` examines the shards in order.
-Expected: the command fails at once with the rollback of shard 1, as in f92c0bfa. With --control only shard 1 starts on copies.
+Expected: the command fails at once with the rollback of shard 1. With --control only shard 1 starts on copies.
 """
 
 from reproducer import IS_CONTROL, require, run_reproducer, run_shell, wait_until

@@ -246,6 +246,11 @@ fn is_stopped(statuses: &Statuses, shard: ShardId) -> bool {
     })
 }
 
+fn find_rollback_error(statuses: &Statuses, shard: ShardId) -> Option<AgentError> {
+    let rollback = statuses[&find_leader(statuses, shard)?].rollback?;
+    Some(AgentError::Failed(format!("shard {shard}: {rollback}")))
+}
+
 /// Runs `function` for `shards` in parallel, because a silent member delays each status query of its shard.
 fn run_for_each_shard<Shard: Sync, Output: Send>(
     shards: &[Shard],
@@ -415,14 +420,21 @@ impl Operator<'_> {
     /// Returns once every shard serves. Fails at once for a shard that needs `accept-rollback`, unless one
     /// of `resumed_leaders` is its member: a late answer of a peer reveals only the accepted loss.
     pub fn wait_for_all_shards(&self, resumed_leaders: &[ReplicaId]) -> Result<(), AgentError> {
+        let is_resumed = |shard| resumed_leaders.iter().any(|leader| leader.shard == shard);
         self.deployment.get_state().topology.config().list_shards().try_for_each(|shard| {
-            if resumed_leaders.iter().any(|leader| leader.shard == shard) {
+            if is_resumed(shard) {
                 return self.wait_for_resumption(shard, Era(0), |_| true).map(drop);
             }
             self.wait_until(shard, "a serving leader", |statuses| {
                 let status = &statuses[&find_leader(statuses, shard)?];
-                let to_error = |rollback| AgentError::Failed(format!("shard {shard}: {rollback}"));
-                status.rollback.map(to_error).map(Err).or(status.is_serving.then_some(Ok(())))
+                let error = find_rollback_error(statuses, shard).or_else(|| {
+                    // A shard on copies does not serve while a shard that it waits for has a rollback.
+                    let mut peers = status.awaited_shards.iter().filter(|&&peer| !is_resumed(peer));
+                    let replicas = peers.clone().flat_map(|&peer| self.list_replicas(peer));
+                    let statuses = fetch_statuses(self.deployment, replicas).ok()?;
+                    peers.find_map(|&peer| find_rollback_error(&statuses, peer))
+                });
+                error.map(Err).or(status.is_serving.then_some(Ok(())))
             })?
         })
     }

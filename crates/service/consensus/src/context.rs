@@ -133,6 +133,7 @@ impl Context {
     /// Enters a term above all that an absent replica can have reached by elections.
     pub fn start_era(&mut self) {
         self.enter_era(Era(self.raft.term().era().0 + 1).max(self.config.min_new_era));
+        self.restore_evidence.fencing_era = self.raft.term().era();
     }
 
     /// Does nothing if the current term is of `era` or a later one.

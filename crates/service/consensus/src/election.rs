@@ -323,6 +323,10 @@ impl Election {
         self.responses.get(&peer).is_some_and(|response| response.is_granted)
     }
 
+    fn has_forced_grant(&self) -> bool {
+        self.responses.values().any(|vote| vote.is_forced && vote.is_granted)
+    }
+
     /// Ends the current phase of a campaign if a quorum has granted its request.
     ///
     /// Rejections do not end it. They name the voter's term and not the request's, so each may
@@ -344,8 +348,7 @@ impl Election {
             || !configuration.is_voter(context.config.index)
         {
             // Only a forced replica that supports this candidate has compared it with the floor.
-            let is_forced = self.is_forced
-                || self.responses.values().any(|vote| vote.is_forced && vote.is_granted);
+            let is_forced = self.is_forced || self.has_forced_grant();
             let membership = is_forced
                 .then(|| include_all(&promote_member(context.membership(), context.config.index)));
             forced_membership = membership.filter(|membership| membership.has_quorum(has_granted));
@@ -358,6 +361,9 @@ impl Election {
             ElectionPhase::Vote => {
                 for &voter in self.responses.keys() {
                     context.processes.assert_response_is_current(voter);
+                }
+                if self.has_forced_grant() {
+                    context.restore_evidence.fencing_era = context.raft.term().era();
                 }
                 self.forced_membership = forced_membership;
                 context.raft.become_leader();

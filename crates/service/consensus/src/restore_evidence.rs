@@ -16,6 +16,9 @@ pub struct RestoreEvidence {
     pub is_history_current: bool,
     /// The latest era of any log that the restart rule has compared.
     pub restart_era: Era,
+    /// The latest era that this replica began, or in which a forced replica elected it. Any other era may
+    /// have come with the term of a newer disk, and then fences nothing.
+    pub fencing_era: Era,
     /// The end of the log when it reached the floor in a current history.
     catch_up_lsn: Option<Lsn>,
 }
@@ -41,8 +44,8 @@ impl RestoreEvidence {
         }
         let (era, forced_era) = (context.applied_era(), context.forced_era);
         let evidence = &mut context.restore_evidence;
-        evidence.is_history_current |=
-            era > evidence.restart_era || forced_era > Era(0) && era >= forced_era;
+        evidence.is_history_current |= era > evidence.restart_era && era == evidence.fencing_era
+            || forced_era > Era(0) && era >= forced_era;
         if evidence.is_history_current && !evidence.is_disk_current && has_reached_floor {
             let last = context.raft.last_position().lsn;
             // A leader may have truncated the log since.
