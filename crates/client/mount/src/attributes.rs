@@ -2,7 +2,6 @@
 //!
 //! As on a local filesystem, such an inode keeps its attributes, has no links, and can be changed.
 
-use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -10,7 +9,8 @@ use flushline_client::{
     AttributeChanges, Attributes, Client, Credentials, Errno, Error, FileKind, Operation,
     Permissions, Success, TimeChange, XattrMode, to_file_time,
 };
-use flushline_protocol::CAPABILITY_XATTR;
+use flushline_namespace::{Caller, READ};
+use flushline_protocol::{CAPABILITY_XATTR, Inode};
 use fuser::{INodeNo, RequestId};
 
 use crate::aliases::get_internal_attributes;
@@ -150,7 +150,11 @@ impl MountState {
         name: Bytes,
     ) -> Result<Bytes, Error> {
         let result = client.getxattr(to_inode(node), name.clone()).await;
-        self.fall_back_to_local_xattrs(result, node, |xattrs| {
+        self.fall_back_to_local_xattrs(result, node, |Inode { attributes, xattrs, .. }| {
+            // The kernel's check may precede the last change of the permissions.
+            if name.starts_with(b"user.") {
+                Caller(client.caller()).check_access(attributes, READ)?;
+            }
             xattrs.get(&name).cloned().ok_or(Errno::ENODATA)
         })
         .await
@@ -158,8 +162,10 @@ impl MountState {
 
     pub async fn list_xattrs(&self, node: INodeNo) -> Result<Vec<Bytes>, Error> {
         let result = self.get_root_client().listxattr(to_inode(node)).await;
-        self.fall_back_to_local_xattrs(result, node, |xattrs| Ok(xattrs.keys().cloned().collect()))
-            .await
+        self.fall_back_to_local_xattrs(result, node, |inode| {
+            Ok(inode.xattrs.keys().cloned().collect())
+        })
+        .await
     }
 
     pub async fn set_xattr(
@@ -171,7 +177,7 @@ impl MountState {
         mode: XattrMode,
     ) -> Result<(), Error> {
         let result = client.setxattr(to_inode(node), name.clone(), value.clone(), mode).await;
-        self.fall_back_to_local_xattrs(result.map(drop), node, |xattrs| {
+        self.fall_back_to_local_xattrs(result.map(drop), node, |Inode { xattrs, .. }| {
             match (mode, xattrs.contains_key(&name)) {
                 (XattrMode::Create, true) => return Err(Errno::EEXIST),
                 (XattrMode::Replace, false) => return Err(Errno::ENODATA),
@@ -219,8 +225,8 @@ impl MountState {
                 .await
                 .map(drop)
         };
-        self.fall_back_to_local_xattrs(result, node, |xattrs| {
-            xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
+        self.fall_back_to_local_xattrs(result, node, |inode| {
+            inode.xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
         })
         .await
     }
@@ -229,7 +235,7 @@ impl MountState {
         &self,
         result: Result<T, Error>,
         node: INodeNo,
-        operation: impl FnOnce(&mut BTreeMap<Bytes, Bytes>) -> Result<T, Errno>,
+        operation: impl FnOnce(&mut Inode) -> Result<T, Errno>,
     ) -> Result<T, Error> {
         if let Some(value) = ignore_missing(result)? {
             return Ok(value);
@@ -238,9 +244,7 @@ impl MountState {
         if self.is_caching() && self.update_node(node, |node| node.deleted.is_none())? {
             return Err(Errno::ENOENT.into());
         }
-        Ok(self
-            .update_deleted_inode(node, |deleted| operation(&mut deleted.inode.xattrs))
-            .await??)
+        Ok(self.update_deleted_inode(node, |deleted| operation(&mut deleted.inode)).await??)
     }
 
     pub fn record_attributes(&self, attributes: Attributes) -> Attributes {

@@ -1,13 +1,12 @@
 //! The credentials with which the service checks a request.
 
 use std::io;
-use std::ops::Range;
 
 use flushline_client::{Credentials, Error, Failure};
 use flushline_protocol::MAX_GROUP_COUNT;
 use fuser::Request;
 
-use crate::threads::{ThreadId, ThreadStatus};
+use crate::threads::{MappedIds, ThreadId, ThreadStatus};
 
 /// Linux's uid and gid for an identity that has no mapping.
 pub(crate) const OVERFLOW_ID: u32 = 65_534;
@@ -33,8 +32,8 @@ pub(crate) fn read_open_credentials(
 #[derive(Default)]
 pub(crate) struct RecheckCredentials {
     pub credentials: Credentials,
-    /// The owners of the inodes on which the caller may have more rights than `credentials`.
-    pub uncertain_owners: Vec<Range<u64>>,
+    /// The owners and groups of the inodes on which the caller may have more rights than `credentials`.
+    pub uncertain_owners: MappedIds,
     /// The caller's groups that exceed the limit of `credentials`.
     pub omitted_groups: Vec<u32>,
 }
@@ -48,11 +47,10 @@ pub(crate) fn read_recheck_credentials(
     if !request.uid().is_some_and(|uid| status.has_fsuid(uid)) {
         return Ok(RecheckCredentials::default());
     }
-    let mut uncertain_owners = Vec::new();
+    let mut uncertain_owners = MappedIds::default();
     if status.has_permission_override(true) {
-        // The capabilities of a user namespace apply only to the inodes whose owners and groups it maps.
-        match ThreadId::from(request).read_mapped_uids().map_err(report_proc_error)? {
-            Some(ranges) => uncertain_owners = ranges,
+        match ThreadId::from(request).read_mapped_ids().map_err(report_proc_error)? {
+            Some(ids) => uncertain_owners = ids,
             None => return Ok(RecheckCredentials::default()),
         }
     }

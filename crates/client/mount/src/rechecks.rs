@@ -1,6 +1,6 @@
 //! Reads that follow a permission check by the kernel, which the service repeats at the instant of the read.
 
-use flushline_client::{Client, Errno, Error, Permissions};
+use flushline_client::{Attributes, Client, Errno, Error, Permissions};
 use fuser::{INodeNo, Request};
 
 use crate::callers::{RecheckCredentials, read_recheck_credentials};
@@ -39,16 +39,15 @@ impl MountState {
             Err(Error::Errno(Errno::EACCES)) if !is_complete => {}
             result => return result.map(Some),
         }
-        let has_uncertain_owner = |found: &Permissions| {
-            uncertain_owners.iter().any(|range| range.contains(&found.uid.into()))
-        };
-        let (root_client, inode) = (self.get_root_client(), to_inode(*node));
-        let mut permissions = ignore_missing(root_client.get_permissions(inode).await)?;
+        let has_uncertain_owner =
+            |found: &Permissions| uncertain_owners.contains(found.uid, found.gid);
+        let inode = to_inode(*node);
+        let mut permissions = self.fetch_permissions(*node).await?;
         // Equal permissions before and after a read do not exclude a reverted change. So root reads only
         // where the caller's capability may override every mode.
         if permissions.as_ref().is_some_and(has_uncertain_owner) {
             let result = read(self.get_root_client()).await;
-            permissions = ignore_missing(root_client.get_permissions(inode).await)?;
+            permissions = self.fetch_permissions(*node).await?;
             if let Some(Permissions { mode, uid, gid, .. }) =
                 permissions.filter(has_uncertain_owner)
             {
@@ -66,6 +65,23 @@ impl MountState {
             credentials.groups.pop();
             credentials.groups.push(found.gid);
         }
-        read(self.get_client(credentials)).await.map(Some)
+        match read(self.get_client(credentials)).await {
+            // The inode may have changed again, to an owner or group for which `credentials` lack a right.
+            Err(Error::Errno(Errno::EACCES)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns `None` if `node` is deleted and the mount gets no copy of it.
+    async fn fetch_permissions(&self, node: INodeNo) -> Result<Option<Permissions>, Error> {
+        let result = self.get_root_client().get_permissions(to_inode(node)).await;
+        if let Some(permissions) = ignore_missing(result)? {
+            return Ok(Some(permissions));
+        }
+        let result = self.update_deleted_inode(node, |deleted| {
+            let Attributes { id, kind, mode, uid, gid, .. } = deleted.inode.attributes;
+            Permissions { id, kind, mode, uid, gid }
+        });
+        ignore_missing(result.await)
     }
 }

@@ -45,6 +45,30 @@ pub(crate) static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ThreadId(pub u32);
 
+/// The capabilities of a user namespace apply only to the inodes whose owner and group it maps.
+#[derive(Default)]
+pub(crate) struct MappedIds {
+    uids: Vec<Range<u64>>,
+    gids: Vec<Range<u64>>,
+}
+
+impl MappedIds {
+    pub fn is_empty(&self) -> bool {
+        self.uids.is_empty() || self.gids.is_empty()
+    }
+
+    pub fn contains(&self, uid: u32, gid: u32) -> bool {
+        self.uids.iter().any(|range| range.contains(&uid.into()))
+            && self.gids.iter().any(|range| range.contains(&gid.into()))
+    }
+}
+
+/// The second column of `map` has the ids of the reader's namespace.
+fn parse_id_map(map: &str) -> Vec<Range<u64>> {
+    let numbers = Vec::from_iter(map.split_whitespace().flat_map(str::parse::<u64>));
+    numbers.chunks_exact(3).map(|line| line[1]..line[1] + line[2]).collect()
+}
+
 impl ThreadId {
     /// Stands for every thread outside the PID namespace of the mount.
     pub const UNKNOWN: Self = Self(0);
@@ -70,9 +94,20 @@ impl ThreadId {
         if read_visible_file("/proc/self/uid_map")?.as_ref() == Some(&map) {
             return Ok(None);
         }
-        // The second column has the uids of the reader's namespace.
-        let numbers = Vec::from_iter(map.split_whitespace().flat_map(str::parse::<u64>));
-        Ok(Some(numbers.chunks_exact(3).map(|line| line[1]..line[1] + line[2]).collect()))
+        Ok(Some(parse_id_map(&map)))
+    }
+
+    /// Returns the uids and gids that the thread's user namespace maps, or `None` if the thread is unknown or
+    /// has both maps of the mount.
+    pub fn read_mapped_ids(self) -> io::Result<Option<MappedIds>> {
+        let (uid_map, gid_map) = (self.read_proc_file("uid_map")?, self.read_proc_file("gid_map")?);
+        let Some((uid_map, gid_map)) = uid_map.zip(gid_map) else { return Ok(None) };
+        if read_visible_file("/proc/self/uid_map")?.as_ref() == Some(&uid_map)
+            && read_visible_file("/proc/self/gid_map")?.as_ref() == Some(&gid_map)
+        {
+            return Ok(None);
+        }
+        Ok(Some(MappedIds { uids: parse_id_map(&uid_map), gids: parse_id_map(&gid_map) }))
     }
 
     /// Whether the thread is known to sleep or to have exited.
