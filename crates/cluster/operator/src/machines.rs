@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use flushline_agent::{
     AgentEntry, AgentError, ClusterState, Deployment, MachineRecord, MachineStatus, RebuildBlocker,
+    resolve_agent,
 };
 use flushline_protocol::ReplicaId;
 use flushline_transport::read_running_clock;
@@ -121,28 +122,9 @@ impl Operator<'_> {
     }
 
     /// Gives `agent` the address of the machine that the cluster knows by its host name, unless the name
-    /// resolves to a machine that it may mean. The IP address of an unresolved name is unspecified.
+    /// may mean another one. The IP address of an unresolved name is unspecified.
     pub fn locate_machine(&self, agent: AgentEntry) -> Result<AgentEntry, AgentError> {
-        let state = self.get_inventory_state()?;
-        let Some(name) = &agent.host_name else { return Ok(agent) };
-        let is_resolved = state.machines.iter().any(|machine| {
-            machine.agent.address == agent.address
-                && match &machine.agent.host_name {
-                    Some(other) => other == name,
-                    None => machine.status != MachineStatus::Removed,
-                }
-        });
-        let named = state.machines.iter().filter(|machine| {
-            machine.status != MachineStatus::Removed && has_same_name(&machine.agent, &agent)
-        });
-        match Vec::from_iter(named)[..] {
-            [machine] if !is_resolved => Ok(AgentEntry { address: machine.agent.address, ..agent }),
-            _ if agent.address.ip().is_unspecified() => Err(AgentError::InvalidRequest(format!(
-                "expected a resolvable HOST:PORT, or the host name of exactly one machine, not {name}:{}",
-                agent.address.port()
-            ))),
-            _ => Ok(agent),
-        }
+        apply_stored_address(&*self.get_inventory_state()?, agent)
     }
 
     /// Moves replicas until none could go to a machine that has at least two fewer. Returns the
@@ -323,6 +305,35 @@ fn has_same_name(first: &AgentEntry, second: &AgentEntry) -> bool {
         && first.address.port() == second.address.port()
 }
 
+/// Removed machines count too, so that the repetition of a removal selects no second machine.
+fn apply_stored_address(state: &ClusterState, agent: AgentEntry) -> Result<AgentEntry, AgentError> {
+    let Some(name) = &agent.host_name else { return Ok(agent) };
+    let is_resolved = state.machines.iter().any(|machine| {
+        machine.agent.address == agent.address
+            && machine.agent.host_name.as_ref().is_none_or(|other| other == name)
+    });
+    let named = state.machines.iter().filter(|machine| has_same_name(&machine.agent, &agent));
+    match Vec::from_iter(named)[..] {
+        [machine] if !is_resolved && machine.status != MachineStatus::Removed => {
+            Ok(AgentEntry { address: machine.agent.address, ..agent })
+        }
+        _ if agent.address.ip().is_unspecified() => Err(AgentError::InvalidRequest(format!(
+            "expected a resolvable HOST:PORT, or the host name of exactly one machine, not {name}:{}",
+            agent.address.port()
+        ))),
+        _ => Ok(agent),
+    }
+}
+
+/// Whether the host name of `known`, as an argument, now leads to its address.
+fn is_selected_by_name(state: &ClusterState, known: &AgentEntry, name: &str) -> bool {
+    let port = known.address.port();
+    let address = resolve_agent(&format!("{name}:{port}"))
+        .map_or(([0; 4], port).into(), |agent| agent.address);
+    apply_stored_address(state, AgentEntry { address, ..known.clone() })
+        .is_ok_and(|agent| agent.address == known.address)
+}
+
 /// Fails if `agent` may name another machine than `selected`, which has its address now. That is
 /// the case when the removal of a lost machine is repeated after `selected` took over its address.
 fn check_unambiguous_selection(
@@ -335,7 +346,13 @@ fn check_unambiguous_selection(
     let is_ambiguous = others
         .any(|other| other.agent.address == agent.address || has_same_name(&other.agent, agent));
     match host_name {
-        Some(name) if is_ambiguous && agent.host_name != *host_name => {
+        // Only the address can select a machine whose name leads to another one.
+        Some(name)
+            if is_ambiguous
+                && agent.host_name != *host_name
+                && (agent.host_name.is_some()
+                    || is_selected_by_name(state, &state.machines[selected].agent, name)) =>
+        {
             Err(AgentError::InvalidRequest(format!(
                 "{} may name an earlier machine instead of {name}, so nothing was changed; \
                  to select {name}, pass {name}:{}",

@@ -76,7 +76,7 @@ pub fn run_test(
     }
     if recording.ambiguous_write_count > 0 {
         tester.report.gaps.push(format!(
-            "the states after {} writes that ended inside a sector were left out, because the kernel did not tell whether the next write belonged to the same call; write whole sectors of atomic_write_bytes from buffers that are aligned to it, or use Linux 6.15 or later if the writes have less than 64 KiB",
+            "the states after {} writes that ended inside a sector were left out, because the kernel did not tell whether the next write belonged to the same call; write whole sectors of atomic_write_bytes from buffers that are aligned to it, or use Linux 6.15 or later if no adjacent write has 64 KiB or more",
             recording.ambiguous_write_count
         ));
     }
