@@ -69,10 +69,10 @@ const CONTROLS: [(&str, Check, Damage); 38] = [
         find_create(record, Workload::CreateRace).result = Err(Error::Failed(Failure::TimedOut));
     }),
     ("stale read by fs batch", checks::check_linearizability, |record| {
-        repeat_first_lookup(record, Interface::Batch);
+        append_stale_lookup(record, Interface::Batch);
     }),
     ("stale read on a mount", checks::check_linearizability, |record| {
-        repeat_first_lookup(record, Interface::Mount);
+        append_stale_lookup(record, Interface::Mount);
     }),
     ("unavailable shard", checks::check_probes, |record| {
         record.probe_results.push(Err("ETIMEDOUT".into()));
@@ -219,17 +219,20 @@ fn find_create(record: &mut Record, workload: Workload) -> &mut Call {
     get_history(record, workload).calls.iter_mut().find(is_saved_create).unwrap()
 }
 
-/// Repeats the first successful lookup after the final listings.
-fn repeat_first_lookup(record: &mut Record, interface: Interface) {
-    let is_match = |call: &&Call| {
-        call.interface == interface
-            && matches!(call.request, Request::Lookup(_))
-            && call.result.is_ok()
-    };
-    for History { calls, .. } in &mut record.histories {
-        let Call { start, end, .. } = *calls.last().unwrap();
-        let stale = calls.iter().find(is_match).map(|call| Call { start, end, ..call.clone() });
-        calls.extend(stale);
+/// Adds a lookup to the final listings that misses an existing name, or else finds a removed one. A copy of
+/// an arbitrary lookup may still be valid then, above all in a short history.
+fn append_stale_lookup(record: &mut Record, interface: Interface) {
+    let is_match = |call: &&Call| matches!(call.request, Request::Lookup(_)) && call.result.is_ok();
+    for History { calls, final_entries, .. } in &mut record.histories {
+        if calls.iter().all(|call| call.interface != interface) {
+            continue;
+        }
+        let stale = match final_entries.keys().next() {
+            Some(&key) => Some((Request::Lookup(key), Err(Errno::ENOENT.into()))),
+            None => calls.iter().find(is_match).map(|call| (call.request, call.result.clone())),
+        };
+        let last = calls.last().unwrap().clone();
+        calls.extend(stale.map(|(request, result)| Call { interface, request, result, ..last }));
     }
 }
 
