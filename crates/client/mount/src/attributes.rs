@@ -9,7 +9,7 @@ use flushline_client::{
     AttributeChanges, Attributes, Client, Credentials, Errno, Error, FileKind, Operation,
     Permissions, Success, TimeChange, XattrMode, to_file_time,
 };
-use flushline_namespace::{Caller, READ};
+use flushline_namespace::{Caller, READ, WRITE};
 use flushline_protocol::{CAPABILITY_XATTR, Inode};
 use fuser::{INodeNo, RequestId};
 
@@ -20,6 +20,20 @@ use crate::state::{MountState, ignore_missing};
 use crate::threads::{CAP_SETFCAP, ThreadId, ThreadStatus};
 
 pub(crate) const SETGID: u16 = libc::S_ISGID as u16;
+
+/// Checks a call on the copy of a deleted inode, because the kernel's check may precede the last change
+/// of the permissions.
+fn check_xattr_access(
+    client: &Client,
+    attributes: &Attributes,
+    name: &[u8],
+    access: u16,
+) -> Result<(), Errno> {
+    match name.starts_with(b"user.") {
+        true => Caller(client.caller()).check_access(attributes, access),
+        false => Ok(()),
+    }
+}
 
 impl MountState {
     pub async fn fetch_attributes(&self, node: INodeNo) -> Result<Attributes, Error> {
@@ -151,10 +165,7 @@ impl MountState {
     ) -> Result<Bytes, Error> {
         let result = client.getxattr(to_inode(node), name.clone()).await;
         self.fall_back_to_local_xattrs(result, node, |Inode { attributes, xattrs, .. }| {
-            // The kernel's check may precede the last change of the permissions.
-            if name.starts_with(b"user.") {
-                Caller(client.caller()).check_access(attributes, READ)?;
-            }
+            check_xattr_access(client, attributes, &name, READ)?;
             xattrs.get(&name).cloned().ok_or(Errno::ENODATA)
         })
         .await
@@ -177,14 +188,19 @@ impl MountState {
         mode: XattrMode,
     ) -> Result<(), Error> {
         let result = client.setxattr(to_inode(node), name.clone(), value.clone(), mode).await;
-        self.fall_back_to_local_xattrs(result.map(drop), node, |Inode { xattrs, .. }| {
-            match (mode, xattrs.contains_key(&name)) {
-                (XattrMode::Create, true) => return Err(Errno::EEXIST),
-                (XattrMode::Replace, false) => return Err(Errno::ENODATA),
-                _ => xattrs.insert(name, value),
-            };
-            Ok(())
-        })
+        self.fall_back_to_local_xattrs(
+            result.map(drop),
+            node,
+            |Inode { attributes, xattrs, .. }| {
+                check_xattr_access(client, attributes, &name, WRITE)?;
+                match (mode, xattrs.contains_key(&name)) {
+                    (XattrMode::Create, true) => return Err(Errno::EEXIST),
+                    (XattrMode::Replace, false) => return Err(Errno::ENODATA),
+                    _ => xattrs.insert(name, value),
+                };
+                Ok(())
+            },
+        )
         .await
     }
 
@@ -226,6 +242,7 @@ impl MountState {
                 .map(drop)
         };
         self.fall_back_to_local_xattrs(result, node, |inode| {
+            check_xattr_access(client, &inode.attributes, &name, WRITE)?;
             inode.xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
         })
         .await

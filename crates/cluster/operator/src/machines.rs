@@ -104,7 +104,8 @@ impl Operator<'_> {
         let mut machines = list_machines_at(&state, agent.address);
         if machines.len() < 2 {
             let machine = state.find_machine(agent.address)?;
-            return check_unambiguous_selection(&state, machine, agent).map(|()| machine);
+            return check_unambiguous_selection(self.deployment, &state, machine, agent)
+                .map(|()| machine);
         }
         if agent.host_name.is_some() {
             machines.retain(|&index| state.machines[index].agent.host_name == agent.host_name);
@@ -337,6 +338,7 @@ fn is_selected_by_name(state: &ClusterState, known: &AgentEntry, name: &str) -> 
 /// Fails if `agent` may name another machine than `selected`, which has its address now. That is
 /// the case when the removal of a lost machine is repeated after `selected` took over its address.
 fn check_unambiguous_selection(
+    deployment: &Deployment,
     state: &ClusterState,
     selected: usize,
     agent: &AgentEntry,
@@ -345,23 +347,24 @@ fn check_unambiguous_selection(
     let mut others = state.machines.iter().filter(|other| other.agent.host_name != *host_name);
     let is_ambiguous = others
         .any(|other| other.agent.address == agent.address || has_same_name(&other.agent, agent));
-    match host_name {
-        // Only the address can select a machine whose name leads to another one.
-        Some(name)
-            if is_ambiguous
-                && agent.host_name != *host_name
-                && (agent.host_name.is_some()
-                    || is_selected_by_name(state, &state.machines[selected].agent, name)) =>
-        {
-            Err(AgentError::InvalidRequest(format!(
-                "{} may name an earlier machine instead of {name}, so nothing was changed; \
-                 to select {name}, pass {name}:{}",
-                agent.address,
-                agent.address.port()
-            )))
-        }
-        _ => Ok(()),
-    }
+    let Some(name) = host_name.as_ref().filter(|_| is_ambiguous && agent.host_name != *host_name)
+    else {
+        return Ok(());
+    };
+    let advice = if agent.host_name.is_some()
+        || is_selected_by_name(state, &state.machines[selected].agent, name)
+    {
+        format!("pass {name}:{}", agent.address.port())
+    } else if deployment.identify_agent(agent.address) == Ok(Some(selected)) {
+        "make its name resolve to that address and pass the name, or stop its agent".to_owned()
+    } else {
+        // Only the address can select a lost machine whose name leads to another one.
+        return Ok(());
+    };
+    Err(AgentError::InvalidRequest(format!(
+        "{} may name an earlier machine instead of {name}, so nothing was changed; to select {name}, {advice}",
+        agent.address
+    )))
 }
 
 fn check_domain_count(state: &ClusterState, drained: usize) -> Result<(), AgentError> {
