@@ -106,6 +106,18 @@ fn find_fault_blocking_fsync(
     covered.filter_map(|mutation| faults.find_cause(mutation.invocation.shard, time)).max()
 }
 
+/// A session fails its unsent mutations just before the operation that reports its eviction.
+fn is_eviction_next(
+    inputs: &VecDeque<(Moment, ClientInput)>,
+    client: ClientId,
+    time: Timestamp,
+) -> bool {
+    let mut inputs = inputs.iter().take_while(|(next, _)| next.time - time < MAX_REFUSAL_DELAY);
+    inputs.any(|(_, input)| {
+        matches!(input, ClientInput::Completed { id, summary: CompletionSummary::Evicted, .. } if id.client == client)
+    })
+}
+
 impl Lane {
     pub fn new(index: u32, shard_count: u16) -> Self {
         Self {
@@ -436,7 +448,10 @@ impl Lane {
             // Earlier versions may record a refusal as `NotSent` too.
             let may_be_full = is_refused || operation.invocation.version < HistoryVersion::Current;
             let is_justified = may_be_full && process.may_have_backlog()
-                || !is_refused && session.may_fail_dependent(&operation);
+                || !is_refused && session.may_fail_dependent(&operation)
+                || !is_refused
+                    && operation.invocation.is_mutation
+                    && is_eviction_next(&self.inputs, id.client, now.time);
             // A client knows a shard once that has answered.
             if !is_justified
                 && outbox.saved_lsn > Lsn(0)

@@ -79,6 +79,21 @@ fn immediate_unavailable_needs_the_timeout_of_a_provisional_predecessor() {
     }
 }
 
+/// VERDICT-55.
+#[test]
+fn eviction_fails_an_unsent_mutation_at_once() {
+    for (completion, is_violation) in [(Completion::Evicted, false), (Completion::TimedOut, true)] {
+        let mut history = History::new();
+        history.record_client(ClientEvent::SessionCreated(ClientId(1)));
+        history.run_mutation(build_unlink(A, "g"), Err(Errno::ENOENT));
+        history.advance_time(Duration::from_secs(1));
+        let [sent, unsent] = ["f", "g"].map(|name| history.invoke_sync(build_unlink(A, name)));
+        history.complete_operation(unsent, Completion::NotSent);
+        history.complete_operation(sent, completion);
+        assert_eq!(history.list_broken_rules().contains(&Rule::UnjustifiedRefusal), is_violation);
+    }
+}
+
 /// VERDICT-7: the report has what an excuse by the outage of a machine must cover.
 #[test]
 fn violation_lists_the_process_and_the_shard_of_its_timeouts() {
