@@ -1,21 +1,21 @@
 # What the correctness fixes cost
 
 `flushline run campaigns/nightly.toml` (seed 1) with release builds of 7c3aa55b and of a later commit, alternately, three runs each, on an
-otherwise idle virtual machine with 32 AMD EPYC cores. All runs gave `pass`, with no timeout and no refusal. The runs are in their order,
-and those of 7c3aa55b alternated with those of d8806914. In the other two series, 7c3aa55b took 85.8 to 87.3 s.
+otherwise idle virtual machine with 32 AMD EPYC cores. All runs gave `pass`. The runs are in their order, and those of 7c3aa55b alternated with
+those of 981b79dc. In the other four series, 7c3aa55b took 85.8 to 87.4 s. Later commits change only the mount, `remove-machine` and one rule of the checker.
 
-| | 7c3aa55b | f9bff599 | c81f2fd3 | d8806914 |
-|---|---|---|---|---|
-| Wall time, s | 86.8, 86.0, 86.6 | 95.8, 96.0, 95.8 | 95.6, 96.4, 95.8 | 88.9, 89.0, 88.8 |
-| CPU time, s | 736, 686, 730 | 788, 784, 796 | 792, 801, 787 | 782, 783, 778 |
-| CPU time per operation, µs | 113, 106, 112 | 108 to 110 | 110, 110, 109 | 117, 117, 116 |
-| Failover stall, p50, ms | 128, 125, 127 | 128, 127, 130 | 136, 137, 137 | 133, 134, 133 |
-| Stall without a quorum, p50, ms | 103, 98, 99 | 304, 333, 320 | 339, 312, 341 | 200, 198, 209 |
-| Latency net of outages, p99, ms | 340, 287, 346 | 1,163, 1,180, 1,212 | 1,122, 1,188, 1,180 | 424, 424, 432 |
-| Healthy latency, p99, ms | 23.7, 23.0, 23.3 | | 31.2, 31.4, 32.3 | 28.8, 28.9, 29.1 |
+| | 7c3aa55b | f9bff599 | c81f2fd3 | d8806914 | 64dc143f | 981b79dc |
+|---|---|---|---|---|---|---|
+| Wall time, s | 87.0, 86.0, 85.5 | 95.8, 96.0, 95.8 | 95.6, 96.4, 95.8 | 88.9, 89.0, 88.8 | 89.0, 89.8, 89.4 | 89.8, 89.4, 88.6 |
+| CPU time, s | 722, 668, 657 | 788, 784, 796 | 792, 801, 787 | 782, 783, 778 | 761, 830, 792 | 779, 776, 707 |
+| CPU time per operation, µs | 111, 104, 102 | 108 to 110 | 110, 110, 109 | 117, 117, 116 | | 116, 115, 106 |
+| Failover stall, p50, ms | 126, 122, 124 | 128, 127, 130 | 136, 137, 137 | 133, 134, 133 | 134, 134, 135 | 134, 133, 131 |
+| Stall without a quorum, p50, ms | 104, 97, 96 | 304, 333, 320 | 339, 312, 341 | 200, 198, 209 | 203, 210, 205 | 208, 210, 202 |
+| Latency net of outages, p99, ms | 299, 315, 291 | 1,163, 1,180, 1,212 | 1,122, 1,188, 1,180 | 424, 424, 432 | 393, 430, 428 | 408, 389, 416 |
+| Healthy latency, p99, ms | 23.7, 23.0, 22.9 | | 31.2, 31.4, 32.3 | 28.8, 28.9, 29.1 | 28.4, 29.1, 28.9 | 28.7, 28.5, 28.3 |
 
-At d8806914 the nightly takes 3% longer, an operation 4% more CPU time, and a failover 6 ms more. The restart of a whole shard takes
-100 ms more. The fixes were not measured one by one, but the columns suggest two causes:
+By the medians, at 981b79dc the nightly takes 4% longer and 16% more CPU time, an operation 11% more, and a failover 9 ms more. The ranges of
+the CPU time overlap. The restart of a whole shard takes 110 ms more. The fixes were not measured one by one, but the columns suggest two causes:
 
 - f9bff599 made a restarted shard wait up to 1 s for its peers' rollback checks. With the start records of LOSS-28, d8806914 waits 100 ms.
 - c81f2fd3 added the second durable write of LOSS-21 to each commit. The simulated drives of the nightly are fast. On a disk whose flushes

@@ -81,3 +81,13 @@ next touch, and `discard-damage` needs a leader.
 | `protocol.md` still let an expired provisional mutation end its session, and `semantics.md` denied that a workload sends the mount's operations. | The code keeps the stronger statements of `limits.md` and `workload.md`, so both pages were corrected. |
 
 The unit tests of HANG-89 and WRONG-56, and the test of LOSS-47's merge, fail with their fixes removed (ran).
+
+Independent testers read the last changes:
+
+| Change | Finding |
+|---|---|
+| The script of LOSS-58 omits the final return of the disks. | It is at least as strict, because it rejects any confirmed create, and it fails without the fix (ran). |
+| A case of `unfinished_promotion_resumes_with_the_voters_that_have_the_most_advanced_log` expects the previous voters. | The old expectation was LOSS-59. |
+| The audit's control for stale reads contradicts the final state, instead of repeating a lookup. | The old one could be valid in a short history, and then failed the test. The new one is as strict about staleness, but mostly tests a stale `ENOENT`. |
+| OTHER-12's campaign, and `volume_support.py` | Both are right (ran). OTHER-12's script is a race, and does not check the cause of its violation. |
+| VERDICT-51 has only a unit test, and the second change for VERDICT-50 has none. | Weaker than their finders' scripts. VERDICT-53's script runs in a PID namespace, where the server at least exits with 3. |
