@@ -30,3 +30,9 @@ One virtual machine with 32 AMD EPYC cores. This lists every attempt. The audit 
 An independent tester's 118 upgrade cases from 4fa8b89, 16b26a0 and 7c3aa55b ran at ee08a99b, which has the last change of a stored format. 117
 passed. The other damaged a block with more records than it expected, and passed both repetitions. CI covers the stored data of those releases, and
 requires every mutant to be detected within 500 seeds.
+
+## CI
+
+At 57ce4bbc, the scripts of HANG-36 and HANG-52 both timed out some of their 1,024 renames. Those run one at a time on real files, and progressed
+throughout. Beside less load, a round takes 3 to 5.5 s of its 30 s, both at 9d519be9 and at 35192af3. The likely cause is that the writes of other
+scripts delayed the flushes, which was not measured. Both scripts now run alone, with their workloads and limits unchanged.

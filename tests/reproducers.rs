@@ -15,6 +15,7 @@ mod verdict;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::RwLock;
 use std::time::Instant;
 use std::{env, fs};
 
@@ -26,6 +27,9 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 const MIN_TIMEOUT_S: u64 = 600;
 /// The shell is the init process of the PID namespace, and reaps the daemons that a script starts.
 const INIT_SCRIPT: &str = r#"ip link set lo up && python3 -B -u "$@"; exit $?"#;
+
+/// Each running script holds it, and an exclusive one holds it for writing.
+static MACHINE: RwLock<()> = RwLock::new(());
 
 /// Returns the exit code and the output. Every process and mount of the script ends with it.
 fn run_script(script: &Script, cpu_list: &str, is_control: bool) -> (Option<i32>, String) {
@@ -63,6 +67,8 @@ fn test_script(mut script: Script, prints_output: bool) -> Result<(), Failed> {
     }
     let is_control = env::var_os("REPRODUCER_CONTROL").is_some();
     script.expected_failure.take_if(|_| is_control);
+    let _exclusive_guard = script.is_exclusive.then(|| MACHINE.write());
+    let _shared_guard = (!script.is_exclusive).then(|| MACHINE.read());
     let mut reports = String::new();
     for attempt in 0..MAX_ATTEMPT_COUNT {
         // A repetition shares its cores with no other script.

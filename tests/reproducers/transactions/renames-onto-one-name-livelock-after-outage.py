@@ -1,5 +1,6 @@
 # Bug: HANG-52
 # Race: the pause must end while a large batch of a stall is running
+# Exclusive: each rename waits for flushes of real files, which the writes of other scripts delay
 # Seconds: 100
 # Cores: 2
 """A short outage of the target's shard disables the rename queues, and the livelock of HANG-36 returns.

@@ -1,5 +1,6 @@
 # Bug: HANG-36
 # Race: the renames must deadlock repeatedly
+# Exclusive: each rename waits for flushes of real files, which the writes of other scripts delay
 # Seconds: 70
 # Cores: 4
 """1,024 writers on four shards each publish one file, by a rename over /s0/current. There is no fault.
