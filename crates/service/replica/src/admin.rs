@@ -12,12 +12,12 @@ impl Replica {
     pub(crate) fn handle_admin_request(&mut self, connection: ConnectionId, request: AdminRequest) {
         let is_serving = self.is_serving();
         let refuse = |reason: &str| AdminReply::Refused(reason.into());
-        let host = &mut self.host;
+        let context = &mut self.context;
         let reply = match request {
             AdminRequest::GetStatus { with_details } => {
                 AdminReply::Status(Box::new(self.get_status(with_details)))
             }
-            AdminRequest::InjectFault(_) if !host.config.is_test => {
+            AdminRequest::InjectFault(_) if !context.config.is_test => {
                 refuse("this server was not started for testing")
             }
             AdminRequest::InjectFault(fault) => self.inject_fault(fault),
@@ -26,15 +26,15 @@ impl Replica {
             | AdminRequest::MergeClusterMap(_) => {
                 refuse("only a `ServerCore` answers this request")
             }
-            _ if host.gate.outbox.is_frozen() => refuse("this replica is frozen"),
+            _ if context.gate.outbox.is_frozen() => refuse("this replica is frozen"),
             AdminRequest::Scan { after, limit } => {
-                return self.scans.start_page(host, connection, after, limit);
+                return self.scans.start_page(context, connection, after, limit);
             }
             AdminRequest::DigestInternalRecords => {
-                return self.scans.start_internal_digest(host, connection);
+                return self.scans.start_internal_digest(context, connection);
             }
-            AdminRequest::Checkpoint if host.node.has_data() => {
-                host.node.store_mut().request_checkpoint();
+            AdminRequest::Checkpoint if context.node.has_data() => {
+                context.node.store_mut().request_checkpoint();
                 AdminReply::Done
             }
             AdminRequest::Checkpoint => refuse("this replica has no data"),
@@ -42,78 +42,77 @@ impl Replica {
                 let Some(reply) = self.handle_backup_request(connection, request) else { return };
                 reply
             }
-            AdminRequest::Verify => self.scans.poll_verification(host, connection),
+            AdminRequest::Verify => self.scans.poll_verification(context, connection),
             AdminRequest::ReadLabels { after } => AdminReply::Labels(Box::new(LabelPage {
-                process_id: host.config.node.seed,
-                labels: host.node.iter_applied_labels(after).take(MAX_PAGE_LABELS).collect(),
+                process_id: context.config.node.seed,
+                labels: context.node.iter_applied_labels(after).take(MAX_PAGE_LABELS).collect(),
                 status: self.get_status(false),
             })),
             AdminRequest::TransferLeadership { to } => {
-                match host.node.transfer_leadership(host.now, to) {
-                    Ok(()) => AdminReply::Done,
-                    Err(error) => refuse(&error.to_string()),
-                }
+                let result = context.node.transfer_leadership(context.now, to);
+                result.map_or_else(|error| refuse(&error.to_string()), |()| AdminReply::Done)
             }
-            AdminRequest::ChangeMembership(change) => match host.node.change_membership(change) {
-                Ok(()) => {
-                    self.membership_requester = Some(connection);
-                    return;
-                }
-                Err(error) => refuse(&error.to_string()),
-            },
+            AdminRequest::ChangeMembership(change) => {
+                let Err(error) = context.node.change_membership(change) else {
+                    return self.membership_requester = Some(connection);
+                };
+                refuse(&error.to_string())
+            }
             AdminRequest::StartEra { after } => {
-                if host.node.is_serving() && host.node.term().era() <= after {
-                    host.node.start_era(host.now);
+                if context.node.is_serving() && context.node.term().era() <= after {
+                    context.node.start_era(context.now);
                 }
                 AdminReply::Done
             }
             AdminRequest::ForceStart(start) => {
-                if host.node.force_start(host.now, &start) {
-                    host.config.node.override_restart_rule = true;
-                    host.resumption_lsn = None;
-                    host.record_event(ServerEvent::Received(Received::ForcedStart));
+                if context.node.force_start(context.now, &start) {
+                    context.config.node.override_restart_rule = true;
+                    context.resumption_lsn = None;
+                    context.record_event(ServerEvent::Received(Received::ForcedStart));
                     AdminReply::Done
                 } else {
                     refuse(&format!("{start:?} is invalid, or this replica cannot join its shard"))
                 }
             }
             AdminRequest::Salvage(request) => {
-                return self.scans.start_salvage(host, connection, request);
+                return self.scans.start_salvage(context, connection, request);
             }
             AdminRequest::Correct(batch) => match &mut self.leader {
                 Some(leader) if is_serving && !leader.has_rollback() => {
-                    return leader.handle_corrections(host, connection, batch);
+                    return leader.handle_corrections(context, connection, batch);
                 }
                 _ => refuse("this replica is not the serving leader"),
             },
             AdminRequest::AcceptRollback => match &mut self.leader {
-                Some(leader) if host.node.is_serving() && leader.has_unfenced_rollback(host) => {
-                    host.node.start_era(host.now);
+                Some(leader)
+                    if context.node.is_serving() && leader.has_unfenced_rollback(context) =>
+                {
+                    context.node.start_era(context.now);
                     refuse("the shard first elects a leader in a new era; repeat the request")
                 }
                 Some(leader) if is_serving => {
-                    return leader.accept_rollback(host, Some(connection));
+                    return leader.accept_rollback(context, Some(connection));
                 }
                 _ => refuse("this replica is not the leader"),
             },
             AdminRequest::ListEvictions { start } => match &mut self.leader {
                 Some(leader) if is_serving && !leader.has_rollback() => {
-                    return leader.list_evictions(host, connection, start);
+                    return leader.list_evictions(context, connection, start);
                 }
                 _ => refuse("this replica is not the serving leader"),
             },
             AdminRequest::EvictClient(client) => match &mut self.leader {
                 Some(leader) if is_serving && !leader.has_rollback() => {
-                    return leader.handle_eviction_request(host, connection, client);
+                    return leader.handle_eviction_request(context, connection, client);
                 }
                 _ => refuse("this replica is not the serving leader"),
             },
         };
-        self.host.gate.send_admin_reply(connection, reply);
+        self.context.gate.send_admin_reply(connection, reply);
     }
 
     fn inject_fault(&mut self, fault: ServerFault) -> AdminReply {
-        let outbox = &mut self.host.gate.outbox;
+        let outbox = &mut self.context.gate.outbox;
         match fault {
             ServerFault::Freeze => outbox.freeze(None),
             ServerFault::Thaw => outbox.thaw(),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use flushline_protocol::{ClusterMap, ConnectionId, LeaderHint, ReplicaId};
 
 use crate::MAX_WAITERS;
-use crate::host::Host;
+use crate::context::ReplicaContext;
 
 /// A leader has one initial credit for this many waiters, and divides them among its client processes.
 const WAITERS_PER_CREDIT: usize = 64;
@@ -25,45 +25,45 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    pub fn subscribe_client(&mut self, host: &mut Host, connection: ConnectionId) {
+    pub fn subscribe_client(&mut self, context: &mut ReplicaContext, connection: ConnectionId) {
         self.clients.insert(connection);
-        host.gate.send_members(connection, &host.cluster_map, host.config.shard);
-        host.gate.send_shard_count(connection, &host.cluster_map);
-        self.send_hint(host, connection);
+        context.gate.send_members(connection, &context.cluster_map, context.config.shard);
+        context.gate.send_shard_count(connection, &context.cluster_map);
+        self.send_hint(context, connection);
     }
 
-    fn send_hint(&self, host: &mut Host, connection: ConnectionId) {
-        let hint = host.leader_hint_for_client();
-        if hint.leader == Some(host.config.node.index) {
+    fn send_hint(&self, context: &mut ReplicaContext, connection: ConnectionId) {
+        let hint = context.leader_hint_for_client();
+        if hint.leader == Some(context.config.node.index) {
             let credit_count = MAX_WAITERS.get() / WAITERS_PER_CREDIT / self.clients.len();
-            host.gate.send_initial_credits(connection, credit_count as u32);
+            context.gate.send_initial_credits(connection, credit_count as u32);
         }
-        host.gate.send_hint_to_client(connection, hint);
+        context.gate.send_hint_to_client(connection, hint);
     }
 
-    pub fn replace_cluster_map(&self, host: &mut Host, map: Arc<ClusterMap>) {
-        let shard = host.config.shard;
-        if map.list_changes(shard) != host.cluster_map.list_changes(shard) {
-            self.clients.iter().for_each(|&client| host.gate.send_members(client, &map, shard));
+    pub fn replace_cluster_map(&self, context: &mut ReplicaContext, map: Arc<ClusterMap>) {
+        let shard = context.config.shard;
+        if map.list_changes(shard) != context.cluster_map.list_changes(shard) {
+            self.clients.iter().for_each(|&client| context.gate.send_members(client, &map, shard));
         }
-        if map.open_shard_count() != host.cluster_map.open_shard_count() {
-            self.clients.iter().for_each(|&client| host.gate.send_shard_count(client, &map));
+        if map.open_shard_count() != context.cluster_map.open_shard_count() {
+            self.clients.iter().for_each(|&client| context.gate.send_shard_count(client, &map));
         }
-        host.cluster_map = map;
+        context.cluster_map = map;
     }
 
     /// Sends at most one announcement per term.
-    pub fn announce_election(&mut self, host: &mut Host) {
-        let hint = host.leader_hint();
-        if hint.leader != Some(host.config.node.index) || hint == self.announced_hint {
+    pub fn announce_election(&mut self, context: &mut ReplicaContext) {
+        let hint = context.leader_hint();
+        if hint.leader != Some(context.config.node.index) || hint == self.announced_hint {
             return;
         }
         self.announced_hint = hint;
         for peer in std::mem::take(&mut self.peers) {
-            host.gate.send_hint_to_peer(peer, hint);
+            context.gate.send_hint_to_peer(peer, hint);
         }
         for &connection in &self.clients {
-            self.send_hint(host, connection);
+            self.send_hint(context, connection);
         }
     }
 }

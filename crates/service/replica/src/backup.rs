@@ -13,8 +13,8 @@ use flushline_protocol::{
 use flushline_store::{CacheMiss, ReadToken, Snapshot, Store};
 
 use crate::Replica;
+use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
-use crate::host::Host;
 
 /// A further cut replaces the snapshot that is least likely to be read.
 const MAX_SNAPSHOTS: usize = 4;
@@ -28,34 +28,34 @@ impl Replica {
         connection: ConnectionId,
         request: BackupRequest,
     ) -> Option<AdminReply> {
-        let is_serving = self.is_serving() && self.host.node.is_serving();
-        let (host, snapshots) = (&mut self.host, &mut self.backup_snapshots);
+        let is_serving = self.is_serving() && self.context.node.is_serving();
+        let (context, snapshots) = (&mut self.context, &mut self.backup_snapshots);
         match request {
             BackupRequest::Pause { .. } | BackupRequest::Cut { .. } if !is_serving => {
                 Some(AdminReply::Refused("this replica is not the serving leader".into()))
             }
             BackupRequest::Pause { timeout } => {
-                host.pause_deadline = Some(host.now + timeout.min(MAX_BACKUP_PAUSE));
+                context.pause_deadline = Some(context.now + timeout.min(MAX_BACKUP_PAUSE));
                 Some(AdminReply::Backup(BackupReply::Paused {
-                    position: *host.node.executed_position(),
+                    position: *context.node.executed_position(),
                     last_peer: self.leader.as_ref().expect("the replica serves").find_last_peer(),
                 }))
             }
             BackupRequest::Resume => {
-                host.pause_deadline = None;
+                context.pause_deadline = None;
                 Some(AdminReply::Done)
             }
             BackupRequest::Cut { after } => {
-                host.pause_deadline = None;
+                context.pause_deadline = None;
                 let reason = self.append_cut(connection, after).err()?;
                 Some(AdminReply::Refused(reason.into()))
             }
             BackupRequest::Read { cut, keys, max_bytes } => {
-                snapshots.run_read(host, PageRead::new(connection, cut, keys, max_bytes));
+                snapshots.run_read(context, PageRead::new(connection, cut, keys, max_bytes));
                 None
             }
             BackupRequest::Retain(cut) => {
-                Some(snapshots.retain_snapshot(host, cut).err().unwrap_or(AdminReply::Done))
+                Some(snapshots.retain_snapshot(context, cut).err().unwrap_or(AdminReply::Done))
             }
             BackupRequest::Release(cut) => {
                 snapshots.pins.retain(|pin| pin.snapshot.position() != cut);
@@ -69,13 +69,14 @@ impl Replica {
         connection: ConnectionId,
         after: LogPosition,
     ) -> Result<(), &'static str> {
-        let (host, leader) = (&mut self.host, self.leader.as_mut().expect("the replica serves"));
-        if *host.node.executed_position() != after && !Mutant::BackupTrustsPause.is_active() {
+        let (context, leader) =
+            (&mut self.context, self.leader.as_mut().expect("the replica serves"));
+        if *context.node.executed_position() != after && !Mutant::BackupTrustsPause.is_active() {
             return Err("the log has grown since the pause began");
         }
-        let cut = leader.append_backup_cut(host).ok_or("the log is full")?;
+        let cut = leader.append_backup_cut(context).ok_or("the log is full")?;
         let dependency = Dependency::from(cut).drop_if_active(Mutant::UnsavedBackupCut);
-        host.gate.send_when_saved(dependency, Message::BackupCut(connection, *cut));
+        context.gate.send_when_saved(dependency, Message::BackupCut(connection, *cut));
         Ok(())
     }
 }
@@ -96,9 +97,9 @@ struct PinnedSnapshot {
 
 impl BackupSnapshots {
     /// Call it when the entry `cut` is reported as applied.
-    pub fn pin_snapshot(&mut self, host: &mut Host, cut: LogPosition) {
+    pub fn pin_snapshot(&mut self, context: &mut ReplicaContext, cut: LogPosition) {
         // A snapshot from the leader may have replaced the tree in the same step.
-        if !host.node.has_data() || *host.node.frontier() != cut {
+        if !context.node.has_data() || *context.node.frontier() != cut {
             return;
         }
         if self.pins.len() == MAX_SNAPSHOTS {
@@ -106,32 +107,36 @@ impl BackupSnapshots {
             self.pins.remove(0);
         }
         self.pins.push(PinnedSnapshot {
-            snapshot: host.node.store_mut().create_snapshot(),
-            deadline: host.now + BACKUP_SNAPSHOT_TIMEOUT,
+            snapshot: context.node.store_mut().create_snapshot(),
+            deadline: context.now + BACKUP_SNAPSHOT_TIMEOUT,
             is_requested: false,
         });
     }
 
     /// Compaction cannot free the tables of a snapshot, so a full disk ends the backup and not the
     /// service.
-    pub fn release_expired(&mut self, host: &Host) {
+    pub fn release_expired(&mut self, context: &ReplicaContext) {
         self.pins.retain(|pin| {
-            host.now < pin.deadline
-                && host.node.has_data()
-                && !host.node.store().is_waiting_for_space()
+            context.now < pin.deadline
+                && context.node.has_data()
+                && !context.node.store().is_waiting_for_space()
         });
     }
 
-    pub fn handle_block_loaded(&mut self, host: &mut Host, token: ReadToken) {
+    pub fn handle_block_loaded(&mut self, context: &mut ReplicaContext, token: ReadToken) {
         let ready = Vec::from_iter(self.reads.extract_if(.., |(awaited, _)| *awaited == token));
-        ready.into_iter().for_each(|(_, read)| self.run_read(host, read));
+        ready.into_iter().for_each(|(_, read)| self.run_read(context, read));
     }
 
     /// Ends the reads whose connection has closed, or whose disk read was abandoned with the store.
-    pub fn unwind_abandoned(&mut self, host: &mut Host, is_closed: impl Fn(ConnectionId) -> bool) {
+    pub fn unwind_abandoned(
+        &mut self,
+        context: &mut ReplicaContext,
+        is_closed: impl Fn(ConnectionId) -> bool,
+    ) {
         for (_, read) in std::mem::take(&mut self.reads) {
             if !is_closed(read.connection) {
-                self.run_read(host, read);
+                self.run_read(context, read);
             }
         }
     }
@@ -139,27 +144,28 @@ impl BackupSnapshots {
     /// Returns the snapshot at `cut` after restarting its timeout, or else the reply to send.
     fn retain_snapshot(
         &mut self,
-        host: &Host,
+        context: &ReplicaContext,
         cut: LogPosition,
     ) -> Result<&mut Snapshot, AdminReply> {
-        self.release_expired(host);
+        self.release_expired(context);
         match self.pins.iter_mut().find(|pin| pin.snapshot.position() == cut) {
             Some(pin) => {
-                (pin.deadline, pin.is_requested) = (host.now + BACKUP_SNAPSHOT_TIMEOUT, true);
+                (pin.deadline, pin.is_requested) = (context.now + BACKUP_SNAPSHOT_TIMEOUT, true);
                 Ok(&mut pin.snapshot)
             }
-            None if host.node.frontier().lsn < cut.lsn => {
+            None if context.node.frontier().lsn < cut.lsn => {
                 Err(AdminReply::Refused(format!("this replica has not applied entry {cut} yet")))
             }
             None => Err(AdminReply::Backup(BackupReply::SnapshotLost)),
         }
     }
 
-    fn run_read(&mut self, host: &mut Host, mut read: PageRead) {
+    fn run_read(&mut self, context: &mut ReplicaContext, mut read: PageRead) {
         let connection = read.connection;
         self.reads.retain(|(_, other)| other.connection != connection);
-        let snapshot = self.retain_snapshot(host, read.cut);
-        let reply = match snapshot.map(|snapshot| read.run_step(host.node.store_mut(), snapshot)) {
+        let snapshot = self.retain_snapshot(context, read.cut);
+        let reply = match snapshot.map(|snapshot| read.run_step(context.node.store_mut(), snapshot))
+        {
             Ok(Ok(flow)) => AdminReply::Backup(BackupReply::Page {
                 records: read.page.into_page(),
                 record_count: read.record_count,
@@ -172,7 +178,7 @@ impl BackupSnapshots {
             Ok(Err(CacheMiss(token))) => return self.reads.push((token, read)),
             Err(reply) => reply,
         };
-        host.gate.send_admin_reply(connection, reply);
+        context.gate.send_admin_reply(connection, reply);
     }
 }
 

@@ -9,9 +9,9 @@
 mod admin;
 mod announcer;
 mod backup;
+mod context;
 mod deferred;
 mod gate;
-mod host;
 mod io;
 mod leader;
 mod prefetch;
@@ -21,7 +21,7 @@ mod server_core;
 
 use std::time::Duration;
 
-pub use host::ReplicaConfig;
+pub use context::ReplicaConfig;
 pub use io::{Input, Output};
 pub use replica::Replica;
 pub use server_core::{MAX_OFFLOADED_ITERATION_COST, Search, ServerCore, ServerInput};

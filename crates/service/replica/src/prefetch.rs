@@ -9,9 +9,9 @@ use crate::{Input, Replica};
 impl Replica {
     /// Speeds up the handling of `inputs`. It is optional, and changes no result.
     pub(crate) fn prefetch_records(&mut self, inputs: &[Input]) {
-        if self.leader.is_some() && self.host.node.is_serving() {
+        if self.leader.is_some() && self.context.node.is_serving() {
             self.prefetch_sessions(inputs);
-            let (shard, store) = (self.host.config.shard, self.host.node.store_mut());
+            let (shard, store) = (self.context.config.shard, self.context.node.store_mut());
             search_named_keys(shard, inputs, &mut self.prefetch_keys, |keys, visit| {
                 store.prefetch_records(keys.iter().map(|key| &**key), visit)
             });

@@ -14,9 +14,9 @@ use rustc_hash::FxHashSet;
 
 use crate::announcer::Announcer;
 use crate::backup::BackupSnapshots;
+use crate::context::ReplicaContext;
 use crate::deferred::{DeferredInputs, get_fsync_requester};
 use crate::gate::{CrashScope, Gate, Requester};
-use crate::host::Host;
 use crate::leader::Leader;
 use crate::scans::Scans;
 use crate::{Input, Output, ReplicaConfig};
@@ -31,7 +31,7 @@ const DISCONNECT_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// [`advance`](Self::advance), then [`poll_output`](Self::poll_output) until it returns `None`.
 /// `now` never decreases.
 pub struct Replica {
-    pub(crate) host: Host,
+    pub(crate) context: ReplicaContext,
     /// Everything that is dropped with leadership.
     pub(crate) leader: Option<Box<Leader>>,
     pub(crate) scans: Scans,
@@ -78,7 +78,7 @@ impl Replica {
         let cluster =
             ClusterConfig { shards: config.shard_count, replicas: config.node.replica_count };
         Self {
-            host: Host {
+            context: ReplicaContext {
                 config,
                 now,
                 node: Node::new(NodeConfig { shard: config.shard, ..config.node }, now),
@@ -111,9 +111,9 @@ impl Replica {
 
     pub(crate) fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
         if !Mutant::ServerIgnoresAddedShards.is_active() {
-            self.host.config.shard_count = map.shard_count();
+            self.context.config.shard_count = map.shard_count();
         }
-        self.announcer.replace_cluster_map(&mut self.host, map);
+        self.announcer.replace_cluster_map(&mut self.context, map);
     }
 
     /// A refused request also shows that its client is alive.
@@ -122,15 +122,15 @@ impl Replica {
         requester @ Requester { id, .. }: Requester,
         reason: Refusal,
     ) {
-        self.host.gate.send_refusal(requester, reason);
+        self.context.gate.send_refusal(requester, reason);
         if let Some(leader) = &mut self.leader {
-            leader.record_activity(id.client, self.host.now);
+            leader.record_activity(id.client, self.context.now);
         }
     }
 
     pub(crate) fn count_waiters(&self) -> usize {
         let leader_count =
-            self.leader.as_ref().map_or(0, |leader| leader.count_waiters(&self.host));
+            self.leader.as_ref().map_or(0, |leader| leader.count_waiters(&self.context));
         leader_count + self.deferred.count_requests()
     }
 
@@ -143,7 +143,7 @@ impl Replica {
     pub(crate) fn report_unreachable(&mut self, now: Timestamp) {
         self.advance_clock(now);
         if self.is_serving() {
-            self.host.node.report_unreachable(self.host.now);
+            self.context.node.report_unreachable(self.context.now);
             self.drain_node();
         }
     }
@@ -151,25 +151,25 @@ impl Replica {
     /// Runs timers and resumed requests, and submits the log entries of all inputs as one batch.
     pub fn advance(&mut self, now: Timestamp) {
         self.advance_clock(now);
-        let now = self.host.now;
+        let now = self.context.now;
         if now >= self.unwind_deadline {
             self.unwind_abandoned_waiters();
         }
-        if self.host.gate.outbox.is_frozen() {
+        if self.context.gate.outbox.is_frozen() {
             return;
         }
         if let Some(leader) = &mut self.leader {
-            leader.advance(&mut self.host);
-            if leader.is_era_due() && self.host.node.is_serving() {
-                self.host.node.start_era(now);
+            leader.advance(&mut self.context);
+            if leader.is_era_due() && self.context.node.is_serving() {
+                self.context.node.start_era(now);
                 self.drain_node();
             }
         }
         self.resume_deferred_inputs();
-        self.backup_snapshots.release_expired(&self.host);
-        self.host.node.advance(now);
+        self.backup_snapshots.release_expired(&self.context);
+        self.context.node.advance(now);
         self.drain_node();
-        self.announcer.announce_election(&mut self.host);
+        self.announcer.announce_election(&mut self.context);
         self.resume_deferred_inputs();
     }
 
@@ -182,27 +182,27 @@ impl Replica {
         let get_deadline =
             || (!Mutant::TimeoutCountsPause.is_active()).then(|| self.next_deadline());
         self.clock = self.clock.advance_to(driver_time, get_deadline);
-        self.host.now = self.clock.running_time();
+        self.context.now = self.clock.running_time();
     }
 
     fn find_running_deadline(&self) -> Timestamp {
-        if self.host.gate.outbox.is_frozen() {
+        if self.context.gate.outbox.is_frozen() {
             return self.unwind_deadline;
         }
-        let deadline = self.unwind_deadline.min(self.host.node.next_deadline());
+        let deadline = self.unwind_deadline.min(self.context.node.next_deadline());
         self.leader
             .as_ref()
-            .map_or(deadline, |leader| deadline.min(leader.next_deadline(self.host.now)))
+            .map_or(deadline, |leader| deadline.min(leader.next_deadline(self.context.now)))
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.host.gate.outbox.pop()
+        self.context.gate.outbox.pop()
     }
 
     pub fn get_status(&self, with_details: bool) -> ReplicaStatus {
-        let gate = &self.host.gate;
+        let gate = &self.context.gate;
         let mut status = ReplicaStatus {
-            log: self.host.node.get_status(),
+            log: self.context.node.get_status(),
             is_serving: self.is_serving(),
             is_frozen: gate.outbox.is_frozen(),
             waiter_count: (gate.count_client_waiters() + self.deferred.count_requests()) as u64,
@@ -214,13 +214,13 @@ impl Replica {
             status.parked_fsync_count = clients.collect::<FxHashSet<_>>().len() as u64;
         }
         if let Some(leader) = &self.leader {
-            leader.fill_status(&mut status, self.host.now, with_details);
+            leader.fill_status(&mut status, self.context.now, with_details);
         }
         status
     }
 
     fn get_serving_state(&self) -> ServingState {
-        if self.host.gate.outbox.is_frozen() {
+        if self.context.gate.outbox.is_frozen() {
             ServingState::Frozen
         } else if let Some(leader) = self.leader.as_ref().filter(|leader| leader.is_loaded()) {
             if leader.is_checking_peers() {
@@ -228,7 +228,7 @@ impl Replica {
             } else {
                 ServingState::Serving
             }
-        } else if self.host.node.leader() == Some(self.host.config.node.index) {
+        } else if self.context.node.leader() == Some(self.context.config.node.index) {
             ServingState::Elected
         } else {
             ServingState::NotLeading
@@ -241,7 +241,7 @@ impl Replica {
 
     fn dispatch_input(&mut self, input: Input) {
         let state = self.get_serving_state();
-        let host = &mut self.host;
+        let context = &mut self.context;
         match input {
             Input::Admin { connection, request } => {
                 self.handle_admin_request(connection, request);
@@ -250,39 +250,39 @@ impl Replica {
             Input::ConnectionClosed(connection) => {
                 self.closed_connections.insert(connection);
                 self.unwind_deadline =
-                    self.unwind_deadline.min(host.now + DISCONNECT_BATCH_INTERVAL);
+                    self.unwind_deadline.min(context.now + DISCONNECT_BATCH_INTERVAL);
             }
             _ if state == ServingState::Frozen => {
                 if let Some(requester) = get_fsync_requester(&input) {
-                    host.gate.answer_fsync_while_frozen(requester, *host.node.frontier());
+                    context.gate.answer_fsync_while_frozen(requester, *context.node.frontier());
                 }
-                self.deferred.push(host.now, input, &mut host.gate);
+                self.deferred.push(context.now, input, &mut context.gate);
             }
             Input::Client { message: ClientMessage::Request(_), .. }
             | Input::Peer { message: PeerMessage::Transaction(_), .. }
                 if state == ServingState::Elected
                     || state == ServingState::CheckingPeers && !is_peer_check(&input) =>
             {
-                self.deferred.push(host.now, input, &mut host.gate);
+                self.deferred.push(context.now, input, &mut context.gate);
             }
             Input::Client { connection, message: ClientMessage::FindLeader } => {
-                self.announcer.subscribe_client(host, connection)
+                self.announcer.subscribe_client(context, connection)
             }
             Input::Client {
                 connection,
                 message: ClientMessage::GetClusterMap { query_number },
-            } => host.gate.send_cluster_map(connection, query_number, &host.cluster_map),
+            } => context.gate.send_cluster_map(connection, query_number, &context.cluster_map),
             Input::Client { connection, message: ClientMessage::FindMembers(shard) } => {
-                host.gate.send_members(connection, &host.cluster_map, shard)
+                context.gate.send_members(connection, &context.cluster_map, shard)
             }
             Input::Client { connection, message: ClientMessage::Request(request) } => {
                 match &mut self.leader {
-                    Some(leader) => leader.handle_request(host, connection, request),
+                    Some(leader) => leader.handle_request(context, connection, request),
                     None => {
                         let requester = Requester { connection, id: request.id };
-                        host.gate.send_refusal(
+                        context.gate.send_refusal(
                             requester,
-                            Refusal::NotLeader(host.leader_hint_for_client()),
+                            Refusal::NotLeader(context.leader_hint_for_client()),
                         );
                     }
                 }
@@ -291,37 +291,37 @@ impl Replica {
             Input::Client { .. } => {}
             Input::Peer { from, message } => self.handle_peer_message(from, message),
             Input::PeerReset(peer) => {
-                if peer.shard == host.config.shard {
-                    host.node.handle_peer_reset(host.now, peer.index);
+                if peer.shard == context.config.shard {
+                    context.node.handle_peer_reset(context.now, peer.index);
                     self.drain_node();
                 } else if let Some(leader) = &mut self.leader {
                     leader.handle_peer_reset(peer);
                 }
             }
             Input::Disk(completion) => {
-                host.node.handle_io(host.now, completion);
+                context.node.handle_io(context.now, completion);
                 self.drain_node();
             }
         }
     }
 
     fn handle_peer_message(&mut self, from: ReplicaId, message: PeerMessage) {
-        let host = &mut self.host;
-        let is_member = from.shard.0 < host.config.shard_count;
+        let context = &mut self.context;
+        let is_member = from.shard.0 < context.config.shard_count;
         let is_consensus = matches!(message, PeerMessage::Consensus(..));
-        if !is_member || is_consensus != (from.shard == host.config.shard) {
+        if !is_member || is_consensus != (from.shard == context.config.shard) {
             return tracing::warn!(%from, "dropped a message that this peer cannot send");
         }
         match (message, &mut self.leader) {
             (PeerMessage::Consensus(message, processes), _) => {
-                host.node.handle_message(host.now, from.index, message, &processes);
+                context.node.handle_message(context.now, from.index, message, &processes);
                 self.drain_node();
             }
             (PeerMessage::Transaction(message), Some(leader)) => {
-                leader.handle_transaction_message(host, from, *message)
+                leader.handle_transaction_message(context, from, *message)
             }
             (PeerMessage::Leader(hint), Some(leader)) => {
-                leader.handle_leader_hint(host, from.shard, hint)
+                leader.handle_leader_hint(context, from.shard, hint)
             }
             (PeerMessage::Leader(_), None)
             | (
@@ -330,82 +330,84 @@ impl Replica {
             ) => {}
             (PeerMessage::FindLeader | PeerMessage::Transaction(_), _) => {
                 self.announcer.peers.insert(from);
-                host.gate.send_hint_to_peer(from, host.leader_hint())
+                context.gate.send_hint_to_peer(from, context.leader_hint())
             }
         }
     }
 
     fn drain_node(&mut self) {
-        let host = &mut self.host;
-        while let Some(output) = host.node.poll_output() {
+        let context = &mut self.context;
+        while let Some(output) = context.node.poll_output() {
             match output {
-                NodeOutput::Disk(request) => host.gate.submit_io(request),
-                NodeOutput::Message { to, message, processes } => host.gate.send_consensus(
-                    ReplicaId { shard: host.config.shard, index: to },
+                NodeOutput::Disk(request) => context.gate.submit_io(request),
+                NodeOutput::Message { to, message, processes } => context.gate.send_consensus(
+                    ReplicaId { shard: context.config.shard, index: to },
                     message,
                     processes,
                 ),
                 NodeOutput::Applied { position, label } => {
-                    if host.config.is_test {
+                    if context.config.is_test {
                         let entry = EntryLabel::from_bytes(&label);
-                        host.record_event(ServerEvent::Applied { position: *position, entry });
+                        context.record_event(ServerEvent::Applied { position: *position, entry });
                     }
                     if !label.is_empty()
-                        && position.term == host.node.term()
-                        && host.node.leader().is_some()
+                        && position.term == context.node.term()
+                        && context.node.leader().is_some()
                     {
-                        host.first_service_time.get_or_insert(host.now);
-                        host.resumption_lsn.get_or_insert(position.lsn);
+                        context.first_service_time.get_or_insert(context.now);
+                        context.resumption_lsn.get_or_insert(position.lsn);
                     }
                     if EntryLabel::is_backup_cut(&label) {
-                        self.backup_snapshots.pin_snapshot(host, *position);
+                        self.backup_snapshots.pin_snapshot(context, *position);
                     }
-                    host.gate.advance_frontier(position);
+                    context.gate.advance_frontier(position);
                     if let Some(leader) = &mut self.leader {
                         leader.advance_frontier(position);
                     }
                 }
                 NodeOutput::StartedServing { term } => {
-                    host.record_event(ServerEvent::StartedLeading { term });
-                    self.leader = Some(Box::new(Leader::new(host)));
+                    context.record_event(ServerEvent::StartedLeading { term });
+                    self.leader = Some(Box::new(Leader::new(context)));
                 }
                 NodeOutput::StoppedServing => {
-                    host.record_event(ServerEvent::StoppedLeading);
-                    self.leader.take().expect("the node was serving").unwind_all(&mut host.gate);
-                    host.gate.unwind_all();
+                    context.record_event(ServerEvent::StoppedLeading);
+                    self.leader.take().expect("the node was serving").unwind_all(&mut context.gate);
+                    context.gate.unwind_all();
                     if let Some(connection) = self.membership_requester.take() {
                         let reason =
                             "this replica lost the leadership; the change may still commit";
-                        host.gate.send_admin_reply(connection, AdminReply::Refused(reason.into()));
+                        context
+                            .gate
+                            .send_admin_reply(connection, AdminReply::Refused(reason.into()));
                     }
                 }
                 NodeOutput::ConfigurationAdopted(configuration) => {
-                    host.record_event(ServerEvent::ConfigurationAdopted(configuration))
+                    context.record_event(ServerEvent::ConfigurationAdopted(configuration))
                 }
                 NodeOutput::MembershipChanged => {
                     if let Some(connection) = self.membership_requester.take() {
-                        host.gate.send_admin_reply(connection, AdminReply::Done);
+                        context.gate.send_admin_reply(connection, AdminReply::Done);
                     }
                 }
-                NodeOutput::ReadRoundConfirmed(round) => host.gate.confirm_round(round),
+                NodeOutput::ReadRoundConfirmed(round) => context.gate.confirm_round(round),
                 NodeOutput::FormattingForSpace => {
-                    host.record_event(ServerEvent::FormattingForSpace)
+                    context.record_event(ServerEvent::FormattingForSpace)
                 }
                 NodeOutput::RecordsDiffer(lsn) => {
-                    host.record_event(ServerEvent::RecordsDiffer { lsn })
+                    context.record_event(ServerEvent::RecordsDiffer { lsn })
                 }
                 NodeOutput::BlockLoaded(token) => {
-                    self.scans.handle_block_loaded(host, token);
-                    self.backup_snapshots.handle_block_loaded(host, token);
+                    self.scans.handle_block_loaded(context, token);
+                    self.backup_snapshots.handle_block_loaded(context, token);
                     if let Some(leader) = &mut self.leader {
                         leader.handle_block_loaded(token);
                     }
                 }
                 NodeOutput::CrashPoint(crash_point) => {
-                    host.gate.outbox.reach_crash_point(crash_point, CrashScope::default())
+                    context.gate.outbox.reach_crash_point(crash_point, CrashScope::default())
                 }
-                NodeOutput::RecordStart(id) => host.gate.record_start(id),
-                NodeOutput::Fatal(error) => host.gate.report_fatal_error(error),
+                NodeOutput::RecordStart(id) => context.gate.record_start(id),
+                NodeOutput::Fatal(error) => context.gate.report_fatal_error(error),
             }
         }
     }
@@ -421,17 +423,17 @@ impl Replica {
     }
 
     fn unwind_abandoned_waiters(&mut self) {
-        let host = &mut self.host;
+        let context = &mut self.context;
         let closed_connections = std::mem::take(&mut self.closed_connections);
         let is_closed = |connection| closed_connections.contains(&connection);
-        host.gate.unwind_abandoned(host.now, is_closed);
-        self.deferred.unwind_abandoned(host.now, is_closed, &mut host.gate);
+        context.gate.unwind_abandoned(context.now, is_closed);
+        self.deferred.unwind_abandoned(context.now, is_closed, &mut context.gate);
         self.announcer.clients.retain(|&connection| !is_closed(connection));
-        self.scans.unwind_abandoned(host, is_closed);
-        self.backup_snapshots.unwind_abandoned(host, is_closed);
+        self.scans.unwind_abandoned(context, is_closed);
+        self.backup_snapshots.unwind_abandoned(context, is_closed);
         if let Some(leader) = &mut self.leader {
-            leader.unwind_abandoned(host, is_closed);
+            leader.unwind_abandoned(context, is_closed);
         }
-        self.unwind_deadline = host.now + UNWIND_INTERVAL;
+        self.unwind_deadline = context.now + UNWIND_INTERVAL;
     }
 }

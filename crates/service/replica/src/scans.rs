@@ -15,7 +15,7 @@ use flushline_store::{
     CacheMiss, DiscardProgress, ReadToken, RecordDigest, Snapshot, Store, WriteBatchBuilder,
 };
 
-use crate::host::Host;
+use crate::context::ReplicaContext;
 
 /// A scan page ends after this many stored bytes, so that it fits in a frame.
 const MAX_PAGE_BYTES: Limit<usize> = Limit::new(LimitName::ScanPageBytes, 512 << 10);
@@ -50,7 +50,7 @@ enum ScanKind {
 impl Scans {
     pub fn start_page(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         connection: ConnectionId,
         after: Option<RecordKey>,
         limit: u32,
@@ -58,13 +58,17 @@ impl Scans {
         let start =
             after.map_or(Key::new(Table::Entry), |key| Key::for_record(&key).into_successor());
         let limit = limit.clamp(1, MAX_SCAN_RECORDS) as usize;
-        self.run_step(host, connection, ScanKind::Page { start, limit });
+        self.run_step(context, connection, ScanKind::Page { start, limit });
     }
 
-    pub fn start_internal_digest(&mut self, host: &mut Host, connection: ConnectionId) {
+    pub fn start_internal_digest(
+        &mut self,
+        context: &mut ReplicaContext,
+        connection: ConnectionId,
+    ) {
         let keys = KeyRange { start: Key::new(Table::NextNumber).to_vec(), ..KeyRange::default() };
         self.run_step(
-            host,
+            context,
             connection,
             ScanKind::Digest(DigestScan { keys, ..Default::default() }),
         );
@@ -72,28 +76,32 @@ impl Scans {
 
     pub fn start_salvage(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         connection: ConnectionId,
         request: SalvageRequest,
     ) {
-        self.run_step(host, connection, ScanKind::Salvage(request));
+        self.run_step(context, connection, ScanKind::Salvage(request));
     }
 
-    pub fn poll_verification(&mut self, host: &mut Host, connection: ConnectionId) -> AdminReply {
-        if !host.node.has_data() {
+    pub fn poll_verification(
+        &mut self,
+        context: &mut ReplicaContext,
+        connection: ConnectionId,
+    ) -> AdminReply {
+        if !context.node.has_data() {
             return refuse_without_data();
         }
-        let status = host.node.get_status().integrity;
+        let status = context.node.get_status().integrity;
         let index = self.0.iter().position(|scan| scan.connection == connection);
         let (scrub, initial_repaired_count, scan) =
             match index.map(|index| self.0.remove(index).kind) {
                 Some(ScanKind::Verification { scrub, initial_repaired_count, scan }) => {
                     (scrub, initial_repaired_count, scan)
                 }
-                _ => (host.node.request_scrub(), status.repaired_count, DigestScan::default()),
+                _ => (context.node.request_scrub(), status.repaired_count, DigestScan::default()),
             };
         let scrubbed_bytes =
-            if host.node.has_finished_scrub(scrub) { 0 } else { status.scrubbed_bytes };
+            if context.node.has_finished_scrub(scrub) { 0 } else { status.scrubbed_bytes };
         let verification = Verification {
             progress_bytes: scrubbed_bytes + status.fetched_bytes + scan.visited_bytes,
             damaged_count: status.damaged_count,
@@ -102,51 +110,62 @@ impl Scans {
         };
         if scan.result.is_none() {
             let kind = ScanKind::Verification { scrub, initial_repaired_count, scan };
-            self.run_step(host, connection, kind);
+            self.run_step(context, connection, kind);
         }
         AdminReply::Verification(verification)
     }
 
-    pub fn handle_block_loaded(&mut self, host: &mut Host, token: ReadToken) {
+    pub fn handle_block_loaded(&mut self, context: &mut ReplicaContext, token: ReadToken) {
         let is_ready = |scan: &mut Scan| scan.awaited_read == Some(token);
         for scan in Vec::from_iter(self.0.extract_if(.., is_ready)) {
-            self.run_step(host, scan.connection, scan.kind);
+            self.run_step(context, scan.connection, scan.kind);
         }
     }
 
     /// Ends the scans whose connection has closed, or whose read was abandoned with the store.
-    pub fn unwind_abandoned(&mut self, host: &mut Host, is_closed: impl Fn(ConnectionId) -> bool) {
+    pub fn unwind_abandoned(
+        &mut self,
+        context: &mut ReplicaContext,
+        is_closed: impl Fn(ConnectionId) -> bool,
+    ) {
         for scan in std::mem::take(&mut self.0) {
             if !is_closed(scan.connection) {
-                self.run_step(host, scan.connection, scan.kind);
+                self.run_step(context, scan.connection, scan.kind);
             }
         }
     }
 
-    fn run_step(&mut self, host: &mut Host, connection: ConnectionId, mut kind: ScanKind) {
+    fn run_step(
+        &mut self,
+        context: &mut ReplicaContext,
+        connection: ConnectionId,
+        mut kind: ScanKind,
+    ) {
         self.0.retain(|scan| scan.connection != connection);
         let result = match &mut kind {
-            ScanKind::Verification { .. } if !host.node.has_data() => return,
-            _ if !host.node.has_data() => Ok(Some(refuse_without_data())),
-            ScanKind::Page { start, limit } => read_page(&mut host.node, start, *limit).map(Some),
-            ScanKind::Salvage(request) => run_salvage_step(&mut host.node, request).map(Some),
+            ScanKind::Verification { .. } if !context.node.has_data() => return,
+            _ if !context.node.has_data() => Ok(Some(refuse_without_data())),
+            ScanKind::Page { start, limit } => {
+                read_page(&mut context.node, start, *limit).map(Some)
+            }
+            ScanKind::Salvage(request) => run_salvage_step(&mut context.node, request).map(Some),
             ScanKind::Digest(scan) => {
-                scan.run_step(host.node.store_mut()).map(|StateDigest { applied, digest }| {
+                scan.run_step(context.node.store_mut()).map(|StateDigest { applied, digest }| {
                     Some(AdminReply::Digest { applied, digest, counts: scan.counts })
                 })
             }
             ScanKind::Verification { scrub, scan, .. } => {
-                let is_intact = host.node.has_finished_scrub(*scrub)
-                    && host.node.store().get_integrity_status().damaged_count == 0;
+                let is_intact = context.node.has_finished_scrub(*scrub)
+                    && context.node.store().get_integrity_status().damaged_count == 0;
                 if is_intact {
-                    scan.run_step(host.node.store_mut()).map(|_| None)
+                    scan.run_step(context.node.store_mut()).map(|_| None)
                 } else {
                     Ok(None)
                 }
             }
         };
         match result {
-            Ok(Some(reply)) => host.gate.send_admin_reply(connection, reply),
+            Ok(Some(reply)) => context.gate.send_admin_reply(connection, reply),
             result => {
                 let awaited_read = result.err().map(|CacheMiss(token)| token);
                 self.0.push(Scan { connection, awaited_read, kind });

@@ -5,13 +5,13 @@ use flushline_protocol::{EntryLabel, ShardId};
 
 use super::Leader;
 use super::transaction::route::find_highest_shard;
-use crate::host::Host;
+use crate::context::ReplicaContext;
 
 impl Leader {
     /// Returns `None` if the log is full.
-    pub fn append_backup_cut(&mut self, host: &mut Host) -> Option<ExecutedPosition> {
-        let draft = self.state.draft_entry(host, &[]).ok()?;
-        Some(self.state.append_entry(host, &EntryLabel::BackupCut, draft))
+    pub fn append_backup_cut(&mut self, context: &mut ReplicaContext) -> Option<ExecutedPosition> {
+        let draft = self.state.draft_entry(context, &[]).ok()?;
+        Some(self.state.append_entry(context, &EntryLabel::BackupCut, draft))
     }
 
     /// Returns the highest shard with which this one has begun a transaction. A new shard gets its

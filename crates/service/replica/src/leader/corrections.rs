@@ -13,37 +13,38 @@ use flushline_protocol::{
 
 use super::scheduler::tasks::TaskResult;
 use super::state::ExecutedState;
+use crate::context::ReplicaContext;
 use crate::gate::Message;
-use crate::host::Host;
 
 impl ExecutedState {
     /// Appends one entry for each correction, and removes that from `batch`. The reply also confirms
     /// the leadership, so an empty batch proves that the shard has not changed since the scan.
     pub fn apply_corrections(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         connection: ConnectionId,
         batch: &mut CorrectionBatch,
     ) -> TaskResult {
-        if host.node.executed_position().lsn != batch.scanned {
-            host.gate.interrupt_admin_request(connection);
+        if context.node.executed_position().lsn != batch.scanned {
+            context.gate.interrupt_admin_request(connection);
             return Ok(());
         }
         while let Some(correction) = batch.corrections.first() {
-            let Some(effects) = self.list_effects(host, correction, batch.time)? else {
-                host.gate.interrupt_admin_request(connection);
+            let Some(effects) = self.list_effects(context, correction, batch.time)? else {
+                context.gate.interrupt_admin_request(connection);
                 return Ok(());
             };
-            let mut draft = self.draft_entry(host, &effects)?;
+            let mut draft = self.draft_entry(context, &effects)?;
             if let Correction::SetInodeCount(_, inode_count) = correction {
                 draft.put(&Key::new(Table::InodeCount), inode_count);
             }
-            batch.scanned = self.append_entry(host, &EntryLabel::Internal, draft).lsn;
+            batch.scanned = self.append_entry(context, &EntryLabel::Internal, draft).lsn;
             tracing::warn!(?correction, "corrected the namespace");
             batch.corrections.remove(0);
         }
-        let (round, dependency) = (host.node.request_read_round(), host.node.executed_position());
-        host.gate.send_when_confirmed_and_saved(
+        let (round, dependency) =
+            (context.node.request_read_round(), context.node.executed_position());
+        context.gate.send_when_confirmed_and_saved(
             round,
             dependency.into(),
             Message::AdminDone(connection),
@@ -54,11 +55,11 @@ impl ExecutedState {
     /// Returns `None` if the inode that `correction` changes does not exist on this shard.
     fn list_effects(
         &self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         correction: &Correction,
         time: FileTime,
     ) -> TaskResult<Option<Vec<Effect>>> {
-        let (id, store) = (correction.owner(), host.node.store_mut());
+        let (id, store) = (correction.owner(), context.node.store_mut());
         let stored = self.overlay.get(store, &Key::for_inode(id))?;
         let stored = stored.map(|value| decode_inode(id, value)).transpose()?;
         let update_inode = |mut inode: Inode, edit: &dyn Fn(&mut Attributes)| {
@@ -67,7 +68,7 @@ impl ExecutedState {
             vec![Effect::UpdateInode(inode)]
         };
         Ok(Some(match (correction, stored) {
-            _ if id.shard() != host.config.shard => return Ok(None),
+            _ if id.shard() != context.config.shard => return Ok(None),
             (Correction::SetInodeCount(..), _) => Vec::new(),
             (&Correction::SetParent(_, parent), _) => {
                 vec![Effect::SetParent { directory: id, parent }]

@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 
 use super::fetch_window::FetchWindows;
 use super::scheduler::tasks::TaskId;
+use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
-use crate::host::Host;
 
 /// After this long without an answer, ask every replica of the shard who leads.
 const PROBE_DELAY: Duration = Duration::from_millis(40);
@@ -54,8 +54,8 @@ struct Unanswered {
 }
 
 impl Unanswered {
-    fn is_overdue(&self, host: &Host) -> bool {
-        host.now - self.started_at >= PROBE_DELAY + host.config.relay_delay
+    fn is_overdue(&self, context: &ReplicaContext) -> bool {
+        context.now - self.started_at >= PROBE_DELAY + context.config.relay_delay
     }
 }
 
@@ -74,46 +74,46 @@ pub struct Exchanges {
 /// Without a hint it tries the preferred leader, which otherwise answers with one. Trying every
 /// replica would make a new leader connect to the whole cluster while it serves its backlog.
 fn send_to_leader(
-    host: &mut Host,
+    context: &mut ReplicaContext,
     hints: &FxHashMap<ShardId, LeaderHint>,
     shard: ShardId,
     dependency: Dependency,
     message: Box<TransactionMessage>,
 ) {
     let hinted = hints.get(&shard).and_then(|hint| Some(ReplicaId { shard, index: hint.leader? }));
-    let leader = hinted.unwrap_or_else(|| host.cluster_map.get_preferred_leader(shard));
-    host.gate.send_when_saved(dependency, Message::Transaction(leader, message));
+    let leader = hinted.unwrap_or_else(|| context.cluster_map.get_preferred_leader(shard));
+    context.gate.send_when_saved(dependency, Message::Transaction(leader, message));
 }
 
 impl Exchanges {
     /// Sends `message` to the leader of `shard` when `dependency` is saved.
     pub fn send_once(
         &self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         shard: ShardId,
         dependency: Dependency,
         message: TransactionMessage,
     ) {
-        send_to_leader(host, &self.hints, shard, dependency, Box::new(message));
+        send_to_leader(context, &self.hints, shard, dependency, Box::new(message));
     }
 
-    pub fn send_decision(&self, host: &mut Host, shard: ShardId, decision: &Decision) {
+    pub fn send_decision(&self, context: &mut ReplicaContext, shard: ShardId, decision: &Decision) {
         let dependency = Dependency::Entry(decision.position.lsn);
-        self.send_once(host, shard, dependency, TransactionMessage::Decision(decision.clone()));
+        self.send_once(context, shard, dependency, TransactionMessage::Decision(decision.clone()));
     }
 
     /// Like [`Self::send_once`], and repeats the message until [`Self::end_exchange`].
     pub fn send_until_answered(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         exchange: Exchange,
         shard: ShardId,
         dependency: Dependency,
         message: TransactionMessage,
     ) {
-        self.send_once(host, shard, dependency, message.clone());
-        let started_at = host.now;
-        let retransmit_at = started_at + host.config.relay_delay + MIN_RETRANSMIT_DELAY;
+        self.send_once(context, shard, dependency, message.clone());
+        let started_at = context.now;
+        let retransmit_at = started_at + context.config.relay_delay + MIN_RETRANSMIT_DELAY;
         self.unanswered.insert(
             exchange,
             Unanswered {
@@ -130,15 +130,15 @@ impl Exchanges {
     /// Like [`Self::send_until_answered`], once the window to `shard` has a free slot.
     pub fn send_fetch(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         call @ (_, request): (TaskId, RequestId),
         shard: ShardId,
         dependency: Dependency,
         fetch: TransactionMessage,
     ) {
-        let (shard_count, fetch) = (host.config.shard_count, (dependency, fetch));
+        let (shard_count, fetch) = (context.config.shard_count, (dependency, fetch));
         if let Some((_, fetch)) = self.fetch_windows.admit_fetch(shard_count, shard, call, fetch) {
-            self.send_until_answered(host, Exchange::Request(request), shard, dependency, fetch);
+            self.send_until_answered(context, Exchange::Request(request), shard, dependency, fetch);
         }
     }
 
@@ -146,11 +146,11 @@ impl Exchanges {
         self.fetch_windows.has_ready_window()
     }
 
-    pub fn send_queued_fetches(&mut self, host: &mut Host) {
+    pub fn send_queued_fetches(&mut self, context: &mut ReplicaContext) {
         while let Some((shard, request, (dependency, fetch))) =
-            self.fetch_windows.pop_fetch(host.config.shard_count)
+            self.fetch_windows.pop_fetch(context.config.shard_count)
         {
-            self.send_until_answered(host, Exchange::Request(request), shard, dependency, fetch);
+            self.send_until_answered(context, Exchange::Request(request), shard, dependency, fetch);
         }
     }
 
@@ -183,15 +183,15 @@ impl Exchanges {
     }
 
     /// Does nothing while an earlier ping of `shard` is unanswered.
-    pub fn send_ping(&mut self, host: &mut Host, shard: ShardId) {
+    pub fn send_ping(&mut self, context: &mut ReplicaContext, shard: ShardId) {
         let (exchange, ping) = (Exchange::Ping(shard), TransactionMessage::Ping);
         if !self.unanswered.contains_key(&exchange) {
-            self.send_until_answered(host, exchange, shard, Dependency::None, ping);
+            self.send_until_answered(context, exchange, shard, Dependency::None, ping);
         }
     }
 
-    pub fn is_ping_overdue(&self, host: &Host, shard: ShardId) -> bool {
-        self.unanswered.get(&Exchange::Ping(shard)).is_some_and(|ping| ping.is_overdue(host))
+    pub fn is_ping_overdue(&self, context: &ReplicaContext, shard: ShardId) -> bool {
+        self.unanswered.get(&Exchange::Ping(shard)).is_some_and(|ping| ping.is_overdue(context))
     }
 
     pub fn list_pinged_shards(&self) -> impl Iterator<Item = ShardId> {
@@ -204,22 +204,32 @@ impl Exchanges {
     /// each of which causes more.
     ///
     /// A known leader that `has_restarted` has a new term, and has lost the earlier queries.
-    pub fn verify_sender(&self, host: &mut Host, sender: ReplicaId, has_restarted: bool) {
+    pub fn verify_sender(
+        &self,
+        context: &mut ReplicaContext,
+        sender: ReplicaId,
+        has_restarted: bool,
+    ) {
         let known_leader = self.hints.get(&sender.shard).and_then(|hint| hint.leader);
         if has_restarted || known_leader != Some(sender.index) {
-            host.gate.send_leader_query(sender);
+            context.gate.send_leader_query(sender);
         }
     }
 
     /// Returns whether `hint` names a new leader, which then gets every unanswered message.
-    pub fn update_hint(&mut self, host: &mut Host, shard: ShardId, hint: LeaderHint) -> bool {
+    pub fn update_hint(
+        &mut self,
+        context: &mut ReplicaContext,
+        shard: ShardId,
+        hint: LeaderHint,
+    ) -> bool {
         let known = self.hints.entry(shard).or_default();
         if hint.leader.is_none() {
             return false;
         }
         if hint != *known
             && hint.term <= known.term
-            && host.now - *self.contradiction_times.entry(shard).or_insert(host.now)
+            && context.now - *self.contradiction_times.entry(shard).or_insert(context.now)
                 < UNCONFIRMED_HINT_TIMEOUT
         {
             return false;
@@ -229,20 +239,21 @@ impl Exchanges {
             return false;
         }
         *known = hint;
-        self.retransmit_if(host, |unanswered| unanswered.shard == shard);
+        self.retransmit_if(context, |unanswered| unanswered.shard == shard);
         true
     }
 
-    pub fn handle_tick(&mut self, host: &mut Host) {
-        let now = host.now;
+    pub fn handle_tick(&mut self, context: &mut ReplicaContext) {
+        let now = context.now;
         let mut overdue_counts = BTreeMap::<ShardId, u32>::new();
-        for unanswered in self.unanswered.values().filter(|unanswered| unanswered.is_overdue(host))
+        for unanswered in
+            self.unanswered.values().filter(|unanswered| unanswered.is_overdue(context))
         {
             *overdue_counts.entry(unanswered.shard).or_default() += 1;
         }
-        overdue_counts.keys().for_each(|&shard| self.probe_shard(host, shard));
-        let sender_count = u32::from(host.config.shard_count) - 1;
-        self.retransmit_if(host, |unanswered| {
+        overdue_counts.keys().for_each(|&shard| self.probe_shard(context, shard));
+        let sender_count = u32::from(context.config.shard_count) - 1;
+        self.retransmit_if(context, |unanswered| {
             now >= unanswered.retransmit_at && {
                 let count = overdue_counts.get(&unanswered.shard).copied().unwrap_or(0);
                 let backoff = BACKOFF_PER_MESSAGE * count.saturating_mul(sender_count);
@@ -251,12 +262,12 @@ impl Exchanges {
         });
     }
 
-    pub fn probe_shard(&mut self, host: &mut Host, shard: ShardId) {
-        for replica in host.cluster_map.list_members(shard) {
+    pub fn probe_shard(&mut self, context: &mut ReplicaContext, shard: ShardId) {
+        for replica in context.cluster_map.list_members(shard) {
             let probe_time = self.next_probe_times.entry(replica).or_default();
-            if host.now >= *probe_time {
-                *probe_time = host.now + PROBE_INTERVAL;
-                host.gate.send_leader_query(replica);
+            if context.now >= *probe_time {
+                *probe_time = context.now + PROBE_INTERVAL;
+                context.gate.send_leader_query(replica);
             }
         }
     }
@@ -266,14 +277,18 @@ impl Exchanges {
         self.next_probe_times.remove(&peer);
     }
 
-    fn retransmit_if(&mut self, host: &mut Host, predicate: impl Fn(&Unanswered) -> bool) {
+    fn retransmit_if(
+        &mut self,
+        context: &mut ReplicaContext,
+        predicate: impl Fn(&Unanswered) -> bool,
+    ) {
         for unanswered in self.unanswered.values_mut().filter(|unanswered| predicate(unanswered)) {
-            let age = host.now - unanswered.started_at;
-            unanswered.sent_at = host.now;
-            unanswered.retransmit_at = host.now
-                + host.config.relay_delay
+            let age = context.now - unanswered.started_at;
+            unanswered.sent_at = context.now;
+            unanswered.retransmit_at = context.now
+                + context.config.relay_delay
                 + age.clamp(MIN_RETRANSMIT_DELAY, MAX_RETRANSMIT_DELAY);
-            let saved = Dependency::Entry(host.node.frontier().lsn);
+            let saved = Dependency::Entry(context.node.frontier().lsn);
             // A copy that still waits at the gate after this long is enough.
             if age < MIN_RETRANSMIT_DELAY || unanswered.dependency <= saved {
                 let mut message = unanswered.message.clone();
@@ -283,7 +298,13 @@ impl Exchanges {
                     let request = &mut proposal.request;
                     request.age_ms = request.age_ms.saturating_add(age.as_millis() as u64);
                 }
-                send_to_leader(host, &self.hints, unanswered.shard, unanswered.dependency, message);
+                send_to_leader(
+                    context,
+                    &self.hints,
+                    unanswered.shard,
+                    unanswered.dependency,
+                    message,
+                );
             }
         }
     }

@@ -43,8 +43,8 @@ use self::transaction::origin::Prediction;
 use self::transaction::participant::Participant;
 use self::transaction::records::Transactions;
 use self::transaction::route::find_deciding_shard;
+use crate::context::ReplicaContext;
 use crate::gate::{Gate, Message, Requester};
-use crate::host::Host;
 use crate::{MAX_WAITERS, WAITER_TIMEOUT};
 
 /// The resolution of retransmission timers.
@@ -76,7 +76,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(host: &Host) -> Self {
+    pub fn new(context: &ReplicaContext) -> Self {
         let mut scheduler = Scheduler::default();
         scheduler.spawn_task(Task::LoadTransactions { cursor: Key::new(Table::Prepare) });
         Self {
@@ -87,8 +87,8 @@ impl Leader {
             sweep_schedule: SweepSchedule::default(),
             is_loaded: false,
             extra_task_count: 0,
-            tick_deadline: host.now,
-            cleanup_deadline: host.now + CLEANUP_INTERVAL,
+            tick_deadline: context.now,
+            cleanup_deadline: context.now + CLEANUP_INTERVAL,
         }
     }
 
@@ -117,51 +117,53 @@ impl Leader {
 
     pub fn handle_request(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         connection: ConnectionId,
         mut request: Request,
     ) {
         let requester = Requester { connection, id: request.id };
-        let deadline = host.now + WAITER_TIMEOUT;
+        let deadline = context.now + WAITER_TIMEOUT;
         match request.mode {
-            ReplyMode::Cancel => self.stop_attempts(host, request.id),
+            ReplyMode::Cancel => self.stop_attempts(context, request.id),
             // A prepare would store the mode.
             ReplyMode::OnBehalfOf(_) if request.call.operation.is_mutation() => {
                 request.mode = ReplyMode::Sync
             }
             _ => {}
         }
-        if request.call.operation.origin_shard() != host.config.shard {
-            host.gate.send_refusal(requester, Refusal::WrongShard);
-        } else if is_for_other_term(host, &request) {
-            host.gate.send_refusal(requester, Refusal::NotLeader(host.leader_hint_for_client()));
+        if request.call.operation.origin_shard() != context.config.shard {
+            context.gate.send_refusal(requester, Refusal::WrongShard);
+        } else if is_for_other_term(context, &request) {
+            context
+                .gate
+                .send_refusal(requester, Refusal::NotLeader(context.leader_hint_for_client()));
         } else if let Some((_, task)) = self.scheduler.find_parked_request(request.id) {
             (task.connection, task.deadline) = (connection, deadline);
-        } else if self.is_overloaded(host) {
-            host.gate.send_refusal(requester, Refusal::Overloaded);
+        } else if self.is_overloaded(context) {
+            context.gate.send_refusal(requester, Refusal::Overloaded);
         } else {
             self.state.access_counts.record_operation(&request.call.operation);
             let task =
                 RequestTask { connection, request, deadline, prediction: Prediction::default() };
-            self.run_spawned_tasks(host);
-            let task_id = self.scheduler.allocate_call_id(host.now, task.request.age_ms);
-            self.run_task(host, task_id, Task::Request(task));
-            return self.run_spawned_tasks(host);
+            self.run_spawned_tasks(context);
+            let task_id = self.scheduler.allocate_call_id(context.now, task.request.age_ms);
+            self.run_task(context, task_id, Task::Request(task));
+            return self.run_spawned_tasks(context);
         }
-        self.record_activity(requester.id.client, host.now);
+        self.record_activity(requester.id.client, context.now);
     }
 
     /// Makes way for the cancellation of the request `id`. The cancellation takes the reply lock, so
     /// it precedes every transaction of that request that this shard has not prepared.
-    fn stop_attempts(&mut self, host: &mut Host, id: RequestId) {
+    fn stop_attempts(&mut self, context: &mut ReplicaContext, id: RequestId) {
         if let Some((task_id, task)) = self.scheduler.find_parked_request(id)
             && task.request.mode != ReplyMode::Cancel
             && let Some(task) = self.scheduler.take_parked(task_id)
         {
-            self.scheduler.leave_lock_queues(host, task_id);
-            self.finish_task(host, task_id, &task);
+            self.scheduler.leave_lock_queues(context, task_id);
+            self.finish_task(context, task_id, &task);
         }
-        self.as_participant(host).withdraw_votes(id);
+        self.as_participant(context).withdraw_votes(id);
     }
 
     /// A request that is refused or repeats a parked one also shows that `client` is alive.
@@ -175,27 +177,32 @@ impl Leader {
 
     pub fn handle_eviction_request(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         connection: ConnectionId,
         client: ClientId,
     ) {
         self.scheduler.spawn_task(Task::Evict(connection, client));
-        self.run_spawned_tasks(host);
+        self.run_spawned_tasks(context);
     }
 
-    pub fn list_evictions(&mut self, host: &mut Host, connection: ConnectionId, start: ClientId) {
+    pub fn list_evictions(
+        &mut self,
+        context: &mut ReplicaContext,
+        connection: ConnectionId,
+        start: ClientId,
+    ) {
         self.scheduler.spawn_task(Task::ListEvictions(connection, start));
-        self.run_spawned_tasks(host);
+        self.run_spawned_tasks(context);
     }
 
     pub fn handle_corrections(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         connection: ConnectionId,
         batch: CorrectionBatch,
     ) {
         self.scheduler.spawn_task(Task::Correct(connection, batch));
-        self.run_spawned_tasks(host);
+        self.run_spawned_tasks(context);
     }
 
     /// While it has, the current disks may replace these, and undo whatever an operator changes.
@@ -203,75 +210,79 @@ impl Leader {
         self.state.rollback_detector.find_rollback().is_some()
     }
 
-    pub fn has_unfenced_rollback(&self, host: &Host) -> bool {
-        self.state.rollback_detector.has_unfenced_rollback(host)
+    pub fn has_unfenced_rollback(&self, context: &ReplicaContext) -> bool {
+        self.state.rollback_detector.has_unfenced_rollback(context)
     }
 
-    pub fn accept_rollback(&mut self, host: &mut Host, connection: Option<ConnectionId>) {
+    pub fn accept_rollback(
+        &mut self,
+        context: &mut ReplicaContext,
+        connection: Option<ConnectionId>,
+    ) {
         self.scheduler.spawn_task(Task::AcceptRollback(connection));
-        self.run_spawned_tasks(host);
+        self.run_spawned_tasks(context);
     }
 
     pub fn handle_peer_reset(&mut self, peer: ReplicaId) {
         self.exchanges.handle_peer_reset(peer);
     }
 
-    pub fn advance(&mut self, host: &mut Host) {
-        if host.now >= self.tick_deadline {
-            self.tick_deadline = host.now + TICK_INTERVAL;
-            self.exchanges.handle_tick(host);
-            self.state.rollback_detector.handle_tick(host.now);
+    pub fn advance(&mut self, context: &mut ReplicaContext) {
+        if context.now >= self.tick_deadline {
+            self.tick_deadline = context.now + TICK_INTERVAL;
+            self.exchanges.handle_tick(context);
+            self.state.rollback_detector.handle_tick(context.now);
             self.scheduler.wake_waiters(Wait::Tick);
             for shard in self.exchanges.list_pinged_shards() {
                 self.scheduler.wake_waiters(Pong(shard));
             }
             if self.is_loaded {
-                self.as_participant(host).mark_overdue_prepares();
-                self.as_participant(host).wound_blocking_prepares();
+                self.as_participant(context).mark_overdue_prepares();
+                self.as_participant(context).wound_blocking_prepares();
                 // A second's worth of decisions can exceed the reserve of a small disk.
-                if host.node.is_low_on_space() {
-                    self.as_participant(host).retire_decisions();
+                if context.node.is_low_on_space() {
+                    self.as_participant(context).retire_decisions();
                 }
             }
         }
-        if host.now >= self.cleanup_deadline {
-            self.cleanup_deadline = host.now + CLEANUP_INTERVAL;
+        if context.now >= self.cleanup_deadline {
+            self.cleanup_deadline = context.now + CLEANUP_INTERVAL;
             self.state.access_counts.halve_counts();
             self.state.cleanup_lsns =
-                [self.state.cleanup_lsns[1], host.node.executed_position().lsn];
+                [self.state.cleanup_lsns[1], context.node.executed_position().lsn];
             if self.is_loaded {
-                self.as_participant(host).retire_decisions();
-                self.state.sessions.drop_idle(host.now);
+                self.as_participant(context).retire_decisions();
+                self.state.sessions.drop_idle(context.now);
                 self.scheduler.wake_waiters(Wait::PeerCheck);
-                if self.state.rollback_detector.is_rollback_accepted(host) {
-                    self.accept_rollback(host, None);
+                if self.state.rollback_detector.is_rollback_accepted(context) {
+                    self.accept_rollback(context, None);
                 }
             }
             // Clients do not find this leader before that, so their silence means nothing.
-            if self.is_loaded && host.node.is_history_current() {
+            if self.is_loaded && context.node.is_history_current() {
                 self.scheduler.start_reclaiming();
                 if let Some(max_lsn) =
-                    self.sweep_schedule.poll_sweep(host.now, host.node.frontier().lsn)
+                    self.sweep_schedule.poll_sweep(context.now, context.node.frontier().lsn)
                 {
                     self.scheduler.start_releasing(max_lsn);
                 }
             }
         }
-        if host.can_append() {
+        if context.can_append() {
             self.scheduler.wake_waiters(LogSpace);
         }
-        self.run_spawned_tasks(host);
+        self.run_spawned_tasks(context);
         for _ in 0..MAX_TASKS_PER_ADVANCE.get() + std::mem::take(&mut self.extra_task_count) {
             let Some((task_id, task)) = self.scheduler.take_woken() else { break };
-            self.run_task(host, task_id, task);
-            self.run_spawned_tasks(host);
+            self.run_task(context, task_id, task);
+            self.run_spawned_tasks(context);
         }
         let ExecutedState { rollback_detector, first_mutation, .. } = &mut self.state;
-        rollback_detector.report_first_mutation(host, &mut self.exchanges, *first_mutation);
-        rollback_detector.send_final_answers(host);
-        self.exchanges.send_queued_fetches(host);
-        self.advance_stripes(host);
-        self.state.watches.send_notices(&mut host.gate);
+        rollback_detector.report_first_mutation(context, &mut self.exchanges, *first_mutation);
+        rollback_detector.send_final_answers(context);
+        self.exchanges.send_queued_fetches(context);
+        self.advance_stripes(context);
+        self.state.watches.send_notices(&mut context.gate);
     }
 
     pub fn update_wake_times(&mut self, now: Timestamp) -> Option<Timestamp> {
@@ -292,8 +303,8 @@ impl Leader {
         self.state.stripes.next_deadline(now).map_or(deadline, |other| other.min(deadline))
     }
 
-    fn is_overloaded(&self, host: &Host) -> bool {
-        self.count_waiters(host) >= MAX_WAITERS.get()
+    fn is_overloaded(&self, context: &ReplicaContext) -> bool {
+        self.count_waiters(context) >= MAX_WAITERS.get()
     }
 
     /// Whether `wait` could last for another shard's outage, and too many tasks are parked for that.
@@ -314,104 +325,110 @@ impl Leader {
             }
     }
 
-    pub fn count_waiters(&self, host: &Host) -> usize {
-        host.gate.waiter_count() + self.scheduler.parked_count() + self.transactions.prepared.len()
+    pub fn count_waiters(&self, context: &ReplicaContext) -> usize {
+        context.gate.waiter_count()
+            + self.scheduler.parked_count()
+            + self.transactions.prepared.len()
     }
 
-    fn as_participant<'a>(&'a mut self, host: &'a mut Host) -> Participant<'a> {
+    fn as_participant<'a>(&'a mut self, context: &'a mut ReplicaContext) -> Participant<'a> {
         let Self { state, scheduler, exchanges, transactions, .. } = self;
-        Participant { host, state, scheduler, exchanges, transactions }
+        Participant { context, state, scheduler, exchanges, transactions }
     }
 
-    fn run_spawned_tasks(&mut self, host: &mut Host) {
-        while let Some((task_id, task)) = self.scheduler.take_spawned(host.now) {
-            self.run_task(host, task_id, task);
+    fn run_spawned_tasks(&mut self, context: &mut ReplicaContext) {
+        while let Some((task_id, task)) = self.scheduler.take_spawned(context.now) {
+            self.run_task(context, task_id, task);
         }
     }
 
-    fn run_task(&mut self, host: &mut Host, task_id: TaskId, mut task: Task) {
+    fn run_task(&mut self, context: &mut ReplicaContext, task_id: TaskId, mut task: Task) {
         let Self { state, scheduler, exchanges, .. } = self;
         let result = match &mut task {
             // A read found the store corrupt. The leadership ends with the node's next outputs.
-            _ if !host.node.is_serving() => Err(Stop::Wait(Wait::Tick)),
+            _ if !context.node.is_serving() => Err(Stop::Wait(Wait::Tick)),
             Task::Request(task) => {
-                RequestExecutor { host, state, scheduler, exchanges }.run_request(task_id, task)
+                RequestExecutor { context, state, scheduler, exchanges }.run_request(task_id, task)
             }
             Task::Evict(connection, client) => {
-                Evictor { host, state, scheduler }.run_eviction(*connection, *client)
+                Evictor { context, state, scheduler }.run_eviction(*connection, *client)
             }
             Task::ListEvictions(connection, start) => {
-                Evictor { host, state, scheduler }.list_evictions(*connection, *start)
+                Evictor { context, state, scheduler }.list_evictions(*connection, *start)
             }
-            Task::Correct(connection, batch) => state.apply_corrections(host, *connection, batch),
+            Task::Correct(connection, batch) => {
+                state.apply_corrections(context, *connection, batch)
+            }
             Task::ReclaimHandles { cursor } => {
-                Evictor { host, state, scheduler }.reclaim_handles(task_id, cursor)
+                Evictor { context, state, scheduler }.reclaim_handles(task_id, cursor)
             }
             Task::ReleaseSessions { cursor, max_lsn } => {
-                release_sessions(host, state, cursor, *max_lsn)
+                release_sessions(context, state, cursor, *max_lsn)
             }
             Task::LoadTransactions { cursor } => {
-                let mut participant = self.as_participant(host);
+                let mut participant = self.as_participant(context);
                 let result = participant.start_peer_checks();
                 result
                     .and_then(|()| participant.skip_ids_or_defer())
                     .and_then(|()| participant.load_transactions(cursor))
                     .map(|()| self.is_loaded = true)
             }
-            Task::SkipAbandonedIds => state.skip_abandoned_ids(host),
-            Task::StorePeerLsn(from) => self.as_participant(host).store_peer_lsn(*from),
+            Task::SkipAbandonedIds => state.skip_abandoned_ids(context),
+            Task::StorePeerLsn(from) => self.as_participant(context).store_peer_lsn(*from),
             Task::FinishPeerCheck(peer, lsn) => {
-                self.as_participant(host).finish_peer_check(*peer, *lsn)
+                self.as_participant(context).finish_peer_check(*peer, *lsn)
             }
             Task::AcceptRollback(connection) => {
-                self.as_participant(host).accept_rollback().map(|()| {
+                self.as_participant(context).accept_rollback().map(|()| {
                     if let Some(connection) = *connection {
-                        host.send_when_all_saved(Message::AdminDone(connection));
+                        context.send_when_all_saved(Message::AdminDone(connection));
                     }
                 })
             }
             Task::Fetch { from, request, objects, is_retry, retried_locks, .. } => self
-                .as_participant(host)
+                .as_participant(context)
                 .run_fetch(task_id, *from, *request, objects, *is_retry, retried_locks),
-            Task::Abort(id, proposal) => self.as_participant(host).abort_transaction(*id, proposal),
-            Task::Participate(proposal, checks) => {
-                self.as_participant(host).run_participant(task_id, proposal, checks)
+            Task::Abort(id, proposal) => {
+                self.as_participant(context).abort_transaction(*id, proposal)
             }
-            Task::Stripe(task) => run_stripe_step(host, state, scheduler, task_id, task),
+            Task::Participate(proposal, checks) => {
+                self.as_participant(context).run_participant(task_id, proposal, checks)
+            }
+            Task::Stripe(task) => run_stripe_step(context, state, scheduler, task_id, task),
             Task::Resolve(id, decision) => {
-                self.as_participant(host).resolve_transaction(*id, decision.as_ref())
+                self.as_participant(context).resolve_transaction(*id, decision.as_ref())
             }
         };
         let result = match result {
             Err(Stop::Malformed) => {
-                host.node.report_malformed_record().map_err(Stop::from).and(result)
+                context.node.report_malformed_record().map_err(Stop::from).and(result)
             }
             _ => result,
         };
         let result = match (&task, result) {
             (Task::Request(task), Err(Stop::Wait(wait))) if self.must_shed_waiter(task, wait) => {
-                task.refuse(host, Refusal::Overloaded)
+                task.refuse(context, Refusal::Overloaded)
             }
             _ => result,
         };
         if !matches!(result, Err(Stop::Wait(LockRelease(_) | Block(_) | LogSpace | Pong(_)))) {
-            self.scheduler.leave_lock_queues(host, task_id);
+            self.scheduler.leave_lock_queues(context, task_id);
         }
         match result {
-            Ok(()) => self.finish_task(host, task_id, &task),
+            Ok(()) => self.finish_task(context, task_id, &task),
             Err(Stop::Wait(wait)) => self.scheduler.park(task_id, task, wait),
             Err(Stop::Malformed) => {
-                tracing::error!(shard = %host.config.shard, "a task read a malformed record that no peer can repair");
-                self.finish_task(host, task_id, &task);
-                interrupt_task(&mut host.gate, &task);
+                tracing::error!(shard = %context.config.shard, "a task read a malformed record that no peer can repair");
+                self.finish_task(context, task_id, &task);
+                interrupt_task(&mut context.gate, &task);
                 if !self.is_loaded {
-                    host.gate.report_fatal_error(host.node.store().describe_damage().into());
+                    context.gate.report_fatal_error(context.node.store().describe_damage().into());
                 }
             }
         }
     }
 
-    fn finish_task(&mut self, host: &Host, task_id: TaskId, task: &Task) {
+    fn finish_task(&mut self, context: &ReplicaContext, task_id: TaskId, task: &Task) {
         match task {
             Task::Request(task) => {
                 self.scheduler.parked_requests.remove(&task.request.id);
@@ -420,7 +437,7 @@ impl Leader {
                 self.scheduler.rename_targets.remove_task(task_id, &task.request.call.operation);
             }
             Task::Participate(proposal, _) => {
-                self.scheduler.finish_proposal(host, task_id, proposal)
+                self.scheduler.finish_proposal(context, task_id, proposal)
             }
             Task::ReclaimHandles { .. } => self.scheduler.is_reclaiming = false,
             Task::ReleaseSessions { .. } => self.scheduler.is_releasing = false,
@@ -430,13 +447,17 @@ impl Leader {
 
     /// Cancels the requests whose connection has closed or whose time has run out. A transaction
     /// that one of them began is cancelled too, unless a participant has prepared it.
-    pub fn unwind_abandoned(&mut self, host: &mut Host, is_closed: impl Fn(ConnectionId) -> bool) {
-        for (task_id, task) in self.scheduler.take_abandoned(host, &is_closed) {
+    pub fn unwind_abandoned(
+        &mut self,
+        context: &mut ReplicaContext,
+        is_closed: impl Fn(ConnectionId) -> bool,
+    ) {
+        for (task_id, task) in self.scheduler.take_abandoned(context, &is_closed) {
             if !Mutant::WaiterLeaksLock.is_active() {
-                self.scheduler.leave_lock_queues(host, task_id);
+                self.scheduler.leave_lock_queues(context, task_id);
             }
-            self.finish_task(host, task_id, &task);
-            interrupt_task(&mut host.gate, &task);
+            self.finish_task(context, task_id, &task);
+            interrupt_task(&mut context.gate, &task);
         }
         self.state.watches.remove_closed(is_closed);
     }

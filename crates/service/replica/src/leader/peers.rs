@@ -18,8 +18,8 @@ use super::transaction::origin::{handle_fetched, handle_outdated};
 use super::transaction::participant::Participant;
 use super::transaction::records::get_transaction_id;
 use super::transaction::route::{find_deciding_shard, follows_route, list_next_shards};
+use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
-use crate::host::Host;
 
 /// A prepare without a decision after this long probably waits for a shard that is down.
 const DECISION_OVERDUE_AGE: Duration = Duration::from_millis(100);
@@ -31,13 +31,13 @@ const DECISION_LONG_OVERDUE_AGE: Duration = Duration::from_secs(5);
 const RETIREMENT_OVERDUE_AGE: Duration = Duration::from_secs(2);
 
 /// Whether `proposal` has visited the right shards, and this one is next or, for a wound, last.
-fn is_valid_proposal(host: &Host, proposal: &Proposal, is_wound: bool) -> bool {
+fn is_valid_proposal(context: &ReplicaContext, proposal: &Proposal, is_wound: bool) -> bool {
     let receivers =
         if is_wound { vec![find_deciding_shard(proposal)] } else { list_next_shards(proposal) };
     follows_route(proposal)
-        && receivers.contains(&host.config.shard)
+        && receivers.contains(&context.config.shard)
         && !(is_wound && proposal.prepares.is_empty())
-        && proposal.locks.iter().all(|lock| lock.object.shard().0 < host.config.shard_count)
+        && proposal.locks.iter().all(|lock| lock.object.shard().0 < context.config.shard_count)
         && proposal.locks.contains(&build_reply_lock(&proposal.request))
 }
 
@@ -57,17 +57,17 @@ fn is_part_of_transaction(message: &TransactionMessage) -> bool {
 impl Leader {
     pub fn handle_transaction_message(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         message: TransactionMessage,
     ) {
         self.extra_task_count += 1;
         let has_restarted = matches!(message, TransactionMessage::QueryKnownLsn);
-        self.exchanges.verify_sender(host, from, has_restarted);
-        self.exchanges.record_message(from.shard, host.now);
+        self.exchanges.verify_sender(context, from, has_restarted);
+        self.exchanges.record_message(from.shard, context.now);
         self.scheduler.wake_waiters(Wait::Pong(from.shard));
         let (is_overloaded, detector) =
-            (self.is_overloaded(host), &mut self.state.rollback_detector);
+            (self.is_overloaded(context), &mut self.state.rollback_detector);
         let is_wound = matches!(message, TransactionMessage::Wound(_));
         match message {
             // The origin repeats these. Later steps are always accepted, because they free locks.
@@ -78,18 +78,18 @@ impl Leader {
             TransactionMessage::Ping => {
                 let answer = TransactionMessage::Pong.into();
                 let dependency = Dependency::Entry(self.state.get_overdue_lsn());
-                host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
+                context.gate.send_when_saved(dependency, Message::Transaction(from, answer));
             }
             TransactionMessage::Pong => {}
             TransactionMessage::StripeRequest(request) => {
-                let task = StripeTask::new(Some(from), request, host.now);
+                let task = StripeTask::new(Some(from), request, context.now);
                 self.scheduler.spawn_task(Task::Stripe(task))
             }
             TransactionMessage::StripeResponse(response) => {
-                self.handle_stripe_response(host, response)
+                self.handle_stripe_response(context, response)
             }
-            TransactionMessage::QueryKnownLsn if !host.node.is_serving() => {}
-            TransactionMessage::QueryKnownLsn => detector.answer_check(host, from),
+            TransactionMessage::QueryKnownLsn if !context.node.is_serving() => {}
+            TransactionMessage::QueryKnownLsn => detector.answer_check(context, from),
             TransactionMessage::GrantSaved(lsn) => {
                 detector.record_peer_lsn(from.shard, lsn);
                 self.scheduler.spawn_task(Task::StorePeerLsn(from))
@@ -114,7 +114,7 @@ impl Leader {
                     objects,
                     is_retry,
                     retried_locks,
-                    arrival_time: host.now,
+                    arrival_time: context.now,
                 })
             }
             TransactionMessage::Fetched { request, facts, access_count, .. } => handle_fetched(
@@ -134,7 +134,7 @@ impl Leader {
             TransactionMessage::Begin(proposal, _)
             | TransactionMessage::Vote(proposal)
             | TransactionMessage::Wound(proposal) => {
-                self.handle_proposal_message(host, from, proposal, is_wound)
+                self.handle_proposal_message(context, from, proposal, is_wound)
             }
             TransactionMessage::Decision(Decision { transaction: id, .. })
             | TransactionMessage::Retired(id)
@@ -142,37 +142,40 @@ impl Leader {
             TransactionMessage::Decision(decision) => {
                 detector.record_peer_lsn(from.shard, decision.position.lsn);
                 if self.transactions.prepared.contains_key(&decision.transaction) {
-                    self.as_participant(host).handle_decision(decision.transaction, Some(decision))
+                    self.as_participant(context)
+                        .handle_decision(decision.transaction, Some(decision))
                 } else {
-                    self.as_participant(host).handle_early_abort(&decision)
+                    self.as_participant(context).handle_early_abort(&decision)
                 }
             }
-            TransactionMessage::Retired(id) => self.as_participant(host).handle_decision(id, None),
-            TransactionMessage::QueryResolved => self.report_resolutions(host, from),
+            TransactionMessage::Retired(id) => {
+                self.as_participant(context).handle_decision(id, None)
+            }
+            TransactionMessage::QueryResolved => self.report_resolutions(context, from),
             TransactionMessage::ResolvedBelow { lsn, position } => {
                 detector.record_peer_lsn(from.shard, position.lsn);
                 self.transactions.advance_resolved(from.shard, lsn)
             }
         }
-        self.run_spawned_tasks(host);
+        self.run_spawned_tasks(context);
     }
 
-    fn report_resolutions(&mut self, host: &mut Host, to: ReplicaId) {
-        let (position, next) = (*host.node.executed_position(), host.node.next_position());
+    fn report_resolutions(&mut self, context: &mut ReplicaContext, to: ReplicaId) {
+        let (position, next) = (*context.node.executed_position(), context.node.next_position());
         let lsn = self.transactions.find_oldest_prepare(to.shard).unwrap_or(next.lsn);
         let answer = Box::new(TransactionMessage::ResolvedBelow { lsn, position });
-        host.send_when_all_saved(Message::Transaction(to, answer));
-        self.as_participant(host).wound_prepares_that_retain_decisions(to.shard);
+        context.send_when_all_saved(Message::Transaction(to, answer));
+        self.as_participant(context).wound_prepares_that_retain_decisions(to.shard);
     }
 
     fn handle_proposal_message(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         proposal: Proposal,
         is_wound: bool,
     ) {
-        if !is_valid_proposal(host, &proposal, is_wound) {
+        if !is_valid_proposal(context, &proposal, is_wound) {
             tracing::warn!(%from, request = %proposal.request.id, "dropped an invalid proposal");
             return;
         }
@@ -181,15 +184,20 @@ impl Leader {
         }
         match get_transaction_id(&proposal).filter(|_| is_wound) {
             Some(id) => self.scheduler.spawn_task(Task::Abort(id, proposal)),
-            None => self.as_participant(host).handle_proposal(proposal),
+            None => self.as_participant(context).handle_proposal(proposal),
         }
     }
 
-    pub fn handle_leader_hint(&mut self, host: &mut Host, shard: ShardId, hint: LeaderHint) {
-        if self.exchanges.update_hint(host, shard, hint) {
+    pub fn handle_leader_hint(
+        &mut self,
+        context: &mut ReplicaContext,
+        shard: ShardId,
+        hint: LeaderHint,
+    ) {
+        if self.exchanges.update_hint(context, shard, hint) {
             for decision in self.transactions.decided.values().map(|decided| &decided.decision) {
                 if self.transactions.iter_unresolved(decision).any(|other| other == shard) {
-                    self.exchanges.send_decision(host, shard, decision);
+                    self.exchanges.send_decision(context, shard, decision);
                 }
             }
         }
@@ -199,9 +207,9 @@ impl Leader {
 impl Participant<'_> {
     /// Lets the tasks that wait for an overdue transaction give up their other queue positions.
     pub fn mark_overdue_prepares(&mut self) {
-        let overdue_age = DECISION_OVERDUE_AGE + self.host.config.relay_delay;
+        let overdue_age = DECISION_OVERDUE_AGE + self.context.config.relay_delay;
         let prepares = self.transactions.prepared.iter();
-        let ages = prepares.map(|(id, it)| (*id, it.task, self.host.now - it.prepared_at));
+        let ages = prepares.map(|(id, it)| (*id, it.task, self.context.now - it.prepared_at));
         for (id, task, age) in ages.filter(|(.., age)| *age >= overdue_age).collect::<Vec<_>>() {
             let decision_delay = if age < DECISION_LONG_OVERDUE_AGE {
                 DecisionDelay::Overdue
@@ -220,23 +228,23 @@ impl Participant<'_> {
     pub fn retire_decisions(&mut self) {
         while let ids = self.transactions.list_retirable()
             && !ids.is_empty()
-            && let Ok(mut draft) = self.state.draft_entry(self.host, &[])
+            && let Ok(mut draft) = self.state.draft_entry(self.context, &[])
         {
             self.transactions.record_retirement(&mut draft, &ids);
-            self.state.append_entry(self.host, &EntryLabel::Internal, draft);
+            self.state.append_entry(self.context, &EntryLabel::Internal, draft);
         }
         let mut is_overdue_by_shard = BTreeMap::<ShardId, bool>::new();
         for decided in self.transactions.decided.values() {
             for shard in self.transactions.iter_unresolved(&decided.decision) {
                 *is_overdue_by_shard.entry(shard).or_default() |=
-                    self.host.now - decided.decided_at >= RETIREMENT_OVERDUE_AGE;
+                    self.context.now - decided.decided_at >= RETIREMENT_OVERDUE_AGE;
             }
         }
         for (shard, is_overdue) in is_overdue_by_shard {
             let query = TransactionMessage::QueryResolved;
-            self.exchanges.send_once(self.host, shard, Dependency::None, query);
+            self.exchanges.send_once(self.context, shard, Dependency::None, query);
             if is_overdue {
-                self.exchanges.probe_shard(self.host, shard);
+                self.exchanges.probe_shard(self.context, shard);
             }
         }
     }

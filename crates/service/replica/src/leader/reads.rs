@@ -13,11 +13,11 @@ use super::scheduler::tasks::{TaskId, TaskResult};
 use super::state::overlay::Overlay;
 use super::state::{Evaluation, ExecutedState};
 use super::stripes::list_directory_locks;
+use crate::context::ReplicaContext;
 use crate::gate::Dependency;
-use crate::host::Host;
 
 pub fn run_read(
-    host: &mut Host,
+    context: &mut ReplicaContext,
     state: &mut ExecutedState,
     scheduler: &mut Scheduler,
     task_id: TaskId,
@@ -30,22 +30,22 @@ pub fn run_read(
         // A waiter runs again at each release, and must not scan its page each time.
         let locks = list_directory_locks(directory);
         let set = LockSet { locks: &locks, range: Some(&range) };
-        scheduler.acquire_locks(host, task_id, id, set, Instant)?;
+        scheduler.acquire_locks(context, task_id, id, set, Instant)?;
     }
     // Without locks and unsaved entries, a read can neither conflict nor depend on anything.
     let needs_locks = !state.overlay.is_empty() || scheduler.locks.object_count() > 0;
     let Evaluation { locks, range, execution } =
-        state.evaluate_call(host, id, call, &[], needs_locks)?;
+        state.evaluate_call(context, id, call, &[], needs_locks)?;
     let Ok(execution) = execution else {
         if scheduler.is_congested() {
-            return task.refuse(host, Refusal::Overloaded);
+            return task.refuse(context, Refusal::Overloaded);
         }
-        return state.stripes.wait_for_snapshot(host, task_id, task);
+        return state.stripes.wait_for_snapshot(context, task_id, task);
     };
     let set = LockSet { locks: &locks, range: range.as_ref() };
-    scheduler.acquire_locks(host, task_id, id, set, Instant)?;
+    scheduler.acquire_locks(context, task_id, id, set, Instant)?;
     let mut result = execution.result;
-    let mut position = state.overlay.find_read_position(host.node.frontier(), &locks);
+    let mut position = state.overlay.find_read_position(context.node.frontier(), &locks);
     if let Ok(Success::Traversed(traversal)) = &mut result {
         // The last change that the traverse observed created its result. If any observed change is
         // lost, that directory never exists, so no call can act on a wrong one.
@@ -55,8 +55,8 @@ pub fn run_read(
             && let Some(proof) = state.overlay.prove_independence(id.client, &locks)
         {
             let (round, success) =
-                (host.node.request_read_round(), Success::Traversed(traversal.clone()));
-            host.gate.send_provisional_when_confirmed(
+                (context.node.request_read_round(), Success::Traversed(traversal.clone()));
+            context.gate.send_provisional_when_confirmed(
                 proof,
                 round,
                 task.requester(),
@@ -75,16 +75,16 @@ pub fn run_read(
         }
         _ if result.is_err() => {}
         Operation::Statfs { .. } => {
-            position = *host.node.executed_position();
-            result = Ok(read_usage(host, &state.overlay)?);
+            position = *context.node.executed_position();
+            result = Ok(read_usage(context, &state.overlay)?);
         }
         Operation::Unwatch { directory } => state.watches.unsubscribe(directory, id.client),
         Operation::Watch { directory } => {
             // The reply follows every notice that it counts.
-            position = *host.node.executed_position();
+            position = *context.node.executed_position();
             match state.watches.subscribe(directory, task.requester(), position) {
                 Some(success) => result = Ok(success),
-                None => return task.refuse(host, Refusal::Overloaded),
+                None => return task.refuse(context, Refusal::Overloaded),
             }
         }
         _ => {}
@@ -92,16 +92,20 @@ pub fn run_read(
     let reply = task.build_reply(position, result.into());
     let dependency = Dependency::Entry(position.lsn);
     if Mutant::StaleRead.is_active() {
-        host.gate.send_when_saved(dependency, reply);
+        context.gate.send_when_saved(dependency, reply);
     } else {
-        host.gate.send_when_confirmed_and_saved(host.node.request_read_round(), dependency, reply);
+        context.gate.send_when_confirmed_and_saved(
+            context.node.request_read_round(),
+            dependency,
+            reply,
+        );
     }
     Ok(())
 }
 
-fn read_usage(host: &mut Host, overlay: &Overlay) -> TaskResult<Success> {
-    let store = host.node.store_mut();
+fn read_usage(context: &mut ReplicaContext, overlay: &Overlay) -> TaskResult<Success> {
+    let store = context.node.store_mut();
     let inode_count = decode_counter(overlay.get(store, &Key::new(Table::InodeCount))?)?;
-    let capacity_bytes = host.config.node.store.capacity_bytes;
+    let capacity_bytes = context.config.node.store.capacity_bytes;
     Ok(Success::Usage { inode_count, capacity_bytes, used_bytes: store.used_bytes() })
 }

@@ -15,8 +15,8 @@ use super::scheduler::locks::LockSet;
 use super::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use super::state::ExecutedState;
 use super::transaction::origin::Prediction;
+use crate::context::{ReplicaContext, get_priority};
 use crate::gate::{CrashScope, Dependency, Message, Requester};
-use crate::host::{Host, get_priority};
 
 pub struct RequestTask {
     pub connection: ConnectionId,
@@ -35,8 +35,8 @@ impl RequestTask {
         Message::Reply { to: self.requester(), position, outcome, is_fsync }
     }
 
-    pub fn refuse(&self, host: &mut Host, reason: Refusal) -> TaskResult {
-        host.gate.send_refusal(self.requester(), reason);
+    pub fn refuse(&self, context: &mut ReplicaContext, reason: Refusal) -> TaskResult {
+        context.gate.send_refusal(self.requester(), reason);
         Ok(())
     }
 }
@@ -50,8 +50,8 @@ pub fn build_reply_lock(request: &Request) -> Lock {
 }
 
 /// Whether `request` is valid only for the leader of another term.
-pub fn is_for_other_term(host: &Host, request: &Request) -> bool {
-    matches!(request.mode, ReplyMode::Provisional { term } if term != host.node.term())
+pub fn is_for_other_term(context: &ReplicaContext, request: &Request) -> bool {
+    matches!(request.mode, ReplyMode::Provisional { term } if term != context.node.term())
 }
 
 /// Returns the clients besides its sender to which the result of `request` goes.
@@ -77,7 +77,7 @@ pub fn fail_for_space(request: &Request, execution: &mut Option<Execution>) -> b
 
 /// A shard's role for the requests that clients send to it.
 pub struct RequestExecutor<'a> {
-    pub host: &'a mut Host,
+    pub context: &'a mut ReplicaContext,
     pub state: &'a mut ExecutedState,
     pub scheduler: &'a mut Scheduler,
     pub exchanges: &'a mut Exchanges,
@@ -90,59 +90,61 @@ impl RequestExecutor<'_> {
         if self.state.rollback_detector.find_rollback().is_some() {
             // The clients are alive, and must keep their sessions until the operator has decided.
             for &client in list_owners(&task.request).iter().chain([&id.client]) {
-                self.state.load_session(self.host, client)?.active_at = self.host.now;
+                self.state.load_session(self.context, client)?.active_at = self.context.now;
             }
-            return task.refuse(self.host, Refusal::Interrupted);
+            return task.refuse(self.context, Refusal::Interrupted);
         }
         for &owner in list_owners(&task.request) {
-            let session = self.state.load_session(self.host, owner)?;
-            session.active_at = self.host.now;
+            let session = self.state.load_session(self.context, owner)?;
+            session.active_at = self.context.now;
             if session.is_evicted {
                 let reason = Refusal::OwnerEvicted(owner);
-                self.host.send_when_all_saved(Message::Refusal(task.requester(), reason));
+                self.context.send_when_all_saved(Message::Refusal(task.requester(), reason));
                 return Ok(());
             }
         }
         let session_count = self.state.sessions.cached_count();
-        let session = self.state.load_session(self.host, id.client)?;
-        session.active_at = self.host.now;
+        let session = self.state.load_session(self.context, id.client)?;
+        session.active_at = self.context.now;
         session.acknowledge(
             task.request.acknowledged_below,
             task.request.selective_acknowledgement.as_deref(),
         );
         if session.is_evicted {
-            self.host.send_when_all_saved(Message::Refusal(task.requester(), Refusal::Evicted));
+            self.context.send_when_all_saved(Message::Refusal(task.requester(), Refusal::Evicted));
             return Ok(());
         }
         let is_mutation = call.operation.is_mutation();
         if is_mutation {
             if let Some(record) = session.get_reply(id.sequence) {
                 let reply = task.build_reply(record.position, record.outcome.clone());
-                self.host.gate.send_once_when_saved(Dependency::Entry(record.position.lsn), reply);
+                self.context
+                    .gate
+                    .send_once_when_saved(Dependency::Entry(record.position.lsn), reply);
                 return Ok(());
             } else if session.is_acknowledged(id.sequence) && !Mutant::LateCopyExecutes.is_active()
             {
-                return task.refuse(self.host, Refusal::Acknowledged);
+                return task.refuse(self.context, Refusal::Acknowledged);
             } else if task.request.sent_after.is_none() {
                 // The frontier of a deposed leader may be below its successor's release watermark.
-                let reason = Refusal::PositionRequired(self.host.node.frontier().lsn);
-                let round = self.host.node.request_read_round();
+                let reason = Refusal::PositionRequired(self.context.node.frontier().lsn);
+                let round = self.context.node.request_read_round();
                 let refusal = Message::Refusal(task.requester(), reason);
-                self.host.gate.send_when_confirmed_and_saved(round, Dependency::None, refusal);
+                self.context.gate.send_when_confirmed_and_saved(round, Dependency::None, refusal);
                 return Ok(());
             } else if session.is_too_old(&task.request) {
-                let reason = Refusal::Expired(*self.host.node.frontier());
-                self.host.send_when_all_saved(Message::Refusal(task.requester(), reason));
+                let reason = Refusal::Expired(*self.context.node.frontier());
+                self.context.send_when_all_saved(Message::Refusal(task.requester(), reason));
                 return Ok(());
-            } else if !session.has_capacity_for(self.host, &task.request, session_count)
+            } else if !session.has_capacity_for(self.context, &task.request, session_count)
                 && !task.prediction.is_proposed()
             {
-                return task.refuse(self.host, Refusal::Overloaded);
+                return task.refuse(self.context, Refusal::Overloaded);
             }
         }
 
         let must_succeed =
-            is_mutation && session.lacks_reserve_for(self.host, &task.request, session_count);
+            is_mutation && session.lacks_reserve_for(self.context, &task.request, session_count);
         let (mut predecessor, mut is_lost) = (None, false);
         if let Some(sequence) = after.filter(|sequence| !session.is_acknowledged(*sequence)) {
             if let Some(record) = session.get_reply(sequence) {
@@ -152,7 +154,7 @@ impl RequestExecutor<'_> {
             {
                 return Err(Stop::Wait(Wait::Completion(*parked)));
             } else {
-                return task.refuse(self.host, Refusal::PredecessorMissing);
+                return task.refuse(self.context, Refusal::PredecessorMissing);
             }
         }
 
@@ -161,21 +163,21 @@ impl RequestExecutor<'_> {
             _ if is_lost => self.answer_after_loss(task_id, task),
             (Operation::Fsync { .. }, Some(position)) => {
                 let reply = task.build_reply(position, Outcome::Succeeded(Success::Done));
-                self.host.gate.send_once_when_saved(dependency, reply);
+                self.context.gate.send_once_when_saved(dependency, reply);
                 Ok(())
             }
             (&Operation::Watch { directory }, _) => {
-                run_read(self.host, self.state, self.scheduler, task_id, task)?;
+                run_read(self.context, self.state, self.scheduler, task_id, task)?;
                 let owner = list_owners(&task.request).first().copied();
                 self.state.watches.set_owner(directory, id.client, owner);
                 Ok(())
             }
-            _ if !is_mutation => run_read(self.host, self.state, self.scheduler, task_id, task),
+            _ if !is_mutation => run_read(self.context, self.state, self.scheduler, task_id, task),
             _ if task.request.mode == ReplyMode::Cancel => {
                 self.log_mutation(task_id, task, Vec::new(), None)
             }
             (Operation::GrantIds { .. }, _) => {
-                self.state.prepare_grant(self.host)?;
+                self.state.prepare_grant(self.context)?;
                 self.run_mutation(task_id, task, dependency, must_succeed)
             }
             _ => self.run_mutation(task_id, task, dependency, must_succeed),
@@ -189,13 +191,13 @@ impl RequestExecutor<'_> {
         if matches!(request.mode, ReplyMode::Replay { .. })
             && let Ok(execution) = self
                 .state
-                .evaluate_call(self.host, request.id, &request.call, &[], false)?
+                .evaluate_call(self.context, request.id, &request.call, &[], false)?
                 .execution
             && has_conflict(request, &execution)
         {
             return self.log_mutation(task_id, task, Vec::new(), None);
         }
-        task.refuse(self.host, Refusal::PredecessorMissing)
+        task.refuse(self.context, Refusal::PredecessorMissing)
     }
 
     /// With `must_succeed`, a failure is refused as overloaded: it frees nothing for its reply record.
@@ -211,16 +213,16 @@ impl RequestExecutor<'_> {
         }
         let (request, facts) = (&task.request, task.prediction.facts());
         let evaluation =
-            self.state.evaluate_call(self.host, request.id, &request.call, facts, true)?;
+            self.state.evaluate_call(self.context, request.id, &request.call, facts, true)?;
         if must_succeed && evaluation.execution.as_ref().is_ok_and(|it| it.result.is_err()) {
-            return task.refuse(self.host, Refusal::Overloaded);
+            return task.refuse(self.context, Refusal::Overloaded);
         }
         let is_local =
-            evaluation.locks.iter().all(|lock| lock.object.shard() == self.host.config.shard);
+            evaluation.locks.iter().all(|lock| lock.object.shard() == self.context.config.shard);
         let is_lost =
             evaluation.execution.as_ref().is_ok_and(|execution| has_conflict(request, execution));
         if !is_local && !is_lost {
-            task.request.age_ms = task_id.compute_age_ms(self.host.now);
+            task.request.age_ms = task_id.compute_age_ms(self.context.now);
             return self.start_transaction(task_id, task, evaluation, predecessor);
         }
         self.log_mutation(
@@ -241,8 +243,8 @@ impl RequestExecutor<'_> {
     ) -> TaskResult {
         let (id, requester) = (task.request.id, task.requester());
         locks.push(build_reply_lock(&task.request));
-        self.scheduler.acquire_locks(self.host, task_id, id, LockSet::new(&locks), Instant)?;
-        let is_out_of_space = self.host.lacks_space(&task.request.call.operation)
+        self.scheduler.acquire_locks(self.context, task_id, id, LockSet::new(&locks), Instant)?;
+        let is_out_of_space = self.context.lacks_space(&task.request.call.operation)
             && fail_for_space(&task.request, &mut execution);
         let provisional = match (&task.request.mode, &execution) {
             // No read waits for a mutation without effects, although its replay could have some.
@@ -258,11 +260,11 @@ impl RequestExecutor<'_> {
             None => (EntryLabel::Lost(id), Outcome::Lost, Vec::new()),
         };
         let priority = get_priority(&task.request.call.operation);
-        let mut draft = self.state.draft_entry_with(self.host, &effects, priority)?;
+        let mut draft = self.state.draft_entry_with(self.context, &effects, priority)?;
         if is_out_of_space {
-            self.host.record_event(ServerEvent::OutOfSpace { position: draft.position });
+            self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }
-        self.state.sessions.record_reply(self.host, &mut draft, id, outcome.clone());
+        self.state.sessions.record_reply(self.context, &mut draft, id, outcome.clone());
 
         let is_grant = matches!(outcome, Outcome::Succeeded(Success::Granted { .. }));
         if let Some(success) = provisional
@@ -270,20 +272,20 @@ impl RequestExecutor<'_> {
             && let Some(proof) = self.state.overlay.prove_independence(id.client, &locks)
         {
             draft.replaying_client = Some(id.client);
-            self.host.gate.send_provisional(proof, requester, draft.position, success);
+            self.context.gate.send_provisional(proof, requester, draft.position, success);
         }
-        let position = self.state.append_entry(self.host, &label, draft);
+        let position = self.state.append_entry(self.context, &label, draft);
         let scope = CrashScope::default();
         let mutant = if is_grant { Mutant::EarlyIdGrant } else { Mutant::EarlySyncReply };
         let dependency = Dependency::from(position).drop_if_active(mutant);
         if is_grant {
-            self.host.reach_crash_point(position.into(), CrashPoint::GrantSaved, scope);
+            self.context.reach_crash_point(position.into(), CrashPoint::GrantSaved, scope);
         }
-        self.host.gate.send_when_saved(dependency, task.build_reply(*position, outcome));
+        self.context.gate.send_when_saved(dependency, task.build_reply(*position, outcome));
         if is_grant {
-            self.host.reach_crash_point(Dependency::None, CrashPoint::GrantExecuted, scope);
+            self.context.reach_crash_point(Dependency::None, CrashPoint::GrantExecuted, scope);
             self.state.rollback_detector.last_grant = Some(position.lsn);
-            self.state.rollback_detector.report_last_grant(self.host, self.exchanges);
+            self.state.rollback_detector.report_last_grant(self.context, self.exchanges);
         }
         Ok(())
     }

@@ -30,8 +30,8 @@ use super::scheduler::tasks::{Stop, Task, TaskResult, Wait};
 use super::state::ExecutedState;
 use super::state::entry::DraftEntry;
 use super::transaction::participant::Participant;
+use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
-use crate::host::Host;
 
 /// A shard whose history is current waits this long for the checks. Those reveal the rollback of a
 /// whole filesystem, which includes the start records.
@@ -97,16 +97,16 @@ fn build_key(table: Table, peer: ShardId) -> Key {
 }
 
 /// Returns the shard that hears of every id grant of this one, even if they share no transaction.
-fn get_grant_witness(host: &Host) -> ShardId {
-    let next = host.config.shard.0 + 1;
-    ShardId(if next < host.cluster_map.open_shard_count() { next } else { 0 })
+fn get_grant_witness(context: &ReplicaContext) -> ShardId {
+    let next = context.config.shard.0 + 1;
+    ShardId(if next < context.cluster_map.open_shard_count() { next } else { 0 })
 }
 
 impl RollbackDetector {
-    pub fn report_last_grant(&self, host: &mut Host, exchanges: &mut Exchanges) {
-        let peer = get_grant_witness(host);
+    pub fn report_last_grant(&self, context: &mut ReplicaContext, exchanges: &mut Exchanges) {
+        let peer = get_grant_witness(context);
         if let Some(lsn) = self.last_grant
-            && peer != host.config.shard
+            && peer != context.config.shard
             && self.is_checked(peer)
             && self.find_rollback().is_none()
         {
@@ -115,7 +115,7 @@ impl RollbackDetector {
                 Dependency::Entry(lsn.max(self.last_check_lsn)),
                 TransactionMessage::GrantSaved(lsn),
             );
-            exchanges.send_until_answered(host, Exchange::GrantReport, peer, dependency, report);
+            exchanges.send_until_answered(context, Exchange::GrantReport, peer, dependency, report);
         }
     }
 
@@ -123,13 +123,13 @@ impl RollbackDetector {
     /// report reveals a restore of that copy even if the shard had no grant and no transaction since.
     pub fn report_first_mutation(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         exchanges: &mut Exchanges,
         lsn: Option<Lsn>,
     ) {
         if lsn > self.last_grant {
             self.last_grant = lsn;
-            self.report_last_grant(host, exchanges);
+            self.report_last_grant(context, exchanges);
         }
     }
 
@@ -138,7 +138,7 @@ impl RollbackDetector {
     }
 
     /// Requires that the node is serving.
-    pub fn answer_check(&mut self, host: &mut Host, to: ReplicaId) {
+    pub fn answer_check(&mut self, context: &mut ReplicaContext, to: ReplicaId) {
         let known_lsn = self.get_peer_lsn(to.shard);
         let answer = if self.can_answer_finally() {
             TransactionMessage::KnownLsn(known_lsn)
@@ -148,18 +148,18 @@ impl RollbackDetector {
         };
         // A deposed leader does not know the LSNs that its successor has seen.
         let (round, answer) =
-            (host.node.request_read_round(), Message::Transaction(to, answer.into()));
-        host.gate.send_when_confirmed_and_saved(round, Dependency::None, answer);
+            (context.node.request_read_round(), Message::Transaction(to, answer.into()));
+        context.gate.send_when_confirmed_and_saved(round, Dependency::None, answer);
     }
 
     /// Saves the receivers of tentative answers the wait for their next query.
-    pub fn send_final_answers(&mut self, host: &mut Host) {
+    pub fn send_final_answers(&mut self, context: &mut ReplicaContext) {
         if !self.tentative_receivers.is_empty()
             && self.can_answer_finally()
-            && host.node.is_serving()
+            && context.node.is_serving()
         {
             for to in std::mem::take(&mut self.tentative_receivers).into_values() {
-                self.answer_check(host, to);
+                self.answer_check(context, to);
             }
         }
     }
@@ -242,21 +242,21 @@ impl RollbackDetector {
     }
 
     /// Whether entries may have been lost in the current era, so that a disk that has them could return.
-    pub fn has_unfenced_rollback(&self, host: &Host) -> bool {
+    pub fn has_unfenced_rollback(&self, context: &ReplicaContext) -> bool {
         self.needs_era
             || self.checks.values().any(|check| matches!(check, PeerCheck::Required(_)))
             || self.find_rollback().is_some_and(|rollback| {
                 let last_lsn = Lsn(rollback.restart_lsn.0.saturating_sub(1));
-                let last_term = host.node.store().log().get_term(last_lsn);
-                last_term.is_some_and(|term| term.era() == host.node.term().era())
+                let last_term = context.node.store().log().get_term(last_lsn);
+                last_term.is_some_and(|term| term.era() == context.node.term().era())
             })
     }
 
     /// Whether the operator who forced this process to start has accepted the loss with that.
-    pub fn is_rollback_accepted(&self, host: &Host) -> bool {
-        host.config.node.override_restart_rule
+    pub fn is_rollback_accepted(&self, context: &ReplicaContext) -> bool {
+        context.config.node.override_restart_rule
             && self.find_rollback().is_some_and(|rollback| {
-                host.resumption_lsn.is_none_or(|lsn| rollback.restart_lsn <= lsn)
+                context.resumption_lsn.is_none_or(|lsn| rollback.restart_lsn <= lsn)
             })
     }
 
@@ -272,57 +272,63 @@ impl RollbackDetector {
 
 impl ExecutedState {
     /// Ensures that the next grant repeats no id, even if a pending check will reveal a rollback.
-    pub fn prepare_grant(&mut self, host: &mut Host) -> TaskResult {
+    pub fn prepare_grant(&mut self, context: &mut ReplicaContext) -> TaskResult {
         if self.rollback_detector.has_deferred_skip {
-            self.skip_abandoned_ids(host)?;
+            self.skip_abandoned_ids(context)?;
         }
         let detector = &self.rollback_detector;
         if detector.checks.is_empty() || detector.has_skipped_ids {
             return Ok(());
         }
-        let next_number = self.read_next_number(host)?;
-        if Some(host.now) < detector.grant_time || next_number >= MAX_NUMBER_TO_SKIP {
+        let next_number = self.read_next_number(context)?;
+        if Some(context.now) < detector.grant_time || next_number >= MAX_NUMBER_TO_SKIP {
             return Err(Stop::Wait(Wait::PeerCheck));
         }
-        self.skip_random_ids(host, None)?;
+        self.skip_random_ids(context, None)?;
         self.rollback_detector.has_skipped_ids = true;
         Ok(())
     }
 
     /// Once per era, skips the ids that an abandoned history may have granted. Clients that hold those
     /// can then use them.
-    pub fn skip_abandoned_ids(&mut self, host: &mut Host) -> TaskResult {
-        match self.find_new_era(host)? {
-            Some(era) => self.skip_random_ids(host, Some(era)),
+    pub fn skip_abandoned_ids(&mut self, context: &mut ReplicaContext) -> TaskResult {
+        match self.find_new_era(context)? {
+            Some(era) => self.skip_random_ids(context, Some(era)),
             None => Ok(()),
         }
     }
 
     /// Returns the current era, unless a leader has served in it.
-    fn find_new_era(&self, host: &mut Host) -> TaskResult<Option<Era>> {
-        let (era, key) = (host.node.term().era(), Key::new(Table::GrantEra));
+    fn find_new_era(&self, context: &mut ReplicaContext) -> TaskResult<Option<Era>> {
+        let (era, key) = (context.node.term().era(), Key::new(Table::GrantEra));
         let is_new =
-            era > Era(0) && self.overlay.read_record(host.node.store_mut(), &key)? != Some(era);
+            era > Era(0) && self.overlay.read_record(context.node.store_mut(), &key)? != Some(era);
         Ok(is_new.then_some(era))
     }
 
     /// The count varies, because the lost entries may include a skip from the same number.
-    fn skip_random_ids(&mut self, host: &mut Host, new_era: Option<Era>) -> TaskResult {
-        let next_number = self.read_next_number(host)?;
-        let count = MIN_SKIPPED_IDS + derive_seed(host.now.0, 0) % MIN_SKIPPED_IDS;
+    fn skip_random_ids(
+        &mut self,
+        context: &mut ReplicaContext,
+        new_era: Option<Era>,
+    ) -> TaskResult {
+        let next_number = self.read_next_number(context)?;
+        let count = MIN_SKIPPED_IDS + derive_seed(context.now.0, 0) % MIN_SKIPPED_IDS;
         let count = count.min(InodeId::GRANTED_NUMBER_LIMIT.saturating_sub(next_number) / 2);
         let effect =
-            Effect::SetNextNumber { shard: host.config.shard, number: next_number + count };
-        let mut draft = self.draft_entry(host, &[effect])?;
+            Effect::SetNextNumber { shard: context.config.shard, number: next_number + count };
+        let mut draft = self.draft_entry(context, &[effect])?;
         if let Some(era) = &new_era {
             draft.put(&Key::new(Table::GrantEra), era);
         }
-        self.append_entry(host, &EntryLabel::IdsSkipped(count), draft);
+        self.append_entry(context, &EntryLabel::IdsSkipped(count), draft);
         Ok(())
     }
 
-    fn read_next_number(&self, host: &mut Host) -> TaskResult<u64> {
-        Ok(decode_counter(self.overlay.get(host.node.store_mut(), &Key::new(Table::NextNumber))?)?)
+    fn read_next_number(&self, context: &mut ReplicaContext) -> TaskResult<u64> {
+        Ok(decode_counter(
+            self.overlay.get(context.node.store_mut(), &Key::new(Table::NextNumber))?,
+        )?)
     }
 }
 
@@ -334,13 +340,13 @@ impl Participant<'_> {
         }
         let peer_lsns = self.read_table(Table::PeerLsn)?;
         let mut checks = self.read_table(Table::PeerCheck)?;
-        let (shard, shard_count) = (self.host.config.shard, self.host.config.shard_count);
-        let is_new_era = self.state.find_new_era(self.host)?.is_some();
-        let needs_era = !self.host.node.is_history_current();
-        let service_time = self.host.first_service_time.filter(|_| !is_new_era && !needs_era);
+        let (shard, shard_count) = (self.context.config.shard, self.context.config.shard_count);
+        let is_new_era = self.state.find_new_era(self.context)?.is_some();
+        let needs_era = !self.context.node.is_history_current();
+        let service_time = self.context.first_service_time.filter(|_| !is_new_era && !needs_era);
         if service_time.is_none() && shard_count > 1 {
-            let mut draft = self.state.draft_entry(self.host, &[])?;
-            let pending = PeerCheck::Pending(self.host.node.executed_position().lsn);
+            let mut draft = self.state.draft_entry(self.context, &[])?;
+            let pending = PeerCheck::Pending(self.context.node.executed_position().lsn);
             for peer in (0..shard_count).map(ShardId).filter(|peer| *peer != shard) {
                 let check = checks.entry(peer).or_insert(pending);
                 match check.get_restart_lsn() {
@@ -350,16 +356,22 @@ impl Participant<'_> {
                 }
                 draft.put(&build_key(Table::PeerCheck, peer), check);
             }
-            self.state.append_entry(self.host, &EntryLabel::Internal, draft);
+            self.state.append_entry(self.context, &EntryLabel::Internal, draft);
         }
         for (&peer, _) in checks.iter().filter(|(_, check)| check.get_restart_lsn().is_some()) {
             let (exchange, query) = (Exchange::PeerCheck(peer), TransactionMessage::QueryKnownLsn);
-            self.exchanges.send_until_answered(self.host, exchange, peer, Dependency::None, query);
+            self.exchanges.send_until_answered(
+                self.context,
+                exchange,
+                peer,
+                Dependency::None,
+                query,
+            );
         }
         // A later leader waits only for the remainder of the first one's timeout.
-        let check_deadline = Some(service_time.unwrap_or(self.host.now) + CHECK_TIMEOUT)
-            .filter(|deadline| self.host.now < *deadline);
-        let grant_time = Some(self.host.now + GRANT_TIMEOUT);
+        let check_deadline = Some(service_time.unwrap_or(self.context.now) + CHECK_TIMEOUT)
+            .filter(|deadline| self.context.now < *deadline);
+        let grant_time = Some(self.context.now + GRANT_TIMEOUT);
         self.state.rollback_detector = RollbackDetector {
             peer_lsns,
             checks,
@@ -378,11 +390,11 @@ impl Participant<'_> {
         if self.state.rollback_detector.has_deferred_skip {
             return Ok(());
         }
-        let result = self.state.skip_abandoned_ids(self.host);
+        let result = self.state.skip_abandoned_ids(self.context);
         if !matches!(result, Err(Stop::Wait(Wait::Block(_)))) {
             return result;
         }
-        let damaged_ranges = self.host.node.store().list_damaged_ranges();
+        let damaged_ranges = self.context.node.store().list_damaged_ranges();
         if !damaged_ranges.iter().any(|keys| keys.contains(&Key::new(Table::NextNumber))) {
             return result;
         }
@@ -396,21 +408,26 @@ impl Participant<'_> {
         table: Table,
     ) -> TaskResult<BTreeMap<ShardId, T>> {
         let (prefix, mut records) = (Key::new(table), BTreeMap::new());
-        self.state.overlay.scan(self.host.node.store_mut(), &prefix, &prefix, |key, value| {
-            records.insert(ShardId(decode_integer(key, 0)? as u16), codec::decode(value)?);
-            Ok(ControlFlow::Continue(()))
-        })?;
+        self.state.overlay.scan(
+            self.context.node.store_mut(),
+            &prefix,
+            &prefix,
+            |key, value| {
+                records.insert(ShardId(decode_integer(key, 0)? as u16), codec::decode(value)?);
+                Ok(ControlFlow::Continue(()))
+            },
+        )?;
         Ok(records)
     }
 
     pub fn store_peer_lsn(&mut self, from: ReplicaId) -> TaskResult {
         if !self.state.rollback_detector.unwritten_peers.is_empty() {
-            let draft = self.state.draft_entry(self.host, &[])?;
-            self.state.append_entry(self.host, &EntryLabel::Internal, draft);
+            let draft = self.state.draft_entry(self.context, &[])?;
+            self.state.append_entry(self.context, &EntryLabel::Internal, draft);
         }
         let answer =
             TransactionMessage::KnownLsn(self.state.rollback_detector.get_peer_lsn(from.shard));
-        self.host.send_when_all_saved(Message::Transaction(from, answer.into()));
+        self.context.send_when_all_saved(Message::Transaction(from, answer.into()));
         Ok(())
     }
 
@@ -420,7 +437,7 @@ impl Participant<'_> {
         let Some(restart_lsn) = check.and_then(|check| check.get_restart_lsn()) else {
             return Ok(());
         };
-        let mut draft = self.state.draft_entry(self.host, &[])?;
+        let mut draft = self.state.draft_entry(self.context, &[])?;
         let (key, checks) =
             (build_key(Table::PeerCheck, peer), &mut self.state.rollback_detector.checks);
         if known_lsn < restart_lsn {
@@ -432,9 +449,9 @@ impl Participant<'_> {
             checks.insert(peer, PeerCheck::Failed(rollback));
         }
         self.state.rollback_detector.last_check_lsn =
-            self.state.append_entry(self.host, &EntryLabel::Internal, draft).lsn;
+            self.state.append_entry(self.context, &EntryLabel::Internal, draft).lsn;
         self.exchanges.end_exchange(Exchange::PeerCheck(peer));
-        self.state.rollback_detector.report_last_grant(self.host, self.exchanges);
+        self.state.rollback_detector.report_last_grant(self.context, self.exchanges);
         self.scheduler.wake_waiters(Wait::PeerCheck);
         Ok(())
     }
@@ -444,11 +461,11 @@ impl Participant<'_> {
     pub fn accept_rollback(&mut self) -> TaskResult {
         let Some(rollback) = self.state.rollback_detector.find_rollback() else { return Ok(()) };
         for _ in 0..MAX_EMPTY_ENTRIES_PER_RUN {
-            if self.host.node.executed_position().lsn >= rollback.known_lsn {
+            if self.context.node.executed_position().lsn >= rollback.known_lsn {
                 return self.skip_lost_ids(rollback);
             }
-            let draft = self.state.draft_entry(self.host, &[])?;
-            self.state.append_entry(self.host, &EntryLabel::Internal, draft);
+            let draft = self.state.draft_entry(self.context, &[])?;
+            self.state.append_entry(self.context, &EntryLabel::Internal, draft);
         }
         Err(Stop::Wait(Wait::Tick))
     }
@@ -456,14 +473,14 @@ impl Participant<'_> {
     fn skip_lost_ids(&mut self, rollback: Rollback) -> TaskResult {
         let grant_count = rollback.known_lsn.0 - rollback.restart_lsn.0 + MAX_UNKNOWN_GRANTS;
         let number =
-            self.state.read_next_number(self.host)? + grant_count * u64::from(MAX_GRANT_IDS);
-        let effect = Effect::SetNextNumber { shard: self.host.config.shard, number };
-        let mut draft = self.state.draft_entry(self.host, &[effect])?;
+            self.state.read_next_number(self.context)? + grant_count * u64::from(MAX_GRANT_IDS);
+        let effect = Effect::SetNextNumber { shard: self.context.config.shard, number };
+        let mut draft = self.state.draft_entry(self.context, &[effect])?;
         let checks = &mut self.state.rollback_detector.checks;
         for (peer, _) in checks.extract_if(.., |_, check| matches!(check, PeerCheck::Failed(_))) {
             draft.delete(&build_key(Table::PeerCheck, peer));
         }
-        self.state.append_entry(self.host, &EntryLabel::Internal, draft);
+        self.state.append_entry(self.context, &EntryLabel::Internal, draft);
         self.scheduler.wake_waiters(Wait::PeerCheck);
         self.state.rollback_detector.saved_rollback = None;
         tracing::warn!("accepted the loss of saved entries");

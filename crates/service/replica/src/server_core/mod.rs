@@ -141,11 +141,11 @@ impl ServerCore {
                 self.queue_input(now, input);
             }
             ServerInput::MergeCompleted => {
-                self.replica.host.node.store_mut().handle_merge_completion()
+                self.replica.context.node.store_mut().handle_merge_completion()
             }
             ServerInput::OffloadSearches { batch_size } => self.searches.batch_size = batch_size,
             ServerInput::SetBatching(is_batching) => {
-                self.replica.host.node.set_batching(is_batching)
+                self.replica.context.node.set_batching(is_batching)
             }
             ServerInput::Advance => {
                 self.relay.advance(now);
@@ -159,7 +159,7 @@ impl ServerCore {
                 self.submit_batch(now);
                 self.admission.oldest_wake_time = self.replica.update_wake_times(now);
                 self.requests.scan_requests(now, |to| {
-                    self.replica.host.gate.send_refusal(to, Refusal::Parked)
+                    self.replica.context.gate.send_refusal(to, Refusal::Parked)
                 });
                 self.route_outputs(now);
             }
@@ -188,7 +188,7 @@ impl ServerCore {
     }
 
     pub fn is_frozen(&self) -> bool {
-        self.replica.host.gate.outbox.is_frozen()
+        self.replica.context.gate.outbox.is_frozen()
     }
 
     fn admit_client_message(
@@ -223,7 +223,7 @@ impl ServerCore {
         let requester = Requester { connection, id: request.id };
         let is_mutation = request.call.operation.is_mutation();
         if self.admission.record_delay(now, now - arrival_time) {
-            self.replica.host.node.report_saturation();
+            self.replica.context.node.report_saturation();
         }
         self.iteration_budget.add_cost(estimate_cost(&request.call.operation));
         self.batch_mutation_count += u32::from(is_mutation);
@@ -237,7 +237,8 @@ impl ServerCore {
         let message = ClientMessage::Request(request);
         self.recorder.record_input(|| Received::from_client_message(&message));
         self.queue_input(now, Input::Client { connection, message });
-        if self.batch_mutation_count >= self.replica.host.config.node.store.batch_mutations.get() {
+        if self.batch_mutation_count >= self.replica.context.config.node.store.batch_mutations.get()
+        {
             self.submit_batch(now);
         }
     }
@@ -247,22 +248,22 @@ impl ServerCore {
         self.recorder.record_input(|| Received::from_admin_request(request));
         match request {
             AdminRequest::MergeClusterMap(other) => {
-                let mut map = Arc::clone(&self.replica.host.cluster_map);
+                let mut map = Arc::clone(&self.replica.context.cluster_map);
                 if Arc::make_mut(&mut map).merge(other) {
                     self.relay.set_cluster_map(Arc::clone(&map));
-                    self.replica.host.config.relay_delay = self.relay.get_relay_delay();
+                    self.replica.context.config.relay_delay = self.relay.get_relay_delay();
                     self.replica.set_cluster_map(map);
                 }
                 Some(AdminReply::Done)
             }
             AdminRequest::GetClusterMap => Some(AdminReply::ClusterMap(
-                ClusterMap::clone(&self.replica.host.cluster_map).into(),
+                ClusterMap::clone(&self.replica.context.cluster_map).into(),
             )),
             AdminRequest::GetCounters => {
                 Some(AdminReply::Counters(Box::new(self.recorder.counters.clone())))
             }
             AdminRequest::InjectFault(ServerFault::JumpClock(forward))
-                if self.replica.host.config.is_test =>
+                if self.replica.context.config.is_test =>
             {
                 self.replica.clock.jump_forward(*forward);
                 self.recorder.push_output(Output::Event(ServerEvent::ClockJumped));
@@ -315,7 +316,7 @@ impl ServerCore {
         self.route_outputs(now);
         // A frozen replica would not use the result, and so would offer the step again.
         if !self.is_frozen()
-            && let Some(step) = self.replica.host.node.store_mut().take_merge_step()
+            && let Some(step) = self.replica.context.node.store_mut().take_merge_step()
         {
             self.recorder.push_output(Output::Merge(step));
         }

@@ -74,10 +74,10 @@ impl SearchQueue {
             requests.iter().filter_map(Input::as_request).map(|request| &request.call.operation);
         let cost = operations.map(estimate_cost).sum();
         self.total_cost += cost;
-        let create_searcher = || Arc::new(replica.host.node.store().create_searcher());
+        let create_searcher = || Arc::new(replica.context.node.store().create_searcher());
         let search = Search(Arc::new(Mutex::new(Batch {
             requests,
-            shard: replica.host.config.shard,
+            shard: replica.context.config.shard,
             searcher: Some(Arc::clone(self.searcher.get_or_insert_with(create_searcher))),
             results: SearchResults::default(),
         })));
@@ -106,7 +106,7 @@ impl SearchQueue {
             self.total_cost -= cost;
             let mut batch = batch.lock().expect("a search has panicked");
             batch.search_runs();
-            replica.host.node.store_mut().adopt_search_results(&mut batch.results);
+            replica.context.node.store_mut().adopt_search_results(&mut batch.results);
             replica.prefetch_sessions(&batch.requests);
             batch.requests.drain(..).for_each(|request| replica.handle_input(now, request));
         }

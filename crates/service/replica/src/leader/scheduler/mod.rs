@@ -20,7 +20,7 @@ use super::stripes::DELAYED_AGE_MS;
 use super::transaction::records::{ProposalKey, get_transaction_id};
 use super::transaction::rename_targets::RenameTargets;
 use crate::MAX_WAITERS;
-use crate::host::Host;
+use crate::context::ReplicaContext;
 
 /// An origin repeats its begin at least once a second, for as long as its client waits.
 const BEGIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -151,22 +151,22 @@ impl Scheduler {
 
     pub fn take_abandoned(
         &mut self,
-        host: &Host,
+        context: &ReplicaContext,
         is_closed: impl Fn(ConnectionId) -> bool,
     ) -> Vec<(TaskId, Task)> {
         let is_abandoned = |task: &Task| match task {
-            Task::Request(task) => is_closed(task.connection) || host.now >= task.deadline,
+            Task::Request(task) => is_closed(task.connection) || context.now >= task.deadline,
             Task::Participate(proposal, _) if proposal.prepares.is_empty() => {
-                let key = ProposalKey::new(proposal, host.config.shard);
+                let key = ProposalKey::new(proposal, context.config.shard);
                 let repeated_at = self.active_proposals.get(&key);
                 !self.parked_requests.contains_key(&proposal.request.id)
-                    && repeated_at.is_none_or(|time| host.now - *time >= BEGIN_TIMEOUT)
+                    && repeated_at.is_none_or(|time| context.now - *time >= BEGIN_TIMEOUT)
             }
             // An origin that still waits has repeated its fetch by then.
-            Task::Fetch { arrival_time, .. } => host.now - *arrival_time >= BEGIN_TIMEOUT,
+            Task::Fetch { arrival_time, .. } => context.now - *arrival_time >= BEGIN_TIMEOUT,
             // Its sender repeats it.
             Task::Abort(..) => true,
-            Task::Stripe(task) => host.now - task.arrival_time >= BEGIN_TIMEOUT,
+            Task::Stripe(task) => context.now - task.arrival_time >= BEGIN_TIMEOUT,
             Task::Evict(connection, _) => is_closed(*connection),
             _ => false,
         };
@@ -204,30 +204,35 @@ impl Scheduler {
     }
 
     /// Starts work on `proposal`, unless this shard is already working on a copy of it.
-    pub fn admit_proposal(&mut self, host: &Host, proposal: Proposal) {
-        let key = ProposalKey::new(&proposal, host.config.shard);
-        if self.active_proposals.insert(key, host.now).is_none() {
+    pub fn admit_proposal(&mut self, context: &ReplicaContext, proposal: Proposal) {
+        let key = ProposalKey::new(&proposal, context.config.shard);
+        if self.active_proposals.insert(key, context.now).is_none() {
             self.spawn_task(Task::Participate(proposal, Default::default()));
         }
     }
 
     /// Drops the parked vote of the aborted transaction `id`, if there is one.
-    pub fn cancel_vote(&mut self, host: &mut Host, id: TransactionId) {
+    pub fn cancel_vote(&mut self, context: &mut ReplicaContext, id: TransactionId) {
         if let Some(&task_id) = self.parked_votes.get(&id)
             && let Some(Task::Participate(proposal, _)) = self.parked.remove(&task_id)
         {
-            self.leave_lock_queues(host, task_id);
-            self.finish_proposal(host, task_id, &proposal);
+            self.leave_lock_queues(context, task_id);
+            self.finish_proposal(context, task_id, &proposal);
         }
     }
 
     /// A prepared `proposal` stays active until it is resolved.
-    pub fn finish_proposal(&mut self, host: &Host, task_id: TaskId, proposal: &Proposal) {
+    pub fn finish_proposal(
+        &mut self,
+        context: &ReplicaContext,
+        task_id: TaskId,
+        proposal: &Proposal,
+    ) {
         if let Some(id) = get_transaction_id(proposal) {
             self.parked_votes.remove(&id);
         }
         if !self.locks.is_holding(task_id) {
-            self.active_proposals.remove(&ProposalKey::new(proposal, host.config.shard));
+            self.active_proposals.remove(&ProposalKey::new(proposal, context.config.shard));
         }
     }
 
@@ -246,7 +251,7 @@ impl Scheduler {
     /// Succeeds if the task may use `locks` now, and otherwise queues it.
     pub fn acquire_locks(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         task_id: TaskId,
         request: RequestId,
         locks: LockSet,
@@ -256,19 +261,19 @@ impl Scheduler {
             return Ok(());
         };
         let is_starving = duration == LockDuration::Instant
-            && task_id.compute_age_ms(host.now) >= STARVATION_AGE_MS;
-        self.wait_for_blocker(host, (task_id, request), locks, blocker, is_starving)
+            && task_id.compute_age_ms(context.now) >= STARVATION_AGE_MS;
+        self.wait_for_blocker(context, (task_id, request), locks, blocker, is_starving)
     }
 
     fn wait_for_blocker(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         (task_id, request): (TaskId, RequestId),
         locks: LockSet,
         blocker: Blocker,
         is_starving: bool,
     ) -> TaskResult {
-        host.record_event(ServerEvent::LockWaitStarted {
+        context.record_event(ServerEvent::LockWaitStarted {
             waiter: request,
             blocker: blocker.request,
         });
@@ -282,7 +287,7 @@ impl Scheduler {
     /// Queues the task only while a holder that conflicts with `locks` is overdue.
     pub fn wait_for_overdue_holders(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         task_id: TaskId,
         request: RequestId,
         locks: &[Lock],
@@ -290,14 +295,14 @@ impl Scheduler {
         if self.locks.find_overdue_holder(locks).is_none() {
             return Ok(());
         }
-        self.acquire_locks(host, task_id, request, LockSet::new(locks), LockDuration::Instant)
+        self.acquire_locks(context, task_id, request, LockSet::new(locks), LockDuration::Instant)
     }
 
     /// Makes the task wait for the most overdue holder that conflicts with `locks`. It takes no queue position,
     /// so it delays nobody. It waits for no second holder, because a series of them would then starve it.
     pub fn wait_for_one_overdue_holder(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         task_id: TaskId,
         request: RequestId,
         locks: &[Lock],
@@ -307,15 +312,15 @@ impl Scheduler {
             None => self.locks.find_overdue_holder(locks),
         };
         blocker.map_or(Ok(()), |blocker| {
-            self.wait_for_blocker(host, (task_id, request), LockSet::new(&[]), blocker, false)
+            self.wait_for_blocker(context, (task_id, request), LockSet::new(&[]), blocker, false)
         })
     }
 
-    pub fn leave_lock_queues(&mut self, host: &mut Host, task_id: TaskId) {
+    pub fn leave_lock_queues(&mut self, context: &mut ReplicaContext, task_id: TaskId) {
         if !self.locks.is_holding(task_id)
             && let Some(waiter) = self.locks.release(task_id)
         {
-            host.record_event(ServerEvent::LockWaitEnded { waiter });
+            context.record_event(ServerEvent::LockWaitEnded { waiter });
             self.wake_waiters(Wait::LockRelease(task_id));
         }
     }

@@ -10,8 +10,8 @@ use flushline_protocol::{
 };
 
 use super::replies::read_eviction_count;
+use crate::context::ReplicaContext;
 use crate::gate::Message;
-use crate::host::Host;
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::locks::LockDuration::Instant;
 use crate::leader::scheduler::locks::LockSet;
@@ -30,46 +30,55 @@ pub enum Cause {
 }
 
 impl ExecutedState {
-    pub fn evict_client(&mut self, host: &mut Host, client: ClientId, cause: Cause) -> TaskResult {
-        let session = self.load_session(host, client)?;
+    pub fn evict_client(
+        &mut self,
+        context: &mut ReplicaContext,
+        client: ClientId,
+        cause: Cause,
+    ) -> TaskResult {
+        let session = self.load_session(context, client)?;
         let label = match (session.is_evicted, session.eviction_number, cause) {
             (false, ..) => EntryLabel::Evicted(client),
             (true, Some(_), Cause::Operator) => EntryLabel::Internal,
-            (true, ..) => return self.delete_remaining_slots(host, client),
+            (true, ..) => return self.delete_remaining_slots(context, client),
         };
         let eviction_number = match cause {
             Cause::Operator => None,
-            Cause::Timeout => Some(read_eviction_count(host, &self.overlay)? + 1),
+            Cause::Timeout => Some(read_eviction_count(context, &self.overlay)? + 1),
         };
-        let mut draft = self.draft_entry(host, &[])?;
+        let mut draft = self.draft_entry(context, &[])?;
         self.sessions.record_eviction(&mut draft, client, eviction_number);
-        self.append_entry(host, &label, draft);
+        self.append_entry(context, &label, draft);
         self.watches.remove_client(client);
         tracing::info!(%client, ?cause, "evicted a client");
-        self.delete_remaining_slots(host, client)
+        self.delete_remaining_slots(context, client)
     }
 
     /// Requires that `client` is evicted.
-    fn delete_remaining_slots(&mut self, host: &mut Host, client: ClientId) -> TaskResult {
-        while self.load_session(host, client)?.count_slots() > 0 {
-            let mut draft = self.draft_entry(host, &[])?;
-            self.load_session(host, client)?.delete_slots(&mut draft, client);
-            self.append_entry(host, &EntryLabel::Internal, draft);
+    fn delete_remaining_slots(
+        &mut self,
+        context: &mut ReplicaContext,
+        client: ClientId,
+    ) -> TaskResult {
+        while self.load_session(context, client)?.count_slots() > 0 {
+            let mut draft = self.draft_entry(context, &[])?;
+            self.load_session(context, client)?.delete_slots(&mut draft, client);
+            self.append_entry(context, &EntryLabel::Internal, draft);
         }
         Ok(())
     }
 }
 
 pub struct Evictor<'a> {
-    pub host: &'a mut Host,
+    pub context: &'a mut ReplicaContext,
     pub state: &'a mut ExecutedState,
     pub scheduler: &'a mut Scheduler,
 }
 
 impl Evictor<'_> {
     pub fn run_eviction(&mut self, connection: ConnectionId, client: ClientId) -> TaskResult {
-        self.state.evict_client(self.host, client, Cause::Operator)?;
-        self.host.send_when_all_saved(Message::AdminDone(connection));
+        self.state.evict_client(self.context, client, Cause::Operator)?;
+        self.context.send_when_all_saved(Message::AdminDone(connection));
         self.scheduler.start_reclaiming();
         Ok(())
     }
@@ -78,15 +87,15 @@ impl Evictor<'_> {
         let prefix = Key::new(Table::Handle);
         for _ in 0..MAX_RECLAIM_STEPS.get() {
             let mut next_handle = None;
-            self.state.overlay.scan(self.host.node.store_mut(), &prefix, cursor, |key, _| {
+            self.state.overlay.scan(self.context.node.store_mut(), &prefix, cursor, |key, _| {
                 next_handle = Some(decode_handle(key)?);
                 Ok(ControlFlow::Break(()))
             })?;
             let Some((client, inode, sequence)) = next_handle else { return Ok(()) };
-            let session = self.state.load_session(self.host, client)?;
+            let session = self.state.load_session(self.context, client)?;
             session.has_owned_handles = true;
-            if session.is_evicted || self.host.now - session.active_at >= SESSION_TIMEOUT {
-                self.state.evict_client(self.host, client, Cause::Timeout)?;
+            if session.is_evicted || self.context.now - session.active_at >= SESSION_TIMEOUT {
+                self.state.evict_client(self.context, client, Cause::Timeout)?;
                 let inode_prefix = prefix.clone().with_integer(client.0).with_integer(inode.0);
                 let lock = Lock { object: Object::Inode(inode), mode: LockMode::Exclusive };
                 // The holder may wait for an outage, so the handle is left to a later sweep.
@@ -113,14 +122,14 @@ impl Evictor<'_> {
             time: FileTime::default(),
             operation: Operation::Close { inode, handle },
         };
-        let evaluation = self.state.evaluate_call(self.host, opener, &call, &[], true)?;
+        let evaluation = self.state.evaluate_call(self.context, opener, &call, &[], true)?;
         let locks = LockSet::new(&evaluation.locks);
-        self.scheduler.acquire_locks(self.host, task_id, opener, locks, Instant)?;
+        self.scheduler.acquire_locks(self.context, task_id, opener, locks, Instant)?;
         let execution = evaluation.execution.ok().filter(|execution| execution.result.is_ok());
         let draft =
-            self.state.draft_entry(self.host, &execution.ok_or(Stop::Malformed)?.effects)?;
+            self.state.draft_entry(self.context, &execution.ok_or(Stop::Malformed)?.effects)?;
         let label = EntryLabel::HandleReclaimed { inode, client, handle };
-        self.state.append_entry(self.host, &label, draft);
+        self.state.append_entry(self.context, &label, draft);
         Ok(())
     }
 }

@@ -20,7 +20,7 @@ impl Evictor<'_> {
             let Some(start) = page.next_start.take() else { break };
             let cursor = prefix.clone().with_integer(start.0);
             self.state.overlay.scan(
-                self.host.node.store_mut(),
+                self.context.node.store_mut(),
                 &prefix,
                 &cursor,
                 |key, value| {
@@ -33,9 +33,9 @@ impl Evictor<'_> {
             )?;
         }
         let (round, entry) =
-            (self.host.node.request_read_round(), self.host.node.executed_position());
+            (self.context.node.request_read_round(), self.context.node.executed_position());
         let message = Message::Evictions(connection, page);
-        self.host.gate.send_when_confirmed_and_saved(round, entry.into(), message);
+        self.context.gate.send_when_confirmed_and_saved(round, entry.into(), message);
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ use flushline_protocol::{
 
 use super::eviction::Cause;
 use super::replies::{MAX_SLOTS_PER_ENTRY, Session, read_eviction_count, read_release_watermark};
-use crate::host::Host;
+use crate::context::ReplicaContext;
 use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
 
@@ -42,7 +42,7 @@ impl SweepSchedule {
 
 /// Releases each session from `cursor` on that is idle and has no record above `max_lsn`.
 pub fn release_sessions(
-    host: &mut Host,
+    context: &mut ReplicaContext,
     state: &mut ExecutedState,
     cursor: &mut Key,
     max_lsn: Lsn,
@@ -50,14 +50,14 @@ pub fn release_sessions(
     let prefix = Key::new(Table::Session);
     for _ in 0..MAX_RELEASE_STEPS.get() {
         let mut next_client = None;
-        state.overlay.scan(host.node.store_mut(), &prefix, cursor, |key, _| {
+        state.overlay.scan(context.node.store_mut(), &prefix, cursor, |key, _| {
             next_client = Some(ClientId(decode_integer(key, 0)?));
             Ok(ControlFlow::Break(()))
         })?;
         let Some(client) = next_client else { return Ok(()) };
         if !state.sessions.is_cached(client) {
-            let (mut session, last_lsn) = Session::read(host, &mut state.overlay, client)?;
-            let eviction_count = read_eviction_count(host, &state.overlay)?;
+            let (mut session, last_lsn) = Session::read(context, &mut state.overlay, client)?;
+            let eviction_count = read_eviction_count(context, &state.overlay)?;
             // A transaction that was in doubt can add a reply record to a permanent eviction.
             let is_retained = session.is_evicted
                 && (session.eviction_number)
@@ -65,13 +65,13 @@ pub fn release_sessions(
             let last_lsn = last_lsn.filter(|lsn| *lsn <= max_lsn);
             if last_lsn.is_some() && session.count_slots() > MAX_SLOTS_PER_ENTRY {
                 // A release must be one entry, or the remaining records would hide its watermark.
-                state.evict_client(host, client, Cause::Timeout)?;
+                state.evict_client(context, client, Cause::Timeout)?;
             } else if let Some(last_lsn) = last_lsn.filter(|_| !is_retained) {
-                let watermark = read_release_watermark(host, &state.overlay)?.max(last_lsn);
-                let mut draft = state.draft_entry(host, &[])?;
+                let watermark = read_release_watermark(context, &state.overlay)?.max(last_lsn);
+                let mut draft = state.draft_entry(context, &[])?;
                 session.delete_all_records(&mut draft, client);
                 draft.put(&Key::new(Table::ReleaseWatermark), &watermark);
-                state.append_entry(host, &EntryLabel::Released(client), draft);
+                state.append_entry(context, &EntryLabel::Released(client), draft);
             }
         }
         let Some(successor) = client.0.checked_add(1) else { return Ok(()) };

@@ -18,7 +18,7 @@ use flushline_protocol::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::host::Host;
+use crate::context::ReplicaContext;
 use crate::leader::scheduler::tasks::TaskResult;
 use crate::leader::state::entry::DraftEntry;
 use crate::leader::state::overlay::Overlay;
@@ -67,12 +67,12 @@ pub struct Session {
 impl Session {
     /// Returns the stored session of `client`, and the LSN of its last record that can be released.
     pub fn read(
-        host: &mut Host,
+        context: &mut ReplicaContext,
         overlay: &mut Overlay,
         client: ClientId,
     ) -> TaskResult<(Self, Option<Lsn>)> {
-        let mut load = SessionLoad::start(host, overlay, client)?;
-        load.read_records(host, overlay, client)?;
+        let mut load = SessionLoad::start(context, overlay, client)?;
+        load.read_records(context, overlay, client)?;
         Ok((load.session, load.last_lsn))
     }
 
@@ -138,11 +138,16 @@ impl Session {
     }
 
     /// Whether `request` needs a new slot, although many sessions have nearly used up the reserve.
-    pub fn lacks_reserve_for(&self, host: &Host, request: &Request, session_count: usize) -> bool {
+    pub fn lacks_reserve_for(
+        &self,
+        context: &ReplicaContext,
+        request: &Request,
+        session_count: usize,
+    ) -> bool {
         self.free_slots.is_empty()
             && session_count as u64 * RESERVE_BYTES_PER_SESSION
-                >= host.node.store().reserved_bytes()
-            && host.node.used_reserve_percent() >= MAX_SLOT_RESERVE_PERCENT
+                >= context.node.store().reserved_bytes()
+            && context.node.used_reserve_percent() >= MAX_SLOT_RESERVE_PERCENT
             && !matches!(request.mode, ReplyMode::Replay { .. })
     }
 
@@ -150,15 +155,20 @@ impl Session {
     /// client can acknowledge nothing until it has that result. A shard that is out of space gives
     /// the others a new slot only after a delay, in which most find an acknowledged one. One whose
     /// reserve is nearly used up by many sessions gives new slots only to removals and replays.
-    pub fn has_capacity_for(&self, host: &Host, request: &Request, session_count: usize) -> bool {
-        if self.lacks_reserve_for(host, request, session_count)
-            && (host.lacks_reply_space(&request.call.operation)
+    pub fn has_capacity_for(
+        &self,
+        context: &ReplicaContext,
+        request: &Request,
+        session_count: usize,
+    ) -> bool {
+        if self.lacks_reserve_for(context, request, session_count)
+            && (context.lacks_reply_space(&request.call.operation)
                 || request.mode == ReplyMode::Cancel)
         {
             return false;
         }
         let has_slot = !self.free_slots.is_empty()
-            || !host.lacks_reply_space(&request.call.operation)
+            || !context.lacks_reply_space(&request.call.operation)
             || matches!(request.mode, ReplyMode::Replay { .. } | ReplyMode::Cancel)
             || request.age_ms >= MAX_SLOT_DELAY_MS;
         has_slot && self.replies.len() < MAX_UNACKNOWLEDGED_MUTATIONS.get()
@@ -211,21 +221,25 @@ struct SessionLoad {
 }
 
 impl SessionLoad {
-    fn start(host: &mut Host, overlay: &Overlay, client: ClientId) -> TaskResult<Self> {
-        let release_watermark = read_release_watermark(host, overlay)?;
-        let session = Session { active_at: host.now, release_watermark, ..Session::default() };
+    fn start(
+        context: &mut ReplicaContext,
+        overlay: &Overlay,
+        client: ClientId,
+    ) -> TaskResult<Self> {
+        let release_watermark = read_release_watermark(context, overlay)?;
+        let session = Session { active_at: context.now, release_watermark, ..Session::default() };
         Ok(Self { session, cursor: build_session_key(client), last_lsn: None, next_slot: 0 })
     }
 
     fn read_records(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         overlay: &mut Overlay,
         client: ClientId,
     ) -> TaskResult {
         let (Self { session, cursor, last_lsn, next_slot }, prefix) =
             (self, build_session_key(client));
-        overlay.scan(host.node.store_mut(), &prefix, &cursor.clone(), |key, value| {
+        overlay.scan(context.node.store_mut(), &prefix, &cursor.clone(), |key, value| {
             if key == &*prefix {
                 session.is_evicted = true;
                 if !value.is_empty() {
@@ -249,7 +263,7 @@ impl SessionLoad {
         // A discard may have removed the record of any mutation that was sent before it.
         let key = Key::new(Table::DiscardWatermark);
         let discard_watermark =
-            overlay.read_record(host.node.store_mut(), &key)?.unwrap_or_default();
+            overlay.read_record(context.node.store_mut(), &key)?.unwrap_or_default();
         session.release_watermark = session.release_watermark.max(discard_watermark);
         Ok(())
     }
@@ -274,20 +288,20 @@ fn build_session_key(client: ClientId) -> Key {
     Key::new(Table::Session).with_integer(client.0)
 }
 
-pub fn read_release_watermark(host: &mut Host, overlay: &Overlay) -> TaskResult<Lsn> {
+pub fn read_release_watermark(context: &mut ReplicaContext, overlay: &Overlay) -> TaskResult<Lsn> {
     Ok(overlay
-        .read_record(host.node.store_mut(), &Key::new(Table::ReleaseWatermark))?
+        .read_record(context.node.store_mut(), &Key::new(Table::ReleaseWatermark))?
         .unwrap_or_default())
 }
 
-pub fn read_eviction_count(host: &mut Host, overlay: &Overlay) -> TaskResult<u64> {
-    Ok(overlay.read_record(host.node.store_mut(), &Key::new(Table::EvictionCount))?.unwrap_or(0))
+pub fn read_eviction_count(context: &mut ReplicaContext, overlay: &Overlay) -> TaskResult<u64> {
+    Ok(overlay.read_record(context.node.store_mut(), &Key::new(Table::EvictionCount))?.unwrap_or(0))
 }
 
 impl Sessions {
     pub fn load(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         overlay: &mut Overlay,
         client: ClientId,
     ) -> TaskResult<&mut Session> {
@@ -297,10 +311,12 @@ impl Sessions {
         };
         let mut load = match self.loading.entry(client) {
             Entry::Occupied(entry) => entry,
-            Entry::Vacant(entry) => entry.insert_entry(SessionLoad::start(host, overlay, client)?),
+            Entry::Vacant(entry) => {
+                entry.insert_entry(SessionLoad::start(context, overlay, client)?)
+            }
         };
-        load.get_mut().read_records(host, overlay, client)?;
-        Ok(vacant_entry.insert(Session { active_at: host.now, ..load.remove().session }))
+        load.get_mut().read_records(context, overlay, client)?;
+        Ok(vacant_entry.insert(Session { active_at: context.now, ..load.remove().session }))
     }
 
     /// The CPU cache misses of consecutive calls overlap.
@@ -329,13 +345,13 @@ impl Sessions {
     /// Adds the reply record of `id` to `draft`.
     pub fn record_reply(
         &mut self,
-        host: &Host,
+        context: &ReplicaContext,
         draft: &mut DraftEntry,
         id: RequestId,
         outcome: Outcome,
     ) {
         let session = self.get_loaded(id.client);
-        if host.node.is_low_on_space() {
+        if context.node.is_low_on_space() {
             session.delete_last_slots(draft, id.client);
         }
         let slot = session.free_slots.pop().unwrap_or(session.replies.len() as u64);

@@ -17,7 +17,7 @@ use super::ExecutedState;
 use super::deleted_inodes::DeletedRecord;
 use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use super::path_versions::changes_version;
-use crate::host::Host;
+use crate::context::ReplicaContext;
 use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
 
 /// The maximum encoded size of a record with one LSN of another shard, or of a `Prepare`.
@@ -76,30 +76,34 @@ impl DraftEntry {
 
 impl ExecutedState {
     /// Drafts an entry with those of `effects` that belong to this shard.
-    pub fn draft_entry(&self, host: &mut Host, effects: &[Effect]) -> TaskResult<DraftEntry> {
-        self.draft_entry_with(host, effects, ProposalPriority::Normal)
+    pub fn draft_entry(
+        &self,
+        context: &mut ReplicaContext,
+        effects: &[Effect],
+    ) -> TaskResult<DraftEntry> {
+        self.draft_entry_with(context, effects, ProposalPriority::Normal)
     }
 
     pub fn draft_entry_with(
         &self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         effects: &[Effect],
         priority: ProposalPriority,
     ) -> TaskResult<DraftEntry> {
-        if !host.can_append_with(priority) {
+        if !context.can_append_with(priority) {
             return Err(Stop::Wait(Wait::LogSpace));
         }
         let mut draft = DraftEntry {
-            position: host.node.next_position(),
-            first_lsn: host.node.next_position().lsn,
+            position: context.node.next_position(),
+            first_lsn: context.node.next_position().lsn,
             replaying_client: None,
-            buffers: std::mem::take(&mut host.draft_buffers),
+            buffers: std::mem::take(&mut context.draft_buffers),
             changed_objects: ObjectHashes::new(),
             versioned_objects: ObjectHashes::new(),
             watched_changes: Vec::new(),
             deleted_records: Vec::new(),
         };
-        let (shard, store) = (host.config.shard, host.node.store_mut());
+        let (shard, store) = (context.config.shard, context.node.store_mut());
         let mut inode_count_change = 0;
         for effect in effects {
             let object = effect.to_object();
@@ -141,22 +145,22 @@ impl ExecutedState {
     /// Appends `draft` to the log and makes it part of the executed state.
     pub fn append_entry(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         label: &EntryLabel,
         mut draft: DraftEntry,
     ) -> ExecutedPosition {
         // Otherwise the LSNs wait for the next entry. That takes the decision of thousands of participants.
         let entry_bytes = codec::compute_size(label) + draft.buffers.batch.as_bytes().len();
-        if entry_bytes + usize::from(host.config.shard_count) * BYTES_PER_SHARD
+        if entry_bytes + usize::from(context.config.shard_count) * BYTES_PER_SHARD
             <= MAX_PROPOSAL_BYTES
         {
             self.rollback_detector.write_peer_lsns(&mut draft);
         }
         draft.buffers.value.clear();
         codec::encode_into(label, &mut draft.buffers.value);
-        let (position, batch) = host.node.propose(&draft.buffers.value, &draft.buffers.batch);
+        let (position, batch) = context.node.propose(&draft.buffers.value, &draft.buffers.batch);
         draft.buffers.batch.clear();
-        host.draft_buffers = draft.buffers;
+        context.draft_buffers = draft.buffers;
         assert_eq!(*position, draft.position, "another entry was appended after the draft");
         if let EntryLabel::Executed(_)
         | EntryLabel::Decided { is_executed: true, .. }

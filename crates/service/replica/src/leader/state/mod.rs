@@ -27,7 +27,7 @@ use super::session::replies::{Session, Sessions};
 use super::stripes::Stripes;
 use super::transaction::contention::AccessCounts;
 use super::watches::Watches;
-use crate::host::Host;
+use crate::context::ReplicaContext;
 
 /// An execution that has changed nothing yet.
 pub struct Evaluation {
@@ -66,19 +66,23 @@ impl ExecutedState {
         self.last_aborted_prepare.max(self.cleanup_lsns[0])
     }
 
-    pub fn load_session(&mut self, host: &mut Host, client: ClientId) -> TaskResult<&mut Session> {
-        self.sessions.load(host, &mut self.overlay, client)
+    pub fn load_session(
+        &mut self,
+        context: &mut ReplicaContext,
+        client: ClientId,
+    ) -> TaskResult<&mut Session> {
+        self.sessions.load(context, &mut self.overlay, client)
     }
 
     pub fn evaluate_call(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         id: RequestId,
         call: &Call,
         facts: &[Fact],
         needs_locks: bool,
     ) -> TaskResult<Evaluation> {
-        let (shard, store) = (host.config.shard, host.node.store_mut());
+        let (shard, store) = (context.config.shard, context.node.store_mut());
         let mut view = ShardView {
             shard,
             overlay: &mut self.overlay,
@@ -102,12 +106,16 @@ impl ExecutedState {
     }
 
     /// Returns the values of those objects of `locks` that are stored under a key.
-    pub fn read_facts(&self, host: &mut Host, locks: &[Lock]) -> TaskResult<Vec<Fact>> {
+    pub fn read_facts(
+        &self,
+        context: &mut ReplicaContext,
+        locks: &[Lock],
+    ) -> TaskResult<Vec<Fact>> {
         let keys = locks
             .iter()
             .filter_map(|lock| Some((lock.object.clone(), Key::for_object(&lock.object)?)));
         keys.map(|(object, key)| {
-            let value = self.overlay.get(host.node.store_mut(), &key)?;
+            let value = self.overlay.get(context.node.store_mut(), &key)?;
             // Only this shard can repair the record if it is malformed.
             value.map(|value| decode_record(&key, value)).transpose()?;
             Ok(Fact { object, value: value.map(Bytes::copy_from_slice) })

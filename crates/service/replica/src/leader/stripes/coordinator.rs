@@ -9,8 +9,8 @@ use flushline_protocol::{
 
 use super::StripeTask;
 use super::readers::{Answer, Batch, MAX_LIMIT_FACTOR, Reader, Readers};
+use crate::context::ReplicaContext;
 use crate::gate::Dependency;
-use crate::host::Host;
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::tasks::{Task, TaskId};
@@ -36,7 +36,7 @@ const RETENTION: Duration = Duration::from_secs(5);
 
 /// Sends a coordinator's requests.
 pub struct Messenger<'a> {
-    pub host: &'a mut Host,
+    pub context: &'a mut ReplicaContext,
     pub scheduler: &'a mut Scheduler,
     pub exchanges: &'a mut Exchanges,
     pub last_snapshot: &'a mut SnapshotId,
@@ -165,7 +165,7 @@ impl Coordinator {
 
     /// Returns whether the coordinator is still needed.
     pub fn advance(&mut self, messenger: &mut Messenger) -> bool {
-        let now = messenger.host.now;
+        let now = messenger.context.now;
         // During an outage, readers time out and arrive again.
         while let Some(oldest) = self.waiting.first_entry()
             && !messenger.scheduler.is_parked(*oldest.key())
@@ -234,7 +234,7 @@ impl Coordinator {
                     let answers = std::mem::take(batch).into_answers(&stripes, &mut self.waiting);
                     (self.lock_timeout.late_stripes, self.drain_timeout.late_stripes) = (0, 0);
                     self.max_batch_factor = (2 * self.max_batch_factor).min(MAX_LIMIT_FACTOR);
-                    self.enter_phase(Phase::Idle, messenger.host.now);
+                    self.enter_phase(Phase::Idle, messenger.context.now);
                     return answers;
                 }
             }
@@ -294,7 +294,7 @@ impl Coordinator {
             false => (Phase::Probing(self.build_empty_responses()), StripeStep::Probe),
         };
         self.allocate_snapshot_id(messenger);
-        let now = messenger.host.now;
+        let now = messenger.context.now;
         self.enter_phase(phase, now);
         // All stripes may be available only briefly after an outage, and a long pause would miss that.
         self.earliest_start = self.earliest_start.min(now + self.lock_timeout.current);
@@ -308,7 +308,7 @@ impl Coordinator {
         self.lock_timeout.late_stripes &= same_leaders;
         self.drain_timeout.late_stripes &= same_leaders;
         self.needs_probe = false;
-        self.enter_phase(Phase::Idle, messenger.host.now);
+        self.enter_phase(Phase::Idle, messenger.context.now);
     }
 
     fn list_terms(&self, messenger: &Messenger) -> Vec<Term> {
@@ -317,14 +317,17 @@ impl Coordinator {
 
     fn start_draining(&mut self, messenger: &mut Messenger) {
         self.allocate_snapshot_id(messenger);
-        self.enter_phase(Phase::Draining(self.build_empty_responses()), messenger.host.now);
+        self.enter_phase(Phase::Draining(self.build_empty_responses()), messenger.context.now);
         let timeout = self.drain_timeout.current + 2 * self.lock_timeout.current;
         let timeout_ms = timeout.as_millis() as u32;
         self.broadcast_step(messenger, |_| StripeStep::Drain { timeout_ms });
     }
 
     fn start_locking(&mut self, messenger: &mut Messenger, order: LockOrder) {
-        self.enter_phase(Phase::Locking(order, self.build_empty_responses()), messenger.host.now);
+        self.enter_phase(
+            Phase::Locking(order, self.build_empty_responses()),
+            messenger.context.now,
+        );
         match order {
             LockOrder::Ascending => self.send_step(messenger, 0, self.build_lock_step(order)),
             _ => self.broadcast_step(messenger, |_| self.build_lock_step(order)),
@@ -333,12 +336,16 @@ impl Coordinator {
 
     /// Every reader that has arrived by now may share the snapshot.
     fn start_reading(&mut self, messenger: &mut Messenger, locks: &[StripeLockId]) {
-        let batch = Batch::take_from(&mut self.waiting, messenger.host.now, self.max_batch_factor);
+        let batch =
+            Batch::take_from(&mut self.waiting, messenger.context.now, self.max_batch_factor);
         self.broadcast_step(messenger, |index| StripeStep::Read {
             lock: locks[usize::from(index)],
             queries: batch.queries.clone(),
         });
-        self.enter_phase(Phase::Reading(batch, self.build_empty_responses()), messenger.host.now);
+        self.enter_phase(
+            Phase::Reading(batch, self.build_empty_responses()),
+            messenger.context.now,
+        );
     }
 
     fn enter_phase(&mut self, phase: Phase, now: Timestamp) {
@@ -353,7 +360,7 @@ impl Coordinator {
 
     /// No earlier response counts from here on, and a stripe that sees the new id unlocks.
     fn allocate_snapshot_id(&mut self, messenger: &mut Messenger) {
-        let (term, number) = (messenger.host.node.term(), messenger.last_snapshot.number + 1);
+        let (term, number) = (messenger.context.node.term(), messenger.last_snapshot.number + 1);
         *messenger.last_snapshot = SnapshotId { term, number };
         self.snapshot = *messenger.last_snapshot;
         if let Some(reader) = self.waiting.values().next() {
@@ -377,20 +384,20 @@ impl Coordinator {
     }
 
     fn send_step(&self, messenger: &mut Messenger, index: u16, step: StripeStep) {
-        let Messenger { host, scheduler, exchanges, .. } = messenger;
+        let Messenger { context, scheduler, exchanges, .. } = messenger;
         let (stripe, reader) = (self.directory.get_stripe(index), self.oldest_reader);
         let has_response = step != StripeStep::Unlock;
         let request = StripeRequest { stripe, snapshot: self.snapshot, reader, step };
         if index == 0 {
-            return scheduler.spawn_task(Task::Stripe(StripeTask::new(None, request, host.now)));
+            return scheduler.spawn_task(Task::Stripe(StripeTask::new(None, request, context.now)));
         }
         let (exchange, shard) = (Exchange::Stripe(stripe), stripe.shard());
         let message = TransactionMessage::StripeRequest(request);
         if has_response {
-            exchanges.send_until_answered(host, exchange, shard, Dependency::None, message);
+            exchanges.send_until_answered(context, exchange, shard, Dependency::None, message);
         } else {
             exchanges.end_exchange(exchange);
-            exchanges.send_once(host, shard, Dependency::None, message);
+            exchanges.send_once(context, shard, Dependency::None, message);
         }
     }
 }

@@ -15,8 +15,8 @@ use flushline_protocol::{
 };
 
 use super::readers::MAX_STRIPE_ENTRIES;
+use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
-use crate::host::Host;
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::locks::LockDuration::{Instant, UntilResolved};
 use crate::leader::scheduler::locks::LockSet;
@@ -57,8 +57,8 @@ struct StripeLock {
 }
 
 impl StripeLock {
-    fn get_id(&self, host: &Host) -> StripeLockId {
-        StripeLockId { term: host.node.term(), number: self.owner.1 }
+    fn get_id(&self, context: &ReplicaContext) -> StripeLockId {
+        StripeLockId { term: context.node.term(), number: self.owner.1 }
     }
 
     fn release(self, scheduler: &mut Scheduler) {
@@ -102,14 +102,14 @@ pub fn list_directory_locks(directory: InodeId) -> [Lock; 2] {
 }
 
 pub fn run_stripe_step(
-    host: &mut Host,
+    context: &mut ReplicaContext,
     state: &mut ExecutedState,
     scheduler: &mut Scheduler,
     task_id: TaskId,
     task: &mut StripeTask,
 ) -> TaskResult {
     let StripeRequest { stripe, snapshot, reader, ref step, .. } = task.request;
-    if stripe.shard() != host.config.shard || state.rollback_detector.find_rollback().is_some() {
+    if stripe.shard() != context.config.shard || state.rollback_detector.find_rollback().is_some() {
         return Ok(());
     }
     let (stripe_locks, locks) = (&mut state.stripes.locks, list_directory_locks(stripe));
@@ -129,8 +129,8 @@ pub fn run_stripe_step(
         StripeStep::Probe | StripeStep::Drain { .. } => {
             // Of the waiters, only those that change the stripe's inode may go first.
             let inode_lock = LockSet::new(&locks[..1]);
-            scheduler.acquire_locks(host, task_id, reader, set, Instant)?;
-            scheduler.acquire_locks(host, task_id, reader, inode_lock, UntilResolved)?;
+            scheduler.acquire_locks(context, task_id, reader, set, Instant)?;
+            scheduler.acquire_locks(context, task_id, reader, inode_lock, UntilResolved)?;
             StripeResult::Probed
         }
         StripeStep::Unlock => {
@@ -139,7 +139,7 @@ pub fn run_stripe_step(
         }
         StripeStep::Lock { may_wait, timeout_ms } => match stripe_locks.0.get(&stripe) {
             Some(lock) if lock.snapshot == snapshot && scheduler.locks.is_holding(lock.owner) => {
-                StripeResult::Locked(lock.get_id(host))
+                StripeResult::Locked(lock.get_id(context))
             }
             // The request is outdated or repeats one that waits, or its own wait was cancelled.
             lock if lock.map_or(has_run, |lock| lock.owner != task_id) => return Ok(()),
@@ -151,30 +151,30 @@ pub fn run_stripe_step(
             _ => {
                 let deadline = compute_deadline(timeout_ms);
                 let lock = StripeLock { snapshot, owner: task_id, deadline, is_reading: false };
-                let id = lock.get_id(host);
+                let id = lock.get_id(context);
                 stripe_locks.0.insert(stripe, lock);
-                scheduler.acquire_locks(host, task_id, reader, set, UntilResolved)?;
+                scheduler.acquire_locks(context, task_id, reader, set, UntilResolved)?;
                 let locks = if Mutant::UnlockedSnapshot.is_active() { &[][..] } else { &locks };
                 if scheduler.locks.hold(task_id, reader, locks) {
-                    host.record_event(ServerEvent::LockWaitEnded { waiter: reader });
+                    context.record_event(ServerEvent::LockWaitEnded { waiter: reader });
                 }
                 StripeResult::Locked(id)
             }
         },
         StripeStep::Read { lock: id, ref queries } => match stripe_locks.0.get_mut(&stripe) {
-            Some(lock) if lock.get_id(host) == id => {
+            Some(lock) if lock.get_id(context) == id => {
                 if !std::mem::replace(&mut lock.is_reading, true) {
-                    lock.deadline = host.now + READ_TIMEOUT;
+                    lock.deadline = context.now + READ_TIMEOUT;
                 }
                 let page_count = task.pages.len();
                 let contents =
-                    read_contents(host, &mut state.overlay, stripe, queries, &mut task.pages);
+                    read_contents(context, &mut state.overlay, stripe, queries, &mut task.pages);
                 if task.pages.len() > page_count {
-                    lock.deadline = host.now + READ_TIMEOUT;
+                    lock.deadline = context.now + READ_TIMEOUT;
                 }
                 let contents = contents?;
                 stripe_locks.release_if(scheduler, stripe, |_| true);
-                fences.record_read(host.now);
+                fences.record_read(context.now);
                 StripeResult::Read(contents)
             }
             _ => StripeResult::LockLost,
@@ -182,21 +182,22 @@ pub fn run_stripe_step(
     };
     let response = StripeResponse { stripe, snapshot, result };
     match task.from {
-        Some(coordinator) => send_response(host, coordinator, response),
+        Some(coordinator) => send_response(context, coordinator, response),
         None => state.stripes.local_responses.push_back(response),
     }
     Ok(())
 }
 
 fn read_contents(
-    host: &mut Host,
+    context: &mut ReplicaContext,
     overlay: &mut Overlay,
     stripe: InodeId,
     queries: &[PageQuery],
     pages: &mut Vec<Vec<DirectoryEntry>>,
 ) -> TaskResult<StripeContents> {
-    let position = overlay.find_read_position(host.node.frontier(), &list_directory_locks(stripe));
-    let store = host.node.store_mut();
+    let position =
+        overlay.find_read_position(context.node.frontier(), &list_directory_locks(stripe));
+    let store = context.node.store_mut();
     let value = overlay.get(store, &Key::for_inode(stripe))?;
     let inode = value.map(|value| decode_inode(stripe, value)).transpose()?;
     let mut entry_count = 0;
@@ -219,20 +220,20 @@ fn read_contents(
     })
 }
 
-fn send_response(host: &mut Host, coordinator: ReplicaId, response: StripeResponse) {
+fn send_response(context: &mut ReplicaContext, coordinator: ReplicaId, response: StripeResponse) {
     let read_dependency = match &response.result {
         StripeResult::Read(contents) => Some(Dependency::Entry(contents.position.lsn)),
         // The answer to a repeated read must not overtake the contents at the gate.
-        StripeResult::LockLost => Some(host.node.executed_position().into()),
+        StripeResult::LockLost => Some(context.node.executed_position().into()),
         StripeResult::Probed | StripeResult::Locked(_) | StripeResult::Busy => None,
     };
     let message = Box::new(TransactionMessage::StripeResponse(response));
     let message = Message::Transaction(coordinator, message);
     match read_dependency.map(|dependency| dependency.drop_if_active(Mutant::EarlyStripeRead)) {
         Some(dependency) => {
-            let round = host.node.request_read_round();
-            host.gate.send_when_confirmed_and_saved(round, dependency, message);
+            let round = context.node.request_read_round();
+            context.gate.send_when_confirmed_and_saved(round, dependency, message);
         }
-        None => host.gate.send_when_saved(Dependency::None, message),
+        None => context.gate.send_when_saved(Dependency::None, message),
     }
 }

@@ -25,8 +25,8 @@ use super::Leader;
 use super::requests::RequestTask;
 use super::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use crate::MAX_WAITERS;
+use crate::context::ReplicaContext;
 use crate::gate::Dependency;
-use crate::host::Host;
 
 /// A call on all stripes counts as delayed from this age on. It is then probably part of the backlog of
 /// an outage.
@@ -65,24 +65,24 @@ impl Stripes {
     /// Parks the read `task` until a snapshot answers it.
     pub fn wait_for_snapshot(
         &mut self,
-        host: &mut Host,
+        context: &mut ReplicaContext,
         task_id: TaskId,
         task: &RequestTask,
     ) -> TaskResult {
         let (directory, reader) = Reader::from_request(&task.request);
-        if directory.iter_stripes().any(|stripe| stripe.shard().0 >= host.config.shard_count) {
-            return task.refuse(host, Refusal::Interrupted);
+        if directory.iter_stripes().any(|stripe| stripe.shard().0 >= context.config.shard_count) {
+            return task.refuse(context, Refusal::Interrupted);
         }
         let coordinator = self.coordinators.entry(directory);
         let reader_count = coordinator
-            .or_insert_with(|| Coordinator::new(directory, host.config.relay_delay))
+            .or_insert_with(|| Coordinator::new(directory, context.config.relay_delay))
             .add_reader(task_id, reader);
         // The acknowledgement returns the credit. Otherwise a snapshot would answer only as many delayed
         // readers as there are credits, and all other requests to this shard would queue behind the rest.
-        if task_id.compute_age_ms(host.now) >= DELAYED_AGE_MS
+        if task_id.compute_age_ms(context.now) >= DELAYED_AGE_MS
             && reader_count < MAX_WAITERS.get() / 2
         {
-            host.gate.send_refusal(task.requester(), Refusal::Parked);
+            context.gate.send_refusal(task.requester(), Refusal::Parked);
         }
         Err(Stop::Wait(Wait::Message))
     }
@@ -96,27 +96,31 @@ impl Stripes {
 }
 
 impl Leader {
-    pub(super) fn advance_stripes(&mut self, host: &mut Host) {
+    pub(super) fn advance_stripes(&mut self, context: &mut ReplicaContext) {
         let Self { state, scheduler, exchanges, .. } = self;
         let Stripes { coordinators, last_snapshot, locks, fences, .. } = &mut state.stripes;
-        locks.release_expired(scheduler, host.now);
-        fences.release_expired(scheduler, host.now);
-        let messenger = &mut Messenger { host, scheduler, exchanges, last_snapshot };
+        locks.release_expired(scheduler, context.now);
+        fences.release_expired(scheduler, context.now);
+        let messenger = &mut Messenger { context, scheduler, exchanges, last_snapshot };
         coordinators.retain(|_, coordinator| coordinator.advance(messenger));
-        self.run_spawned_tasks(host);
+        self.run_spawned_tasks(context);
         while let Some(response) = self.state.stripes.local_responses.pop_front() {
-            self.handle_stripe_response(host, response);
-            self.run_spawned_tasks(host);
+            self.handle_stripe_response(context, response);
+            self.run_spawned_tasks(context);
         }
     }
 
-    pub(super) fn handle_stripe_response(&mut self, host: &mut Host, response: StripeResponse) {
+    pub(super) fn handle_stripe_response(
+        &mut self,
+        context: &mut ReplicaContext,
+        response: StripeResponse,
+    ) {
         let Self { state, scheduler, exchanges, .. } = self;
         let Stripes { coordinators, last_snapshot, .. } = &mut state.stripes;
         let Some(coordinator) = coordinators.get_mut(&response.stripe.to_directory()) else {
             return;
         };
-        let messenger = &mut Messenger { host, scheduler, exchanges, last_snapshot };
+        let messenger = &mut Messenger { context, scheduler, exchanges, last_snapshot };
         for (task_id, position, outcome) in coordinator.handle_response(messenger, response) {
             let Some(ref task @ Task::Request(ref read)) = self.scheduler.take_parked(task_id)
             else {
@@ -124,10 +128,14 @@ impl Leader {
             };
             // The other stripes have passed their own gates.
             let (round, reply) =
-                (host.node.request_read_round(), read.build_reply(position, outcome));
-            host.gate.send_when_confirmed_and_saved(round, Dependency::Entry(position.lsn), reply);
-            self.scheduler.leave_lock_queues(host, task_id);
-            self.finish_task(host, task_id, task);
+                (context.node.request_read_round(), read.build_reply(position, outcome));
+            context.gate.send_when_confirmed_and_saved(
+                round,
+                Dependency::Entry(position.lsn),
+                reply,
+            );
+            self.scheduler.leave_lock_queues(context, task_id);
+            self.finish_task(context, task_id, task);
         }
     }
 }

@@ -43,7 +43,7 @@ impl Participant<'_> {
         proposal: &Proposal,
         checks: &mut AvailabilityChecks,
     ) -> TaskResult {
-        let (now, max_silence) = (self.host.now, MAX_SILENCE + self.host.config.relay_delay);
+        let (now, max_silence) = (self.context.now, MAX_SILENCE + self.context.config.relay_delay);
         let has_fetched = find_time_change(&proposal.request).is_none();
         if has_fetched && Duration::from_millis(task_id.compute_age_ms(now)) < max_silence {
             return Ok(());
@@ -72,9 +72,9 @@ impl Participant<'_> {
             silent_shards = list_silent_shards(now);
         }
         for &shard in &silent_shards {
-            self.exchanges.send_ping(self.host, shard);
-            if self.exchanges.is_ping_overdue(self.host, shard) {
-                self.scheduler.leave_lock_queues(self.host, task_id);
+            self.exchanges.send_ping(self.context, shard);
+            if self.exchanges.is_ping_overdue(self.context, shard) {
+                self.scheduler.leave_lock_queues(self.context, task_id);
             }
         }
         silent_shards.first().map_or(Ok(()), |&shard| Err(Stop::Wait(Wait::Pong(shard))))

@@ -20,7 +20,7 @@ impl Participant<'_> {
         is_retry: bool,
         retried_locks: &[Lock],
     ) -> TaskResult {
-        if is_retry && !self.host.can_append() {
+        if is_retry && !self.context.can_append() {
             return Err(Stop::Wait(Wait::LogSpace));
         }
         let ancestors = match objects {
@@ -33,21 +33,21 @@ impl Participant<'_> {
             // The call may not need `ancestors`, and no call conflicts with another on the id counter.
             let mut needed = reads[..objects.len()].to_vec();
             needed.retain(|lock| !matches!(lock.object, Object::NextNumber(_)));
-            self.scheduler.wait_for_overdue_holders(self.host, task_id, request, &needed)?;
+            self.scheduler.wait_for_overdue_holders(self.context, task_id, request, &needed)?;
             self.scheduler.wait_for_one_overdue_holder(
-                self.host,
+                self.context,
                 task_id,
                 request,
                 retried_locks,
             )?;
         }
-        let facts = self.state.read_facts(self.host, &reads)?;
+        let facts = self.state.read_facts(self.context, &reads)?;
         let counts = &mut self.state.access_counts;
         // No request to this shard names the target of a rename.
         let entries = objects.iter().filter(|object| matches!(object, Object::Entry(..)));
         entries.for_each(|entry| counts.record_access(entry));
         let access_count = counts.sum_counts(objects);
-        let position = self.state.overlay.find_read_position(self.host.node.frontier(), &reads);
+        let position = self.state.overlay.find_read_position(self.context.node.frontier(), &reads);
         let answer =
             Box::new(TransactionMessage::Fetched { request, facts, position, access_count });
         // While an overdue entry is unsaved, the transaction would hold its locks on earlier shards until
@@ -55,18 +55,18 @@ impl Participant<'_> {
         let dependency = Dependency::Entry(position.lsn)
             .drop_if_active(Mutant::EarlyFacts)
             .max(Dependency::Entry(self.state.get_overdue_lsn()));
-        self.host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
+        self.context.gate.send_when_saved(dependency, Message::Transaction(from, answer));
         Ok(())
     }
 
     /// Returns the parent pointers on this shard that a cycle check would fetch after `pointer`.
     fn list_local_ancestors(&mut self, pointer: &Object) -> TaskResult<Vec<Object>> {
-        let (mut pointers, store) = (Vec::new(), self.host.node.store_mut());
+        let (mut pointers, store) = (Vec::new(), self.context.node.store_mut());
         while pointers.len() < MAX_DIRECTORY_DEPTH
             && let Some(key) = Key::for_object(pointers.last().unwrap_or(pointer))
             && let Some(parent) = self.state.overlay.read_record::<InodeId>(store, &key)?
             && parent != InodeId::ROOT
-            && parent.shard() == self.host.config.shard
+            && parent.shard() == self.context.config.shard
         {
             pointers.push(Object::Parent(parent));
         }

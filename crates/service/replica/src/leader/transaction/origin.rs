@@ -91,20 +91,20 @@ impl RequestExecutor<'_> {
         let is_contended =
             self.scheduler.rename_targets.add_task(task_id, &task.request.call.operation);
         let Evaluation { mut locks, execution, .. } = evaluation;
-        let position = self.state.overlay.find_read_position(self.host.node.frontier(), &locks);
+        let position = self.state.overlay.find_read_position(self.context.node.frontier(), &locks);
         let dependency =
             Dependency::Entry(position.lsn.max(self.state.get_overdue_lsn())).max(predecessor);
         let request = &task.request;
         let exchange = Exchange::Request(request.id);
         if let Err(missing) = &execution {
             let shard = missing.shard();
-            if shard.0 >= self.host.config.shard_count {
-                self.host.gate.send_refusal(task.requester(), Refusal::UnknownShard(shard));
+            if shard.0 >= self.context.config.shard_count {
+                self.context.gate.send_refusal(task.requester(), Refusal::UnknownShard(shard));
                 return Ok(());
             }
             // A replay is lost if its predicted result differs, so it needs real values.
             if let Some(directory) = find_time_change(request)
-                && directory.last_stripe().shard().0 < self.host.config.shard_count
+                && directory.last_stripe().shard().0 < self.context.config.shard_count
                 && task.prediction.facts.is_empty()
                 && !(task.prediction.attempt + 1).is_multiple_of(FETCHING_ATTEMPT_INTERVAL)
                 && !matches!(request.mode, ReplyMode::Replay { .. })
@@ -123,17 +123,12 @@ impl RequestExecutor<'_> {
             let retried_locks = task.prediction.list_retried_locks(&objects);
             let fetch =
                 TransactionMessage::Fetch { request: request.id, objects, is_retry, retried_locks };
+            let Self { context, exchanges, .. } = self;
             if is_retry {
                 // It replaces an admitted transaction, and could hold a slot for a third shard's outage.
-                self.exchanges.send_until_answered(self.host, exchange, shard, dependency, fetch);
+                exchanges.send_until_answered(context, exchange, shard, dependency, fetch);
             } else {
-                self.exchanges.send_fetch(
-                    self.host,
-                    (task_id, request.id),
-                    shard,
-                    dependency,
-                    fetch,
-                );
+                exchanges.send_fetch(context, (task_id, request.id), shard, dependency, fetch);
             }
             return Err(Stop::Wait(Wait::Message));
         }
@@ -153,20 +148,20 @@ impl RequestExecutor<'_> {
         proposal.facts.retain(|fact| {
             fact.value.is_none() || proposal.locks.iter().any(|lock| lock.object == fact.object)
         });
-        let local_locks = list_local_locks(self.host, &proposal.locks);
+        let local_locks = list_local_locks(self.context, &proposal.locks);
         let access_count =
             self.state.access_counts.sum_counts(local_locks.iter().map(|lock| &lock.object));
-        task.prediction.access_counts.insert(self.host.config.shard, access_count);
+        task.prediction.access_counts.insert(self.context.config.shard, access_count);
         proposal.route = execution
             .ok()
             .filter(|_| !task.prediction.is_target_full)
             .and_then(|execution| choose_target_route(&proposal, &execution, is_contended))
             .unwrap_or_else(|| choose_route(&proposal, &task.prediction.access_counts));
         let first_shard = list_participants(&proposal)[0];
-        let is_first = first_shard == self.host.config.shard;
+        let is_first = first_shard == self.context.config.shard;
         if !is_first && attempt > 0 {
             self.scheduler.wait_for_one_overdue_holder(
-                self.host,
+                self.context,
                 task_id,
                 request.id,
                 &local_locks,
@@ -174,19 +169,25 @@ impl RequestExecutor<'_> {
         }
         // The first participant reads its own values, and aborts once if they are too large.
         if !is_first || attempt > 0 || proposal.route.first_shard.is_some() {
-            proposal.facts.extend(self.state.read_facts(self.host, &local_locks)?);
+            proposal.facts.extend(self.state.read_facts(self.context, &local_locks)?);
         }
-        if is_prediction_oversized(self.host, &proposal) {
+        if is_prediction_oversized(self.context, &proposal) {
             let failure = Execution { result: Err(Errno::E2BIG), effects: Vec::new() };
             let execution = Some(failure).filter(|failure| !has_conflict(request, failure));
             return self.log_mutation(task_id, task, Vec::new(), execution);
         }
         task.prediction.locks.clone_from(&proposal.locks);
         if is_first {
-            self.scheduler.admit_proposal(self.host, proposal);
+            self.scheduler.admit_proposal(self.context, proposal);
         } else {
             let begin = TransactionMessage::Begin(proposal, position);
-            self.exchanges.send_until_answered(self.host, exchange, first_shard, dependency, begin);
+            self.exchanges.send_until_answered(
+                self.context,
+                exchange,
+                first_shard,
+                dependency,
+                begin,
+            );
         }
         task.prediction.phase = Phase::Proposed;
         Err(Stop::Wait(Wait::Message))

@@ -30,8 +30,8 @@ use super::prepare_size::is_vote_oversized;
 use super::records::{ProposalKey, Transactions, get_transaction_id};
 use super::route::{find_deciding_shard, list_later_shards, list_next_shards, list_participants};
 use super::wounds::{begins_delayed_time_change, prioritize_time_change};
+use crate::context::{ReplicaContext, get_priority};
 use crate::gate::Dependency;
-use crate::host::{Host, get_priority};
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::requests::{build_reply_lock, fail_for_space, has_conflict, is_for_other_term};
 use crate::leader::scheduler::Scheduler;
@@ -57,12 +57,12 @@ const MIN_PREPARES_ON_FULL_SHARD: usize = 2;
 /// A younger call may use only half of each of those limits, so that it cannot starve the waiting ones.
 const MIN_PRIORITY_AGE_MS: u64 = 100;
 
-pub fn list_local_locks(host: &Host, locks: &[Lock]) -> Vec<Lock> {
-    locks.iter().filter(|lock| lock.object.shard() == host.config.shard).cloned().collect()
+pub fn list_local_locks(context: &ReplicaContext, locks: &[Lock]) -> Vec<Lock> {
+    locks.iter().filter(|lock| lock.object.shard() == context.config.shard).cloned().collect()
 }
 
-fn is_origin(host: &Host, proposal: &Proposal) -> bool {
-    proposal.request.call.operation.origin_shard() == host.config.shard
+fn is_origin(context: &ReplicaContext, proposal: &Proposal) -> bool {
+    proposal.request.call.operation.origin_shard() == context.config.shard
 }
 
 /// The fact with which `shard` votes to abort the transaction of `request`.
@@ -73,18 +73,18 @@ fn build_abort_fact(shard: ShardId, request: RequestId) -> Fact {
 /// Loads the session on the origin. The cache may have dropped it, and with it the acknowledgement of
 /// the request, which frees a reply slot.
 fn load_requester<'a>(
-    host: &mut Host,
+    context: &mut ReplicaContext,
     state: &'a mut ExecutedState,
     proposal: &Proposal,
 ) -> TaskResult<&'a mut Session> {
-    let session = state.load_session(host, proposal.request.id.client)?;
+    let session = state.load_session(context, proposal.request.id.client)?;
     session.acknowledge(proposal.request.acknowledged_below, None);
     Ok(session)
 }
 
 /// A shard's role in the transactions that lock its objects.
 pub struct Participant<'a> {
-    pub host: &'a mut Host,
+    pub context: &'a mut ReplicaContext,
     pub state: &'a mut ExecutedState,
     pub scheduler: &'a mut Scheduler,
     pub exchanges: &'a mut Exchanges,
@@ -98,13 +98,13 @@ impl Participant<'_> {
         proposal: &Proposal,
         checks: &mut AvailabilityChecks,
     ) -> TaskResult {
-        let shard = self.host.config.shard;
+        let shard = self.context.config.shard;
         let is_last = find_deciding_shard(proposal) == shard;
         let id = get_transaction_id(proposal);
         let request = &proposal.request;
-        let is_settled = is_origin(self.host, proposal)
-            && (is_for_other_term(self.host, request)
-                || load_requester(self.host, self.state, proposal)?.is_settled(request));
+        let is_settled = is_origin(self.context, proposal)
+            && (is_for_other_term(self.context, request)
+                || load_requester(self.context, self.state, proposal)?.is_settled(request));
         match id {
             Some(id) if is_last => self.decide_transaction(task_id, id, proposal, is_settled),
             None if is_settled => {
@@ -121,10 +121,10 @@ impl Participant<'_> {
                 let later_shards = list_later_shards(proposal);
                 let (call, facts) = (&request.call, &proposal.facts);
                 let locks =
-                    self.state.evaluate_call(self.host, request.id, call, facts, true)?.locks;
+                    self.state.evaluate_call(self.context, request.id, call, facts, true)?.locks;
                 // Of concurrent mkdirs of one name, only the first needs to visit all stripes.
                 if id.is_none()
-                    && is_origin(self.host, proposal)
+                    && is_origin(self.context, proposal)
                     && changes_all_stripes(&proposal.locks)
                     && locks.iter().all(|lock| lock.object.shard() == shard)
                 {
@@ -158,14 +158,14 @@ impl Participant<'_> {
     }
 
     fn lacks_prepare_space(&self, task_id: TaskId, proposal: &Proposal) -> bool {
-        if !self.host.node.is_low_on_space() {
+        if !self.context.node.is_low_on_space() {
             return false;
         }
-        let is_young = task_id.compute_age_ms(self.host.now) < MIN_PRIORITY_AGE_MS;
+        let is_young = task_id.compute_age_ms(self.context.now) < MIN_PRIORITY_AGE_MS;
         let divisor = if is_young { 2 } else { 1 };
-        let peer_count = u64::from(self.host.config.shard_count - 1).max(1);
+        let peer_count = u64::from(self.context.config.shard_count - 1).max(1);
         let max_bytes =
-            self.host.node.store().reserved_bytes() / PREPARE_RESERVE_DIVISOR / peer_count;
+            self.context.node.store().reserved_bytes() / PREPARE_RESERVE_DIVISOR / peer_count;
         let deciding_shard = find_deciding_shard(proposal);
         let (prepare_count, prepare_bytes) = (self.transactions.prepared.values())
             .filter(|other| find_deciding_shard(&other.proposal) == deciding_shard)
@@ -187,11 +187,12 @@ impl Participant<'_> {
         is_settled: bool,
     ) -> TaskResult {
         self.wait_for_peer_checks(proposal)?;
-        self.state.stripes.fences.wait_until_unfenced(self.host.now, task_id, &vote)?;
-        let (shard, request) = (self.host.config.shard, proposal.request.id);
-        let locks = list_local_locks(self.host, &vote.locks);
+        self.state.stripes.fences.wait_until_unfenced(self.context.now, task_id, &vote)?;
+        let (shard, request) = (self.context.config.shard, proposal.request.id);
+        let locks = list_local_locks(self.context, &vote.locks);
         // In the order of their ages, the time changes and the renames of a backlog would run in turn.
-        let has_priority = begins_delayed_time_change(&vote, task_id.compute_age_ms(self.host.now));
+        let has_priority =
+            begins_delayed_time_change(&vote, task_id.compute_age_ms(self.context.now));
         let duration = if has_priority { UntilResolvedWithPriority } else { UntilResolved };
         self.acquire_or_wound(task_id, &vote, &locks, duration).inspect_err(|_| {
             // It gets that priority while it waits.
@@ -200,60 +201,70 @@ impl Participant<'_> {
             }
         })?;
         self.wait_for_later_participants(task_id, &vote, checks)?;
-        let facts = self.state.read_facts(self.host, &locks)?;
+        let facts = self.state.read_facts(self.context, &locks)?;
         let priority = get_priority(&vote.request.call.operation);
-        let mut draft = self.state.draft_entry_with(self.host, &[], priority)?;
+        let mut draft = self.state.draft_entry_with(self.context, &[], priority)?;
 
-        vote.request.age_ms = task_id.compute_age_ms(self.host.now);
+        vote.request.age_ms = task_id.compute_age_ms(self.context.now);
         prioritize_time_change(&mut vote);
         vote.facts.retain(|fact| fact.object.shard() != shard);
         vote.facts.extend(facts);
         if is_settled {
             vote.facts.push(build_abort_fact(shard, request));
         }
-        vote.lacks_space |= self.host.lacks_space(&proposal.request.call.operation);
+        vote.lacks_space |= self.context.lacks_space(&proposal.request.call.operation);
         vote.prepares.push(Prepare { shard, position: draft.position });
-        if is_vote_oversized(self.host, &vote) {
+        if is_vote_oversized(self.context, &vote) {
             // An abort needs no values. The origin then predicts from the current ones.
             vote.locks.clone_from(&proposal.locks);
             vote.facts = vec![build_abort_fact(shard, request)];
-            if is_vote_oversized(self.host, &vote) {
+            if is_vote_oversized(self.context, &vote) {
                 tracing::error!(%request, "dropped a proposal that exceeds the size of a log entry");
                 return Ok(());
             }
         }
         let transaction = get_transaction_id(&vote).expect("the vote has a prepare");
-        self.transactions.record_prepare(&mut draft, transaction, vote, task_id, self.host.now);
-        self.state.append_entry(self.host, &EntryLabel::Prepared { transaction, request }, draft);
+        self.transactions.record_prepare(&mut draft, transaction, vote, task_id, self.context.now);
+        self.state.append_entry(
+            self.context,
+            &EntryLabel::Prepared { transaction, request },
+            draft,
+        );
         self.hold_locks_and_vote(transaction);
-        let scope = self.host.gate.outbox.get_crash_scope(proposal);
-        self.host.reach_crash_point(Dependency::None, TransactionPrepareExecuted, scope);
+        let scope = self.context.gate.outbox.get_crash_scope(proposal);
+        self.context.reach_crash_point(Dependency::None, TransactionPrepareExecuted, scope);
         Ok(())
     }
 
     /// Activates a prepare that this leader has appended or has found in the store.
     pub fn hold_locks_and_vote(&mut self, id: TransactionId) {
-        let (shard, prepared) = (self.host.config.shard, &self.transactions.prepared[&id]);
+        let (shard, prepared) = (self.context.config.shard, &self.transactions.prepared[&id]);
         let proposal = &prepared.proposal;
         let entry = Dependency::Entry(prepared.own_prepare().position.lsn);
-        let locks = list_local_locks(self.host, &proposal.locks);
+        let locks = list_local_locks(self.context, &proposal.locks);
         self.state.watches.add_prepare(prepared.own_prepare().position.lsn, &locks);
         if self.scheduler.locks.hold(prepared.task, proposal.request.id, &locks) {
-            self.host.record_event(ServerEvent::LockWaitEnded { waiter: proposal.request.id });
+            self.context.record_event(ServerEvent::LockWaitEnded { waiter: proposal.request.id });
         }
-        self.scheduler.active_proposals.insert(ProposalKey::new(proposal, shard), self.host.now);
+        self.scheduler.active_proposals.insert(ProposalKey::new(proposal, shard), self.context.now);
 
         let is_first = proposal.prepares.len() == 1;
         let mutant = if is_first { Mutant::EarlyVote } else { Mutant::HopChecksExecutedLsn };
         let dependency = entry.drop_if_active(mutant);
-        let scope = self.host.gate.outbox.get_crash_scope(proposal);
-        self.host.reach_crash_point(entry, TransactionPrepareSaved, scope);
+        let scope = self.context.gate.outbox.get_crash_scope(proposal);
+        self.context.reach_crash_point(entry, TransactionPrepareSaved, scope);
         for next_shard in list_next_shards(proposal) {
             let (exchange, vote) =
                 (Exchange::Vote(id, next_shard), TransactionMessage::Vote(proposal.clone()));
-            self.exchanges.send_until_answered(self.host, exchange, next_shard, dependency, vote);
+            self.exchanges.send_until_answered(
+                self.context,
+                exchange,
+                next_shard,
+                dependency,
+                vote,
+            );
         }
-        self.host.reach_crash_point(dependency, TransactionVoteSent, scope);
+        self.context.reach_crash_point(dependency, TransactionVoteSent, scope);
     }
 
     fn decide_transaction(
@@ -269,9 +280,9 @@ impl Participant<'_> {
         }
         self.wait_for_peer_checks(proposal)?;
         let mut evaluation =
-            self.state.evaluate_call(self.host, request.id, &request.call, facts, true)?;
+            self.state.evaluate_call(self.context, request.id, &request.call, facts, true)?;
         evaluation.locks.push(build_reply_lock(request));
-        let shard = self.host.config.shard;
+        let shard = self.context.config.shard;
         let (local_locks, remote_locks): (Vec<_>, Vec<_>) =
             evaluation.locks.into_iter().partition(|lock| lock.object.shard() == shard);
         self.acquire_or_wound(task_id, proposal, &local_locks, Instant)?;
@@ -284,7 +295,7 @@ impl Participant<'_> {
             .ok()
             .filter(|execution| may_execute && !has_conflict(request, execution));
         let is_out_of_space = (proposal.lacks_space
-            || self.host.lacks_space(&request.call.operation))
+            || self.context.lacks_space(&request.call.operation))
             && fail_for_space(request, &mut execution);
         self.append_decision(transaction, proposal, execution, is_out_of_space)
     }
@@ -297,15 +308,16 @@ impl Participant<'_> {
         execution: Option<Execution>,
         is_out_of_space: bool,
     ) -> TaskResult {
-        let (Proposal { request, prepares, .. }, shard) = (proposal, self.host.config.shard);
+        let (Proposal { request, prepares, .. }, shard) = (proposal, self.context.config.shard);
         let (outcome, mut effects) = match execution {
             Some(execution) => (Some(execution.result.into()), execution.effects),
             None => (None, Vec::new()),
         };
         // The other participants hold locks until they learn the decision.
-        let mut draft = self.state.draft_entry_with(self.host, &effects, ProposalPriority::High)?;
+        let mut draft =
+            self.state.draft_entry_with(self.context, &effects, ProposalPriority::High)?;
         if is_out_of_space {
-            self.host.record_event(ServerEvent::OutOfSpace { position: draft.position });
+            self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }
         effects.retain(|effect| effect.to_object().shard() != shard);
         let decision = Decision {
@@ -316,29 +328,30 @@ impl Participant<'_> {
             outcome,
             effects,
         };
-        if let Some(outcome) = decision.outcome.as_ref().filter(|_| is_origin(self.host, proposal))
+        if let Some(outcome) =
+            decision.outcome.as_ref().filter(|_| is_origin(self.context, proposal))
         {
-            self.state.sessions.record_reply(self.host, &mut draft, request.id, outcome.clone());
+            self.state.sessions.record_reply(self.context, &mut draft, request.id, outcome.clone());
         }
-        self.transactions.record_decision(&mut draft, decision.clone(), self.host.now);
+        self.transactions.record_decision(&mut draft, decision.clone(), self.context.now);
         let is_executed = decision.outcome.is_some();
         let request = request.id;
         let label =
             EntryLabel::Decided { transaction, request, prepares: prepares.clone(), is_executed };
-        let entry = Dependency::from(self.state.append_entry(self.host, &label, draft));
+        let entry = Dependency::from(self.state.append_entry(self.context, &label, draft));
 
-        let scope = self.host.gate.outbox.get_crash_scope(proposal);
-        self.host.reach_crash_point(entry, TransactionDecisionSaved, scope);
+        let scope = self.context.gate.outbox.get_crash_scope(proposal);
+        self.context.reach_crash_point(entry, TransactionDecisionSaved, scope);
         let dependency = entry.drop_if_active(Mutant::EarlyDecision);
         for other in list_participants(proposal).into_iter().filter(|&other| other != shard) {
             if !self.may_send_decision(&decision, other) {
                 continue;
             }
             let message = TransactionMessage::Decision(decision.clone());
-            self.exchanges.send_once(self.host, other, dependency, message);
-            self.host.reach_crash_point(dependency, TransactionDecisionSent, scope);
+            self.exchanges.send_once(self.context, other, dependency, message);
+            self.context.reach_crash_point(dependency, TransactionDecisionSent, scope);
         }
-        self.host.reach_crash_point(Dependency::None, TransactionDecisionExecuted, scope);
+        self.context.reach_crash_point(Dependency::None, TransactionDecisionExecuted, scope);
         resume_request(self.scheduler, self.exchanges, request);
         Ok(())
     }
@@ -368,7 +381,7 @@ impl Participant<'_> {
             // A deposed leader lacks its successor's decisions. Only a saved bound proves that this
             // log held the decision: it was appended after the decision was saved.
             None if self.transactions.is_retired(id) => {
-                (self.host.node.executed_position().into(), TransactionMessage::Retired(id))
+                (self.context.node.executed_position().into(), TransactionMessage::Retired(id))
             }
             None => return false,
         };
@@ -378,10 +391,10 @@ impl Participant<'_> {
             {
                 continue;
             }
-            self.exchanges.send_once(self.host, prepare.shard, dependency, answer.clone());
+            self.exchanges.send_once(self.context, prepare.shard, dependency, answer.clone());
             // The last answer may have gone to a dead replica. An early participant never writes
             // to this shard, so nothing else would reveal its leader.
-            self.exchanges.probe_shard(self.host, prepare.shard);
+            self.exchanges.probe_shard(self.context, prepare.shard);
         }
         true
     }
@@ -403,14 +416,15 @@ impl Participant<'_> {
         decision: Option<&Decision>,
     ) -> TaskResult {
         let proposal = &self.transactions.prepared[&transaction].proposal;
-        let (request, is_origin) = (proposal.request.id, is_origin(self.host, proposal));
-        let scope = self.host.gate.outbox.get_crash_scope(proposal);
+        let (request, is_origin) = (proposal.request.id, is_origin(self.context, proposal));
+        let scope = self.context.gate.outbox.get_crash_scope(proposal);
         let outcome = decision.and_then(|decision| decision.outcome.as_ref());
         let effects = decision.map_or(&[][..], |decision| &decision.effects);
-        let mut draft = self.state.draft_entry_with(self.host, effects, ProposalPriority::High)?;
+        let mut draft =
+            self.state.draft_entry_with(self.context, effects, ProposalPriority::High)?;
         if let Some(outcome) = outcome.filter(|_| is_origin) {
-            load_requester(self.host, self.state, proposal)?;
-            self.state.sessions.record_reply(self.host, &mut draft, request, outcome.clone());
+            load_requester(self.context, self.state, proposal)?;
+            self.state.sessions.record_reply(self.context, &mut draft, request, outcome.clone());
         }
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
         let prepare = prepared.own_prepare().position.lsn;
@@ -419,8 +433,8 @@ impl Participant<'_> {
             self.state.last_aborted_prepare = self.state.last_aborted_prepare.max(prepare);
         }
         let label = EntryLabel::Resolved { transaction, is_executed: outcome.is_some() };
-        let entry = Dependency::from(self.state.append_entry(self.host, &label, draft));
-        self.host.reach_crash_point(Dependency::None, TransactionApplyExecuted, scope);
+        let entry = Dependency::from(self.state.append_entry(self.context, &label, draft));
+        self.context.reach_crash_point(Dependency::None, TransactionApplyExecuted, scope);
         let locks = &prepared.proposal.locks;
         self.state.watches.remove_prepare(entry, prepare, locks);
 
@@ -432,15 +446,15 @@ impl Participant<'_> {
             self.exchanges.end_exchange(Exchange::Vote(transaction, next_shard));
         }
         self.exchanges.end_exchange(Exchange::Wound(transaction));
-        let key = ProposalKey::new(&prepared.proposal, self.host.config.shard);
+        let key = ProposalKey::new(&prepared.proposal, self.context.config.shard);
         self.scheduler.active_proposals.remove(&key);
-        if prepared.proposal.route.first_shard == Some(self.host.config.shard)
+        if prepared.proposal.route.first_shard == Some(self.context.config.shard)
             && matches!(outcome, Some(Outcome::Failed(_)))
         {
             self.reject_waiting_renames(&prepared.proposal);
         }
         if is_origin {
-            self.host.reach_crash_point(entry, TransactionApplySaved, scope);
+            self.context.reach_crash_point(entry, TransactionApplySaved, scope);
             resume_request(self.scheduler, self.exchanges, request);
         }
         Ok(())
@@ -449,9 +463,9 @@ impl Participant<'_> {
     pub fn load_transactions(&mut self, cursor: &mut Key) -> TaskResult {
         const MAX_STEP_RECORDS: Limit<usize> = Limit::new(LimitName::StepRecords, 1024);
         let (mut result, mut record_count, end) = (Ok(()), 0, [Table::ResolvedBelow as u8 + 1]);
-        self.host.node.store_mut().scan(&cursor.clone(), Some(&end), |key, value| {
+        self.context.node.store_mut().scan(&cursor.clone(), Some(&end), |key, value| {
             let task_id = self.scheduler.allocate_id();
-            result = self.transactions.load_record(key, value, task_id, self.host.now);
+            result = self.transactions.load_record(key, value, task_id, self.context.now);
             if result.is_err() {
                 return ControlFlow::Break(());
             }
@@ -462,10 +476,10 @@ impl Participant<'_> {
         })?;
         result?;
         if record_count == MAX_STEP_RECORDS.get() {
-            return Err(self.host.node.store_mut().request_next_round().into());
+            return Err(self.context.node.store_mut().request_next_round().into());
         }
         if Mutant::PrepareLostAtTruncation.is_active() {
-            let truncated = self.host.node.store().log().base_position().lsn;
+            let truncated = self.context.node.store().log().base_position().lsn;
             self.transactions
                 .prepared
                 .retain(|_, prepared| prepared.own_prepare().position.lsn > truncated);

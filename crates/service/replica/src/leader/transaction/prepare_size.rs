@@ -6,7 +6,7 @@
 use flushline_consensus::MAX_PROPOSAL_BYTES;
 use flushline_protocol::{Proposal, codec};
 
-use crate::host::Host;
+use crate::context::ReplicaContext;
 use crate::leader::state::entry::BYTES_PER_SHARD;
 
 /// The label of the entry and the key of the record.
@@ -14,18 +14,18 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// Covers the values that a prediction omits: those of objects that the call locks without reading.
 const PREDICTION_MARGIN_BYTES: usize = 8 << 10;
 
-fn compute_entry_bytes(host: &Host, proposal: &Proposal) -> usize {
-    let peer_lsn_bytes = usize::from(host.config.shard_count) * BYTES_PER_SHARD;
+fn compute_entry_bytes(context: &ReplicaContext, proposal: &Proposal) -> usize {
+    let peer_lsn_bytes = usize::from(context.config.shard_count) * BYTES_PER_SHARD;
     codec::compute_size(&proposal.as_record()) + peer_lsn_bytes + ENTRY_OVERHEAD_BYTES
 }
 
-pub fn is_vote_oversized(host: &Host, vote: &Proposal) -> bool {
-    compute_entry_bytes(host, vote) > MAX_PROPOSAL_BYTES
+pub fn is_vote_oversized(context: &ReplicaContext, vote: &Proposal) -> bool {
+    compute_entry_bytes(context, vote) > MAX_PROPOSAL_BYTES
 }
 
 /// Whether a prepare of `proposal` may be too large even if no predicted value changes.
-pub fn is_prediction_oversized(host: &Host, proposal: &Proposal) -> bool {
-    let max_participant_count = proposal.locks.len().min(host.config.shard_count.into());
+pub fn is_prediction_oversized(context: &ReplicaContext, proposal: &Proposal) -> bool {
+    let max_participant_count = proposal.locks.len().min(context.config.shard_count.into());
     let growth_bytes = max_participant_count * BYTES_PER_SHARD + PREDICTION_MARGIN_BYTES;
-    compute_entry_bytes(host, proposal) + growth_bytes > MAX_PROPOSAL_BYTES
+    compute_entry_bytes(context, proposal) + growth_bytes > MAX_PROPOSAL_BYTES
 }

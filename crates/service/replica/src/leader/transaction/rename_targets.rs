@@ -109,7 +109,7 @@ impl Participant<'_> {
     ) -> TaskResult {
         let Proposal { request, facts, .. } = proposal;
         let evaluation =
-            self.state.evaluate_call(self.host, request.id, &request.call, facts, true)?;
+            self.state.evaluate_call(self.context, request.id, &request.call, facts, true)?;
         let (mut vote, predicted) = (proposal.clone(), find_predicted_inode(proposal));
         vote.locks.retain(|lock| {
             !matches!(lock.object, Object::Inode(id) | Object::Contents(id) | Object::Parent(id)
@@ -118,14 +118,14 @@ impl Participant<'_> {
         evaluation.locks.into_iter().for_each(|lock| merge_lock(&mut vote.locks, lock));
         vote.facts.retain(|fact| vote.locks.iter().any(|lock| lock.object == fact.object));
 
-        let (shard, participants) = (self.host.config.shard, list_participants(&vote));
+        let (shard, participants) = (self.context.config.shard, list_participants(&vote));
         if participants.len() < 2
-            || self.host.lacks_space(&request.call.operation)
+            || self.context.lacks_space(&request.call.operation)
             || evaluation.execution.is_ok_and(|execution| !has_remote_inode(&execution, shard))
         {
             self.reject_prediction(proposal);
             return Ok(());
-        } else if participants.iter().any(|other| other.0 >= self.host.config.shard_count) {
+        } else if participants.iter().any(|other| other.0 >= self.context.config.shard_count) {
             return Err(Stop::Wait(Wait::Tick));
         }
         let result = self.prepare_transaction(task_id, &vote, vote.clone(), checks, false);
@@ -133,7 +133,7 @@ impl Participant<'_> {
         let is_added = |other: &ShardId| !list_participants(proposal).contains(other);
         let is_added_shard_down = match result {
             Err(Stop::Wait(Wait::Pong(other))) => {
-                is_added(&other) && checks.is_overdue(self.host.now)
+                is_added(&other) && checks.is_overdue(self.context.now)
             }
             Err(Stop::Wait(Wait::PeerCheck)) => participants.iter().any(is_added),
             _ => false,
@@ -155,23 +155,23 @@ impl Participant<'_> {
                 && proposal.route.first_shard.is_some()
                 && let Some(Task::Participate(proposal, _)) = self.scheduler.take_parked(task_id)
             {
-                self.scheduler.leave_lock_queues(self.host, task_id);
-                self.scheduler.finish_proposal(self.host, task_id, &proposal);
+                self.scheduler.leave_lock_queues(self.context, task_id);
+                self.scheduler.finish_proposal(self.context, task_id, &proposal);
                 self.reject_prediction(&proposal);
             }
         }
     }
 
     fn reject_prediction(&mut self, Proposal { request, attempt, .. }: &Proposal) {
-        let lacks_space = self.host.lacks_space(&request.call.operation);
+        let lacks_space = self.context.lacks_space(&request.call.operation);
         let (origin, request, attempt) =
             (request.call.operation.origin_shard(), request.id, *attempt);
-        if origin == self.host.config.shard {
+        if origin == self.context.config.shard {
             return handle_outdated(self.scheduler, self.exchanges, request, attempt, lacks_space);
         }
         let message = TransactionMessage::Outdated { request, attempt, lacks_space };
-        self.exchanges.send_once(self.host, origin, Dependency::None, message);
+        self.exchanges.send_once(self.context, origin, Dependency::None, message);
         // The last message may have gone to a dead replica, and `origin` repeats only its begin.
-        self.exchanges.probe_shard(self.host, origin);
+        self.exchanges.probe_shard(self.context, origin);
     }
 }

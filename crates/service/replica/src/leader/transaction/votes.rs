@@ -11,10 +11,10 @@ use super::route::{find_deciding_shard, list_participants};
 
 impl Participant<'_> {
     pub fn handle_proposal(&mut self, proposal: Proposal) {
-        let needs_merge =
-            proposal.route.is_parallel && find_deciding_shard(&proposal) == self.host.config.shard;
+        let needs_merge = proposal.route.is_parallel
+            && find_deciding_shard(&proposal) == self.context.config.shard;
         let Some(id) = get_transaction_id(&proposal).filter(|_| needs_merge) else {
-            return self.scheduler.admit_proposal(self.host, proposal);
+            return self.scheduler.admit_proposal(self.context, proposal);
         };
         if self.answer_repeated_vote(id, &proposal.prepares) {
             return;
@@ -27,7 +27,7 @@ impl Participant<'_> {
             Ordering::Greater => *merged = proposal,
         }
         if merged.prepares.len() + 1 == list_participants(merged).len() {
-            self.scheduler.admit_proposal(self.host, merged.clone());
+            self.scheduler.admit_proposal(self.context, merged.clone());
         }
     }
 }

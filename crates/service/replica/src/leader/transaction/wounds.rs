@@ -72,7 +72,7 @@ impl Participant<'_> {
         duration: LockDuration,
     ) -> TaskResult {
         let (request, set) = (proposal.request.id, LockSet::new(locks));
-        let result = self.scheduler.acquire_locks(self.host, task_id, request, set, duration);
+        let result = self.scheduler.acquire_locks(self.context, task_id, request, set, duration);
         match result {
             // Without a prepare, the transaction holds nothing.
             _ if proposal.prepares.is_empty() => {}
@@ -84,7 +84,7 @@ impl Participant<'_> {
                 if let Some((id, other)) = self.transactions.find_prepare_by_task(blocker)
                     && match is_unordered(other.proposal.route) {
                         true => is_younger(other, task_id),
-                        false => find_deciding_shard(&other.proposal) < self.host.config.shard,
+                        false => find_deciding_shard(&other.proposal) < self.context.config.shard,
                     }
                 {
                     self.send_wound(id);
@@ -102,7 +102,7 @@ impl Participant<'_> {
     /// `deciding_shard` retires no decision on a prepare that follows an unresolved one, so the outage of a
     /// middle participant would fill its memory and its disk.
     pub fn wound_prepares_that_retain_decisions(&mut self, deciding_shard: ShardId) {
-        let (now, next_lsn) = (self.host.now, self.host.node.next_position().lsn);
+        let (now, next_lsn) = (self.context.now, self.context.node.next_position().lsn);
         self.wound_prepares_if(|_, prepared @ PreparedTransaction { proposal, .. }| {
             let max_age = MAX_RETENTION_AGE.saturating_mul(proposal.attempt.saturating_add(1));
             now - prepared.prepared_at >= max_age
@@ -120,8 +120,8 @@ impl Participant<'_> {
         }
         let proposal = &prepared.proposal;
         let factor = (count_remaining_stages(proposal) as u32).saturating_add(proposal.attempt);
-        let timeout = (STAGE_TIMEOUT + self.host.config.relay_delay).saturating_mul(factor);
-        let age = self.host.now - prepared.prepared_at;
+        let timeout = (STAGE_TIMEOUT + self.context.config.relay_delay).saturating_mul(factor);
+        let age = self.context.now - prepared.prepared_at;
         if age < timeout {
             return false;
         }
@@ -164,7 +164,7 @@ impl Participant<'_> {
                 .drop_if_active(Mutant::EarlyWound);
             let shard = find_deciding_shard(&prepared.proposal);
             let wound = TransactionMessage::Wound(prepared.proposal.clone());
-            self.exchanges.send_until_answered(self.host, exchange, shard, dependency, wound);
+            self.exchanges.send_until_answered(self.context, exchange, shard, dependency, wound);
         }
     }
 
@@ -175,14 +175,14 @@ impl Participant<'_> {
         }
         self.wait_for_checks_of(proposal.prepares.iter().map(|prepare| prepare.shard))?;
         self.append_decision(id, proposal, None, false)?;
-        self.scheduler.cancel_vote(self.host, id);
+        self.scheduler.cancel_vote(self.context, id);
         Ok(())
     }
 
     /// Handles the `decision` of a transaction that this shard has not prepared.
     pub fn handle_early_abort(&mut self, decision: &Decision) {
-        self.scheduler.cancel_vote(self.host, decision.transaction);
-        if decision.prepares.iter().all(|prepare| prepare.shard != self.host.config.shard) {
+        self.scheduler.cancel_vote(self.context, decision.transaction);
+        if decision.prepares.iter().all(|prepare| prepare.shard != self.context.config.shard) {
             resume_request(self.scheduler, self.exchanges, decision.request);
         }
     }

@@ -29,7 +29,7 @@ pub struct ReplicaConfig {
     pub node: NodeConfig,
 }
 
-pub struct Host {
+pub struct ReplicaContext {
     pub config: ReplicaConfig,
     /// The time of the input being handled, less the pauses of this process.
     pub now: Timestamp,
@@ -58,7 +58,7 @@ pub fn get_priority(operation: &Operation) -> ProposalPriority {
     if is_removal(operation) { ProposalPriority::High } else { ProposalPriority::Normal }
 }
 
-impl Host {
+impl ReplicaContext {
     pub fn record_event(&mut self, event: ServerEvent) {
         if self.config.is_test {
             self.gate.record_event(event);
