@@ -105,6 +105,16 @@ impl FaultTimeline {
         self.outages.extend(self.outage_starts.remove(&shard).map(|start| (start..time, shard)));
     }
 
+    /// Yields the outages of the shards that `is_needed` which have ended after `since`, the latest first.
+    pub fn iter_outages(
+        &self,
+        since: Timestamp,
+        is_needed: impl Fn(ShardId) -> bool,
+    ) -> impl Iterator<Item = Range<Timestamp>> {
+        let recent = self.outages.iter().rev().take_while(move |(outage, _)| outage.end > since);
+        recent.filter(move |(_, shard)| is_needed(*shard)).map(|(outage, _)| outage.clone())
+    }
+
     /// Yields the parts of `period` in which no shard that `is_needed` had an outage, the latest first.
     fn iter_uptimes(
         &self,
@@ -112,14 +122,13 @@ impl FaultTimeline {
         is_needed: impl Fn(ShardId) -> bool,
     ) -> impl Iterator<Item = Duration> {
         let Range { start, mut end } = period;
-        let recent = self.outages.iter().rev().take_while(move |(outage, _)| outage.end > start);
-        let outages =
-            recent.filter(move |(_, shard)| is_needed(*shard)).map(|entry| entry.0.clone());
-        outages.chain(std::iter::once(start..start)).map(move |outage| {
-            let uptime = end - outage.end.min(end);
-            end = end.min(outage.start.max(start));
-            uptime
-        })
+        self.iter_outages(start, is_needed).chain(std::iter::once(start..start)).map(
+            move |outage| {
+                let uptime = end - outage.end.min(end);
+                end = end.min(outage.start.max(start));
+                uptime
+            },
+        )
     }
 
     /// Returns the part of `period` in which some shard that `is_needed` had an outage.

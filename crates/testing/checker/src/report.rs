@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flushline_faults::{ActionKind, CrashPoint, Promise};
 use flushline_protocol::{
-    ClientId, Errno, LogPosition, OperationKind, ReplicaId, ShardId, Term, Timestamp,
+    ClientId, Errno, LogPosition, OperationKind, ReplicaId, RequestId, ShardId, Term, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -194,6 +194,12 @@ pub struct Measurements {
     pub fault_free_latency: Latency,
     /// For each fsync that waited through an election or a thaw: the time from then to its result.
     pub fsync_recovery: Latency,
+    /// By origin shard.
+    #[serde(default)]
+    pub shard_latencies: BTreeMap<ShardId, ShardLatency>,
+    /// Those with the highest `latency`, `net_latency` and `healthy_latency`, slowest first.
+    #[serde(default)]
+    pub slowest_operations: Vec<SlowOperation>,
     /// By fault id.
     pub fault_coverage: BTreeMap<u32, FaultCoverage>,
     /// `latency` for each [`TIMELINE_INTERVAL`] in which an operation ended, by its start. Its
@@ -240,6 +246,48 @@ pub struct Latency {
     pub p50: Duration,
     pub p99: Duration,
     pub max: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLatency {
+    pub all: Latency,
+    pub healthy: Latency,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowOperation {
+    pub id: RequestId,
+    pub kind: OperationKind,
+    /// The origin. An fsync has none.
+    pub shard: Option<ShardId>,
+    pub scheduled: Timestamp,
+    pub latency: Duration,
+    /// Whether it counts toward the healthy latency.
+    pub is_healthy: bool,
+    /// Divides `latency`.
+    pub waits: BTreeMap<WaitCause, Duration>,
+}
+
+/// What an operation waited for. An instant to which several causes apply belongs to the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[derive(strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum WaitCause {
+    /// The load process invoked it after its scheduled time.
+    Load,
+    /// A shard that it needed had no serving leader.
+    Outage,
+    /// From the start of its first wait for a lock to the end of its last.
+    Lock,
+    /// From the first to the last message of its transactions between shards.
+    Transaction,
+    /// Its client held it back for an inode id, a credit or an earlier mutation.
+    Client,
+    /// Any other time after an outage of a shard that it needed.
+    Backlog,
+    /// The rest: the network, the leader's queue, execution, disk reads and flushes.
+    Service,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -201,7 +201,7 @@ impl Router {
                 | Sent::Vote { to, request, .. }
                 | Sent::Decision { to, request, .. },
             ) => {
-                self.clients.add_participants(request, [replica.shard, to], &self.faults);
+                self.clients.add_participants(time, request, [replica.shard, to], &self.faults);
                 if let ServerEvent::Sent(Sent::Decision { position, .. }) = *event {
                     self.clients.add_decision(time, request, position);
                 }
@@ -209,12 +209,12 @@ impl Router {
             ServerEvent::LockWaitStarted { waiter, blocker } => {
                 let previous = self.waits.add_wait(replica, waiter, blocker);
                 for blocker in previous.into_iter().chain([blocker]) {
-                    self.clients.add_lock_wait(waiter, blocker, &self.faults);
+                    self.clients.add_lock_wait(time, waiter, blocker, &self.faults);
                 }
             }
             ServerEvent::LockWaitEnded { waiter } => {
                 if let Some(blocker) = self.waits.remove_wait(replica, waiter) {
-                    self.clients.add_lock_wait(waiter, blocker, &self.faults);
+                    self.clients.add_lock_wait(time, waiter, blocker, &self.faults);
                 }
             }
             // Stopping the cluster at the end can cause elections.

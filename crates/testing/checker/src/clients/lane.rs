@@ -255,6 +255,7 @@ impl Lane {
                 {
                     let result_time = process.get_last_delayed_result(operation.invocation.shard);
                     operation.ready = operation.ready.max(result_time);
+                    operation.first_attempt.add_event(time - operation.invocation.scheduled);
                 }
             }
             ClientInput::Stalled { duration, process_index } => {
@@ -369,6 +370,7 @@ impl Lane {
         let operation = self.pending.get_mut(&id)?;
         operation.invocation.other_shard = inode.shard();
         (operation.invocation.lacks_id, operation.ready) = (false, time);
+        operation.first_attempt.add_event(time - operation.invocation.scheduled);
         if !self.free_ids.take_id(inode.to_granted()) {
             self.findings.report_violation(Rule::ReusedId, time, inode.shard(), || {
                 let text = format!("is sent with the id {}", describe_inode(inode));
@@ -394,9 +396,9 @@ impl Lane {
         operation.provisional = Some(now);
         operation.update_exposure(session.blocked_until, faults);
         self.latency.record_result(
-            &operation.invocation,
+            operation,
             now.time,
-            !operation.is_faulted,
+            session.blocked_until,
             |shard| session.needs_shard(operation, shard),
             faults,
         );
@@ -428,7 +430,8 @@ impl Lane {
     ) -> Option<PendingOperation> {
         let mut operation = self.pending.remove(&id).filter(|operation| operation.invoked < now)?;
         let session = self.sessions.get_mut(&id.client)?;
-        operation.update_exposure(session.blocked_until, faults);
+        let blocked_until = session.blocked_until;
+        operation.update_exposure(blocked_until, faults);
         session.add_completion(&operation, now, completion, &mut self.findings);
         operation.ready = operation.ready.max(session.last_delayed_result);
         let is_refused = completion == CompletionSummary::Refused;
@@ -474,9 +477,9 @@ impl Lane {
         }
         if operation.provisional.is_none() && !is_unsent {
             self.latency.record_result(
-                &operation.invocation,
+                &operation,
                 now.time,
-                !operation.is_faulted,
+                blocked_until,
                 |shard| session.needs_shard(&operation, shard),
                 faults,
             );
@@ -538,9 +541,9 @@ impl Lane {
         session.fsyncs.check_fsync(&fsync, time, unsaved, latest_fsync, &mut self.findings);
         fsync.update_exposure(session.blocked_until, faults);
         self.latency.record_result(
-            &fsync.invocation,
+            &fsync,
             time,
-            !fsync.is_faulted,
+            session.blocked_until,
             |shard| session.needs_shard(&fsync, shard),
             faults,
         );

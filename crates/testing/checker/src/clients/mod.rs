@@ -193,12 +193,14 @@ impl Clients {
     /// `shards` take part in the transaction of `id`.
     pub fn add_participants(
         &mut self,
+        time: Timestamp,
         id: RequestId,
         shards: [ShardId; 2],
         faults: &FaultTimeline,
     ) {
         if let Some(operation) = self.operations.get_mut(&id) {
             shards.into_iter().for_each(|shard| operation.add_participant(shard, faults));
+            operation.transaction_messages.add_event(time - operation.invocation.scheduled);
         }
     }
 
@@ -218,7 +220,13 @@ impl Clients {
     }
 
     /// Call it when the wait starts and when it ends, since a fault may hit `blocker` in between.
-    pub fn add_lock_wait(&mut self, waiter: RequestId, blocker: RequestId, faults: &FaultTimeline) {
+    pub fn add_lock_wait(
+        &mut self,
+        time: Timestamp,
+        waiter: RequestId,
+        blocker: RequestId,
+        faults: &FaultTimeline,
+    ) {
         let is_faulted = match self.operations.get_mut(&blocker) {
             Some(blocker) => {
                 blocker.update_exposure(None, faults);
@@ -228,6 +236,7 @@ impl Clients {
         };
         if let Some(waiter) = self.operations.get_mut(&waiter) {
             waiter.has_waited_for_lock = true;
+            waiter.lock_waits.add_event(time - waiter.invocation.scheduled);
             waiter.is_faulted |= is_faulted;
         }
     }

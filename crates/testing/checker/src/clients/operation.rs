@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::input::Invocation;
 use crate::faults::FaultTimeline;
+use crate::measure::EventSpan;
 use crate::{Actor, Step};
 
 /// The outages of further participants count toward the net latency.
@@ -29,6 +30,10 @@ pub(crate) struct PendingOperation {
     /// Where the order audit keeps the invocation and the provisional reply, if it does.
     pub order_indexes: [Option<usize>; 2],
     pub has_waited_for_lock: bool,
+    /// For the report's causes of latency. The history has the first attempt only of some operations.
+    pub first_attempt: EventSpan,
+    pub lock_waits: EventSpan,
+    pub transaction_messages: EventSpan,
     /// Where its latest transaction was decided.
     pub decision: Option<LogPosition>,
     /// It needed a faulted shard: directly, through a lock wait or through client order.
@@ -46,6 +51,9 @@ impl PendingOperation {
             provisional: None,
             order_indexes: [None; 2],
             has_waited_for_lock: false,
+            first_attempt: EventSpan::default(),
+            lock_waits: EventSpan::default(),
+            transaction_messages: EventSpan::default(),
             decision: None,
             is_faulted: false,
             faulted_participants: Default::default(),

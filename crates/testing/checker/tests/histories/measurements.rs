@@ -3,7 +3,7 @@
 use flushline_checker::WriteOutcome;
 use std::time::Duration;
 
-use flushline_checker::Rule;
+use flushline_checker::{Rule, WaitCause};
 use flushline_history::{ClientEvent, HarnessEvent, Sent, ServerEvent};
 use flushline_protocol::{
     Durability, Errno, InodeId, OperationKind, ReplicaId, RequestId, Sequence, Success, Term,
@@ -225,4 +225,68 @@ fn net_latency_excludes_the_outage_of_a_participant_that_the_arguments_do_not_na
         history.send_reply(request, to_position(1, 2), Err(Errno::ENOENT));
         assert_eq!(history.check_history().measurements.net_latency.max.as_secs(), expected_s);
     }
+}
+
+#[test]
+fn slowest_operation_divides_its_latency_by_cause() {
+    let mut history = History::new();
+    let blocker = history.invoke_operation(2, build_unlink(A, "y"), Durability::Sync);
+    let request = history.invoke_sync(build_unlink(A, "x"));
+    let advance_seconds =
+        |history: &mut History, count| history.advance_time(Duration::from_secs(count));
+    advance_seconds(&mut history, 1);
+    history.send_message(LEADER, Sent::Fetch { to: S1, request });
+    advance_seconds(&mut history, 2);
+    history.record_server(LEADER, ServerEvent::LockWaitStarted { waiter: request, blocker });
+    advance_seconds(&mut history, 3);
+    history.start_fault(1, S1);
+    power_off(&mut history, to_replica(S1, 0));
+    advance_seconds(&mut history, 4);
+    history.record_server(to_replica(S1, 1), ServerEvent::StartedLeading { term: Term(2) });
+    history.record_server(LEADER, ServerEvent::LockWaitEnded { waiter: request });
+    history.send_message(LEADER, Sent::Fetch { to: S1, request });
+    advance_seconds(&mut history, 5);
+    history.send_reply(request, to_position(1, 2), Err(Errno::ENOENT));
+
+    let slowest = &history.check_history().measurements.slowest_operations[0];
+    assert_eq!((slowest.id, slowest.shard, slowest.is_healthy), (request, Some(S0), false));
+    assert_eq!(slowest.waits.values().sum::<Duration>(), slowest.latency);
+    let waits = slowest.waits.iter().map(|(&cause, wait)| (cause, wait.as_secs_f64().round()));
+    assert_eq!(
+        Vec::from_iter(waits),
+        [
+            (WaitCause::Outage, 4.0),
+            (WaitCause::Lock, 3.0),
+            (WaitCause::Transaction, 2.0),
+            (WaitCause::Backlog, 5.0),
+            (WaitCause::Service, 1.0),
+        ]
+    );
+}
+
+#[test]
+fn slowest_operations_include_healthy_ones_and_each_shard_has_its_latency() {
+    let mut history = History::new();
+    history.start_fault(1, S1);
+    power_off(&mut history, to_replica(S1, 0));
+    let faulted = Vec::from_iter((0..30).map(|_| history.invoke_sync(build_lookup(B, "x"))));
+    for delay_ms in 1..=20 {
+        let id = history.invoke_operation(2, build_lookup(A, "x"), Durability::Sync);
+        history.advance_time(Duration::from_millis(10 * delay_ms));
+        history.send_reply(id, history.get_last_position(S0), Err(Errno::ENOENT));
+    }
+    for id in faulted {
+        history.send_reply(id, history.get_last_position(S1), Err(Errno::ENOENT));
+    }
+
+    let measurements = history.check_history().measurements;
+    let (healthy, faulted): (Vec<_>, Vec<_>) =
+        measurements.slowest_operations.iter().partition(|operation| operation.is_healthy);
+    let delays = healthy.iter().map(|operation| operation.latency.as_millis() / 10);
+    assert_eq!(Vec::from_iter(delays), Vec::from_iter((11..=20).rev()));
+    assert_eq!((faulted.len(), faulted[0].latency), (10, measurements.latency.max));
+    let counts = measurements.shard_latencies.iter().map(|(&shard, latency)| {
+        (shard, latency.all.operation_count, latency.healthy.operation_count)
+    });
+    assert_eq!(Vec::from_iter(counts), [(S0, 20, 20), (S1, 30, 0)]);
 }
