@@ -2,7 +2,7 @@
 
 One virtual machine with 32 AMD EPYC cores. This lists every attempt. The audit spans two commits, because testers found bugs during it.
 35192af3 differs from 8a91be44 in `remove-machine` and in the mount's copy of a deleted inode. After it, only the checker's rule for
-[VERDICT-55](VERDICT-55-eviction-fails-unsent-mutation.md) changed.
+[VERDICT-55](bugs/VERDICT-55-eviction-fails-unsent-mutation.md) changed.
 
 ## At 35192af3, a release build in a fresh clone
 
@@ -19,7 +19,7 @@ One virtual machine with 32 AMD EPYC cores. This lists every attempt. The audit 
 
 | Check | Result |
 |---|---|
-| `sim --seeds 9600000..9620000` | **Three seeds fail.** 9610443 is [HANG-97](HANG-97-listing-exceeds-block-cache.md), which is open. 9615636 was VERDICT-55, and passes with its fix. 9619795 is `inconclusive`, with 93% of its load offered, and was not examined. The sweep was not repeated. |
+| `sim --seeds 9600000..9620000` | **Three seeds fail.** 9610443 is [HANG-97](bugs/HANG-97-listing-exceeds-block-cache.md), which is open. 9615636 was VERDICT-55, and passes with its fix. 9619795 is `inconclusive`, with 93% of its load offered, and was not examined. The sweep was not repeated. |
 | The testers' 145 original scripts of the bugs of 7c3aa55b | 143 pass. The others show WRONG-14 and HANG-24, which are open. |
 | The same with `--control` | 143 pass. Two controls show HANG-24 too. |
 | The other 78 original scripts of the bugs of 4fa8b89 and 16b26a0 | 77 pass. That of `explore` misses its trigger with its seed 53. It passes with the six tried seeds that reach it, the first of which is 505. |

@@ -14,22 +14,22 @@ later changes [read those](#later-changes).
 | Two scripts of HANG-24 lost their limit of 10 s. | They accepted the regression HANG-43. | They have the limit again, as expected failures. |
 | `stale_dentries.rs` accepted `ESTALE` below any moved ancestor, and `EINVAL`. | It no longer required either result. | It requires one result for each call. |
 | The reproducers counted a failed command or `assert` as a missed trigger. | A regression could be repeated away, or pass as a missed race. | Such a failure fails the test at once. |
-| The simulation campaign had eased settings. | See [OTHER-12](OTHER-12-eased-test-settings.md). | All are restored, except in two profiles. |
+| The simulation campaign had eased settings. | See [OTHER-12](bugs/OTHER-12-eased-test-settings.md). | All are restored, except in two profiles. |
 
 ## Weakened promises
 
 | Document | Exception that it gained | Bug |
 |---|---|---|
-| `replication.md` | A nearly full shard rebuilds a follower only once its load falls. | [HANG-61](HANG-61-loaded-full-shard-never-rebuilds.md) (ran) |
-| `import.md` | An import cannot resume in its last steps. | [OTHER-39](OTHER-39-killed-import-leaves-root-incomplete.md) (ran) |
-| `disk-model.md` | Older kernels join two writes inside a sector. | [VERDICT-29](VERDICT-29-joined-writes.md) |
+| `replication.md` | A nearly full shard rebuilds a follower only once its load falls. | [HANG-61](bugs/HANG-61-loaded-full-shard-never-rebuilds.md) (ran) |
+| `import.md` | An import cannot resume in its last steps. | [OTHER-39](bugs/OTHER-39-killed-import-leaves-root-incomplete.md) (ran) |
+| `disk-model.md` | Older kernels join two writes inside a sector. | [VERDICT-29](bugs/VERDICT-29-joined-writes.md) |
 | `replication.md`, and the model of eras | After a restore, a leader with damage and a resumption rely on sampled hashes. The model has a counterexample for each, and omits both cases. | LOSS-22 |
 | `client.md` | The mount read its callers' system calls. | OTHER-30 |
 | `client.md` | A path waits for a shard that it does not need. | HANG-24, HANG-43 |
 | `client.md` | Further results that the kernel decides alone. | WRONG-14, WRONG-17, WRONG-18, OTHER-17 |
 | `limits.md`, `operations.md`, `store.md` | A session can end after a pause, a call in doubt holds its window, a restored shard serves after 1 s, and damaged log tails lose an entry. | OTHER-3, LOSS-4, LOSS-28, LOSS-21 |
 
-The [known issues](../README.md#known-issues) say which of these are still open. Three further changes are costs of fixes, and keep
+The [known issues](../docs/known-issues.md) say which of these are still open. Three further changes are costs of fixes, and keep
 the promise's purpose: a failed `close` is repeated in the background, a far-ahead ctime of a striped directory lasts until the
 next touch, and `discard-damage` needs a leader.
 

@@ -1,5 +1,5 @@
-//! Checks that the known issues of the README are exactly the bugs with an expected failure, and
-//! those that the journal records as not reproduced.
+//! Checks that the rows of `docs/known-issues.md` are exactly the bugs with an expected failure, and
+//! those that the journal records as not reproduced, and that the README names only such bugs.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -9,16 +9,18 @@ use crate::script::list_scripts;
 
 pub fn check_known_issues() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let readme = fs::read_to_string(root.join("README.md")).unwrap();
-    let (_, section) = readme.split_once("\n## Known issues\n").expect("the section exists");
-    let lines = section.lines().take_while(|line| !line.starts_with("## "));
-    let mut listed_tests = BTreeSet::new();
-    for row in lines.filter_map(|line| line.strip_prefix("| ")?.strip_suffix(" |")).skip(1) {
+    let page = fs::read_to_string(root.join("docs/known-issues.md")).unwrap();
+    let (mut listed_ids, mut listed_tests) = (BTreeSet::new(), BTreeSet::new());
+    for row in page.lines().filter_map(|line| line.strip_prefix("| ")?.strip_suffix(" |")).skip(1) {
         let (id, _) = row.split_once(" | ").unwrap();
         let (_, tests) = row.rsplit_once(" | ").unwrap();
+        listed_ids.insert(id);
         if let Some(path) = tests.strip_prefix("[Not reproduced](") {
             let path = path.trim_end_matches(')');
-            assert!(root.join(path).exists(), "the row {id} names the missing file {path}");
+            assert!(
+                root.join("docs").join(path).exists(),
+                "the row {id} names the missing file {path}"
+            );
         } else {
             listed_tests.extend(tests.split(", ").map(|name| format!("{id}::{name}")));
         }
@@ -27,7 +29,17 @@ pub fn check_known_issues() {
     let marked_tests =
         BTreeSet::from_iter(scripts.map(|script| format!("{}::`{}`", script.bug_id, script.name)));
     let unlisted = Vec::from_iter(marked_tests.difference(&listed_tests));
-    assert!(unlisted.is_empty(), "the known issues of README.md lack {unlisted:?}");
+    assert!(unlisted.is_empty(), "docs/known-issues.md lacks {unlisted:?}");
     let unmarked = Vec::from_iter(listed_tests.difference(&marked_tests));
-    assert!(unmarked.is_empty(), "README.md lists {unmarked:?}, which are no expected failures");
+    assert!(
+        unmarked.is_empty(),
+        "docs/known-issues.md lists {unmarked:?}, which are no expected failures"
+    );
+
+    let readme = fs::read_to_string(root.join("README.md")).unwrap();
+    let (_, section) = readme.split_once("\n## Known issues\n").expect("the section exists");
+    let lines = section.lines().take_while(|line| !line.starts_with("## "));
+    for (id, _) in lines.filter_map(|line| line.strip_prefix("- ")?.split_once(": ")) {
+        assert!(listed_ids.contains(id), "README.md lists {id}, which docs/known-issues.md lacks");
+    }
 }

@@ -30,7 +30,7 @@ pub fn judge_run(script: &Script, exit_code: Option<i32>, output: &str) -> Verdi
         (Some(0 | 2), _) if script.is_race => Verdict::MissedRace,
         (Some(0), Some(_)) => Verdict::Inconclusive(
             "the bug does not show. If it is fixed, remove the script's `# Expected failure` line \
-             and its entry in the known issues of README.md",
+             and its entry in docs/known-issues.md",
         ),
         (Some(2), _) => Verdict::Inconclusive("the script did not reach its trigger"),
         (_, None) => Verdict::Fail("the script raised an exception or timed out"),

@@ -1,6 +1,6 @@
 # VERDICT-55: an eviction gave a false `unjustified-refusal`
 
-**Found by** the simulator, in seed 9615636 of the [audit](audit.md).
+**Found by** the simulator, in seed 9615636 of the [audit](../audit.md).
 
 **Symptom.** A client was evicted less than 1 ms after it had submitted a mutation to a shard without a leader. The
 checker reported a liveness violation.

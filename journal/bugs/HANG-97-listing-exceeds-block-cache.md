@@ -1,6 +1,6 @@
 # HANG-97: a listing that needs more blocks than the cache holds never ends
 
-**Found by** the simulator, in seed 9610443 of the [audit](audit.md).
+**Found by** the simulator, in seed 9610443 of the [audit](../audit.md).
 
 **Symptom.** A `readdir` stayed parked for its whole timeout of 20 s, while its leader read the same blocks 7,000 times
 a second. Other calls were served.

@@ -11,5 +11,5 @@ positions, replay the log from the oldest, and answer no repair or comparison un
 
 **Test.** The expected failure `simulation/follower-never-catches-up.py`.
 
-**Also open.** [Two changes](shrunk-limits.md) against the stall after late replies failed, and no third was tried. Requests that need internal records
+**Also open.** [Two changes](../shrunk-limits.md) against the stall after late replies failed, and no third was tried. Requests that need internal records
 without a good copy wait, like all others, until `discard-damage` gives those up.

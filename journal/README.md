@@ -1,0 +1,144 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried with their measurements, and the choice. An entry
+describes the code at the time of its decision, and the pages in `docs/` describe the present product.
+
+`bugs/` has one note for each bug that is fixed or was not reproduced, named `ID-slug.md`. The open bugs are in the
+[known issues](../docs/known-issues.md).
+
+## Replication and membership
+
+- [What raft-rs does, and what it does not](raft-adapter.md)
+- [Failure detection and elections](elections.md). **Partly superseded** by [failure-detection.md](failure-detection.md), which shortened the timeout.
+- [Faster failure detection](failure-detection.md)
+- [The restart rule](restart-rule.md). **Partly superseded** by [membership.md](membership.md): a restart does not wait for every peer.
+- [Membership changes and restarts without all voters](membership.md)
+- [Leadership and health](leader-health.md)
+- [Keeping the leaders spread](leader-balance.md)
+- [Fencing abandoned histories](abandoned-histories.md)
+- [Detecting a shard restored from an older copy](restored-shards.md)
+
+## Sessions, transactions and the namespace
+
+- [Reply records and replay](sessions.md)
+- [Cross-shard transactions roll forward only](transactions.md)
+- [Who decides a transaction, and in which order it prepares](transaction-routes.md)
+- [Convoys after failovers](convoys.md)
+- [Striped directories](striped-directories.md)
+- [Paths in one round trip](paths.md)
+- [One server core, and re-execution](server-core.md)
+
+## Storage and integrity
+
+- [The store](store.md)
+- [Detecting gaps in the log](log-watermark.md)
+- [Disk identity](disk-identity.md)
+- [Repairing damaged key ranges](repair.md)
+- [Giving up records without a good copy](lost-records.md)
+- [Full disks](full-disks.md)
+- [Backups](backup.md)
+- [fsck without memory per file](fsck.md)
+
+## Network and overload
+
+- [Transport](transport.md)
+- [A failover without 4,000 handshakes](datagrams.md)
+- [Relays](relays.md)
+- [Flow control](flow-control.md)
+- [Overload](overload.md). **Superseded** by the credits of [flow-control.md](flow-control.md).
+- [Overload between shards](transaction-overload.md)
+- [Woken tasks and new requests](woken-tasks.md)
+- [Hot directories in a large cluster](hot-directories.md)
+
+## Clients and the mount
+
+- [The client core](client.md)
+- [The mount](mount.md)
+- [The kernel's copies of attributes and parents](mount-kernel-state.md)
+- [Path walks on the mount](mount-paths.md). **Superseded** by [mount-kernel-state.md](mount-kernel-state.md), which removed the prefetch.
+- [POSIX results across two mounts](mount-races.md). **Partly superseded** by [mount-kernel-state.md](mount-kernel-state.md), which replaced the second node ids and the reading of stacks.
+- [Import and export](import.md)
+- [Imports of live trees and foreign listings](import-live-sources.md)
+- [Integers in JSON](json-integers.md)
+
+## Agents and operations
+
+- [The agent's processes](agent.md)
+- [Where the cluster map lives, and who rebuilds](cluster-map.md)
+- [One state machine for rebuilds, growth, gossip and balancing](control-state-machine.md)
+- [Adding shards](adding-shards.md)
+- [Commands that can be repeated](operator-commands.md)
+- [Roles and rotation of secrets](secrets.md)
+
+## The disk model and crash tests
+
+- [Crash states: exactly the reachable set](crash-states.md)
+- [The default mix of sampling strategies](sampling-strategies.md)
+- [Disk images and crash records](disk-images.md)
+- [The link between a server and its simulated disk](disk-link.md)
+- [Crash-testing other programs](crash-test.md)
+
+## The checker and the history
+
+- [The checker](checker.md)
+- [What the checker no longer trusts](checker-independence.md)
+- [A checker that does not wait for slow operations](checker-scaling.md)
+- [A checker on the agents](distributed-checker.md)
+- [Rules for protocol steps, snapshots and backups](step-rules.md)
+- [Checks of the store, the backup and the agents](store-and-control-checks.md)
+- [Checking a history whose faults come from outside](external-faults.md)
+- [History streams](history-streams.md)
+- [Loading and verifying 187.5 million files](final-scan.md)
+- [A mutant that the check on nodes seemed to miss](truncated-test-history.md)
+
+## Campaigns and reports
+
+- [One fault scheduler for both drivers](fault-scheduler.md)
+- [Conflicts without shared state](workload.md)
+- [The initial namespace as a function](initial-namespace.md)
+- [One driver, and verdicts that the harness can defend](harness-verdicts.md)
+- [How a run ends](run-endings.md)
+- [The size of a run directory](run-directory.md). **Partly superseded**: the column encoder is removed.
+- [Reports that lead to a next step](report-advice.md)
+
+## Simulation
+
+- [The deterministic simulator](simulation.md)
+- [Varying the simulator's callers, arguments and configurations](simulator-variation.md)
+- [The scenario language](scenarios.md)
+- [Shrunk limits, combined faults and long sweeps](shrunk-limits.md)
+- [Long sweeps](long-sweeps.md)
+- [Guided search against random seeds](guided-search.md)
+- [Minimization and bundles](minimization.md)
+
+## The quality of the tests
+
+- [Promise audit](promise-audit.md)
+- [Seeded bugs](seeded-bugs.md)
+- [Mutation testing](mutation-testing.md)
+- [Review of the changes to tests and promises since `7c3aa55b`](review-of-test-changes.md)
+- [What the restructuring cost in lines](restructuring.md)
+
+## Speed
+
+- [Interfaces of the batch data path](batch-path-interfaces.md)
+- [The speed targets that remain missed](speed-targets.md)
+- [Throughput](throughput.md)
+- [Taking work off the core thread](core-thread.md)
+- [The nightly's CPU time and healthy latency](nightly-cost.md)
+- [The nightly on half the cores](half-the-cores.md)
+- [The cost of generating load](load-cost.md)
+- [The nightly mix at saturation](saturation.md)
+- [A new leader with a cold cache](cold-failover.md)
+- [A million operations per second with hot directories](million-operations.md)
+- [Provoking and proving the three scale failures](scale-failures.md)
+
+## Measurements of earlier commits
+
+- [Baseline](baseline.md)
+- [The acceptance runs](acceptance.md)
+- [Campaigns on separate machines](real-machines.md)
+- [Earlier measurements](earlier-measurements.md)
+- [Measurements of releases 0.1.0 and 0.2.0](release-measurements.md)
+- [The audit after the correctness fixes](audit.md)
+- [What the correctness fixes cost](cost-of-fixes.md)
