@@ -30,7 +30,7 @@ pub use datagram::{
 pub use endpoint::{ClientBudget, DetachedConnection, Endpoint, Event, Waker};
 pub use frame::{MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES};
 pub use handshake::{Acceptor, Connector, HANDSHAKE_TIMEOUT, Identity};
-pub use run_queue::read_run_queue_time;
+pub use run_queue::{BatchInterval, read_run_queue_time};
 pub use secret_files::Rotation;
 pub use secrets::{Credentials, Secrets, TlsIdentity, Token};
 pub use socket::{PortReservation, raise_descriptor_limit};

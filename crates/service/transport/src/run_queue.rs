@@ -1,10 +1,108 @@
-//! How long the calling thread has been runnable without a core.
+//! Measures how long the calling thread is runnable without a core, and derives a batch interval from that.
 
 use std::time::Duration;
+
+use flushline_protocol::Timestamp;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// A shorter interval would save less than its timer costs, and becomes zero.
+const MIN_INTERVAL: Duration = Duration::from_micros(400);
+pub(crate) const MAX_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval settles where the thread waits for a core for this fraction of the time.
+const TARGET_RUN_QUEUE_FRACTION: f64 = 0.15;
+/// The bounds of the factor by which a sample changes the interval.
+const MIN_FACTOR: f64 = 0.8;
+const MAX_FACTOR: f64 = 2.0;
+/// The factor for a sample without a measurement.
+const UNMEASURED_FACTOR: f64 = 0.9;
+/// An operation waits for two polls of its client process, each of which costs only a wakeup.
+const CLIENT_POLLS_PER_BATCH: u32 = 7;
 
 /// Returns the total since the thread started, or zero if the kernel has no scheduler statistics.
 pub fn read_run_queue_time() -> Duration {
     let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
     let nanoseconds = statistics.split(' ').nth(1).and_then(|field| field.parse().ok());
     Duration::from_nanos(nanoseconds.unwrap_or(0))
+}
+
+/// How long a thread lets input accumulate. That buys CPU time with latency, so it is zero unless the
+/// thread waits for cores.
+#[derive(Default)]
+pub struct BatchInterval {
+    interval: Duration,
+    sample_start: Timestamp,
+    /// The thread's total at `sample_start`.
+    run_queue_time: Option<Duration>,
+}
+
+impl BatchInterval {
+    pub fn get_server_interval(&self) -> Duration {
+        self.interval
+    }
+
+    pub fn get_client_interval(&self) -> Duration {
+        self.interval / CLIENT_POLLS_PER_BATCH
+    }
+
+    /// Returns the duration of the current sample if [`Self::finish_sample`] is due. A sample always
+    /// spans a batch, because one without input would end the batching.
+    pub fn get_due_sample_duration(&self, now: Timestamp) -> Option<Duration> {
+        let elapsed = now - self.sample_start;
+        (elapsed >= SAMPLE_INTERVAL.max(self.interval * 3 / 2)).then_some(elapsed)
+    }
+
+    /// `run_queue_time` is the result of [`read_run_queue_time`], or `None` if batches would not help.
+    pub fn finish_sample(&mut self, now: Timestamp, run_queue_time: Option<Duration>) {
+        let elapsed = now - std::mem::replace(&mut self.sample_start, now);
+        let previous_time = std::mem::replace(&mut self.run_queue_time, run_queue_time);
+        // The wakeups, and so the waits, are inversely proportional to the interval. The square root
+        // damps the correction, because all threads of the machine make it at once.
+        let factor = run_queue_time.zip(previous_time).map_or(UNMEASURED_FACTOR, |(end, start)| {
+            let fraction = end.saturating_sub(start).div_duration_f64(elapsed);
+            (fraction / TARGET_RUN_QUEUE_FRACTION).sqrt().clamp(MIN_FACTOR, MAX_FACTOR)
+        });
+        let interval = if factor > 1.0 {
+            self.interval.max(MIN_INTERVAL).mul_f64(factor).min(MAX_INTERVAL)
+        } else {
+            self.interval.mul_f64(factor.powf(elapsed.div_duration_f64(SAMPLE_INTERVAL)))
+        };
+        self.interval = if interval < MIN_INTERVAL { Duration::ZERO } else { interval };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs 40 samples, in which the thread waits for the fraction that `compute_fraction` returns
+    /// for the current interval.
+    fn run_samples(batches: &mut BatchInterval, compute_fraction: impl Fn(Duration) -> f64) {
+        for _ in 0..40 {
+            let elapsed = SAMPLE_INTERVAL.max(batches.interval * 3 / 2);
+            let wait_time = elapsed.mul_f64(compute_fraction(batches.interval));
+            let total = batches.run_queue_time.unwrap_or_default() + wait_time;
+            batches.finish_sample(batches.sample_start + elapsed, Some(total));
+        }
+    }
+
+    #[test]
+    fn batches_grow_only_while_the_thread_waits_for_a_core() {
+        let mut batches = BatchInterval::default();
+        for (fraction, expected) in
+            [(0.1, Duration::ZERO), (0.5, MAX_INTERVAL), (0.1, Duration::ZERO)]
+        {
+            run_samples(&mut batches, |_| fraction);
+            assert_eq!(batches.get_server_interval(), expected, "fraction {fraction}");
+        }
+    }
+
+    #[test]
+    fn the_interval_settles_in_proportion_to_the_wait_per_batch() {
+        let mut batches = BatchInterval::default();
+        for wait_time in [300, 3000, 150].map(Duration::from_micros) {
+            run_samples(&mut batches, |interval| wait_time.div_duration_f64(interval).min(0.9));
+            let fraction = wait_time.div_duration_f64(batches.get_server_interval());
+            assert!((fraction - TARGET_RUN_QUEUE_FRACTION).abs() < 0.01, "fraction {fraction}");
+        }
+    }
 }

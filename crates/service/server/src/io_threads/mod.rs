@@ -120,12 +120,8 @@ impl IoThreads {
         now: Timestamp,
         busy_time: Duration,
     ) -> io::Result<()> {
-        let needs_threads = self.policy.record_iteration(
-            now,
-            busy_time,
-            endpoint.is_batching(),
-            read_run_queue_time,
-        );
+        let needs_threads =
+            self.policy.record_iteration(now, busy_time, endpoint.is_sparse(), read_run_queue_time);
         if !needs_threads {
             return self.stop_threads(endpoint);
         }

@@ -268,7 +268,12 @@ impl Endpoint {
         self.coalescer.record_input(session);
     }
 
-    /// Whether [`Self::wait`] delays input, because the traffic is sparse.
+    /// Whether the input comes from many sessions that are mostly idle.
+    pub fn is_sparse(&self) -> bool {
+        self.coalescer.is_sparse()
+    }
+
+    /// Whether [`Self::wait`] delays input, because the traffic is sparse and the thread waits for cores.
     pub fn is_batching(&self) -> bool {
         self.coalescer.is_active()
     }
@@ -325,8 +330,8 @@ impl Endpoint {
     }
 
     /// Flushes, then blocks until there may be an event, a wakeup, or `timeout` has passed. The
-    /// kernel rounds `timeout` up to milliseconds. Under sparse traffic from many sessions, an
-    /// event or a wakeup may wait for a few milliseconds.
+    /// kernel rounds `timeout` up to milliseconds. While [`Self::is_batching`], an event or a wakeup
+    /// may wait for the next batch.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.flush();
         let has_client_backlog = self.input.has_client_backlog();
@@ -367,7 +372,7 @@ impl Endpoint {
         self.coalescer.start_iteration(read_clock(), read_run_queue_time);
         self.serve_listener(is_listener_ready);
         let reads_clients = self.coalescer.admit_clients(has_client_backlog);
-        self.input.start_iteration(reads_clients, self.coalescer.is_active());
+        self.input.start_iteration(reads_clients, self.coalescer.is_sparse());
         Ok(())
     }
 

@@ -136,7 +136,7 @@ impl LoadRunner {
         let Some(poller) = &mut self.poller else {
             return self.shares[0].run_iteration(&mut self.history, MAX_POLL_TIMEOUT);
         };
-        for index in poller.wait_for_drivers()? {
+        for index in poller.wait_for_drivers(MAX_POLL_TIMEOUT)? {
             let share = &mut self.shares[index];
             share.run_iteration(&mut self.history, Duration::ZERO)?;
             let deadlines =

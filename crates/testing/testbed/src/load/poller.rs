@@ -6,12 +6,9 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use flushline_protocol::Timestamp;
-use flushline_transport::read_clock;
+use flushline_transport::{BatchInterval, read_clock, read_run_queue_time};
 use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
-
-/// A wakeup for each message would cost more than the message.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct Poller {
     epoll: OwnedFd,
@@ -19,7 +16,8 @@ pub(super) struct Poller {
     /// By the index of the driver.
     deadlines: Vec<Timestamp>,
     timers: BTreeSet<(Timestamp, usize)>,
-    next_poll_time: Timestamp,
+    batches: BatchInterval,
+    last_poll_time: Timestamp,
 }
 
 impl Poller {
@@ -34,7 +32,8 @@ impl Poller {
             events: Vec::with_capacity(driver_count),
             deadlines: vec![Timestamp(0); driver_count],
             timers: (0..driver_count).map(|index| (Timestamp(0), index)).collect(),
-            next_poll_time: Timestamp(0),
+            batches: BatchInterval::default(),
+            last_poll_time: Timestamp(0),
         })
     }
 
@@ -43,13 +42,20 @@ impl Poller {
         self.timers.insert((deadline, index));
     }
 
-    /// Waits for the next poll, and returns the indexes of the drivers that have input or are due.
-    pub fn wait_for_drivers(&mut self) -> io::Result<BTreeSet<usize>> {
-        std::thread::sleep(self.next_poll_time - read_clock());
-        let now = read_clock();
-        self.next_poll_time = now + POLL_INTERVAL;
+    /// Returns the indexes of the drivers that have input or are due, which may be none after `timeout`.
+    pub fn wait_for_drivers(&mut self, timeout: Duration) -> io::Result<BTreeSet<usize>> {
+        std::thread::sleep(self.last_poll_time + self.batches.get_client_interval() - read_clock());
+        let deadline = self.timers.first().map_or(Timestamp(u64::MAX), |&(time, _)| time);
+        let timeout = Timespec::try_from(timeout.min(deadline - read_clock())).unwrap_or_default();
         self.events.clear();
-        epoll::wait(&self.epoll, spare_capacity(&mut self.events), Some(&Timespec::default()))?;
+        rustix::io::retry_on_intr(|| {
+            epoll::wait(&self.epoll, spare_capacity(&mut self.events), Some(&timeout))
+        })?;
+        let now = read_clock();
+        self.last_poll_time = now;
+        if self.batches.get_due_sample_duration(now).is_some() {
+            self.batches.finish_sample(now, Some(read_run_queue_time()));
+        }
         let due_indexes = self.timers.range(..=(now, usize::MAX)).map(|&(_, index)| index);
         Ok(self.events.iter().map(|event| event.data.u64() as usize).chain(due_indexes).collect())
     }
