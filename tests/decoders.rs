@@ -28,7 +28,7 @@ fn fuzz_message<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(m
 fn build_page() -> Success {
     let child = Child { id: InodeId::ROOT, kind: FileKind::Directory };
     let entry = DirectoryEntry { name: Name::new("name").unwrap(), child };
-    Success::Page { entries: vec![entry; 3], is_last: true }
+    Success::Page { entries: vec![entry; 3].into(), is_last: true }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Call, ClientId, DirectoryEntry, Durability, InodeId, LogPosition, Lsn, Notice, OperationResult,
+    Call, ClientId, Durability, InodeId, LogPosition, Lsn, Notice, OperationResult, PackedEntries,
     Prepare, ReplicaIndex, RequestId, Sequence, Success, Term, TransactionId,
 };
 
@@ -149,7 +149,7 @@ pub struct PageDigest {
 }
 
 impl PageDigest {
-    pub fn new(entries: &[DirectoryEntry], is_last: bool) -> Self {
+    pub fn new(entries: &PackedEntries, is_last: bool) -> Self {
         let digest = entries.iter().fold(0, |digest: u64, entry| {
             xxh3_64_with_seed(entry.name.as_bytes(), digest ^ entry.child.id.0)
                 .wrapping_mul(2 * entry.child.kind as u64 + 1)

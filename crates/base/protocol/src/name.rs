@@ -12,47 +12,93 @@ pub const MAX_NAME_BYTES: usize = 255;
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name(Arc<[u8]>);
 
+/// A borrowed [`Name`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NameRef<'a>(pub(crate) &'a [u8]);
+
 impl Name {
     pub fn new(bytes: impl AsRef<[u8]>) -> Result<Self, Errno> {
-        // Without an early exit, this loop is vectorized.
-        let has_reserved_byte = |name: &[u8]| {
-            name.iter().fold(false, |found, byte| found | (*byte == b'/') | (*byte == 0))
-        };
-        match bytes.as_ref() {
+        NameRef::new(bytes.as_ref()).map(Self::from)
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    #[inline]
+    pub fn to_ref(&self) -> NameRef<'_> {
+        NameRef(&self.0)
+    }
+}
+
+impl<'a> NameRef<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Result<Self, Errno> {
+        match bytes {
             name if name.len() > MAX_NAME_BYTES => Err(Errno::ENAMETOOLONG),
             b"" | b"." | b".." => Err(Errno::EINVAL),
-            name if has_reserved_byte(name) => Err(Errno::EINVAL),
-            name => Ok(Self(name.into())),
+            name if memchr::memchr2(b'/', 0, name).is_some() => Err(Errno::EINVAL),
+            name => Ok(Self(name)),
         }
     }
 
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+    #[inline]
+    pub fn as_bytes(self) -> &'a [u8] {
+        self.0
+    }
+}
+
+impl From<NameRef<'_>> for Name {
+    #[inline]
+    fn from(name: NameRef<'_>) -> Self {
+        Self(name.0.into())
+    }
+}
+
+/// Only for binary formats.
+impl<'de: 'a, 'a> Deserialize<'de> for NameRef<'a> {
+    #[inline]
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::new(<&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
     }
 }
 
 impl<'de> Deserialize<'de> for Name {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let name = if deserializer.is_human_readable() {
-            Self::new(Bytes::deserialize(deserializer)?)
+        if deserializer.is_human_readable() {
+            Self::new(Bytes::deserialize(deserializer)?).map_err(serde::de::Error::custom)
         } else {
-            Self::new(<&[u8]>::deserialize(deserializer)?)
-        };
-        name.map_err(serde::de::Error::custom)
+            NameRef::deserialize(deserializer).map(Self::from)
+        }
     }
 }
 
 impl Serialize for Name {
-    /// In a text format, a name is a string if it is valid UTF-8.
+    #[inline]
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match serializer.is_human_readable().then(|| str::from_utf8(&self.0)) {
+        self.to_ref().serialize(serializer)
+    }
+}
+
+impl Serialize for NameRef<'_> {
+    /// In a text format, a name is a string if it is valid UTF-8.
+    #[inline]
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable().then(|| str::from_utf8(self.0)) {
             Some(Ok(text)) => serializer.serialize_str(text),
-            _ => serializer.serialize_bytes(&self.0),
+            _ => serializer.serialize_bytes(self.0),
         }
     }
 }
 
 impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&self.to_ref(), formatter)
+    }
+}
+
+impl fmt::Display for NameRef<'_> {
     /// Escapes every byte that is not printable ASCII.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.0.escape_ascii())
@@ -60,6 +106,12 @@ impl fmt::Display for Name {
 }
 
 impl fmt::Debug for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.to_ref(), formatter)
+    }
+}
+
+impl fmt::Debug for NameRef<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "\"{self}\"")
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Child, DirectoryEntry, Errno, FileKind, FileTime, InodeId, Name, Sequence, ShardId,
+    Attributes, Child, Errno, FileKind, FileTime, InodeId, Name, PackedEntries, Sequence, ShardId,
 };
 
 pub const MAX_PAGE_ENTRIES: u32 = 1024;
@@ -374,7 +374,7 @@ pub enum Success {
     Attributes(Attributes),
     /// `is_last` is true exactly if no name follows the page.
     Page {
-        entries: Vec<DirectoryEntry>,
+        entries: PackedEntries,
         is_last: bool,
     },
     /// Readlink and getxattr.

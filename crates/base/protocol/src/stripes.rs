@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Attributes, DirectoryEntry, InodeId, LogPosition, MAX_SHARD_COUNT, Name, RequestId, ShardId,
+    Attributes, InodeId, LogPosition, MAX_SHARD_COUNT, Name, PackedEntries, RequestId, ShardId,
     Success, Term,
 };
 
@@ -204,7 +204,7 @@ pub struct StripeContents {
     pub position: LogPosition,
     /// `None` if the stripe does not exist.
     pub attributes: Option<Attributes>,
-    pub pages: Vec<Vec<DirectoryEntry>>,
+    pub pages: Vec<PackedEntries>,
     pub import_count: i64,
 }
 

@@ -105,7 +105,7 @@ impl Client {
     ) -> Result<Page> {
         let operation = Operation::Readdir { directory, after, limit };
         let page = execute_typed!(self, operation, Success::Page { entries, is_last } => {
-            Page { entries, is_last }
+            Page { entries: entries.to_vec(), is_last }
         });
         Ok(page.value)
     }

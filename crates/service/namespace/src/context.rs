@@ -2,8 +2,8 @@
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, Effect, Errno, FileKind, FileTime, Inode, InodeId, LockMode,
-    Name, Object, codec,
+    Attributes, Child, Effect, Errno, FileKind, FileTime, Inode, InodeId, LockMode, Name, Object,
+    PackedEntries, codec,
 };
 
 use crate::permissions::{Caller, EXECUTE, require};
@@ -28,13 +28,13 @@ pub trait View {
         mode: LockMode,
     ) -> Result<Option<&[u8]>, Self::Interrupt>;
 
-    /// Returns up to `limit` entries with names greater than `after`.
+    /// Returns up to `limit` entries with names greater than `after`, and whether they are the last.
     fn list_entries(
         &mut self,
         directory: InodeId,
         after: Option<&Name>,
         limit: usize,
-    ) -> Result<Vec<DirectoryEntry>, Self::Interrupt>;
+    ) -> Result<(PackedEntries, bool), Self::Interrupt>;
 }
 
 /// Why an execution ended early.

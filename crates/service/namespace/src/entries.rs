@@ -39,11 +39,8 @@ impl<V: View> Context<'_, V> {
             // No view has another shard's stripe, so this interrupts. Only a snapshot can answer.
             self.read_whole_inode(directory, Shared)?;
         }
-        let limit = limit as usize;
-        let mut entries =
-            self.view.list_entries(directory, after, limit + 1).map_err(Stop::Interrupted)?;
-        let is_last = entries.len() <= limit;
-        entries.truncate(limit);
+        let (entries, is_last) =
+            self.view.list_entries(directory, after, limit as usize).map_err(Stop::Interrupted)?;
         Ok(Success::Page { entries, is_last })
     }
 

@@ -1,7 +1,7 @@
 //! Store keys. Integers are big-endian, so byte order equals [`RecordKey`] order.
 
 use flushline_protocol::{
-    ClientId, Effect, InodeId, InternalRecordCounts, Name, Object, RecordKey, Sequence,
+    ClientId, Effect, InodeId, InternalRecordCounts, Name, NameRef, Object, RecordKey, Sequence,
 };
 use smallvec::SmallVec;
 
@@ -134,8 +134,9 @@ pub fn decode_integer(key: &[u8], index: usize) -> Result<u64, MalformedRecord> 
 }
 
 /// Returns the name in a key of [`Table::Entry`].
-pub fn decode_name(key: &[u8]) -> Result<Name, MalformedRecord> {
-    key.get(9..).and_then(|name| Name::new(name).ok()).ok_or(MalformedRecord)
+#[inline]
+pub fn decode_name(key: &[u8]) -> Result<NameRef<'_>, MalformedRecord> {
+    key.get(9..).and_then(|name| NameRef::new(name).ok()).ok_or(MalformedRecord)
 }
 
 /// Returns the parts of a key of [`Table::Handle`].

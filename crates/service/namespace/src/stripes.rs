@@ -5,8 +5,8 @@
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Attributes, Credentials, DirectoryEntry, Effect, Errno, FileTime, Inode, InodeId, LockMode,
-    Object, Success,
+    Attributes, Credentials, Effect, Errno, FileTime, Inode, InodeId, LockMode, Object,
+    PackedEntries, Success,
 };
 
 use crate::context::{Context, StepResult, View, check_directory, compute_change_time};
@@ -175,27 +175,31 @@ pub fn check_listable(caller: &Credentials, attributes: &Attributes) -> Result<(
 /// Returns the page of up to `limit` entries, given the first `stripe_limit` entries of each stripe
 /// after its cursor. Returns `None` if an entry beyond those could belong to the page, which cannot
 /// happen if `stripe_limit` exceeds `limit`.
-pub fn merge_pages(
-    pages: &[&[DirectoryEntry]],
+pub fn merge_pages<'a>(
+    pages: impl Iterator<Item = &'a PackedEntries>,
     stripe_limit: usize,
     limit: usize,
 ) -> Option<Success> {
-    let complete_up_to = pages.iter().filter_map(|page| page.get(stripe_limit - 1));
-    let complete_up_to = complete_up_to.map(|entry| &entry.name).min();
-    let mut entries = Vec::from_iter(pages.iter().copied().flatten());
-    entries.retain(|entry| complete_up_to.is_none_or(|last| entry.name <= *last));
+    let (mut entries, mut last_names) = (Vec::new(), Vec::new());
+    for page in pages {
+        let start = entries.len();
+        entries.extend(page.iter());
+        last_names.extend(entries.get(start + stripe_limit - 1).map(|entry| entry.name));
+    }
+    let complete_up_to = last_names.into_iter().min();
+    entries.retain(|entry| complete_up_to.is_none_or(|last| entry.name <= last));
     let is_last = entries.len() <= limit;
     if is_last && complete_up_to.is_some() {
         return None;
     }
     // The stable sort merges the sorted runs.
-    entries.sort_by_key(|entry| &entry.name);
-    Some(Success::Page { entries: entries.into_iter().take(limit).cloned().collect(), is_last })
+    entries.sort_by_key(|entry| entry.name);
+    Some(Success::Page { entries: entries.into_iter().take(limit).collect(), is_last })
 }
 
 #[cfg(test)]
 mod tests {
-    use flushline_protocol::{Child, FileKind, Name};
+    use flushline_protocol::{Child, DirectoryEntry, EntryRef, FileKind, Name};
 
     use super::*;
 
@@ -213,12 +217,14 @@ mod tests {
             for (limit, stripe_limit) in
                 (1..8).flat_map(|limit| (1..9).map(move |other| (limit, other)))
             {
-                let pages = stripes.each_ref().map(|all| &all[..all.len().min(stripe_limit)]);
+                let pages = stripes.each_ref().map(|all| {
+                    PackedEntries::from_iter(all.iter().take(stripe_limit).map(EntryRef::from))
+                });
                 let expected = Success::Page {
-                    entries: entries.iter().take(limit).cloned().collect(),
+                    entries: entries.iter().take(limit).map(EntryRef::from).collect(),
                     is_last: entries.len() <= limit,
                 };
-                match merge_pages(&pages, stripe_limit, limit) {
+                match merge_pages(pages.iter(), stripe_limit, limit) {
                     Some(page) => assert_eq!(page, expected),
                     None => assert!(stripe_limit <= limit),
                 }

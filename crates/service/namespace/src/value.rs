@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, FileKind, FileTime, Inode, InodeId, MAX_SHARD_COUNT,
+    Attributes, Child, EntryRef, FileKind, FileTime, Inode, InodeId, MAX_SHARD_COUNT,
     NamespaceRecord, ShardId,
 };
 use serde::{Deserialize, Serialize};
@@ -108,9 +108,10 @@ pub fn decode_child(parent: InodeId, value: &[u8]) -> Result<Child, MalformedRec
 }
 
 /// Decodes a record of [`Table::Entry`].
-pub fn decode_entry(key: &[u8], value: &[u8]) -> Result<DirectoryEntry, MalformedRecord> {
+#[inline]
+pub fn decode_entry<'a>(key: &'a [u8], value: &[u8]) -> Result<EntryRef<'a>, MalformedRecord> {
     let parent = InodeId(key::decode_integer(key, 0)?);
-    Ok(DirectoryEntry { name: key::decode_name(key)?, child: decode_child(parent, value)? })
+    Ok(EntryRef { name: key::decode_name(key)?, child: decode_child(parent, value)? })
 }
 
 /// Returns the key of `record` and appends its value to `buffer`.
@@ -136,7 +137,7 @@ pub fn decode_record(key: &[u8], value: &[u8]) -> Result<Option<NamespaceRecord>
     let is_in_table = |table: Table| key.first() == Some(&(table as u8));
     let id = key::decode_integer(key, 0).map(InodeId);
     Ok(if is_in_table(Table::Entry) {
-        Some(NamespaceRecord::Entry { parent: id?, entry: decode_entry(key, value)? })
+        Some(NamespaceRecord::Entry { parent: id?, entry: decode_entry(key, value)?.into() })
     } else if is_in_table(Table::Inode) {
         Some(NamespaceRecord::Inode(decode_inode(id?, value)?))
     } else if is_in_table(Table::Parent) {

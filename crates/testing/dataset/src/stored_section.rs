@@ -57,7 +57,7 @@ impl Section<'_> {
     ) -> Result<[Option<NamespaceRecord>; 2], MalformedRecord> {
         let (dataset, id) = (self.dataset, InodeId(decode_integer(key, 0)?));
         let record_key = match key[0] {
-            table if table == Table::Entry as u8 => RecordKey::Entry(id, decode_name(key)?),
+            table if table == Table::Entry as u8 => RecordKey::Entry(id, decode_name(key)?.into()),
             table if table == Table::Inode as u8 => RecordKey::Inode(id),
             _ => RecordKey::Parent(id),
         };

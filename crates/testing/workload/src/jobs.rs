@@ -116,7 +116,7 @@ impl Traversal {
             return;
         }
         let (entries, is_last) = match result {
-            Ok(Success::Page { entries, is_last }) => (entries, is_last),
+            Ok(Success::Page { entries, is_last }) => (entries.to_vec(), is_last),
             _ => (Vec::new(), true),
         };
         self.cursor = entries.last().filter(|_| !is_last).map(|entry| entry.name.clone());

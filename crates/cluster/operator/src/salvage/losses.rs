@@ -208,7 +208,11 @@ impl<'a> LossSurvey<'a> {
         for shard in self.operator.deployment.get_state().topology.config().list_shards() {
             let mut copies = self.take_copies(shard)?;
             copies.scan_range(get_table_range(Table::Entry), &mut |key, value| {
-                let Ok(DirectoryEntry { name, child }) = decode_entry(key, value) else { return };
+                let Ok(DirectoryEntry { name, child }) =
+                    decode_entry(key, value).map(DirectoryEntry::from)
+                else {
+                    return;
+                };
                 let parent = decode_id(key).to_directory();
                 if child.kind == FileKind::Directory
                     && self.is_in_lost_range(child.id, &Key::for_parent(child.id))
@@ -287,7 +291,7 @@ impl<'a> LossSurvey<'a> {
             self.scan_range(stripe.shard(), get_directory_range(stripe), &mut |key, value| {
                 let entry =
                     decode_entry(key, value).ok().filter(|entry| entry.child.id == directory);
-                name = entry.map(|entry| entry.name).or(name.take());
+                name = entry.map(|entry| entry.name.into()).or(name.take());
             })?;
         }
         Ok(parent.zip(name))

@@ -270,7 +270,7 @@ impl DeferredReads {
         }
         let is_last = entries.len() <= limit;
         entries.truncate(limit);
-        let result = Ok(Success::Page { entries, is_last });
+        let result = Ok(Success::Page { entries: entries.into(), is_last });
         Ok(Completion::Finished { position: Default::default(), result })
     }
 

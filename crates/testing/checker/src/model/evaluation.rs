@@ -312,7 +312,7 @@ impl<'a> Evaluation<'a> {
         let next_name = entries.get(limit).map(|entry| entry.name.clone());
         self.footprint.page = Some(PageRange { directory, after: after.cloned(), next_name });
         entries.truncate(limit);
-        Ok(Success::Page { entries, is_last })
+        Ok(Success::Page { entries: entries.into(), is_last })
     }
 
     fn readlink(&mut self, id: InodeId) -> Checked {

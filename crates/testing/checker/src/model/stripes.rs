@@ -74,7 +74,7 @@ pub(crate) fn merge_stripe_results(
                 result: Ok(Success::Page { entries: page, is_last: is_end }),
                 ..
             } => {
-                entries.extend(page);
+                entries.extend(page.to_vec());
                 is_last &= is_end;
             }
             failure => return failure,
@@ -84,7 +84,7 @@ pub(crate) fn merge_stripe_results(
         entries.sort_by(|first, second| first.name.cmp(&second.name));
         is_last &= entries.len() <= limit as usize;
         entries.truncate(limit as usize);
-        Success::Page { entries, is_last }
+        Success::Page { entries: entries.into(), is_last }
     } else {
         Success::Attributes(merge_attributes(&stripes, version))
     };

@@ -121,7 +121,7 @@ fn estimate_peer_message_cost(message: &PeerMessage, entry_cost: Duration) -> Du
         && let TransactionMessage::StripeResponse(response) = &**message
         && let StripeResult::Read(contents) = &response.result
     {
-        let entry_count: usize = contents.pages.iter().map(Vec::len).sum();
+        let entry_count: usize = contents.pages.iter().map(|page| page.len()).sum();
         return MESSAGE_COST + entry_count as u32 * entry_cost;
     }
     match message {

@@ -9,8 +9,8 @@ use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_namespace::value::{self, MalformedRecord};
 use flushline_namespace::{View, execute_call};
 use flushline_protocol::{
-    self as protocol, Call, DirectoryEntry, FileTime, LockMode, Name, Object, OperationKind,
-    OperationResult, RecordKey, Sequence, codec,
+    self as protocol, Call, FileTime, LockMode, Name, Object, OperationKind, OperationResult,
+    PackedEntries, RecordKey, Sequence, codec,
 };
 use strum::IntoEnumIterator;
 
@@ -45,8 +45,8 @@ impl View for MemoryNamespace {
         _: InodeId,
         _: Option<&Name>,
         _: usize,
-    ) -> Result<Vec<DirectoryEntry>, MalformedRecord> {
-        Ok(Vec::new())
+    ) -> Result<(PackedEntries, bool), MalformedRecord> {
+        Ok((PackedEntries::default(), true))
     }
 }
 

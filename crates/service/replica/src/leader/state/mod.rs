@@ -12,7 +12,7 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::{MalformedRecord, decode_record};
 use flushline_namespace::{Execution, View, execute_call};
 use flushline_protocol::{
-    Call, ClientId, DirectoryEntry, Fact, InodeId, Lock, LockMode, Lsn, Name, Object, RequestId,
+    Call, ClientId, Fact, InodeId, Lock, LockMode, Lsn, Name, Object, PackedEntries, RequestId,
     ShardId,
 };
 use flushline_store::Store;
@@ -173,13 +173,13 @@ impl View for ShardView<'_> {
         directory: InodeId,
         after: Option<&Name>,
         limit: usize,
-    ) -> Result<Vec<DirectoryEntry>, Interrupt> {
-        let entries = self
+    ) -> Result<(PackedEntries, bool), Interrupt> {
+        let (entries, last) = self
             .overlay
             .list_entries(self.store, directory, after, limit)
             .map_err(Interrupt::Stop)?;
-        let last = entries.get(limit - 1).map(|entry| entry.name.clone());
+        let is_last = last.is_none();
         self.range = Some(NameRange { directory, after: after.cloned(), last });
-        Ok(entries)
+        Ok((entries, is_last))
     }
 }

@@ -9,7 +9,7 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_namespace::value::decode_entry;
 use flushline_protocol::{
-    ClientId, DirectoryEntry, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object, codec,
+    ClientId, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object, PackedEntries, codec,
 };
 use flushline_store::{CacheMiss, Store, WriteBatch};
 use rustc_hash::FxBuildHasher;
@@ -133,27 +133,29 @@ impl Overlay {
         Ok(self.get(store, key)?.map(codec::decode).transpose()?)
     }
 
-    /// Returns up to `limit` entries of `directory` with names greater than `after`.
+    /// Returns up to `limit` entries of `directory` with names greater than `after`, and the name
+    /// that follows them.
     pub fn list_entries(
         &mut self,
         store: &mut Store,
         directory: InodeId,
         after: Option<&Name>,
         limit: usize,
-    ) -> TaskResult<Vec<DirectoryEntry>> {
+    ) -> TaskResult<(PackedEntries, Option<Name>)> {
         let prefix = Key::for_directory(directory);
         let start =
             after.map_or(prefix.clone(), |name| Key::for_entry(directory, name).into_successor());
-        let mut entries = Vec::new();
+        let (mut entries, mut next_name) = (PackedEntries::with_capacity(limit), None);
         self.scan(store, &prefix, &start, |key, value| {
-            entries.push(decode_entry(key, value)?);
-            Ok(if entries.len() < limit {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            })
+            let entry = decode_entry(key, value)?;
+            if entries.len() == limit {
+                next_name = Some(entry.name.into());
+                return Ok(ControlFlow::Break(()));
+            }
+            entries.push(entry);
+            Ok(ControlFlow::Continue(()))
         })?;
-        Ok(entries)
+        Ok((entries, next_name))
     }
 
     /// Visits in order the records from `start` on whose keys begin with `prefix`.

@@ -9,7 +9,7 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_namespace::value::decode_inode;
 use flushline_protocol::{
-    DirectoryEntry, InodeId, Lock, LockMode, MAX_PAGE_ENTRIES, Object, PageQuery, ReplicaId,
+    InodeId, Lock, LockMode, MAX_PAGE_ENTRIES, Object, PackedEntries, PageQuery, ReplicaId,
     ServerEvent, SnapshotId, StripeContents, StripeLockId, StripeRequest, StripeResponse,
     StripeResult, StripeStep, Timestamp, TransactionMessage,
 };
@@ -34,7 +34,7 @@ pub struct StripeTask {
     pub arrival_time: Timestamp,
     has_run: bool,
     /// What a read has scanned in its earlier runs, all under one lock.
-    pages: Vec<Vec<DirectoryEntry>>,
+    pages: Vec<PackedEntries>,
 }
 
 impl StripeTask {
@@ -193,7 +193,7 @@ fn read_contents(
     overlay: &mut Overlay,
     stripe: InodeId,
     queries: &[PageQuery],
-    pages: &mut Vec<Vec<DirectoryEntry>>,
+    pages: &mut Vec<PackedEntries>,
 ) -> TaskResult<StripeContents> {
     let position =
         overlay.find_read_position(context.node.frontier(), &list_directory_locks(stripe));
@@ -207,7 +207,7 @@ fn read_contents(
             return Err(store.request_next_round().into());
         }
         let limit = (*limit).clamp(1, MAX_PAGE_ENTRIES + 1);
-        pages.push(overlay.list_entries(store, stripe, after.as_ref(), limit as usize)?);
+        pages.push(overlay.list_entries(store, stripe, after.as_ref(), limit as usize)?.0);
         entry_count += limit;
     }
     let pages = std::mem::take(pages);

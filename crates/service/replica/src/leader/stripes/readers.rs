@@ -122,8 +122,8 @@ fn compute_outcome(
             check_listable(caller, &first)?;
             let index = queries.binary_search(query).expect("a batch has the query of each reader");
             let page = merged_pages.entry((index, *limit)).or_insert_with(|| {
-                let pages = Vec::from_iter(stripes.iter().map(|stripe| &stripe.pages[index][..]));
-                merge_pages(&pages, query.limit as usize, *limit as usize)
+                let pages = stripes.iter().map(|stripe| &stripe.pages[index]);
+                merge_pages(pages, query.limit as usize, *limit as usize)
             });
             page.clone()
         }

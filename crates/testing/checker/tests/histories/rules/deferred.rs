@@ -55,7 +55,12 @@ fn read_across_unlink(
 fn list_other_version(history: &mut History, is_faulty: bool) {
     let operation = Operation::Readdir { directory: A, after: None, limit: 1 };
     let entries = vec![DirectoryEntry { name: to_name("f"), child: FILE }];
-    read_across_unlink(history, operation, Success::Page { entries, is_last: true }, is_faulty);
+    read_across_unlink(
+        history,
+        operation,
+        Success::Page { entries: entries.into(), is_last: true },
+        is_faulty,
+    );
 }
 
 fn list_overlapping_pages(history: &mut History, is_faulty: bool) {
@@ -69,7 +74,11 @@ fn list_overlapping_pages(history: &mut History, is_faulty: bool) {
     for id in ids {
         let entry = DirectoryEntry { name: to_name("f"), child: FILE };
         let entries = Vec::from_iter((is_faulty && id == ids[0]).then_some(entry));
-        history.send_reply(id, removed, Ok(Success::Page { entries, is_last: true }));
+        history.send_reply(
+            id,
+            removed,
+            Ok(Success::Page { entries: entries.into(), is_last: true }),
+        );
     }
 }
 

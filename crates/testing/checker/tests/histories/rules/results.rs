@@ -97,7 +97,7 @@ fn list_old_name(history: &mut History, is_faulty: bool) {
     let entries =
         vec![DirectoryEntry { name: to_name(if is_faulty { "f" } else { "g" }), child: FILE }];
     let operation = Operation::Readdir { directory: A, after: None, limit: 1 };
-    history.run_read(operation, Ok(Success::Page { entries, is_last: true }));
+    history.run_read(operation, Ok(Success::Page { entries: entries.into(), is_last: true }));
 }
 
 fn count_removed_inode(history: &mut History, is_faulty: bool) {

@@ -71,7 +71,7 @@ fn list_source_of_committed_rename(history: &mut History, is_faulty: bool) {
     let after = Some(to_name(if is_faulty { "e" } else { "f" }));
     let entries =
         Vec::from_iter(is_faulty.then(|| DirectoryEntry { name: to_name("f"), child: FILE }));
-    let page = Success::Page { entries, is_last: true };
+    let page = Success::Page { entries: entries.into(), is_last: true };
     history.run_read(Operation::Readdir { directory: A, after, limit: 1 }, Ok(page));
     history.resolve_transaction(id, transaction, MOVED);
 }
@@ -86,7 +86,7 @@ fn end_page_before_source_of_committed_rename(history: &mut History, is_faulty: 
     let transaction = history.decide_transaction(id);
     let child = Child { id: InodeId::new(S0, 5), ..FILE };
     let page = Success::Page {
-        entries: vec![DirectoryEntry { name: to_name("d"), child }],
+        entries: vec![DirectoryEntry { name: to_name("d"), child }].into(),
         is_last: false,
     };
     history.run_read(Operation::Readdir { directory: A, after: None, limit: 1 }, Ok(page));
@@ -210,7 +210,7 @@ fn list_source_before_spill(history: &mut History, is_faulty: bool) {
     let entries =
         Vec::from_iter(is_faulty.then(|| DirectoryEntry { name: to_name("f"), child: FILE }));
     access_source_before_spill(history, |history| {
-        let page = Success::Page { entries, is_last: true };
+        let page = Success::Page { entries: entries.into(), is_last: true };
         history.run_read(Operation::Readdir { directory: A, after, limit: 1 }, Ok(page))
     });
 }
