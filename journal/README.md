@@ -121,6 +121,8 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 ## Speed
 
+- [Where the time goes](time-tables.md)
+- [A run measures where its time went](time-report.md)
 - [Interfaces of the batch data path](batch-path-interfaces.md)
 - [The speed targets that remain missed](speed-targets.md)
 - [Throughput](throughput.md)

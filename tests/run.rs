@@ -5,6 +5,8 @@ mod common;
 mod distributed_check;
 #[path = "run/machines.rs"]
 mod machines;
+#[path = "run/time_report.rs"]
+mod time_report;
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -129,6 +131,7 @@ fn embedded_campaign_passes_and_check_and_replay_agree() {
     assert!(
         report.operations.offered > 5000 && report.operations.checked >= report.operations.offered
     );
+    assert_eq!(report.replayed_crash_count, Some(report.crashes.len() as u64));
     assert!(report.stall_ms.count > 0 && !report.coverage.crash_points.is_empty());
     assert!(report.cpu_s.total > report.cpu_s.servers && report.storage.max_server_rss_bytes > 0);
 

@@ -24,8 +24,8 @@ pub struct CrashGroup {
 pub fn list_crash_groups(directory: &Path) -> io::Result<Vec<CrashGroup>> {
     let mut records_by_base = BTreeMap::new();
     for chain in list_crash_chains(directory)? {
-        let Origin::Base(base) = open_record(&chain.0[0])?.0.origin else {
-            let path = chain.0[0].display();
+        let Origin::Base(base) = open_record(&chain.paths[0])?.0.origin else {
+            let path = chain.paths[0].display();
             return Err(io::Error::other(format!("the crash before {path} is missing")));
         };
         let Some(base_path) = base.resolve_path(directory).filter(|path| is_packable(path)) else {
@@ -34,7 +34,7 @@ pub fn list_crash_groups(directory: &Path) -> io::Result<Vec<CrashGroup>> {
         let (_, records) = records_by_base.entry(base_path).or_insert((base, Vec::new()));
         // Ids ascend with time, and records that are close in time share the most.
         let mut max_id = 0;
-        for path in chain.0 {
+        for path in chain.paths {
             max_id = open_record(&path)?.0.summary.id.max(max_id);
             records.push((max_id, path));
         }
@@ -60,7 +60,7 @@ impl CrashGroup {
     /// base afterwards. Every record still replays if this is interrupted at any point.
     pub fn pack_records(self, compression_level: i32) -> io::Result<()> {
         let first_path = &self.paths[0];
-        let base = with_path(first_path, || self.base.open_image(get_directory(first_path)));
+        let base = with_path(first_path, || self.base.open_image(get_directory(first_path), None));
         let extent_lists = self.paths.iter().map(|path| match open_record(path)?.1 {
             Extents::Inline(stream) => Ok(stream),
             Extents::Archived { .. } => {

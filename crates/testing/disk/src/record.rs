@@ -57,23 +57,34 @@ pub fn get_crash_path(directory: &Path, crash_id: u64) -> PathBuf {
 pub struct CrashWriter {
     directory: PathBuf,
     previous: Option<(CrashSummary, Image)>,
+    new_records: CrashChain,
 }
 
 impl CrashWriter {
     /// The first record creates `directory`.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), previous: None }
+        Self { directory: directory.into(), previous: None, new_records: CrashChain::default() }
     }
 
     /// Returns the path of the record. Fails if it exists, because later records may depend on it.
     pub fn write_crash(&mut self, crash: &Crash) -> io::Result<PathBuf> {
         let path = get_crash_path(&self.directory, crash.summary.id);
-        self.write_record(&path, crash).map_err(|error| add_path(&path, error))?;
+        let origin_image =
+            self.write_record(&path, crash).map_err(|error| add_path(&path, error))?;
+        let chain = CrashChain { paths: vec![path.clone()], origin_image: Some(origin_image) };
+        self.new_records.append_chain(chain);
         self.previous = Some((crash.summary.clone(), crash.image.clone()));
         Ok(path)
     }
 
-    fn write_record(&self, path: &Path, crash: &Crash) -> io::Result<()> {
+    /// Returns the records since the previous call. Their replay starts from the image in memory on
+    /// which the first one builds, so it reads no earlier record and not the whole base.
+    pub fn take_new_records(&mut self) -> CrashChain {
+        std::mem::take(&mut self.new_records)
+    }
+
+    /// Returns the image on which the record builds.
+    fn write_record(&self, path: &Path, crash: &Crash) -> io::Result<Image> {
         std::fs::create_dir_all(&self.directory)?;
         if path.try_exists()? {
             return Err(io::ErrorKind::AlreadyExists.into());
@@ -99,19 +110,34 @@ impl CrashWriter {
         };
         replace_file(path, |file| {
             write_container(file, CRASH_MAGIC, &header, &crash.durable_image, &origin_image)
-        })
+        })?;
+        Ok(origin_image)
     }
 }
 
-/// The paths of successive records of one disk, oldest first.
-pub struct CrashChain(pub(crate) Vec<PathBuf>);
+/// Successive records of one disk.
+#[derive(Default)]
+pub struct CrashChain {
+    /// Oldest first.
+    pub(crate) paths: Vec<PathBuf>,
+    /// The image on which the first record builds, if its writer has it.
+    origin_image: Option<Image>,
+}
 
 impl CrashChain {
+    /// `later` must start with the successor of this chain's last record.
+    pub fn append_chain(&mut self, later: Self) {
+        if self.paths.is_empty() {
+            self.origin_image = later.origin_image;
+        }
+        self.paths.extend(later.paths);
+    }
+
     /// Rebuilds and verifies each crash, reading each record once. A record that fails makes all
     /// its successors fail.
     pub fn replay(&self) -> impl Iterator<Item = Result<Crash, RecordError>> {
-        let (mut previous_image, mut archive) = (None, None);
-        self.0.iter().map(move |path| {
+        let (mut previous_image, mut archive) = (self.origin_image.clone(), None);
+        self.paths.iter().map(move |path| {
             let crash =
                 with_path(path, || rebuild_crash(path, previous_image.take(), &mut archive))?;
             previous_image = Some(crash.image.clone());
@@ -129,7 +155,8 @@ pub fn read_crash(path: &Path) -> Result<Crash, RecordError> {
         paths.push(previous_path);
     }
     paths.reverse();
-    let last = CrashChain(paths).replay().try_fold(None, |_, crash| crash.map(Some))?;
+    let chain = CrashChain { paths, origin_image: None };
+    let last = chain.replay().try_fold(None, |_, crash| crash.map(Some))?;
     Ok(last.expect("the chain contains path"))
 }
 
@@ -152,9 +179,10 @@ pub fn list_crash_chains(directory: &Path) -> io::Result<Vec<CrashChain>> {
     });
     let chains = start_paths.into_iter().map(|start_path| {
         let paths = std::iter::successors(Some(start_path), |path| successors.get(path).cloned());
-        CrashChain(paths.take_while(|path| predecessors.remove(path).is_some()).collect())
+        let paths = paths.take_while(|path| predecessors.remove(path).is_some()).collect();
+        CrashChain { paths, origin_image: None }
     });
-    Ok(chains.filter(|chain| !chain.0.is_empty()).collect())
+    Ok(chains.filter(|chain| !chain.paths.is_empty()).collect())
 }
 
 /// Returns `records` with the earlier records and the base images on which they build. Fails if one
@@ -201,7 +229,7 @@ fn rebuild_crash(
             *archive = Some(reader);
             image
         }
-        Origin::Base(base) => base.open_image(get_directory(path))?,
+        Origin::Base(base) => base.open_image(get_directory(path), previous_image)?,
         Origin::Crash { id, digest } => {
             let message = format!("it depends on crash {id}, which is missing or does not replay");
             let image = previous_image.ok_or(io::Error::other(message))?;
@@ -287,12 +315,21 @@ impl BaseReference {
         Ok((reader, image))
     }
 
-    pub fn open_image(&self, directory: &Path) -> Result<Image, RecordErrorKind> {
+    /// Reads nothing if `known_image` has opened the same file.
+    pub fn open_image(
+        &self,
+        directory: &Path,
+        known_image: Option<Image>,
+    ) -> Result<Image, RecordErrorKind> {
         let capacity_bytes = self.validate_capacity()?;
         let Some(path) = self.resolve_path(directory) else {
             return Ok(Image::new(capacity_bytes));
         };
-        let image = Image::open_base(&path)?;
+        let canonical_path = path.canonicalize().map_err(|error| add_path(&path, error))?;
+        let image = match known_image {
+            Some(image) if image.base_path() == Some(&canonical_path) => image.without_deltas(),
+            _ => Image::open_base(&path)?,
+        };
         verify_digest(&format!("the base image {}", path.display()), &image, self.digest)?;
         Ok(image)
     }
@@ -314,7 +351,7 @@ impl Image {
     pub fn load(path: &Path) -> Result<Self, RecordError> {
         with_path(path, || {
             let (base, extents) = open_container::<BaseReference>(path, IMAGE_MAGIC)?;
-            extents.apply_to(base.open_image(get_directory(path))?, None)
+            extents.apply_to(base.open_image(get_directory(path), None)?, None)
         })
     }
 }

@@ -88,6 +88,30 @@ fn moved_records_replay_byte_for_byte_and_hold_only_the_change() {
 }
 
 #[test]
+fn new_records_replay_without_their_predecessors_and_fail_if_damaged() {
+    let root = TempDir::new().unwrap();
+    fs::write(root.path().join("base"), vec![7; CAPACITY_BYTES as usize]).unwrap();
+    let base = Image::open_base(&root.path().join("base")).unwrap();
+    let mut model = DiskModel::new(base, AtomicUnit::Bytes512);
+    let mut writer = CrashWriter::new(root.path().join("crashes"));
+    for first_id in [1, 3, 5] {
+        let [first, second] = [first_id, first_id + 1].map(|id| {
+            write_sectors(&mut model, id * 60, id);
+            let crash = model.power_off(id, id, None).unwrap();
+            (writer.write_crash(&crash).unwrap(), crash)
+        });
+        let chain = writer.take_new_records();
+        let replayed = Vec::from_iter(chain.replay().map(Result::unwrap));
+        assert_eq!(replayed.len(), 2);
+        assert!(read_image(&replayed[0].image) == read_image(&first.1.image));
+        assert!(read_image(&replayed[1].image) == read_image(&second.1.image));
+        fs::copy(&second.0, &first.0).unwrap();
+        fs::remove_file(&second.0).unwrap();
+        assert!(chain.replay().all(|result| result.is_err()));
+    }
+}
+
+#[test]
 fn every_damaged_byte_and_every_truncation_is_refused() {
     let root = TempDir::new().unwrap();
     record_crashes(root.path());

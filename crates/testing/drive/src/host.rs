@@ -13,7 +13,9 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use flushline_disk::{CrashSummary, CrashWriter, DiskModel, Image, SpillFile, Strategy};
+use flushline_disk::{
+    CrashChain, CrashSummary, CrashWriter, DiskModel, Image, SpillFile, Strategy,
+};
 use flushline_history::StreamWriter;
 use flushline_protocol::Timestamp;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
@@ -142,6 +144,11 @@ impl DriveHost {
         })?;
         crash_writer.write_crash(&crash)?;
         Ok(crash.summary)
+    }
+
+    /// See [`CrashWriter::take_new_records`].
+    pub fn take_new_records(&self) -> CrashChain {
+        self.crash_writer.lock().expect("power_off panicked").take_new_records()
     }
 
     pub fn power_on(&self) -> io::Result<()> {

@@ -13,6 +13,7 @@ mod next_steps;
 mod page;
 mod plot;
 mod tables;
+mod time;
 mod violations;
 
 use std::{fmt, fs, io};

@@ -13,6 +13,7 @@ use crate::crashes::render_crashes;
 use crate::next_steps::render_advice;
 use crate::plot::format_count;
 use crate::tables::{render_coverage, render_faults, render_requirements, render_status_dump};
+use crate::time::render_time;
 use crate::violations::render_violation;
 use crate::{PromiseVerdict, evaluate_promise};
 
@@ -34,6 +35,7 @@ pub fn render_page(report: &Report, directory: &RunDirectory) -> Markup {
         @if let Some(dump) = render_status_dump(directory) { (dump) }
         @if !report.requirements.is_empty() { (render_requirements(report)) }
         @if report.load_s > 0.0 { (render_timelines(report)) }
+        @if !report.slowest_operations.is_empty() { (render_time(report)) }
         @if !measurements.stalls.is_empty() { (render_stalls(report)) }
         @if report.operations.checked > 0 { (render_coverage(report)) }
         @if !measurements.crashes.is_empty() { (render_crashes(report, directory)) }

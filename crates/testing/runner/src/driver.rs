@@ -12,7 +12,7 @@ use anyhow::{Context, bail};
 use flushline_agent::AgentError;
 use flushline_campaign::{
     Action, ActionId, ActionResult, BackupOutcome, BackupStep, ClusterEvent, Core, Driver,
-    IDLE_TIMEOUT, Observation, RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
+    IDLE_TIMEOUT, Observation, PhaseName, RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
 };
 use flushline_client_core::{Config, ConnectionGroup, Route};
 use flushline_faults::ExitCause;
@@ -315,8 +315,14 @@ impl Driver for ProcessDriver<'_, '_> {
 
     fn call_load(&mut self, request: LoadRequest) -> anyhow::Result<LoadStatus> {
         match request {
-            LoadRequest::Start => self.start_load_monitor(),
-            LoadRequest::Stop => self.stop_load_monitor()?,
+            LoadRequest::Start => {
+                self.run.progress.start_phase(PhaseName::Load);
+                self.start_load_monitor();
+            }
+            LoadRequest::Stop => {
+                self.run.progress.start_phase(PhaseName::Drain);
+                self.stop_load_monitor()?;
+            }
             _ => {}
         }
         Ok(self.loads.call_all(request)?)
@@ -363,6 +369,7 @@ impl Driver for ProcessDriver<'_, '_> {
             self.results.resource_growth = growth;
         }
 
+        progress.start_phase(PhaseName::FinalScan);
         progress.print_line("scanning every replica");
         for &member in &self.removed_members {
             deployment.change_state(|state| {

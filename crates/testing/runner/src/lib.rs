@@ -6,7 +6,6 @@
 
 mod action_order;
 mod backups;
-mod cpu_pressure;
 mod driver;
 mod live_check;
 mod load_group;

@@ -8,9 +8,8 @@ use flushline_campaign::Campaign;
 use flushline_checker::{CheckReport, Checker, SpillConfig};
 use flushline_dataset::Dataset;
 use flushline_history::{RunDirectory, Source, StreamError};
-use flushline_testbed::{AgentCheck, INTERRUPTED_CHECK_GAP, Testbed};
+use flushline_testbed::{AgentCheck, CpuPressure, INTERRUPTED_CHECK_GAP, Testbed};
 
-use crate::cpu_pressure::CpuPressure;
 use crate::load_group::find_peak_rate;
 use crate::progress::Progress;
 

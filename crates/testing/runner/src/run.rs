@@ -7,18 +7,18 @@ use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
-use flushline_agent::{Inventory, ProcessStatistics};
-use flushline_campaign::{Campaign, Driver, Report, RunResults, drive_campaign};
+use flushline_agent::Inventory;
+use flushline_campaign::{Campaign, Driver, PhaseName, Report, RunResults, drive_campaign};
 use flushline_faults::Mutant;
 use flushline_history::{HarnessEvent, RunDirectory};
-use flushline_testbed::{TestConfig, Testbed};
+use flushline_testbed::{RunUsage, TestConfig, Testbed};
 use flushline_transport::{raise_descriptor_limit, read_clock};
 
 use crate::driver::ProcessDriver;
 use crate::live_check::LiveCheck;
 use crate::load_group::{LoadGroup, count_load_processes};
 use crate::packing::{Packing, pack_directory};
-use crate::progress::Progress;
+use crate::progress::{Progress, read_controller_cpu_time};
 use crate::recorder::Recorder;
 use crate::watchdog::RunLimits;
 
@@ -116,9 +116,7 @@ pub fn run_campaign(campaign: &Campaign, options: &RunOptions) -> Report {
 
 fn write_report(campaign: &Campaign, options: &RunOptions, mut results: RunResults) -> Report {
     results.command = options.command.clone();
-    if let Ok(controller) = ProcessStatistics::read(std::process::id()) {
-        results.cpu_s.total += controller.cpu_time.as_secs_f64();
-    }
+    results.cpu_s.controller = read_controller_cpu_time().as_secs_f64();
     results.core_count = options.count_local_cores();
     results.errors.dedup();
     results.crashes.sort_by_key(|crash| crash.id);
@@ -164,6 +162,9 @@ fn collect_supervised_results(campaign: &Campaign, options: &RunOptions) -> RunR
     if let Err(failure) = outcome {
         results.errors.insert(0, failure.to_string());
     }
+    if results.phases.is_empty() {
+        results.phases = progress.get_phase_log().list_phases();
+    }
     // Outside the watchdog, because the temporary files of packing must not fail a finished run.
     pack_directory(options, &progress, &results, || {
         drop(write_report(campaign, options, results.clone()))
@@ -194,6 +195,7 @@ fn collect_results(
     progress.watchdog.set_deployment(deployment);
     start_servers(deployment, options)?;
     drop(start_task);
+    progress.start_phase(PhaseName::Startup);
     let agent_count = inventory.map_or(1, Inventory::count_load_agents);
     let process_count = count_load_processes(campaign, agent_count, raise_descriptor_limit());
     let process_count = if run.has_load { process_count } else { 0 };
@@ -227,31 +229,42 @@ fn collect_results(
         record_history(run, loads, recorder, results, drive_cluster);
         save_results(results.clone());
         drop(stop_guard);
-        let replays_crashes =
-            inventory.is_some() || campaign.require.replayed_crashes_percent.is_some();
-        if replays_crashes && !results.crashes.is_empty() && results.errors.is_empty() {
-            progress.print_line("replaying the crashes");
+        if !results.crashes.is_empty() && results.errors.is_empty() {
+            progress.start_phase(PhaseName::CrashReplay);
             let _task = progress.watchdog.watch_agent_task("the replay of the crashes");
             let replayed = deployment
-                .replay_crashes()
+                .finish_replays()
                 .into_iter()
                 .filter_map(|result| result.inspect_err(|error| progress.print_line(error)).ok());
             results.replayed_crash_count =
                 Some(replayed.filter(|crash| results.crashes.contains(crash)).count() as u64);
         }
+        progress.start_phase(PhaseName::Check);
         progress.print_line("completing the check");
         join_thread(checker)
     })?;
-    let Some(inventory) = inventory else { return Ok(deployment.close()?) };
     save_results(results.clone());
-    progress.print_line("collecting the files of the agents");
-    let collected = deployment.collect_files(
-        &inventory.path,
-        process_count,
-        &results.crashes,
-        options.max_download_bytes,
-    );
+    let collected = inventory.map_or(Ok(()), |inventory| {
+        progress.start_phase(PhaseName::Collection);
+        progress.print_line("collecting the files of the agents");
+        let max_bytes = options.max_download_bytes;
+        deployment.collect_files(&inventory.path, process_count, &results.crashes, max_bytes)
+    });
+    if collected.is_ok() && results.errors.is_empty() && results.is_campaign {
+        measure_phases(deployment, progress, results);
+    }
     collected.and(deployment.close().map_err(Into::into))
+}
+
+fn measure_phases(deployment: &Testbed, progress: &Progress, results: &mut RunResults) {
+    let _task = progress.watchdog.watch_task("the measurement of the phases");
+    let RunUsage { phases, agent_cpu_s, saturated_s } =
+        deployment.measure_phases(&progress.get_phase_log());
+    // The earlier value includes any agent that has been lost since.
+    (results.phases, results.cpu_s.agents) = (phases, agent_cpu_s.max(results.cpu_s.agents));
+    for (shard, saturated_s) in saturated_s {
+        results.shard_usages.entry(shard).or_default().saturated_s = saturated_s;
+    }
 }
 
 struct SetOnDrop<'a>(&'a AtomicBool);
@@ -300,6 +313,7 @@ fn record_history(
             let mut driver = ProcessDriver::new(scope, run, loads, &mut recorder, results)?;
             drive_cluster(&mut driver).and(driver.finish())
         });
+        run.progress.start_phase(PhaseName::Shutdown);
         stop_task = Some(run.progress.watchdog.watch_task("the shutdown of the cluster"));
         result?;
         drop(stop_sender);
@@ -320,26 +334,23 @@ fn record_history(
 pub(crate) fn measure_cpu_time(deployment: &Testbed) -> anyhow::Result<Duration> {
     let mut results = RunResults::default();
     measure_resources(deployment, &mut results)?;
-    let controller = ProcessStatistics::read(std::process::id())?;
-    Ok(Duration::from_secs_f64(results.cpu_s.total) + controller.cpu_time)
+    Ok(Duration::from_secs_f64(results.cpu_s.sum_parts()) + read_controller_cpu_time())
 }
 
 /// Measures the agents and their processes.
 fn measure_resources(deployment: &Testbed, results: &mut RunResults) -> anyhow::Result<()> {
-    let RunResults { cpu_s, storage, max_server_thread_count, .. } = results;
-    for agent in deployment.get_status()? {
-        let servers = agent.servers.iter().map(|server| &server.statistics);
-        for server in servers.clone() {
-            cpu_s.servers += server.cpu_time.as_secs_f64();
-            storage.max_server_rss_bytes = storage.max_server_rss_bytes.max(server.max_rss_bytes);
-            *max_server_thread_count = server.max_thread_count.max(*max_server_thread_count);
-        }
-        let processes = servers.chain([&agent.statistics]);
-        cpu_s.total += processes.map(|process| process.cpu_time.as_secs_f64()).sum::<f64>();
+    let RunResults { cpu_s, shard_usages, storage, max_server_thread_count, .. } = results;
+    for server in deployment.get_status()?.iter().flat_map(|agent| &agent.servers) {
+        let statistics = server.statistics;
+        cpu_s.servers += statistics.cpu_time.as_secs_f64();
+        shard_usages.entry(server.replica.shard).or_default().cpu_s +=
+            statistics.cpu_time.as_secs_f64();
+        storage.max_server_rss_bytes = storage.max_server_rss_bytes.max(statistics.max_rss_bytes);
+        *max_server_thread_count = statistics.max_thread_count.max(*max_server_thread_count);
     }
-    for load in deployment.fetch_load_statistics()? {
-        cpu_s.total += load.cpu_time.as_secs_f64();
-    }
+    let loads = deployment.fetch_load_statistics()?;
+    cpu_s.load = loads.iter().map(|load| load.cpu_time.as_secs_f64()).sum();
+    cpu_s.agents = deployment.fetch_agent_cpu_s()?;
     Ok(())
 }
 

@@ -5,6 +5,7 @@
 
 mod config;
 mod controller;
+mod core_times;
 mod link_monitor;
 mod load;
 mod machine;
@@ -12,7 +13,11 @@ mod message;
 mod starvation;
 
 pub use config::TestConfig;
-pub use controller::{ActionOutcome, AgentCheck, INTERRUPTED_CHECK_GAP, RemoteRun, Testbed};
+pub use controller::{
+    ActionOutcome, AgentCheck, INTERRUPTED_CHECK_GAP, PhaseBoundary, PhaseLog, RemoteRun, RunUsage,
+    Testbed,
+};
+pub use core_times::CpuPressure;
 use flushline_workload::{LoadRequest, LoadStatus};
 pub use load::{LoadProcessConfig, run_load_process};
 pub use machine::{create_extension, replay_crashes};

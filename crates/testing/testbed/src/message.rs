@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flushline_agent::{AgentRequest, ProcessStatistics, define_requests};
-use flushline_campaign::{Action, ActionResult, Starvation, Trigger};
+use flushline_campaign::{Action, ActionResult, MachineUsage, PhaseName, Starvation, Trigger};
 use flushline_checker::{Channel, Config, Layout, NodeId};
 use flushline_disk::{CrashSummary, Strategy};
 use flushline_faults::ProcessExit;
 use flushline_history::{Source, StreamCursor};
-use flushline_protocol::{NetworkRule, ReplicaId, Timestamp, codec};
+use flushline_protocol::{NetworkRule, ReplicaId, ShardId, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
@@ -49,7 +50,10 @@ define_requests! {
     ExchangeBatches { attempt: u32, channel: Channel, input: Option<Fragment> } -> Fragment;
     /// Tells the node that no stream grows any more, even if a process failed to finish its own.
     EndStreams {} -> ();
+    /// Rebuilds every crash from the files alone.
     ReplayCrashes {} -> Vec<Result<CrashSummary, String>>;
+    /// Returns the results of the replays that followed the crashes of this run.
+    FinishReplays {} -> Vec<Result<CrashSummary, String>>;
     /// Returns one chunk per stream. A missing cursor is the start.
     ReadHistory { cursors: BTreeMap<Source, StreamCursor> } -> CompressedChunks;
     /// Returns each name with the bytes that the file occupies.
@@ -59,6 +63,25 @@ define_requests! {
     ReadFile { group: FileGroup, name: String, offset: u64 } -> (u64, Bytes);
     /// With external faults, returns the last exit of each server that was not a kill.
     ListFailures {} -> Vec<(ReplicaId, ProcessExit)>;
+    ListTaskEnds {} -> TaskEnds;
+    /// `periods` are on the agent's clock.
+    MeasureUsage { periods: Vec<Range<Timestamp>> } -> UsageReport;
+}
+
+/// When a machine finished its own parts of the phases.
+#[derive(Serialize, Deserialize)]
+pub struct TaskEnds {
+    pub ends: BTreeMap<PhaseName, Timestamp>,
+    /// The agent's clock at the call.
+    pub time: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct UsageReport {
+    pub periods: Vec<MachineUsage>,
+    /// Since the deployment was created, or since the agent restarted.
+    pub total: MachineUsage,
+    pub saturated_s: BTreeMap<ShardId, f64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod overload;
 mod requirements;
 mod starvation;
 mod summary;
+mod time;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use flushline_checker::{CheckReport, Latency, Measurements, Rule, Violation};
 use flushline_disk::CrashSummary;
 use flushline_history::RunDirectory;
-use flushline_protocol::Timestamp;
+use flushline_protocol::{ShardId, Timestamp};
 use flushline_workload::{LoadCounts, LoadResults};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,7 @@ pub use self::named_load::{LoadRequirements, LoadSummary};
 pub use self::overload::Overload;
 pub use self::requirements::RequirementResult;
 pub use self::starvation::{MachineContents, Starvation, dismiss_starved_violations};
+pub use self::time::*;
 use crate::{Campaign, FaultRecord, ScheduleReport};
 
 pub const REPORT_VERSION: u32 = 2;
@@ -78,6 +80,8 @@ pub struct RunResults {
     pub resource_growth: Option<ResourceGrowth>,
     pub replayed_crash_count: Option<u64>,
     pub cpu_s: CpuSeconds,
+    pub phases: Vec<Phase>,
+    pub shard_usages: BTreeMap<ShardId, ShardUsage>,
     pub storage: Storage,
     pub trace_digest: Option<String>,
     pub starvation: Vec<Starvation>,
@@ -157,9 +161,16 @@ pub struct Report {
     pub coverage: Coverage,
     pub cpu_s: CpuSeconds,
     pub storage: Storage,
+    /// Of a campaign on real processes. Each starts when the previous one ends.
+    #[serde(default)]
+    pub phases: Vec<Phase>,
+    #[serde(default)]
+    pub shards: Vec<ShardSummary>,
+    #[serde(default)]
+    pub slowest_operations: Vec<SlowOperationSummary>,
     /// Measured only if `[require]` limits it.
     pub resource_growth: Option<ResourceGrowth>,
-    /// Crashes whose record gives the reported image. Measured only if `[require]` asks for it.
+    /// Crashes whose record gives the reported image. Only real processes measure it.
     pub replayed_crash_count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace_digest: Option<String>,
@@ -218,9 +229,20 @@ pub struct ResourceGrowth {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct CpuSeconds {
     pub servers: f64,
+    pub load: f64,
+    pub agents: f64,
+    /// On one machine, this includes the checker.
+    pub controller: f64,
     pub total: f64,
+}
+
+impl CpuSeconds {
+    pub fn sum_parts(self) -> f64 {
+        self.servers + self.load + self.agents + self.controller
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -243,12 +265,15 @@ impl FromIterator<Duration> for Percentiles {
     fn from_iter<I: IntoIterator<Item = Duration>>(samples: I) -> Self {
         let mut samples: Vec<_> = samples.into_iter().collect();
         samples.sort_unstable();
-        let [p50, p99, max] = [50, 99, 100].map(|percent| {
-            let rank = (samples.len() * percent).div_ceil(100);
-            rank.checked_sub(1).map_or(Duration::ZERO, |index| samples[index])
-        });
+        let [p50, p99, max] =
+            [50, 99, 100].map(|percent| get_percentile(&samples, percent).unwrap_or_default());
         Latency { operation_count: samples.len() as u64, p50, p99, max }.into()
     }
+}
+
+/// Returns the least of the ascending `samples` that `percent` of them do not exceed.
+fn get_percentile<T: Copy>(samples: &[T], percent: usize) -> Option<T> {
+    Some(samples[(samples.len() * percent).div_ceil(100).checked_sub(1)?])
 }
 
 impl Report {
@@ -304,7 +329,8 @@ impl Report {
             },
             load: results.load_results.into_iter().map(|(name, it)| (name, it.into())).collect(),
             coverage,
-            cpu_s: results.cpu_s,
+            cpu_s: CpuSeconds { total: results.cpu_s.sum_parts(), ..results.cpu_s },
+            phases: results.phases,
             storage: results.storage,
             resource_growth: results.resource_growth,
             replayed_crash_count: results.replayed_crash_count,
@@ -315,6 +341,7 @@ impl Report {
             ..Self::default()
         };
         report.apply_measurements(campaign, measurements, results.load_start);
+        report.summarize_latencies(&results.shard_usages);
         report.verdict = report.decide_verdict();
         report.advice = report.list_advice(campaign, results.core_count);
         report

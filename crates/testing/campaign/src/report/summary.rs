@@ -13,6 +13,7 @@ impl fmt::Display for Report {
         rows.extend(
             self.load.iter().map(|(name, summary)| ("load", format!("{name:?}: {summary}"))),
         );
+        rows.extend(self.describe_time());
         rows.extend(self.coverage.describe_groups());
         rows.extend(self.list_findings());
         for (label, text) in rows {
@@ -97,7 +98,11 @@ impl Report {
             coverage.server_threads,
             storage.max_server_rss_bytes >> 20
         );
-        let cpu = format!("{:.1} s in servers, {:.1} s in total", cpu_s.servers, cpu_s.total);
+        let cpu = format!(
+            "{:.1} s in servers, {:.1} s in load processes, {:.1} s in agents, {:.1} s in the \
+             controller, {:.1} s in total",
+            cpu_s.servers, cpu_s.load, cpu_s.agents, cpu_s.controller, cpu_s.total
+        );
         let overload = self.overload.map(|overload| overload.to_string()).unwrap_or_default();
         let starvation =
             find_most_starved_machine(&self.starvation, |period| period.end - period.start);

@@ -5,6 +5,7 @@ mod check;
 mod clocks;
 mod download;
 mod hub;
+mod phases;
 mod remote;
 mod starvation;
 
@@ -23,6 +24,7 @@ use flushline_history::RunDirectory;
 use flushline_protocol::ReplicaId;
 use flushline_transport::ClusterDirectory;
 use parking_lot::Mutex;
+pub use phases::{PhaseBoundary, PhaseLog, RunUsage};
 pub use remote::RemoteRun;
 
 use crate::message::{

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use flushline_agent::{Deployment, Inventory};
+use flushline_agent::{Deployment, Inventory, Request};
 use flushline_checker::{CheckReport, Config};
 use flushline_disk::{CrashSummary, get_crash_path, list_crash_files};
 use flushline_history::{ClockMap, RunDirectory};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::download::Listing;
 use super::{AgentCheck, RunSecrets, Testbed};
-use crate::message::{FileGroup, ListFiles, ReplayCrashes};
+use crate::message::{FileGroup, FinishReplays, ListFiles, ReplayCrashes};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -49,9 +49,17 @@ fn has_crash_files(records: impl IntoIterator<Item = PathBuf>) -> bool {
 }
 
 impl Testbed {
-    /// Rebuilds every crash image on the machine that recorded it. An agent that fails adds one error.
-    pub fn replay_crashes(&self) -> Vec<Result<CrashSummary, String>> {
-        let replies = self.call_each(ReplayCrashes {}).into_iter();
+    /// Waits until each machine has replayed the crashes of this run.
+    pub fn finish_replays(&self) -> Vec<Result<CrashSummary, String>> {
+        self.collect_replays(FinishReplays {})
+    }
+
+    /// An agent that fails adds one error.
+    fn collect_replays(
+        &self,
+        request: impl Request<Reply = Vec<Result<CrashSummary, String>>>,
+    ) -> Vec<Result<CrashSummary, String>> {
+        let replies = self.call_each(request).into_iter();
         replies
             .flat_map(|reply| reply.unwrap_or_else(|error| vec![Err(error.to_string())]))
             .collect()
@@ -182,9 +190,9 @@ impl RemoteRun {
         self.manifest.write_file(&self.testbed.directory)
     }
 
-    /// See [`Testbed::replay_crashes`].
+    /// Rebuilds every crash image on the machine that recorded it. An agent that fails adds one error.
     pub fn replay_crashes(&self) -> Vec<Result<CrashSummary, String>> {
-        self.testbed.replay_crashes()
+        self.testbed.collect_replays(ReplayCrashes {})
     }
 
     /// Returns why each agent that takes no part is unavailable.

@@ -107,7 +107,12 @@ impl TestExtension {
         slots.iter().try_for_each(|slot| slot.send_signal(Signal::STOP))?;
         slots.iter_mut().try_for_each(|slot| slot.stop_process(ServerState::PoweredOff))?;
         let crashes = run_in_parallel(powered_targets, |target| {
-            Ok(self.get_drive(target.replica)?.power_off(target.crash_id, target.seed, strategy)?)
+            let drive = self.get_drive(target.replica)?;
+            let crash = drive.power_off(target.crash_id, target.seed, strategy)?;
+            if let Some(replayer) = &self.crash_replayer {
+                replayer.add_chain(target.replica, drive.take_new_records());
+            }
+            Ok(crash)
         })?;
         Ok((time, crashes))
     }

@@ -14,15 +14,13 @@ use flushline_checker::{Channel, Link, LinkError, Node, NodeId};
 use flushline_protocol::codec;
 use parking_lot::Mutex;
 
-use super::TestExtension;
+use super::{NICE_INCREMENT, TestExtension};
 use crate::message::{ExchangeBatches, Fragment, StartCheck};
 
 /// A request that waited longer would keep an abandoned node alive.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The checker shares the machine with servers or load processes.
 const CORES_PER_THREAD: usize = 2;
-/// A follower beside the checker may become a leader, and then needs the cores.
-const NICE_INCREMENT: i32 = 19;
 
 type Output = Result<Vec<(NodeId, Bytes)>, String>;
 

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use flushline_agent::reject_request;
 use flushline_disk::{CrashSummary, list_crash_chains};
 use flushline_history::{Event, RunDirectory, Source, StreamCursor, StreamReader};
-use rayon::prelude::*;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
+use super::replay::replay_chains;
 use crate::message::{CompressedChunks, FileGroup, HistoryChunk};
 
 const MAX_CHUNK_RECORDS: usize = 32_768;
@@ -107,11 +107,7 @@ pub fn replay_crashes(
 ) -> std::io::Result<Vec<Result<CrashSummary, String>>> {
     let directory = directory.crash_directory();
     let chains = if directory.is_dir() { list_crash_chains(&directory)? } else { Vec::new() };
-    let results =
-        chains.par_iter().flat_map_iter(|chain| chain.replay()).inspect(|_| record_progress());
-    Ok(results
-        .map(|result| result.map(|crash| crash.summary).map_err(|error| error.to_string()))
-        .collect())
+    Ok(replay_chains(&chains, record_progress))
 }
 
 #[cfg(test)]

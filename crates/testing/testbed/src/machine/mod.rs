@@ -6,7 +6,10 @@ mod bulk_load;
 mod check;
 mod drives;
 mod files;
+mod processes;
+mod replay;
 mod scan;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -19,8 +22,9 @@ use anyhow::ensure;
 use bytes::Bytes;
 use flushline_agent::{
     DeploymentConfig, Extension, Machine, ManagedServer, NoExtension, ProcessStatistics, Request,
-    ServerState, reject_request,
+    reject_request,
 };
+use flushline_campaign::PhaseName;
 use flushline_dataset::Dataset;
 use flushline_disk::BlockDevice;
 use flushline_drive::{DriveFault, DriveHost};
@@ -34,15 +38,16 @@ use rustix::process::{Pid, Signal, kill_process};
 
 pub(crate) use self::files::get_file_path;
 pub use self::files::replay_crashes;
+use self::processes::{ManagedLoad, ProcessTable};
+use self::replay::{CrashReplayer, ReplayResult};
+use self::usage::UsageMonitor;
 use crate::link_monitor::LinkMonitor;
 use crate::load::LoadProcess;
 use crate::message::{CallLoad, StarvationReport, TestRequest};
 use crate::{LoadProcessConfig, LoadStatus, StarvationMonitor, TestConfig};
 
-struct ManagedLoad {
-    pid: u32,
-    process: Mutex<LoadProcess>,
-}
+/// Of the threads whose work can wait. A follower beside them may become a leader, and then needs the cores.
+const NICE_INCREMENT: i32 = 19;
 
 struct TestExtension {
     directory: RunDirectory,
@@ -54,7 +59,10 @@ struct TestExtension {
     network_rules: Mutex<Vec<NetworkRule>>,
     /// Armed in the next process of each replica.
     initial_crash_points: Mutex<BTreeMap<ReplicaId, Vec<CrashPoint>>>,
-    load_processes: Arc<Mutex<BTreeMap<u32, Arc<ManagedLoad>>>>,
+    processes: Arc<ProcessTable>,
+    usage_monitor: UsageMonitor,
+    /// Present if the deployment records its history.
+    crash_replayer: Option<CrashReplayer>,
     starvation_monitor: Mutex<Option<(StarvationMonitor, LinkMonitor)>>,
     checker_node: Mutex<Option<Arc<check::RunningNode>>>,
     /// Whether every history stream has ended.
@@ -81,14 +89,17 @@ pub fn create_extension(
         // It would stay active in this process, for the drives of later deployments too.
         return Err(reject_request("a mutant of the disk cannot run with an inventory"));
     }
+    let processes = Arc::<ProcessTable>::default();
     Ok(Box::new(TestExtension {
         directory: RunDirectory::new(path),
+        crash_replayer: config.records_history.then(CrashReplayer::start).transpose()?,
         config,
         drives: RwLock::default(),
         section_digests: Mutex::default(),
         network_rules: Mutex::default(),
         initial_crash_points: Mutex::default(),
-        load_processes: Arc::default(),
+        usage_monitor: UsageMonitor::start(processes.clone())?,
+        processes,
         starvation_monitor: Mutex::default(),
         checker_node: Mutex::default(),
         has_stopped: Arc::default(),
@@ -105,7 +116,8 @@ impl Extension for TestExtension {
     }
 
     fn prepare_disks(&self, machine: &Machine, is_new_cluster: bool) -> anyhow::Result<()> {
-        self.load_disks(machine, is_new_cluster)
+        self.processes.add_servers(machine);
+        self.run_task(machine, PhaseName::BulkLoad, || self.load_disks(machine, is_new_cluster))
     }
 
     fn open_stopped_disk(&self, server: &ManagedServer) -> anyhow::Result<Box<dyn BlockDevice>> {
@@ -151,7 +163,7 @@ impl Extension for TestExtension {
 
     /// A load process that is in a call is reaped by that call.
     fn kill_processes(&self) -> anyhow::Result<()> {
-        for load in std::mem::take(&mut *self.load_processes.lock()).into_values() {
+        for load in std::mem::take(&mut *self.processes.loads.lock()).into_values() {
             kill_process(Pid::from_raw(load.pid as i32).expect("a pid is positive"), Signal::KILL)?;
         }
         Ok(())
@@ -169,6 +181,7 @@ impl Extension for TestExtension {
 
     fn execute_request(&self, machine: &Machine, request: &[u8]) -> anyhow::Result<Bytes> {
         let directory = &self.directory;
+        self.processes.add_servers(machine);
         match codec::decode(request)? {
             TestRequest::ApplyAction(call) => {
                 call.answer_with(|call| self.apply_action(machine, call.action))
@@ -194,13 +207,15 @@ impl Extension for TestExtension {
             }
             TestRequest::CallLoad(call) => call.answer_with(|call| self.call_load(call)),
             TestRequest::GetLoadStatistics(call) => call.answer_with(|_| {
-                let loads = self.load_processes.lock();
+                let loads = self.processes.loads.lock();
                 loads.values().map(|load| Ok(ProcessStatistics::read(load.pid)?)).collect()
             }),
             TestRequest::TakeStarvation(call) => {
-                call.answer_with(|call| self.take_starvation(machine, call.peers))
+                call.answer_with(|call| self.take_starvation(call.peers))
             }
-            TestRequest::ScanReplicas(call) => call.answer_with(|_| self.scan_replicas(machine)),
+            TestRequest::ScanReplicas(call) => call.answer_with(|_| {
+                self.run_task(machine, PhaseName::FinalScan, || self.scan_replicas(machine))
+            }),
             TestRequest::StartCheck(call) => {
                 call.answer_with(|call| self.start_check(machine, call))
             }
@@ -210,8 +225,17 @@ impl Extension for TestExtension {
             TestRequest::ReplayCrashes(call) => call.answer_with(|_| {
                 Ok(replay_crashes(directory, || machine.context.record_progress())?)
             }),
+            TestRequest::FinishReplays(call) => {
+                call.answer_with(|_| Ok(self.finish_replays(machine)))
+            }
             TestRequest::ReadHistory(call) => {
                 call.answer_with(|call| files::read_history(directory, &call.cursors))
+            }
+            TestRequest::ListTaskEnds(call) => {
+                call.answer_with(|_| Ok(self.usage_monitor.list_task_ends()))
+            }
+            TestRequest::MeasureUsage(call) => {
+                call.answer_with(|call| Ok(self.usage_monitor.measure_usage(&call.periods)))
             }
             TestRequest::EndStreams(call) => call.answer_with(|_| {
                 self.has_stopped.store(true, Ordering::SeqCst);
@@ -233,7 +257,7 @@ impl TestExtension {
     }
 
     fn start_load(&self, machine: &Machine, config: &LoadProcessConfig) -> anyhow::Result<()> {
-        let mut load_processes = self.load_processes.lock();
+        let mut load_processes = self.processes.loads.lock();
         ensure!(!machine.context.is_ending.load(Ordering::SeqCst), "the deployment has ended");
         let process = LoadProcess::spawn(&self.directory, config)?;
         let load = ManagedLoad { pid: process.pid(), process: Mutex::new(process) };
@@ -241,15 +265,11 @@ impl TestExtension {
         Ok(())
     }
 
-    fn take_starvation(
-        &self,
-        machine: &Machine,
-        peers: Vec<(usize, SocketAddr)>,
-    ) -> anyhow::Result<StarvationReport> {
+    fn take_starvation(&self, peers: Vec<(usize, SocketAddr)>) -> anyhow::Result<StarvationReport> {
         let mut monitors = self.starvation_monitor.lock();
         let (processes, links) = match &mut *monitors {
             Some(monitors) => monitors,
-            None => monitors.insert((self.monitor_processes(machine)?, LinkMonitor::start(peers)?)),
+            None => monitors.insert((self.monitor_processes()?, LinkMonitor::start(peers)?)),
         };
         let periods = [processes.take_periods(), links.take_periods()].concat();
         Ok(StarvationReport {
@@ -259,30 +279,32 @@ impl TestExtension {
         })
     }
 
-    fn monitor_processes(&self, machine: &Machine) -> std::io::Result<StarvationMonitor> {
-        let mut servers: Vec<_> =
-            machine.list_servers().iter().map(|server| (Arc::downgrade(server), None)).collect();
-        let loads = self.load_processes.clone();
-        let list_processes = move || {
-            for (server, process) in &mut servers {
-                // An action holds the lock for as long as it waits for a starved server.
-                if let Some(server) = server.upgrade()
-                    && let Some(slot) = server.slot.try_lock()
-                {
-                    let pid = slot.get_pid().filter(|_| slot.status.state == ServerState::Running);
-                    *process = pid.map(|pid| (pid, server.replica.to_string()));
-                }
-            }
-            let loads = loads.lock();
-            let loads =
-                loads.iter().map(|(index, load)| (load.pid, format!("load process {index}")));
-            servers.iter().filter_map(|(_, process)| process.clone()).chain(loads).collect()
-        };
-        StarvationMonitor::start("an agent", list_processes)
+    fn monitor_processes(&self) -> std::io::Result<StarvationMonitor> {
+        let processes = self.processes.clone();
+        StarvationMonitor::start("an agent", move || {
+            let running =
+                processes.list_processes().into_iter().filter(|process| process.is_running);
+            running.map(|process| (process.pid, process.role.to_string())).collect()
+        })
+    }
+
+    /// Runs this machine's part of `phase`. A machine without servers has none.
+    fn run_task<T>(&self, machine: &Machine, phase: PhaseName, task: impl FnOnce() -> T) -> T {
+        let result = task();
+        if !machine.list_servers().is_empty() {
+            self.usage_monitor.record_task_end(phase);
+        }
+        result
+    }
+
+    fn finish_replays(&self, machine: &Machine) -> Vec<ReplayResult> {
+        let replayer = self.crash_replayer.as_ref();
+        let finish = || Some(replayer?.finish_replays(|| machine.context.record_progress()));
+        self.run_task(machine, PhaseName::CrashReplay, finish).unwrap_or_default()
     }
 
     fn call_load(&self, CallLoad { index, request }: CallLoad) -> anyhow::Result<LoadStatus> {
-        let load = self.load_processes.lock().get(&index).cloned();
+        let load = self.processes.loads.lock().get(&index).cloned();
         let load = load.ok_or_else(|| reject_request(format!("no load process {index}")))?;
         Ok(load.process.lock().call(&request)?)
     }
