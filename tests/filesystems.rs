@@ -175,11 +175,7 @@ impl Server {
     }
 
     fn get_status(&self) -> serde_json::Value {
-        // One read is atomic; a second could see a longer status.
-        let mut control = File::open(self.directory.path().join("served/control")).unwrap();
-        let mut buffer = [0; 1024];
-        let length = control.read(&mut buffer).unwrap();
-        serde_json::from_slice(&buffer[..length]).unwrap()
+        fs::read_to_string(self.directory.path().join("served/control")).unwrap().parse().unwrap()
     }
 
     /// Runs the workload until the power fails, and returns the files whose fsync succeeded. One
@@ -317,6 +313,27 @@ fn ext4_without_barriers_loses_data() {
 fn has_fuse() -> bool {
     let result = File::options().write(true).open("/dev/fuse");
     result.inspect_err(|error| report_skipped_test(&format!("/dev/fuse: {error}"))).is_ok()
+}
+
+#[test]
+fn reads_of_the_control_file_continue_one_status() {
+    if !has_fuse() {
+        return;
+    }
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("base"), [0; 4096]).unwrap();
+    let server = Server::start(directory, 1, 4096);
+    let mut control = File::open(server.directory.path().join("served/control")).unwrap();
+    let mut text = String::new();
+    (&control).take(20).read_to_string(&mut text).unwrap();
+    server.send_request("power-off");
+    control.read_to_string(&mut text).unwrap();
+    let status: serde_json::Value = text.parse().unwrap();
+    assert_eq!(status, serde_json::json!({"is_powered": true, "last_crash": null}));
+    let mut buffer = [0; 1024];
+    let length = control.read_at(&mut buffer, 0).unwrap();
+    let status: serde_json::Value = serde_json::from_slice(&buffer[..length]).unwrap();
+    assert_eq!(status["is_powered"], false, "a read at offset 0 gets the current status");
 }
 
 /// The kernel splits a call after 256 pages or iovecs, which here is inside a sector.

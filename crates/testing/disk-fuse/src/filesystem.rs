@@ -3,11 +3,13 @@
 //! Both use direct I/O, so the kernel's page cache can neither hide nor reorder a write. `fsync` and
 //! `fdatasync` are a flush, a write under `O_SYNC` or `O_DSYNC` has FUA, and `close` flushes nothing.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -32,6 +34,9 @@ pub struct DiskFilesystem {
     disk: Arc<Mutex<ServedDisk>>,
     disk_path: PathBuf,
     mount_time: SystemTime,
+    /// What each descriptor of the control file read at offset 0. Its later reads continue that text.
+    statuses: Mutex<HashMap<u64, String>>,
+    next_control_handle: AtomicU64,
 }
 
 /// Mounts `disk` on the directory `mountpoint`. [`Session::run`] serves it until it is unmounted.
@@ -48,7 +53,9 @@ pub fn mount_shared_disk(
     config.mount_options.push(MountOption::FSName("flushline-disk".into()));
     let disk_path = mountpoint.canonicalize()?.join("disk");
     let mount_time = SystemTime::now();
-    Session::new(DiskFilesystem { disk, disk_path, mount_time }, mountpoint, &config)
+    let (statuses, next_control_handle) = Default::default();
+    let filesystem = DiskFilesystem { disk, disk_path, mount_time, statuses, next_control_handle };
+    Session::new(filesystem, mountpoint, &config)
 }
 
 fn lock_disk(disk: &Mutex<ServedDisk>) -> MutexGuard<'_, ServedDisk> {
@@ -58,6 +65,10 @@ fn lock_disk(disk: &Mutex<ServedDisk>) -> MutexGuard<'_, ServedDisk> {
 impl DiskFilesystem {
     fn lock_disk(&self) -> MutexGuard<'_, ServedDisk> {
         lock_disk(&self.disk)
+    }
+
+    fn lock_statuses(&self) -> MutexGuard<'_, HashMap<u64, String>> {
+        self.statuses.lock().expect("an earlier request panicked")
     }
 
     fn get_attributes(&self, ino: INodeNo) -> FileAttr {
@@ -176,8 +187,28 @@ impl Filesystem for DiskFilesystem {
         reply.ok();
     }
 
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.opened(FileHandle(self.lock_disk().power_cycle().0), FopenFlags::FOPEN_DIRECT_IO);
+    fn open(&self, _: &Request, ino: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        let handle = match ino {
+            CONTROL_INODE => self.next_control_handle.fetch_add(1, Ordering::Relaxed),
+            _ => self.lock_disk().power_cycle().0,
+        };
+        reply.opened(FileHandle(handle), FopenFlags::FOPEN_DIRECT_IO);
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        ino: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        if ino == CONTROL_INODE {
+            self.lock_statuses().remove(&handle.0);
+        }
+        reply.ok();
     }
 
     fn read(
@@ -192,7 +223,11 @@ impl Filesystem for DiskFilesystem {
         reply: ReplyData,
     ) {
         if ino == CONTROL_INODE {
-            let status = self.lock_disk().format_status();
+            let mut statuses = self.lock_statuses();
+            let status = statuses.entry(handle.0).or_default();
+            if offset == 0 || status.is_empty() {
+                *status = self.lock_disk().format_status();
+            }
             let remainder = status.as_bytes().get(offset as usize..).unwrap_or_default();
             return reply.data(&remainder[..remainder.len().min(size as usize)]);
         }

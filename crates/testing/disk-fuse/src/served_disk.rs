@@ -1,4 +1,4 @@
-//! File reads, writes and `fsync` as commands of a [`DiskModel`], one at a time.
+//! File reads, writes and `fsync` as commands of a [`Backend`], one at a time.
 //!
 //! The kernel splits a system call into requests at the page and iovec boundaries of the caller's
 //! buffer, so a request can end inside a sector that the call covers whole. No power loss may expose
@@ -13,16 +13,12 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
-use flushline_disk::{
-    BlockDevice, Crash, CrashSummary, CrashWriter, DiskModel, IoCommand, IoError, SpillFile,
-};
+use flushline_disk::{Crash, CrashSummary, CrashWriter, DiskModel, IoCommand, IoError, SpillFile};
 use flushline_random::derive_seed;
 
+use crate::backend::{Backend, ModelBackend};
 use crate::call_id::{CallId, HAS_CALL_ACCOUNTING, MIN_SPLIT_LOOP_REQUEST_BYTES};
 use crate::control::{ControlRequest, PowerOff};
-
-/// Older deltas of the image move to the spill file.
-const MAX_RESIDENT_BYTES: u64 = 256 << 20;
 
 /// The number of power losses before a file was opened. A descriptor works only in its own cycle:
 /// the program that holds it would not have survived the power loss.
@@ -52,10 +48,9 @@ type Observer = Box<dyn FnMut(&IoCommand, Option<Continuation>) + Send>;
 
 pub struct ServedDisk {
     observer: Observer,
-    model: DiskModel,
+    backend: Box<dyn Backend>,
     seed: u64,
     crash_writer: CrashWriter,
-    spill_file: SpillFile,
     is_powered: bool,
     scheduled_power_off: Option<PowerOff>,
     /// Takes effect when the system call that wrote `partial_sector` has ended.
@@ -73,15 +68,13 @@ pub struct ServedDisk {
     failed_offsets: HashSet<u64>,
 }
 
-impl ServedDisk {
-    /// Crashes are numbered from 1, and derive their seeds from `seed` unless given one.
-    pub fn new(model: DiskModel, seed: u64, crash_directory: &Path) -> io::Result<Self> {
-        Ok(Self {
+impl<B: Backend + 'static> From<B> for ServedDisk {
+    fn from(backend: B) -> Self {
+        Self {
             observer: Box::new(|_, _| ()),
-            model,
-            seed,
-            crash_writer: CrashWriter::new(crash_directory),
-            spill_file: SpillFile::create_in(crash_directory)?,
+            backend: Box::new(backend),
+            seed: 0,
+            crash_writer: CrashWriter::new("."),
             is_powered: true,
             scheduled_power_off: None,
             deferred_power_off: None,
@@ -91,7 +84,15 @@ impl ServedDisk {
             last_crash: None,
             unrecorded_crash: None,
             failed_offsets: HashSet::new(),
-        })
+        }
+    }
+}
+
+impl ServedDisk {
+    /// Crashes are numbered from 1, and derive their seeds from `seed` unless given one.
+    pub fn new(model: DiskModel, seed: u64, crash_directory: &Path) -> io::Result<Self> {
+        let backend = ModelBackend { model, spill_file: SpillFile::create_in(crash_directory)? };
+        Ok(Self { seed, crash_writer: CrashWriter::new(crash_directory), ..Self::from(backend) })
     }
 
     /// `observer` sees each write and flush before it completes. The first sector of a write
@@ -114,7 +115,7 @@ impl ServedDisk {
     }
 
     pub fn capacity_bytes(&self) -> u64 {
-        self.model.capacity_bytes()
+        self.backend.capacity_bytes()
     }
 
     pub fn power_cycle(&self) -> PowerCycle {
@@ -143,7 +144,7 @@ impl ServedDisk {
             ControlRequest::PowerOff(request) if self.partial_sector.is_some() => {
                 self.deferred_power_off = Some(request);
             }
-            ControlRequest::PowerOff(request) => self.power_off(request)?,
+            ControlRequest::PowerOff(request) => self.power_off(None, request)?,
         }
         Ok(())
     }
@@ -167,9 +168,9 @@ impl ServedDisk {
     /// Call when the system call of the latest write request is known to have ended.
     pub fn finish_call(&mut self) -> Result<(), IoError> {
         if let Some(PartialSector { offset, data, fua, .. }) = self.partial_sector.take() {
-            self.model.execute_command(IoCommand::Write { offset, data, fua })?;
+            self.backend.execute_command(IoCommand::Write { offset, data, fua })?;
         }
-        Ok(self.deferred_power_off.take().map_or(Ok(()), |request| self.power_off(request))?)
+        self.deferred_power_off.take().map_or(Ok(()), |request| self.power_off(None, request))
     }
 
     /// Returns fewer than `length` bytes only at the end of the disk.
@@ -230,7 +231,7 @@ impl ServedDisk {
             [&current[..range.start], data, &current[range.end..]].concat()
         });
         let (unit_bytes, request_end) =
-            (self.model.atomic_unit().bytes(), offset + data.len() as u64);
+            (self.backend.atomic_unit().bytes(), offset + data.len() as u64);
         let write = IoCommand::Write { offset: aligned.start, data: payload.clone(), fua };
         (self.observer)(&write, continuation);
         let is_long = data.len() >= MIN_SPLIT_LOOP_REQUEST_BYTES;
@@ -258,7 +259,7 @@ impl ServedDisk {
                 return Ok(data.len());
             }
             let data = payload.split_to(unit_bytes as usize);
-            self.model.execute_command(IoCommand::Write { offset, data, fua })?;
+            self.backend.execute_command(IoCommand::Write { offset, data, fua })?;
             offset += unit_bytes;
         }
         let command =
@@ -277,7 +278,6 @@ impl ServedDisk {
 
     /// Counts one request towards a scheduled power loss, which leaves `command` in flight.
     fn execute_request(&mut self, command: Option<IoCommand>) -> Result<(), IoError> {
-        let id = command.map(|command| self.model.submit(command)).transpose()?;
         if let Some(request) = &mut self.scheduled_power_off {
             request.command_number =
                 request.command_number.and_then(|number| NonZeroU64::new(number.get() - 1));
@@ -285,25 +285,24 @@ impl ServedDisk {
         if let Some(request) =
             self.scheduled_power_off.take_if(|request| request.command_number.is_none())
         {
-            self.power_off(request)?;
+            self.power_off(command, request)?;
             return Err(IoError::Failed(POWER_LOST.into()));
         }
-        id.map(|id| self.model.complete(id)).transpose()?;
-        Ok(self.model.spill_deltas(&self.spill_file, MAX_RESIDENT_BYTES)?)
+        command.map_or(Ok(()), |command| self.backend.execute_command(command).map(drop))
     }
 
-    fn power_off(&mut self, request: PowerOff) -> io::Result<()> {
+    fn power_off(&mut self, command: Option<IoCommand>, request: PowerOff) -> Result<(), IoError> {
         let crash_id = self.power_cycle().0 + 1;
         let seed = request.seed.unwrap_or(derive_seed(self.seed, crash_id));
         self.is_powered = false;
         self.partial_sector = None;
         self.failed_offsets.clear();
-        let crash = self.model.power_off(crash_id, seed, request.strategy)?;
+        let crash = self.backend.power_off(command, crash_id, seed, request.strategy)?;
         let CrashSummary { strategy, pending_write_count, lost_write_count, .. } = crash.summary;
         tracing::info!(crash_id, %strategy, pending_write_count, lost_write_count, "power lost");
         self.last_crash = Some(crash.summary.clone());
         self.unrecorded_crash = Some(crash);
-        self.record_crash()
+        Ok(self.record_crash()?)
     }
 
     /// Writes the record of the last crash, if an earlier attempt failed.
@@ -322,7 +321,7 @@ impl ServedDisk {
 
     fn read_aligned(&mut self, range: &Range<u64>) -> Result<Bytes, IoError> {
         let length = (range.end - range.start) as u32;
-        let data = self.model.execute_command(IoCommand::Read { offset: range.start, length })?;
+        let data = self.backend.execute_command(IoCommand::Read { offset: range.start, length })?;
         let sector = self.partial_sector.as_ref().filter(|sector| range.contains(&sector.offset));
         let Some(sector) = sector else { return Ok(data) };
         let start = (sector.offset - range.start) as usize;
@@ -332,7 +331,7 @@ impl ServedDisk {
     /// Clips a byte range to the disk. Returns the enclosing aligned range and the position of the
     /// bytes within it, or `None` if no byte remains.
     fn align_range(&self, offset: u64, length: u64) -> Option<(Range<u64>, Range<usize>)> {
-        let unit_bytes = self.model.atomic_unit().bytes();
+        let unit_bytes = self.backend.atomic_unit().bytes();
         let start = offset - offset % unit_bytes;
         let end = offset.saturating_add(length).min(self.capacity_bytes());
         (offset < end).then(|| {
