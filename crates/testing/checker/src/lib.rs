@@ -39,7 +39,7 @@ mod spill;
 mod tree;
 mod workers;
 
-pub use audit::find_flushed_positions;
+pub use audit::{DiskVerifier, find_flushed_positions};
 pub use checker::{Checker, Config};
 pub use clients::UNSTABLE_HOP_TIME;
 pub use exchange::{Channel, Layout, Link, LinkError, NodeId};

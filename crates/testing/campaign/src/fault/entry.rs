@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use flushline_dataset::{ConfigError, check_range};
 use flushline_protocol::ShardId;
+use flushline_random::Random;
 use flushline_workload::MAX_OPS_PER_S;
 use serde::{Deserialize, Serialize};
 
@@ -138,6 +139,13 @@ impl FaultConfig {
 
     pub(crate) fn get_trigger_timeout(&self) -> Option<Duration> {
         self.trigger_timeout_s.map(Duration::from_secs_f64)
+    }
+
+    /// Varies `seconds` by up to `jitter_percent`.
+    pub fn apply_jitter(&self, seconds: f64, random: &mut Random) -> Duration {
+        let deviation =
+            self.jitter_percent.map(|percent| percent * (2.0 * random.sample_fraction() - 1.0));
+        Duration::from_secs_f64(seconds * (1.0 + deviation.unwrap_or(0.0) / 100.0))
     }
 
     pub fn occurrence_count(&self) -> u32 {

@@ -42,19 +42,13 @@ pub(super) fn build_queue(
 ) -> VecDeque<QueuedFault> {
     let mut queue = Vec::new();
     for config in campaign.faults.iter().flat_map(FaultConfig::expand_crash_points).map(Arc::new) {
-        let apply_jitter = |seconds: f64, random: &mut Random| {
-            let deviation = config
-                .jitter_percent
-                .map(|percent| percent * (2.0 * random.sample_fraction() - 1.0));
-            Duration::from_secs_f64(seconds * (1.0 + deviation.unwrap_or(0.0) / 100.0))
-        };
         let mut due_offset = config.at_s.map(Duration::from_secs_f64);
         for occurrence in 0..config.occurrence_count() {
             queue.push(QueuedFault {
                 fixed_targets: select_fixed_targets(&config, campaign.cluster, placement, random),
                 due_offset,
                 has_own_due_time: occurrence == 0 || config.every_s.is_some(),
-                duration: apply_jitter(
+                duration: config.apply_jitter(
                     config.duration_s.unwrap_or(campaign.schedule.power_off_s),
                     random,
                 ),
@@ -62,7 +56,7 @@ pub(super) fn build_queue(
                 attempt_count: 0,
             });
             due_offset = due_offset
-                .map(|offset| offset + apply_jitter(config.every_s.unwrap_or(0.0), random));
+                .map(|offset| offset + config.apply_jitter(config.every_s.unwrap_or(0.0), random));
         }
     }
     let mut last_faults = Vec::from_iter(queue.extract_if(.., |fault| fault.config.is_last()));

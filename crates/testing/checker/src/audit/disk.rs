@@ -1,7 +1,7 @@
 //! `reachability`: verifies every crash and every read of one simulated disk against its trace.
 
 use flushline_history::{DiskEvent, Event, Record, SectorState};
-use flushline_protocol::{LogPosition, ReplicaId, Timestamp};
+use flushline_protocol::{LogPosition, ReplicaId, ReplicaIndex, ShardId, Timestamp};
 use rustc_hash::FxHashSet;
 
 use super::flushed_log::FlushedLog;
@@ -199,6 +199,28 @@ impl DiskAudit {
             }
         }
         result
+    }
+}
+
+/// Verifies the crashes and reads of a disk that holds another program's data.
+pub struct DiskVerifier(DiskAudit);
+
+impl DiskVerifier {
+    /// Messages name the disk as replica `index` of shard 0.
+    pub fn new(index: u8) -> Self {
+        let replica = ReplicaId { shard: ShardId(0), index: ReplicaIndex(index) };
+        Self(DiskAudit::new(replica, SpillContext::new(SpillConfig::new(None))))
+    }
+
+    /// Returns the message of the violation that `event` causes.
+    pub fn verify_event(&mut self, mut event: DiskEvent) -> Result<(), String> {
+        if let DiskEvent::WriteSubmitted { mark, .. } = &mut event {
+            *mark = None;
+        }
+        let mut findings = Findings::default();
+        // Time stands still, so nothing is spilled.
+        self.0.handle_event(Timestamp(0), event, &mut findings);
+        findings.take_violations().pop().map_or(Ok(()), |violation| Err(violation.message))
     }
 }
 

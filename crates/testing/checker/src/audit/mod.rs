@@ -28,6 +28,6 @@ pub(crate) use self::replica::{AuditEvent, AuditSummary, ClusterEvent, ReplicaAu
 pub(crate) use self::resolutions::{ResolutionAudit, ResolutionReport};
 pub(crate) use self::retirements::RetirementAudit;
 pub(crate) use self::transactions::TransactionAudit;
-pub use disk::find_flushed_positions;
+pub use disk::{DiskVerifier, find_flushed_positions};
 pub(crate) use forced_starts::ForcedStartAudit;
 pub(crate) use stored::StoredAuditEvent;
