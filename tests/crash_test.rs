@@ -7,8 +7,10 @@ use std::path::Path;
 use std::process::Command;
 
 use common::{
-    BackgroundProcess, build_command, list_processes, report_skipped_test, run_command, wait_until,
+    BackgroundProcess, build_command, list_processes, report_skipped_test, run_command,
+    send_signal, wait_until,
 };
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -246,5 +248,31 @@ fn adjacent_writes_in_one_sector_keep_their_order_with_the_flushes_of_another_di
             report["failure"]["output"], "slots without a record: [1]\n",
             "{filesystem}, {interface}"
         );
+    }
+}
+
+#[test]
+fn interrupted_reduction_keeps_the_failure() {
+    // After two failures, which find and confirm the state, it passes without a crash and then hangs.
+    let text = r#"filesystem = "raw"
+        size_mib = 1
+        workload = "printf a | dd of=disk; echo done"
+        check = '''grep -q a disk || [ ! -s "$FLUSHLINE_ACKNOWLEDGED" ] || { echo >> $OUTSIDE/failures; exit 1; }
+            [ $(cat $OUTSIDE/failures | wc -l) -lt 2 ] || mkdir $OUTSIDE/second || { touch $OUTSIDE/hangs; sleep 99; }'''"#;
+    for signal in [Signal::TERM, Signal::KILL].into_iter().filter(|_| has_prerequisites()) {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path();
+        fs::write(path.join("test.toml"), text).unwrap();
+        let mut command = build_command("crash-test test.toml --jobs 1 --output result");
+        command.current_dir(path).env("OUTSIDE", path).env("TMPDIR", path);
+        let mut process = BackgroundProcess::spawn(&mut command);
+        wait_until("the reduction hangs", || path.join("hangs").exists());
+        send_signal(process.child.id().into(), signal);
+        assert_eq!(process.child.wait().unwrap().code(), (signal == Signal::TERM).then_some(1));
+        let report: Value =
+            fs::read_to_string(path.join("result/report.json")).unwrap().parse().unwrap();
+        assert_eq!(report["failure"]["is_partly_reduced"], true, "{report}");
+        let mut replay = build_command("crash-test test.toml --replay result/failure.bundle");
+        run_command(replay.current_dir(path).env("OUTSIDE", path), 1);
     }
 }

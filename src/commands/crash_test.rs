@@ -1,17 +1,19 @@
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use flushline_campaign::quote_path;
 use flushline_crash_test::{InvalidTest, TestConfig, TestOptions, replay_bundle, run_test};
-use flushline_report::{format_replay_command, write_crash_test_reports};
+use flushline_history::RunDirectory;
+use flushline_report::{TestSummary, format_replay_command};
 use flushline_transport::read_toml;
+use serde::de::DeserializeOwned;
 
 use super::examples::check_example_exists;
 use super::run::create_run_directory;
 use crate::exit::{Exit, reject_input};
 
-static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
+pub(super) static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
 /// Test any program against the disk states that a power loss could leave
 ///
@@ -47,23 +49,44 @@ pub struct Arguments {
     replay: Option<PathBuf>,
 }
 
+/// Calls `run_config` with the test in the file `path`. A signal then sets [`IS_INTERRUPTED`].
+pub(super) fn run_test_file<T: DeserializeOwned>(
+    path: &Path,
+    run_config: impl FnOnce(&T) -> anyhow::Result<Exit>,
+) -> anyhow::Result<Exit> {
+    check_example_exists(path)?;
+    let config = read_toml(path).map_err(reject_input)?;
+    super::signals::set_termination_handler(|| IS_INTERRUPTED.store(true, Ordering::Relaxed))?;
+    run_config(&config).map_err(|error| match error.downcast::<InvalidTest>() {
+        Ok(error) => reject_input(format!("{}: {error}", path.display())),
+        Err(error) => error,
+    })
+}
+
+/// Writes `report.html` and `junit.xml`, and prints the summary.
+pub(super) fn publish_summary(
+    summary: &TestSummary,
+    directory: &RunDirectory,
+) -> anyhow::Result<Exit> {
+    summary.write_reports(directory)?;
+    let mut output = io::stdout();
+    write!(output, "output           {}\n{}", directory.path().display(), summary.text)?;
+    for command in &summary.next_commands {
+        writeln!(output, "next             {command}")?;
+    }
+    Ok(summary.verdict.into())
+}
+
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
-        check_example_exists(&self.test)?;
-        let config = read_toml(&self.test).map_err(reject_input)?;
-        super::signals::set_termination_handler(|| IS_INTERRUPTED.store(true, Ordering::Relaxed))?;
-        self.run_config(&config).map_err(|error| match error.downcast::<InvalidTest>() {
-            Ok(error) => reject_input(format!("{}: {error}", self.test.display())),
-            Err(error) => error,
-        })
+        run_test_file(&self.test, |config| self.run_config(config))
     }
 
     fn run_config(&self, config: &TestConfig) -> anyhow::Result<Exit> {
         config.validate()?;
-        let mut output = io::stdout();
         if let Some(path) = &self.replay {
             let failure = replay_bundle(config, path, &IS_INTERRUPTED)?;
-            writeln!(output, "{}", failure.as_deref().unwrap_or("check passed"))?;
+            writeln!(io::stdout(), "{}", failure.as_deref().unwrap_or("check passed"))?;
             return Ok(failure.map_or(Exit::Success, |_| Exit::Failure));
         }
         let directory = create_run_directory(self.output.as_deref())?;
@@ -75,18 +98,22 @@ impl Arguments {
             report_progress: |text| eprintln!("{text}"),
         };
         let report = run_test(config, &options, &directory)?;
-        let (name, path) = (self.test.to_string_lossy(), directory.path().to_string_lossy());
         let [test_path, bundle_path] =
             [&self.test, &directory.path().join("failure.bundle")].map(|path| quote_path(path));
         let check_command = format!("flushline crash-test {test_path} --replay {bundle_path}");
         let mut next_commands = Vec::from_iter(report.failure.is_some().then_some(check_command));
         next_commands
             .extend(report.crashes.iter().map(|crash| format_replay_command(&directory, crash.id)));
-        write_crash_test_reports(&report, &name, &next_commands, &directory)?;
-        write!(output, "output           {path}\n{report}")?;
-        next_commands
-            .iter()
-            .try_for_each(|command| writeln!(output, "next             {command}"))?;
-        Ok(report.verdict.into())
+        let summary = TestSummary {
+            kind: "crash",
+            name: self.test.to_string_lossy().into(),
+            verdict: report.verdict,
+            wall_s: report.wall_s,
+            text: report.to_string(),
+            violations: Vec::from_iter(report.failure.map(|failure| failure.message)),
+            gaps: report.gaps,
+            next_commands,
+        };
+        publish_summary(&summary, &directory)
     }
 }

@@ -1,5 +1,7 @@
 //! The test file.
 
+use std::path::Path;
+
 use flushline_disk::AtomicUnit;
 use serde::Deserialize;
 
@@ -13,6 +15,37 @@ pub enum Filesystem {
     Xfs,
     /// The commands use the disk as one file.
     Raw,
+}
+
+/// The disks on which commands run.
+#[derive(Clone, Debug)]
+pub struct DiskLayout {
+    pub filesystem: Filesystem,
+    pub disk_count: usize,
+    pub size_mib: u64,
+    pub mkfs_options: Vec<String>,
+    pub mount_options: Vec<String>,
+}
+
+impl DiskLayout {
+    /// The name under which the commands see disk `index`.
+    pub(crate) fn get_disk_name(&self, index: usize) -> String {
+        if self.disk_count == 1 { "disk".into() } else { format!("disk{index}") }
+    }
+
+    /// Returns the shell command that mounts the file `disk_path` through a loop device, which the
+    /// kernel releases at the unmount.
+    pub fn build_mount_command(
+        &self,
+        disk_path: &Path,
+        mountpoint: &str,
+    ) -> anyhow::Result<String> {
+        // All states of a disk have one UUID, which XFS would otherwise mount only once.
+        let options = if self.filesystem == Filesystem::Xfs { "loop,nouuid" } else { "loop" };
+        let options = [&[options.into()], &self.mount_options[..]].concat().join(",");
+        let (filesystem, path) = (self.filesystem.to_string(), disk_path.to_string_lossy());
+        Ok(shlex::try_join(["mount", "-n", "-t", &filesystem, "-o", &options, &path, mountpoint])?)
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -69,8 +102,13 @@ impl TestConfig {
         Ok(())
     }
 
-    /// The name under which the commands see disk `index`.
-    pub(crate) fn get_disk_name(&self, index: usize) -> String {
-        if self.disks == 1 { "disk".into() } else { format!("disk{index}") }
+    pub(crate) fn to_disk_layout(&self) -> DiskLayout {
+        DiskLayout {
+            filesystem: self.filesystem,
+            disk_count: self.disks as usize,
+            size_mib: self.size_mib,
+            mkfs_options: self.mkfs_options.clone(),
+            mount_options: self.mount_options.clone(),
+        }
     }
 }

@@ -1,7 +1,6 @@
 //! Finds the files that own ranges of a disk, with `filefrag`.
 
 use std::collections::BTreeSet;
-use std::io::{Read, Seek};
 use std::ops::Range;
 
 use flushline_disk::Image;
@@ -19,28 +18,26 @@ pub struct FileMap {
 
 impl FileMap {
     /// Adds the files and directories of `images`, or nothing if they do not mount.
-    pub fn add_images(&mut self, sandbox: &Sandbox, images: &[Image]) -> anyhow::Result<()> {
-        let config = sandbox.config;
-        if config.filesystem == Filesystem::Raw {
+    pub fn add_images(
+        &mut self,
+        sandbox: &Sandbox,
+        images: &[Image],
+        timeout_s: u64,
+    ) -> anyhow::Result<()> {
+        let layout = &sandbox.layout;
+        if layout.filesystem == Filesystem::Raw {
             return Ok(());
         }
-        let (directory, paths) = sandbox.export_images(images)?;
-        let (mut output, mut listing) = (tempfile::tempfile_in(&directory)?, Vec::new());
         let command = format!("LC_ALL=C find . -type d,f -exec filefrag -e -b{BLOCK_BYTES} {{}} +");
-        sandbox
-            .start_command(&command, &paths, b"", Some(output.try_clone()?))?
-            .run_to_exit(config.check_timeout_s)?;
-        output.rewind()?;
-        output.read_to_end(&mut listing)?;
         let mut path = String::new();
-        for line in String::from_utf8_lossy(&listing).lines() {
+        for line in sandbox.capture_output(&command, images, timeout_s)?.lines() {
             if let Some((name, _)) =
                 line.strip_prefix("File size of ").and_then(|rest| rest.rsplit_once(" is "))
             {
                 path = name.strip_prefix("./").unwrap_or(name).into();
             }
             let disk = (0..images.len()).find(|&disk| {
-                images.len() == 1 || path.split('/').next() == Some(&config.get_disk_name(disk))
+                images.len() == 1 || path.split('/').next() == Some(&layout.get_disk_name(disk))
             });
             self.extents.extend(
                 disk.zip(parse_extent(line)).map(|(disk, range)| (disk, range, path.clone())),

@@ -7,17 +7,21 @@ mod bundle;
 mod config;
 mod crash_point;
 mod file_map;
+mod images;
+mod isolation;
 mod recording;
 mod report;
 mod sandbox;
 mod search;
 mod tester;
 
-pub use config::{Filesystem, TestConfig};
+pub use config::{DiskLayout, Filesystem, TestConfig};
+pub use isolation::{build_isolated_shell, open_terminal};
 pub use report::{CrashTestReport, Failure, LostWrite};
+pub use sandbox::{Sandbox, read_file_tail};
 pub use tester::{TestOptions, replay_bundle, run_test};
 
 /// The test file, or one of its commands, is at fault.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct InvalidTest(String);
+pub struct InvalidTest(pub String);

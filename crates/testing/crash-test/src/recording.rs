@@ -4,10 +4,7 @@
 //! printed before that completion precedes it in the trace, and a line that depends on it follows.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::process::Command;
+use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,9 +13,8 @@ use flushline_disk::{BlockDevice, DiskModel, Image, IoCommand};
 use flushline_disk_fuse::{Continuation, ServedDisk, mount_disk};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
-use rustix::termios::{OptionalActions, tcgetattr, tcsetattr};
 
+use crate::isolation::open_terminal;
 use crate::sandbox::Sandbox;
 use crate::{Filesystem, InvalidTest, TestConfig};
 
@@ -139,8 +135,9 @@ impl Recorder {
     }
 }
 
-pub fn record_workload(sandbox: &Sandbox) -> anyhow::Result<Recording> {
-    let (config, initial_images) = (sandbox.config, prepare_images(sandbox)?);
+pub fn record_workload(config: &TestConfig, sandbox: &Sandbox) -> anyhow::Result<Recording> {
+    let initial_images =
+        sandbox.prepare_images(config.setup.as_deref(), config.workload_timeout_s)?;
     let (terminal, stdout) = open_terminal().context("cannot open a pseudo-terminal")?;
     let polled_terminal = terminal.try_clone()?;
     let recorder = Arc::new(Mutex::new(Recorder::new(terminal)));
@@ -224,76 +221,6 @@ fn build_workload_script(config: &TestConfig) -> anyhow::Result<String> {
     let workload = shlex::try_quote(&config.workload)?;
     let roots = if config.disks == 1 { "." } else { "disk*" };
     Ok(format!("sh -c {workload} || exit; sync {roots}; sync -f {roots}"))
-}
-
-/// Formats the disks and runs the setup command.
-fn prepare_images(sandbox: &Sandbox) -> anyhow::Result<Vec<Image>> {
-    let config = sandbox.config;
-    let (_directory, paths) =
-        sandbox.export_images(&vec![Image::new(config.size_mib << 20); config.disks as usize])?;
-    let mkfs_arguments = match config.filesystem {
-        // Without lazy initialization, the kernel writes nothing that the workload did not cause.
-        Filesystem::Ext4 => Some("-q -b 4096 -E lazy_itable_init=0,lazy_journal_init=0"),
-        Filesystem::Xfs => Some("-q -s size=4096"),
-        Filesystem::Raw => None,
-    };
-    for (arguments, path) in mkfs_arguments.into_iter().cycle().zip(&paths) {
-        let program = format!("mkfs.{}", config.filesystem);
-        let output = Command::new(&program)
-            .args(arguments.split(' '))
-            .args(&config.mkfs_options)
-            .arg(path)
-            .output();
-        let output = output.with_context(|| format!("cannot run {program}"))?;
-        if !output.status.success() {
-            return Err(InvalidTest(format!(
-                "{program} failed: {}",
-                String::from_utf8_lossy(&output.stderr).trim()
-            ))
-            .into());
-        }
-    }
-    if let Some(setup) = &config.setup {
-        sandbox
-            .start_command(setup, &paths, b"", None)?
-            .run_to_exit(config.workload_timeout_s)?
-            .require_success("setup")?;
-    }
-    paths.iter().map(|path| read_image(path, config.size_mib)).collect()
-}
-
-/// The image has no base file, so its crash records are self-contained.
-fn read_image(path: &Path, size_mib: u64) -> anyhow::Result<Image> {
-    const ZEROS: [u8; 1 << 14] = [0; _];
-    let (file, mut buffer) = (File::options().read(true).write(true).open(path)?, ZEROS);
-    let (length, mut image) = (file.metadata()?.len(), Image::new(size_mib << 20));
-    if length > image.capacity_bytes() {
-        let message =
-            format!("setup extended a disk to {length} bytes, but size_mib is {size_mib}");
-        return Err(InvalidTest(message).into());
-    }
-    // During `setup` a raw disk is a regular file, which `dd` and `>` truncate.
-    file.set_len(image.capacity_bytes())?;
-    for offset in (0..image.capacity_bytes()).step_by(buffer.len()) {
-        file.read_exact_at(&mut buffer, offset)?;
-        if buffer != ZEROS {
-            image.write_at(offset, &buffer);
-        }
-    }
-    Ok(image)
-}
-
-/// Returns the non-blocking master and the raw slave. Most programs flush each line to a terminal.
-fn open_terminal() -> io::Result<(File, File)> {
-    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
-    let master = openpt(flags)?;
-    unlockpt(&master)?;
-    let slave = ioctl_tiocgptpeer(&master, flags)?;
-    let mut settings = tcgetattr(&slave)?;
-    settings.make_raw();
-    tcsetattr(&slave, OptionalActions::Now, &settings)?;
-    rustix::io::ioctl_fionbio(&master, true)?;
-    Ok((master.into(), slave.into()))
 }
 
 #[cfg(test)]

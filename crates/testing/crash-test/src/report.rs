@@ -42,8 +42,11 @@ pub struct Failure {
     pub output: String,
     /// The content of `FLUSHLINE_ACKNOWLEDGED`.
     pub acknowledged: String,
-    /// Keeping any one of them makes the check pass.
+    /// Unless `is_partly_reduced`, keeping any one of them makes the check pass.
     pub lost_writes: Vec<LostWrite>,
+    /// The reduction was interrupted, so `lost_writes` also names no files.
+    #[serde(default)]
+    pub is_partly_reduced: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +102,9 @@ impl fmt::Display for CrashTestReport {
                 count => {
                     write_line("  lost write", &format!("{count} in all, which report.json lists"))?
                 }
+            }
+            if failure.is_partly_reduced {
+                write_line("  reduction", &"unfinished, so some of these writes may not matter")?;
             }
         }
         self.gaps.iter().try_for_each(|gap| write_line("incomplete", gap))?;

@@ -20,16 +20,14 @@ use anyhow::{Context, ensure};
 use flushline_disk::Image;
 use nix::sched::{CloneFlags, unshare};
 use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags};
-use rustix::net::{AddressFamily, SendFlags, SocketType};
 use rustix::process::{Pid, Signal, geteuid, kill_process_group};
 use tempfile::TempDir;
 
-use crate::{Filesystem, InvalidTest, TestConfig};
+use crate::isolation::build_isolated_shell;
+use crate::{DiskLayout, Filesystem, InvalidTest, TestConfig};
 
 const MAX_OUTPUT_BYTES: u64 = 8 << 10;
 const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const ISOLATION_COMMAND: &str =
-    "--pdeathsig KILL unshare --mount --ipc --pid --fork --kill-child --mount-proc";
 /// Follows the mounts. On the socket that is its input, it reports that it is ready, waits for a line,
 /// and reports the exit code. It then keeps the mounts until the tester closes that socket.
 const RUN_SCRIPT: &str =
@@ -66,7 +64,7 @@ impl Outcome {
 }
 
 pub struct Sandbox<'a> {
-    pub config: &'a TestConfig,
+    pub layout: DiskLayout,
     is_interrupted: &'a AtomicBool,
     directory: TempDir,
 }
@@ -83,7 +81,7 @@ pub struct RunningCommand<'a> {
 
 impl<'a> Sandbox<'a> {
     /// As root, this moves the calling thread, and those that it starts, to a new mount namespace.
-    pub fn new(config: &'a TestConfig, is_interrupted: &'a AtomicBool) -> anyhow::Result<Self> {
+    pub fn new(layout: DiskLayout, is_interrupted: &'a AtomicBool) -> anyhow::Result<Self> {
         let directory = create_public_directory(&std::env::temp_dir())?;
         if geteuid().is_root() {
             unshare(CloneFlags::CLONE_NEWNS).context("cannot create a mount namespace")?;
@@ -98,12 +96,12 @@ impl<'a> Sandbox<'a> {
                 MountFlags::empty(),
                 Some(c"mode=755"),
             )?;
-        } else if config.filesystem != Filesystem::Raw {
+        } else if layout.filesystem != Filesystem::Raw {
             let message =
-                format!("filesystem: mounting {} needs root; \"raw\" does not", config.filesystem);
+                format!("filesystem: mounting {} needs root; \"raw\" does not", layout.filesystem);
             return Err(InvalidTest(message).into());
         }
-        Ok(Self { config, is_interrupted, directory })
+        Ok(Self { layout, is_interrupted, directory })
     }
 
     pub fn create_directory(&self) -> io::Result<TempDir> {
@@ -119,10 +117,31 @@ impl<'a> Sandbox<'a> {
         Ok((directory, paths))
     }
 
-    pub fn run_check(&self, images: &[Image], acknowledged: &[u8]) -> anyhow::Result<Outcome> {
+    pub(crate) fn run_check(
+        &self,
+        config: &TestConfig,
+        images: &[Image],
+        acknowledged: &[u8],
+    ) -> anyhow::Result<Outcome> {
         let (_directory, paths) = self.export_images(images)?;
-        self.start_command(&self.config.check, &paths, acknowledged, None)?
-            .run_to_exit(self.config.check_timeout_s)
+        self.start_command(&config.check, &paths, acknowledged, None)?
+            .run_to_exit(config.check_timeout_s)
+    }
+
+    /// Returns what `command` prints on copies of `images`, which is nothing if they do not mount.
+    pub fn capture_output(
+        &self,
+        command: &str,
+        images: &[Image],
+        timeout_s: u64,
+    ) -> anyhow::Result<String> {
+        let (directory, paths) = self.export_images(images)?;
+        let (mut output, mut bytes) = (tempfile::tempfile_in(&directory)?, Vec::new());
+        self.start_command(command, &paths, b"", Some(output.try_clone()?))?
+            .run_to_exit(timeout_s)?;
+        output.rewind()?;
+        output.read_to_end(&mut bytes)?;
+        Ok(String::from_utf8_lossy(&bytes).into())
     }
 
     /// Starts `command` on the disk files `disk_paths`. By default, `stdout` joins its error output.
@@ -142,12 +161,8 @@ impl<'a> Sandbox<'a> {
         let (output, (socket, child_socket)) =
             (tempfile::tempfile_in(&directory)?, UnixStream::pair()?);
         socket.set_read_timeout(Some(INTERRUPT_POLL_INTERVAL))?;
-        let mut process = Command::new("sh");
-        if geteuid().is_root() {
-            enter_network_namespace().context("cannot create a network namespace")?;
-            process = Command::new("setpriv");
-            process.args(ISOLATION_COMMAND.split(' ')).arg("sh");
-        }
+        let mut process =
+            if geteuid().is_root() { build_isolated_shell()? } else { Command::new("sh") };
         process.args(["-c", &script, command]).current_dir(root).process_group(0);
         process.env("FLUSHLINE_ACKNOWLEDGED", acknowledged_path).stdin(OwnedFd::from(child_socket));
         process.stdout(stdout.map_or_else(|| output.try_clone(), Ok)?).stderr(output.try_clone()?);
@@ -167,28 +182,15 @@ impl<'a> Sandbox<'a> {
 
     /// Gives each disk its name in `root`, and returns the shell lines that mount it there.
     fn attach_disks(&self, root: &Path, disk_paths: &[PathBuf]) -> anyhow::Result<String> {
-        let (filesystem, mut script) = (self.config.filesystem, String::new());
+        let (filesystem, mut script) = (self.layout.filesystem, String::new());
         for (index, path) in disk_paths.iter().enumerate() {
-            let name = self.config.get_disk_name(index);
+            let name = self.layout.get_disk_name(index);
             if filesystem == Filesystem::Raw {
                 symlink(path, root.join(name))?;
                 continue;
             }
             fs::create_dir(root.join(&name))?;
-            // All states of a disk have one UUID, which XFS would otherwise mount only once.
-            let options = if filesystem == Filesystem::Xfs { "loop,nouuid" } else { "loop" };
-            let options = [&[options.into()], &self.config.mount_options[..]].concat().join(",");
-            let words = [
-                "mount",
-                "-n",
-                "-t",
-                &filesystem.to_string(),
-                "-o",
-                &options,
-                &path.to_string_lossy(),
-                &name,
-            ];
-            script += &format!("{} >&2 || exit\n", shlex::try_join(words)?);
+            script += &format!("{} >&2 || exit\n", self.layout.build_mount_command(path, &name)?);
             if disk_paths.len() == 1 {
                 script += &format!("cd {name} || exit\n");
             }
@@ -239,13 +241,16 @@ impl RunningCommand<'_> {
             |line: String| line.trim().parse().map_or(Status::NotMounted, Status::Exited);
         let status = line.map_or(Status::TimedOut, parse_status);
         self.has_exited = status != Status::TimedOut;
-        let mut output = Vec::new();
-        self.output.seek(SeekFrom::Start(
-            self.output.metadata()?.len().saturating_sub(MAX_OUTPUT_BYTES),
-        ))?;
-        (&self.output).take(MAX_OUTPUT_BYTES).read_to_end(&mut output)?;
-        Ok(Outcome { status, output: String::from_utf8_lossy(&output).into() })
+        Ok(Outcome { status, output: read_file_tail(&self.output, MAX_OUTPUT_BYTES)? })
     }
+}
+
+/// Returns at most the last `max_bytes` of `file`.
+pub fn read_file_tail(mut file: &File, max_bytes: u64) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(max_bytes)))?;
+    file.take(max_bytes).read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into())
 }
 
 impl Drop for RunningCommand<'_> {
@@ -267,26 +272,4 @@ fn create_public_directory(parent: &Path) -> io::Result<TempDir> {
         .prefix("flushline-")
         .permissions(Permissions::from_mode(mode))
         .tempdir_in(parent)
-}
-
-/// Moves the calling thread to a new network namespace, and enables its loopback interface.
-fn enter_network_namespace() -> io::Result<()> {
-    const RTM_NEWLINK: u16 = 16;
-    const NLM_F_REQUEST: u16 = 1;
-    const LOOPBACK_INDEX: u32 = 1;
-    const IFF_UP: u32 = 1;
-    unshare(CloneFlags::CLONE_NEWNET)?;
-    // A `nlmsghdr` with its length, followed by an `ifinfomsg` with the flags and their mask.
-    let mut message = Vec::from(32u32.to_ne_bytes());
-    message.extend([RTM_NEWLINK, NLM_F_REQUEST].into_iter().flat_map(u16::to_ne_bytes));
-    message
-        .extend([0, 0, 0, LOOPBACK_INDEX, IFF_UP, IFF_UP].into_iter().flat_map(u32::to_ne_bytes));
-    let socket = rustix::net::socket_with(
-        AddressFamily::NETLINK,
-        SocketType::RAW,
-        rustix::net::SocketFlags::CLOEXEC,
-        None,
-    )?;
-    rustix::net::send(socket, &message, SendFlags::empty())?;
-    Ok(())
 }

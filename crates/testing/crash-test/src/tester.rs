@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use flushline_campaign::Verdict;
-use flushline_disk::{CrashWriter, IoCommand, Strategy};
+use flushline_disk::{CrashWriter, IoCommand, Strategy, get_crash_path};
 use flushline_history::RunDirectory;
 use parking_lot::Mutex;
 
@@ -27,12 +27,13 @@ pub struct TestOptions<'a> {
     pub max_state_count: u64,
     pub seed: u64,
     pub job_count: usize,
-    /// Once it is set, the test ends its commands and fails.
+    /// Once it is set, the test ends its commands. It then fails, unless it is reducing a failure.
     pub is_interrupted: &'a AtomicBool,
     pub report_progress: fn(&str),
 }
 
 struct Tester<'a> {
+    config: &'a TestConfig,
     sandbox: &'a Sandbox<'a>,
     pool: rayon::ThreadPool,
     report: CrashTestReport,
@@ -45,15 +46,16 @@ pub fn run_test(
     options: &TestOptions,
     directory: &RunDirectory,
 ) -> anyhow::Result<CrashTestReport> {
-    let (start_time, sandbox) = (Instant::now(), Sandbox::new(config, options.is_interrupted)?);
+    let (start_time, sandbox) =
+        (Instant::now(), Sandbox::new(config.to_disk_layout(), options.is_interrupted)?);
     (options.report_progress)("recording the workload");
-    let recording = record_workload(&sandbox)?;
+    let recording = record_workload(config, &sandbox)?;
     let acknowledged = recording.get_acknowledgements(recording.output.len());
     if let Err(error) = str::from_utf8(acknowledged) {
         return Err(InvalidTest(format!("workload: its output must be UTF-8 text: {error}")).into());
     }
     sandbox
-        .run_check(&recording.final_images, acknowledged)?
+        .run_check(config, &recording.final_images, acknowledged)?
         .require_success("without a crash, check")?;
     let report = CrashTestReport {
         crash_test_version: FORMAT_VERSION,
@@ -69,7 +71,7 @@ pub fn run_test(
     };
     // These threads must start after the sandbox, in order to share its mount namespace.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.job_count).build()?;
-    let mut tester = Tester { sandbox: &sandbox, pool, report, failure: None };
+    let mut tester = Tester { config, sandbox: &sandbox, pool, report, failure: None };
     tester.check_states(&recording, options)?;
     if !recording.has_workload_writes {
         tester.report.gaps.push("the workload sent no write to a disk".into());
@@ -80,14 +82,21 @@ pub fn run_test(
             recording.ambiguous_write_count
         ));
     }
-    if let Some((state, outcome)) = tester.failure.take() {
+    if let Some(mut failure) = tester.failure.take() {
         // A check that leaves files outside its disks, or a failing machine, fails on any state.
         sandbox
-            .run_check(&recording.final_images, acknowledged)?
+            .run_check(config, &recording.final_images, acknowledged)?
             .require_success("on its second run without a crash, check")?;
+        // Even SIGKILL during the reduction leaves this result.
+        tester.report.wall_s = start_time.elapsed().as_secs_f64();
+        tester.record_failure(&failure, None, directory)?;
         (options.report_progress)("reducing the failure");
-        let (state, outcome) = tester.reduce_failure(state, outcome)?;
-        tester.record_failure(&recording, &state, outcome, directory)?;
+        let reduction = tester.reduce_failure(&mut failure);
+        let file_maps = reduction.and_then(|()| tester.map_files(&recording, &failure.0));
+        if let Err(error) = &file_maps {
+            (options.report_progress)(&format!("the reduction ended early: {error:#}"));
+        }
+        tester.record_failure(&failure, file_maps.ok().as_ref(), directory)?;
     } else if !tester.report.gaps.is_empty() {
         tester.report.verdict = Verdict::Inconclusive;
     }
@@ -102,7 +111,7 @@ pub fn replay_bundle(
     path: &Path,
     is_interrupted: &AtomicBool,
 ) -> anyhow::Result<Option<String>> {
-    let sandbox = Sandbox::new(config, is_interrupted)?;
+    let sandbox = Sandbox::new(config.to_disk_layout(), is_interrupted)?;
     let directory = sandbox.create_directory()?;
     let result = read_failure(path, &RunDirectory::new(directory.path()));
     let (failure, images) =
@@ -115,7 +124,7 @@ pub fn replay_bundle(
         ))
         .into());
     }
-    let outcome = sandbox.run_check(&images, failure.acknowledged.as_bytes())?;
+    let outcome = sandbox.run_check(config, &images, failure.acknowledged.as_bytes())?;
     Ok(outcome.require_success("check").err().map(|error| error.0))
 }
 
@@ -128,7 +137,7 @@ impl<'a> Tester<'a> {
         let (start_time, mut progress_time, mut batch) =
             (Instant::now(), Instant::now(), Vec::new());
         let is_exhaustive = visit_crash_states(
-            self.sandbox.config,
+            self.config,
             recording,
             options.seed,
             options.max_state_count,
@@ -183,7 +192,8 @@ impl<'a> Tester<'a> {
             while failures.lock().is_empty() {
                 let index = next_index.fetch_add(1, Ordering::Relaxed);
                 let Some(state) = states.get(index) else { break };
-                let outcome = self.sandbox.run_check(&state.images, state.point.acknowledged)?;
+                let outcome =
+                    self.sandbox.run_check(self.config, &state.images, state.point.acknowledged)?;
                 failures.lock().extend((!outcome.is_success()).then_some((index, outcome)));
             }
             Ok(())
@@ -209,12 +219,11 @@ impl<'a> Tester<'a> {
     /// Keeps ever smaller groups of the lost writes, for as long as the check still fails.
     fn reduce_failure(
         &self,
-        mut state: CrashState<'a>,
-        mut outcome: Outcome,
-    ) -> anyhow::Result<(CrashState<'a>, Outcome)> {
-        let mut group_size = list_lost_writes(&state).len();
+        (state, outcome): &mut (CrashState<'a>, Outcome),
+    ) -> anyhow::Result<()> {
+        let mut group_size = list_lost_writes(state).len();
         while group_size > 0 {
-            let lost_writes = list_lost_writes(&state);
+            let lost_writes = list_lost_writes(state);
             let candidates = lost_writes.chunks(group_size).map(|group| {
                 let mut states = state.states.clone();
                 group.iter().for_each(|&(disk, write, _)| {
@@ -230,29 +239,40 @@ impl<'a> Tester<'a> {
             if let Some((candidate, confirmed_outcome)) =
                 self.find_confirmed_failure(&candidates)?
             {
-                (state, outcome) = (candidate.clone(), confirmed_outcome);
+                (*state, *outcome) = (candidate.clone(), confirmed_outcome);
             } else {
                 group_size = group_size.min(lost_writes.len()) / 2;
             }
         }
-        Ok((state, outcome))
+        Ok(())
     }
 
-    fn record_failure(
-        &mut self,
-        recording: &Recording,
-        state: &CrashState,
-        outcome: Outcome,
-        directory: &RunDirectory,
-    ) -> anyhow::Result<()> {
-        let (point, config, mut file_map) = (&state.point, self.sandbox.config, FileMap::default());
+    /// Returns the files at the crash point of `state`, and those at the end of `recording`. A new
+    /// file's data can reach the disk before the metadata that names it.
+    fn map_files(&self, recording: &Recording, state: &CrashState) -> anyhow::Result<[FileMap; 2]> {
+        let (point, config, mut file_map) = (&state.point, self.config, FileMap::default());
         let kept_states = Vec::from_iter(
             point.disks.iter().map(|disk| disk.window.sample_state(Strategy::KeepAll, 0)),
         );
-        file_map.add_images(self.sandbox, &point.build_images(&kept_states)?)?;
-        file_map.add_images(self.sandbox, &state.images)?;
+        file_map.add_images(
+            self.sandbox,
+            &point.build_images(&kept_states)?,
+            config.check_timeout_s,
+        )?;
+        file_map.add_images(self.sandbox, &state.images, config.check_timeout_s)?;
         let mut final_file_map = FileMap::default();
-        final_file_map.add_images(self.sandbox, &recording.final_images)?;
+        final_file_map.add_images(self.sandbox, &recording.final_images, config.check_timeout_s)?;
+        Ok([file_map, final_file_map])
+    }
+
+    /// Replaces the result in `directory`. `file_maps` is `None` if the reduction has not finished.
+    fn record_failure(
+        &mut self,
+        (state, outcome): &(CrashState, Outcome),
+        file_maps: Option<&[FileMap; 2]>,
+        directory: &RunDirectory,
+    ) -> anyhow::Result<()> {
+        let (point, config) = (&state.point, self.config);
         let lost_writes =
             list_lost_writes(state).into_iter().map(|(disk, write, lost_sector_count)| {
                 let write = &point.disks[disk].window.writes()[write];
@@ -260,11 +280,16 @@ impl<'a> Tester<'a> {
                 let (offset, length) =
                     (write.sectors.start * sector_bytes, write.data.len() as u64);
                 let kept_length = length - lost_sector_count * sector_bytes;
-                // A new file's data can reach the disk before the metadata that names it.
-                let files = [&file_map, &final_file_map]
+                let mut files = (file_maps.into_iter().flatten())
                     .map(|map| map.find_files(disk, &(offset..offset + length)));
-                let files = files.into_iter().find(|files| !files.is_empty()).unwrap_or_default();
-                LostWrite { disk: config.get_disk_name(disk), offset, length, kept_length, files }
+                let files = files.find(|files| !files.is_empty()).unwrap_or_default();
+                LostWrite {
+                    disk: self.sandbox.layout.get_disk_name(disk),
+                    offset,
+                    length,
+                    kept_length,
+                    files,
+                }
             });
         self.report.verdict = Verdict::Violation;
         self.report.failure = Some(Failure {
@@ -274,16 +299,20 @@ impl<'a> Tester<'a> {
                 point.index + 1,
                 self.report.window_count
             ),
-            output: outcome.output,
+            output: outcome.output.clone(),
+            is_partly_reduced: file_maps.is_none(),
             acknowledged: String::from_utf8_lossy(point.acknowledged).into(),
             lost_writes: lost_writes.collect(),
         });
+        for summary in self.report.crashes.drain(..) {
+            std::fs::remove_file(get_crash_path(&directory.crash_directory(), summary.id))?;
+        }
         for (crash_id, (disk, state)) in (1..).zip(point.disks.iter().zip(&state.states)) {
             let crash = disk.model.build_crash(crash_id, state.clone())?;
             CrashWriter::new(directory.crash_directory()).write_crash(&crash)?;
             self.report.crashes.push(crash.summary);
         }
-        Ok(())
+        write_result(&self.report, directory)
     }
 }
 

@@ -5,13 +5,13 @@
 
 mod charts;
 mod comparison;
-mod crash_test;
 mod crashes;
 mod frontiers;
 mod junit;
 mod next_steps;
 mod page;
 mod plot;
+mod program_test;
 mod tables;
 mod time;
 mod violations;
@@ -19,13 +19,13 @@ mod violations;
 use std::{fmt, fs, io};
 
 pub use comparison::compare_reports;
-pub use crash_test::write_crash_test_reports;
 use flushline_campaign::Report;
 use flushline_checker::Violation;
 use flushline_faults::Promise;
 use flushline_history::RunDirectory;
 use flushline_protocol::OperationKind;
 pub use next_steps::format_replay_command;
+pub use program_test::TestSummary;
 
 /// Writes both files. The history and the status dump in `directory` add detail if they exist.
 pub fn write_reports(report: &Report, directory: &RunDirectory) -> io::Result<()> {
