@@ -16,6 +16,7 @@ use std::process::{Child, Command, Stdio};
 
 use common::{TestCluster, report_skipped_test};
 use flushline_random::{Random, derive_seed};
+use nix::sched::{CloneFlags, unshare};
 use tempfile::TempDir;
 
 const FLUSHLINE: &str = env!("CARGO_BIN_EXE_flushline");
@@ -104,8 +105,13 @@ impl Filesystem {
         run_program(directory, "mount", &arguments).map(|()| Mount(directory.join("files")))
     }
 
-    /// Uses no Flushline code, so a defect cannot turn into a skipped test.
+    /// Uses no Flushline code, so a defect cannot turn into a skipped test. Moves the calling thread to
+    /// a mount namespace of its own.
     fn check_prerequisites(&self) -> Result<(), String> {
+        // Any process that creates a mount namespace would copy a mount of the machine's namespace, and
+        // so keep the file system alive after `umount`.
+        unshare(CloneFlags::CLONE_NEWNS).map_err(|error| format!("mount namespace: {error}"))?;
+        run_program(Path::new("/"), "mount", "--make-rprivate /")?;
         File::options()
             .write(true)
             .open("/dev/fuse")
