@@ -15,7 +15,6 @@ mod verdict;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::RwLock;
 use std::time::Instant;
 use std::{env, fs};
 
@@ -24,14 +23,16 @@ use script::{DIRECTORY, Script};
 use verdict::{Verdict, judge_run};
 
 const MAX_ATTEMPT_COUNT: usize = 3;
+/// Asks `scripts/run-tests`, which owns the cores, for the next attempt.
+const INCONCLUSIVE_EXIT_CODE: i32 = 75;
 const MIN_TIMEOUT_S: u64 = 600;
 /// The shell is the init process of the PID namespace, and reaps the daemons that a script starts.
 const INIT_SCRIPT: &str = r#"ip link set lo up && python3 -B -u "$@"; exit $?"#;
 
-/// Each running script holds it, and an exclusive one holds it for writing.
-static MACHINE: RwLock<()> = RwLock::new(());
-
 /// Returns the exit code and the output. Every process and mount of the script ends with it.
+///
+/// The script has its own session. If the process group of the caller became orphaned, the kernel
+/// would otherwise send SIGHUP to the processes that the script has stopped.
 fn run_script(script: &Script, cpu_list: &str, is_control: bool) -> (Option<i32>, String) {
     let directory = tempfile::tempdir().unwrap();
     fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
@@ -40,9 +41,9 @@ fn run_script(script: &Script, cpu_list: &str, is_control: bool) -> (Option<i32>
     let binary = env::var_os("REPRODUCER_BINARY").unwrap_or(env!("CARGO_BIN_EXE_flushline").into());
     let status = Command::new("taskset")
         .args(["--cpu-list", cpu_list, "timeout", "--foreground", "--signal=KILL"])
-        .arg(timeout_s.to_string())
+        .args(["--kill-after=1", &timeout_s.to_string(), "setpriv", "--pdeathsig=KILL"])
         .args(["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"])
-        .args(["bash", "-c", INIT_SCRIPT, "bash"])
+        .args(["setsid", "bash", "-c", INIT_SCRIPT, "bash"])
         .arg(Path::new(DIRECTORY).join(&script.name))
         .args(is_control.then_some("--control"))
         .current_dir(&directory)
@@ -67,10 +68,12 @@ fn test_script(mut script: Script, prints_output: bool) -> Result<(), Failed> {
     }
     let is_control = env::var_os("REPRODUCER_CONTROL").is_some();
     script.expected_failure.take_if(|_| is_control);
-    let _exclusive_guard = script.is_exclusive.then(|| MACHINE.write());
-    let _shared_guard = (!script.is_exclusive).then(|| MACHINE.read());
     let mut reports = String::new();
-    for attempt in 0..MAX_ATTEMPT_COUNT {
+    let scheduled_attempt = env::var("REPRODUCER_ATTEMPT").ok().map(|text| text.parse().unwrap());
+    for attempt in scheduled_attempt.unwrap_or(0)..MAX_ATTEMPT_COUNT {
+        if scheduled_attempt.is_some_and(|scheduled| attempt > scheduled) {
+            std::process::exit(INCONCLUSIVE_EXIT_CODE);
+        }
         // A repetition shares its cores with no other script.
         let core_count = if attempt == 0 { script.core_count } else { f64::INFINITY };
         let reservation = core_sets::reserve_cores(core_count);
@@ -92,7 +95,7 @@ fn test_script(mut script: Script, prints_output: bool) -> Result<(), Failed> {
             Verdict::Inconclusive(_) => {}
         }
     }
-    Err(reports.into())
+    Err(if prints_output { Failed::without_message() } else { reports.into() })
 }
 
 fn create_check(name: &str, check: impl FnOnce() + Send + 'static) -> Trial {

@@ -1,7 +1,8 @@
 //! Limits how many tests run a cluster at once.
 //!
-//! The test runner starts one test per core. A cluster has many processes and production timeouts,
+//! `cargo test` starts one test per core. A cluster has many processes and production timeouts,
 //! which it misses if it gets only that core. A reservation lasts until the test's thread ends.
+//! `scripts/run-tests` gives each test a process of its own, and reserves the cores itself.
 
 use std::cell::OnceCell;
 use std::sync::{Condvar, Mutex};

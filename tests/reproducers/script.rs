@@ -15,7 +15,6 @@ pub struct Script {
     /// The symptom of the bug, while it is open.
     pub expected_failure: Option<Regex>,
     pub is_race: bool,
-    pub is_exclusive: bool,
     pub duration_s: u64,
     pub core_count: f64,
 }
@@ -23,7 +22,7 @@ pub struct Script {
 impl Script {
     pub fn parse(name: &str, text: &str) -> Self {
         let (mut bug_id, mut expected_failure, mut is_race) = (None, None, false);
-        let (mut duration_s, mut core_count, mut is_exclusive) = (60, 2.0, false);
+        let (mut duration_s, mut core_count) = (60, 2.0);
         for line in text.lines().map_while(|line| line.strip_prefix("# ")) {
             match line.split_once(": ") {
                 Some(("Bug", id)) => bug_id = Some(id.to_owned()),
@@ -31,22 +30,13 @@ impl Script {
                     expected_failure = Some(Regex::new(&format!("(?m){symptom}")).unwrap());
                 }
                 Some(("Race", _)) => is_race = true,
-                Some(("Exclusive", _)) => is_exclusive = true,
                 Some(("Seconds", value)) => duration_s = value.parse().unwrap(),
                 Some(("Cores", value)) => core_count = value.parse().unwrap(),
                 _ => panic!("{name} has the unknown header line {line:?}"),
             }
         }
         let bug_id = bug_id.unwrap_or_else(|| panic!("{name} has no line `# Bug: ID`"));
-        Self {
-            name: name.to_owned(),
-            bug_id,
-            expected_failure,
-            is_race,
-            is_exclusive,
-            duration_s,
-            core_count,
-        }
+        Self { name: name.to_owned(), bug_id, expected_failure, is_race, duration_s, core_count }
     }
 }
 
@@ -54,7 +44,7 @@ fn list_entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     directory.read_dir().unwrap().map(|entry| entry.unwrap().path())
 }
 
-/// Returns all scripts, longest first. The exclusive ones come last, where they delay no other.
+/// Returns all scripts, longest first.
 pub fn list_scripts() -> Vec<Script> {
     let areas = list_entries(DIRECTORY.as_ref());
     let areas = areas.filter(|path| path.is_dir() && !path.ends_with("support"));
@@ -65,8 +55,6 @@ pub fn list_scripts() -> Vec<Script> {
         scripts.push(Script::parse(name, &fs::read_to_string(&path).unwrap()));
     }
     assert!(!scripts.is_empty(), "{DIRECTORY} has no scripts");
-    scripts.sort_by_key(|script| {
-        (script.is_exclusive, std::cmp::Reverse(script.duration_s), script.name.clone())
-    });
+    scripts.sort_by_key(|script| (std::cmp::Reverse(script.duration_s), script.name.clone()));
     scripts
 }

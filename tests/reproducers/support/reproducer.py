@@ -8,7 +8,7 @@ import traceback
 
 # The scripts mount over system directories, change firewall rules, and leave processes to the runner.
 if "REPRODUCER_BINARY" not in os.environ:
-    sys.exit("a reproducer needs private namespaces: run `cargo test --all-features --test reproducers -- NAME`")
+    sys.exit("a reproducer needs private namespaces: run `scripts/run-tests --test reproducers NAME`")
 
 BINARY = os.environ["REPRODUCER_BINARY"]
 IS_CONTROL = "--control" in sys.argv

@@ -1,6 +1,5 @@
 # Bug: HANG-52
 # Race: the pause must end while a large batch of a stall is running
-# Exclusive: each rename waits for flushes of real files, which the writes of other scripts delay
 # Seconds: 100
 # Cores: 2
 """A short outage of the target's shard disables the rename queues, and the livelock of HANG-36 returns.
@@ -14,7 +13,7 @@ import collections
 import time
 
 from clients_support import Cluster
-from reproducer import IS_CONTROL, require, run_reproducer, wait_until
+from reproducer import IS_CONTROL, require, run_reproducer, run_shell, wait_until
 
 SHARD_COUNT, WRITER_COUNT, PAUSES_S = 4, 1024, (6, 5, 7, 6, 5, 7)
 
@@ -46,6 +45,8 @@ def count_timeouts(cluster, sessions, pause_s):
 
 
 def detect_bug():
+    # Each rename waits for flushes, which the writes of other tests would delay on a shared filesystem.
+    run_shell('mount -t tmpfs tmpfs "$TMPDIR"')
     with Cluster(shard_count=SHARD_COUNT, disk="file") as cluster:
         sessions = [cluster.start_batch("--concurrency 1024") for _ in range(SHARD_COUNT)]
         # Distinct paths let `fs batch` overlap the renames.

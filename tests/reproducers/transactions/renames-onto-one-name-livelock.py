@@ -1,6 +1,5 @@
 # Bug: HANG-36
 # Race: the renames must deadlock repeatedly
-# Exclusive: each rename waits for flushes of real files, which the writes of other scripts delay
 # Seconds: 70
 # Cores: 4
 """1,024 writers on four shards each publish one file, by a rename over /s0/current. There is no fault.
@@ -14,7 +13,7 @@ import collections
 import time
 
 from clients_support import Cluster
-from reproducer import IS_CONTROL, run_reproducer
+from reproducer import IS_CONTROL, run_reproducer, run_shell
 
 SHARD_COUNT, WRITER_COUNT, ROUND_COUNT = 4, 1024, 1 if IS_CONTROL else 5
 
@@ -39,6 +38,8 @@ def count_failed_renames(sessions):
 
 
 def detect_bug():
+    # Each rename waits for flushes, which the writes of other tests would delay on a shared filesystem.
+    run_shell('mount -t tmpfs tmpfs "$TMPDIR"')
     with Cluster(shard_count=SHARD_COUNT, disk="file") as cluster:
         sessions = [cluster.start_batch("--concurrency 1024") for _ in range(SHARD_COUNT)]
         for index in range(WRITER_COUNT):
