@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rangemap::RangeSet;
 use rayon::prelude::*;
 use rustix::fs::{Advice, SeekFrom, fadvise, seek};
 use rustix::io::Errno;
@@ -57,6 +58,8 @@ pub struct BaseFile {
     path: PathBuf,
     length: u64,
     hash_sum: u128,
+    /// Reading a hole would fill the page cache with zeros, and most writes of a run go to holes.
+    allocated_chunks: RangeSet<u64>,
 }
 
 impl Base {
@@ -71,7 +74,8 @@ impl Base {
             let message = format!("length {length} is not a multiple of {SECTOR_BYTES}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        let mut base = BaseFile { file, path: path.canonicalize()?, length, hash_sum: 0 };
+        let (path, allocated_chunks) = (path.canonicalize()?, find_allocated_chunks(&file)?);
+        let mut base = BaseFile { file, path, length, hash_sum: 0, allocated_chunks };
         base.hash_sum = get_checksum(&base)?.0;
         Ok((Self::File(Arc::new(base)), length))
     }
@@ -84,12 +88,13 @@ impl Base {
         self.as_file().map_or(0, |base| base.hash_sum)
     }
 
-    pub fn list_allocated_chunks(&self) -> io::Result<BTreeSet<u64>> {
-        self.as_file().map_or(Ok(BTreeSet::new()), BaseFile::list_allocated_chunks)
+    pub fn list_allocated_chunks(&self) -> BTreeSet<u64> {
+        self.as_file().into_iter().flat_map(BaseFile::iter_allocated_chunks).collect()
     }
 
     pub fn read_at(&self, chunk_index: u64, start: usize, buffer: &mut [u8]) -> io::Result<()> {
-        let Self::File(base) = self else {
+        let Some(base) = self.as_file().filter(|base| base.allocated_chunks.contains(&chunk_index))
+        else {
             buffer.fill(0);
             return Ok(());
         };
@@ -111,7 +116,7 @@ impl BaseFile {
         written_chunks: &WrittenChunks,
         record_progress: impl Fn() + Sync,
     ) -> io::Result<BaseChecksum> {
-        let indexes = Vec::from_iter(self.list_allocated_chunks()?);
+        let indexes = Vec::from_iter(self.iter_allocated_chunks());
         let evicts_pages =
             written_chunks.0.is_empty() && indexes.len() > MAX_CACHED_BYTES / CHUNK_BYTES;
         let sums = indexes.par_chunks(CHUNKS_PER_TASK).map(|indexes| {
@@ -134,6 +139,10 @@ impl BaseFile {
         sums.try_reduce(|| 0, |left, right| Ok(left.wrapping_add(right))).map(BaseChecksum)
     }
 
+    fn iter_allocated_chunks(&self) -> impl Iterator<Item = u64> {
+        self.allocated_chunks.iter().cloned().flatten()
+    }
+
     /// The part of the last chunk that lies past the end of the file reads as zeros.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let stored_length = (self.length - offset).min(buffer.len() as u64);
@@ -141,18 +150,18 @@ impl BaseFile {
         padding.fill(0);
         self.file.read_exact_at(stored, offset)
     }
+}
 
-    fn list_allocated_chunks(&self) -> io::Result<BTreeSet<u64>> {
-        let mut indexes = BTreeSet::new();
-        let mut hole_offset = 0;
-        loop {
-            let data_offset = match seek(&self.file, SeekFrom::Data(hole_offset)) {
-                Err(Errno::NXIO) => return Ok(indexes),
-                result => result?,
-            };
-            hole_offset = seek(&self.file, SeekFrom::Hole(data_offset))?;
-            let chunk_bytes = CHUNK_BYTES as u64;
-            indexes.extend(data_offset / chunk_bytes..hole_offset.div_ceil(chunk_bytes));
-        }
+/// Returns the indexes of the chunks of `file` that are not wholly in a hole.
+fn find_allocated_chunks(file: &File) -> io::Result<RangeSet<u64>> {
+    let (mut indexes, mut hole_offset) = (RangeSet::new(), 0);
+    loop {
+        let data_offset = match seek(file, SeekFrom::Data(hole_offset)) {
+            Err(Errno::NXIO) => return Ok(indexes),
+            result => result?,
+        };
+        hole_offset = seek(file, SeekFrom::Hole(data_offset))?;
+        let chunk_bytes = CHUNK_BYTES as u64;
+        indexes.insert(data_offset / chunk_bytes..hole_offset.div_ceil(chunk_bytes));
     }
 }

@@ -174,7 +174,7 @@ impl Image {
         &self,
         mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut indexes = self.base.list_allocated_chunks()?;
+        let mut indexes = self.base.list_allocated_chunks();
         indexes.extend(self.deltas.chunks.keys());
         indexes
             .into_iter()
