@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_core::{Rng, SeedableRng};
 
 /// Derives an independent seed from `seed` and `label`. Also serves as a keyed hash of `label`.
+#[inline]
 pub const fn derive_seed(seed: u64, label: u64) -> u64 {
     const fn mix_bits(value: u64) -> u64 {
         let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);

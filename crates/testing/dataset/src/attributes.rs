@@ -40,7 +40,8 @@ pub(crate) struct FileRun {
 }
 
 impl FileRun {
-    #[inline]
+    /// Inlined into a loop over `index`, the values of the directory are computed once.
+    #[inline(always)]
     pub fn get_attributes(&self, index: u64) -> Attributes {
         let id = InodeId(self.first_id.0 + index);
         let owner = Owner::from_hash(self.seed);
@@ -48,7 +49,7 @@ impl FileRun {
         let sample_below = |label, bound| derive_seed(file_seed, label) % bound;
         // The files of a directory are the output of one model run: their sizes are within a factor
         // of two, from 4 KiB to 8 GiB, and they were written in order over at most a year.
-        let min_size = 4096 << ((self.seed >> 16) % 21);
+        let min_size: u64 = 4096 << ((self.seed >> 16) % 21);
         let interval = HOUR_NANOSECONDS.min(YEAR_NANOSECONDS / self.count);
         let mtime = get_creation_time(self.seed) + index * interval + sample_below(0, interval);
         let delay_time = |label, percent| {
@@ -62,7 +63,7 @@ impl FileRun {
             uid: owner.uid,
             gid: owner.gid,
             link_count: 1,
-            size: min_size + sample_below(1, min_size),
+            size: min_size + (derive_seed(file_seed, 1) & (min_size - 1)),
             device: 0,
             atime: FileTime(delay_time(2, 50) as i64),
             mtime: FileTime(mtime as i64),

@@ -1,16 +1,19 @@
 //! Writes the initial namespace to a disk, as ordinary stored records.
 
+use std::collections::VecDeque;
+use std::sync::mpsc;
+
 use flushline_device::BlockDevice;
 use flushline_history::InitialNamespace;
 use flushline_namespace::value::encode_counters;
 use flushline_protocol::{ClusterId, ShardId};
 use flushline_store::{BatchDigest, BulkLoader, StoreConfig, StoreError, TableBatch};
-use rayon::prelude::*;
+use rayon::Yield;
 
 use crate::{Dataset, SECTION_RECORD_COUNT, Section};
 
-/// This many sections are built while as many are written, which bounds the memory of a load.
-const SECTIONS_PER_ROUND: usize = 16;
+/// The sections that are being built or wait to be written, which bounds the memory of a load.
+const MAX_PENDING_SECTIONS: usize = 24;
 
 pub struct LoadedShard {
     pub written_bytes: u64,
@@ -43,23 +46,40 @@ pub fn load_shard(
     };
     let mut loader = BulkLoader::new(device, config, cluster, shard);
     let mut digests = Vec::new();
-    let mut write_batch = |(digest, batch)| {
+    let sections = (0..).zip(dataset.list_sections(shard, SECTION_RECORD_COUNT));
+    map_in_order(sections, build_tables, |result| {
+        let (digest, batch) = result?;
         digests.push(digest);
         loader.write_batch(batch)
-    };
-    let mut sections = (0..).zip(dataset.list_sections(shard, SECTION_RECORD_COUNT)).peekable();
-    // A single section stays on this thread: a simulation must not run another seed while it waits.
-    let mut batches = Vec::from_iter(sections.next().map(build_tables));
-    while sections.peek().is_some() {
-        let next_sections = Vec::from_iter(sections.by_ref().take(SECTIONS_PER_ROUND));
-        let built_batches = std::mem::take(&mut batches);
-        rayon::in_place_scope(|scope| {
-            scope.spawn(|_| {
-                next_sections.into_par_iter().map(build_tables).collect_into_vec(&mut batches)
-            });
-            built_batches.into_iter().try_for_each(|batch| write_batch(batch?))
-        })?;
-    }
-    batches.into_iter().try_for_each(|batch| write_batch(batch?))?;
+    })?;
     Ok(LoadedShard { written_bytes: loader.finish()?, digests })
+}
+
+/// Runs `map_item` on the thread pool, and `consume_result` on this thread in the order of `items`.
+fn map_in_order<T: Send, R: Send, E>(
+    mut items: impl Iterator<Item = T>,
+    map_item: impl Fn(T) -> R + Sync,
+    mut consume_result: impl FnMut(R) -> Result<(), E>,
+) -> Result<(), E> {
+    let (first_item, map_item) = (items.next(), &map_item);
+    rayon::in_place_scope_fifo(|scope| {
+        let mut receivers = items.map(|item| {
+            let (sender, receiver) = mpsc::sync_channel(1);
+            scope.spawn_fifo(move |_| _ = sender.send(map_item(item)));
+            receiver
+        });
+        let mut window = VecDeque::from_iter(receivers.by_ref().take(MAX_PENDING_SECTIONS));
+        // A single item stays on this thread: a simulation must not run another seed while it waits.
+        first_item.map(map_item).map_or(Ok(()), &mut consume_result)?;
+        while let Some(receiver) = window.pop_front() {
+            window.extend(receivers.next());
+            // A thread of the pool must not block while the awaited task is in its own queue.
+            let mut result = receiver.try_recv().ok();
+            while result.is_none() && rayon::yield_local() == Some(Yield::Executed) {
+                result = receiver.try_recv().ok();
+            }
+            consume_result(result.or_else(|| receiver.recv().ok()).expect("map_item panicked"))?;
+        }
+        Ok(())
+    })
 }

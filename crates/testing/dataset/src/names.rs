@@ -22,6 +22,8 @@ const YEAR_DIGITS: usize = 4;
 const FIRST_YEAR: u64 = 1850;
 /// A month and a day.
 const DATE_DIGITS: usize = 4;
+/// Two dates of 16 bytes fit after any stem.
+const TEMPLATE_BYTES: usize = MAX_NAME_BYTES + 2 * size_of::<u128>() + 1;
 
 /// The names of one directory.
 #[derive(Clone)]
@@ -29,7 +31,7 @@ pub(crate) struct NameSequence {
     seed: u64,
     pub count: u64,
     /// Starts with the stem.
-    template: [u8; MAX_NAME_BYTES],
+    template: [u8; TEMPLATE_BYTES],
     stem_bytes: usize,
     first_counter: u64,
     counter_digits: usize,
@@ -49,7 +51,7 @@ impl NameSequence {
         let has_calendar_years = count_digits(FIRST_YEAR + count) <= counter_digits;
         let first_counter = if has_calendar_years { FIRST_YEAR } else { 0 };
 
-        let mut template = [b'_'; MAX_NAME_BYTES];
+        let mut template = [b'_'; TEMPLATE_BYTES];
         let (mut offset, mut facet_index) = (0, 0);
         while offset + 1 < stem_bytes {
             let facet = select_facet(seed, facet_index);
@@ -63,7 +65,7 @@ impl NameSequence {
     /// Names such as `historical-3`.
     pub fn for_subdirectories(seed: u64, count: u64) -> Self {
         let facet = select_facet(seed, (seed % FACETS.len() as u64) as usize);
-        let mut template = [b'-'; MAX_NAME_BYTES];
+        let mut template = [b'-'; TEMPLATE_BYTES];
         template[..facet.len()].copy_from_slice(facet);
         let (stem_bytes, counter_digits) = (facet.len() + 1, count_digits(count));
         let name_bytes = stem_bytes + counter_digits;
@@ -75,6 +77,7 @@ impl NameSequence {
     }
 
     /// Writes each name of `indexes` after the initial content of `buffer`, and visits the result.
+    /// The last name stays in `buffer`.
     #[inline]
     pub fn visit_names(
         &self,
@@ -82,15 +85,16 @@ impl NameSequence {
         buffer: &mut Vec<u8>,
         mut visit: impl FnMut(u64, &[u8]),
     ) {
-        let suffix_offset = buffer.len() + self.stem_bytes;
-        buffer.extend_from_slice(&self.template[..self.name_bytes]);
+        let (suffix_offset, end) = (buffer.len() + self.stem_bytes, buffer.len() + self.name_bytes);
+        buffer.extend_from_slice(&self.template);
         let mut start_date = self.format_date(indexes.start);
         for index in indexes {
             let end_date = self.format_date(index + 1);
             self.write_suffix(start_date, end_date, &mut buffer[suffix_offset..]);
-            visit(index, buffer);
+            visit(index, &buffer[..end]);
             start_date = end_date;
         }
+        buffer.truncate(end);
     }
 
     pub fn find_index(&self, name: &Name) -> Option<u64> {
@@ -107,23 +111,24 @@ impl NameSequence {
         })
     }
 
-    fn format_name(&self, index: u64) -> [u8; MAX_NAME_BYTES] {
+    fn format_name(&self, index: u64) -> [u8; TEMPLATE_BYTES] {
         let (mut name, [start_date, end_date]) =
             (self.template, [index, index + 1].map(|index| self.format_date(index)));
-        self.write_suffix(start_date, end_date, &mut name[self.stem_bytes..self.name_bytes]);
+        self.write_suffix(start_date, end_date, &mut name[self.stem_bytes..]);
         name
     }
 
+    /// `output` starts at the suffix, and continues to the end of the template. Every copy has a
+    /// constant length, so that none is a call.
     #[inline]
-    fn write_suffix(&self, start_date: u128, end_date: u128, suffix: &mut [u8]) {
-        let mut period = [b'-'; 64];
-        period[..16].copy_from_slice(&start_date.to_le_bytes());
-        period[self.counter_digits + DATE_DIGITS + 1..][..16]
+    fn write_suffix(&self, start_date: u128, end_date: u128, output: &mut [u8]) {
+        let suffix_bytes = self.name_bytes - self.stem_bytes;
+        output[..16].copy_from_slice(&start_date.to_le_bytes());
+        output[16] = b'-';
+        output[self.counter_digits + DATE_DIGITS + 1..][..16]
             .copy_from_slice(&end_date.to_le_bytes());
-        let suffix_bytes = suffix.len();
-        suffix.copy_from_slice(&period[..suffix_bytes]);
         if suffix_bytes >= self.counter_digits + EXTENSION.len() {
-            suffix[suffix_bytes - EXTENSION.len()..].copy_from_slice(EXTENSION);
+            output[suffix_bytes - EXTENSION.len()..][..EXTENSION.len()].copy_from_slice(EXTENSION);
         }
     }
 
@@ -133,14 +138,30 @@ impl NameSequence {
     fn format_date(&self, index: u64) -> u128 {
         let hash = derive_seed(self.seed, index);
         let (month, day) = (1 + hash % 12, 1 + (hash >> 32) % 28);
-        let mut value = (self.first_counter + index) * 10_000 + month * 100 + day;
-        let mut text = u128::from_le_bytes([b'-'; 16]);
-        for _ in 0..self.counter_digits + DATE_DIGITS {
-            text = text << 8 | u128::from(b'0' + (value % 10) as u8);
-            value /= 10;
+        let mut counter = self.first_counter + index;
+        let mut text = u128::from_le_bytes([b'-'; 16]) << 32 | format_digits(month * 100 + day);
+        for _ in 0..self.counter_digits / 4 {
+            text = text << 32 | format_digits(counter % 10_000);
+            counter /= 10_000;
         }
-        text
+        let last_bits = 8 * (self.counter_digits % 4);
+        text << last_bits | format_digits(counter % 10_000) >> (32 - last_bits)
     }
+}
+
+/// Returns the four digits of `value`, which is below 10,000, as little-endian text.
+#[inline]
+fn format_digits(value: u64) -> u128 {
+    static DIGITS: [[u8; 4]; 10_000] = {
+        let (mut digits, mut index) = ([[0; 4]; 10_000], 0);
+        while index < 4 * digits.len() {
+            digits[index / 4][3 - index % 4] =
+                b'0' + (index / 4 / 10usize.pow(index as u32 % 4) % 10) as u8;
+            index += 1;
+        }
+        digits
+    };
+    u32::from_le_bytes(DIGITS[value as usize]).into()
 }
 
 fn select_facet(seed: u64, facet_index: usize) -> &'static [u8] {

@@ -307,3 +307,14 @@ fn digests_give_the_differences_of_a_decoding_scan() {
     image.write_at(config.log_bytes + (1 << 20), &[1; 512]);
     assert!(matches!(compare_section(&image, Some(digest)), Err(StoreError::Corrupt { .. })));
 }
+
+#[test]
+fn appended_file_name_equals_the_name() {
+    let dataset = Dataset::new(&NamespaceConfig::with_files(100_000), 1, 1);
+    for leaf_index in 0..dataset.leaves_per_shard() {
+        let leaf = dataset.get_leaf(ShardId(0), leaf_index);
+        let (index, mut buffer) = (leaf.file_count() / 2, b"/".to_vec());
+        dataset.append_file_name(&leaf, index, &mut buffer);
+        assert_eq!(buffer[1..], *dataset.get_file_name(&leaf, index).as_bytes());
+    }
+}
