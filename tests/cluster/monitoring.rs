@@ -8,7 +8,8 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::common::{
-    BackgroundProcess, TIMEOUT, TestCluster, build_command, run_command, send_signal, wait_until,
+    BackgroundProcess, TIMEOUT, TestCluster, build_command, report_skipped_test, run_command,
+    send_signal, wait_until,
 };
 
 #[test]
@@ -47,6 +48,32 @@ fn exporter_needs_only_the_monitor_token_and_reports_a_dead_cluster() {
     );
     send_signal(cluster.get_status()["agent_pids"][0].as_u64().unwrap(), Signal::KILL);
     wait_until("both alerts fire", || has_sample("up", "0") && has_sample("serving", "0"));
+}
+
+/// WRONG-78. The parser of the Prometheus project rejects whatever OpenMetrics 1.0 forbids.
+#[test]
+fn openmetrics_parser_accepts_every_metric() {
+    let build_python_command = |program: &str| {
+        let mut command = std::process::Command::new("/usr/bin/python3");
+        command.args(["-c", program]);
+        command
+    };
+    let import_result = build_python_command("import prometheus_client").output();
+    if !import_result.is_ok_and(|output| output.status.success()) {
+        return report_skipped_test("python3-prometheus-client is not installed");
+    }
+    let cluster = TestCluster::start("--shards 2 --replicas 3 --disk simulated");
+    cluster.run("fs mkdir /a");
+    cluster.run("fault kill --shard 1 --replica 2");
+    let (text, path) = (cluster.run("cluster metrics"), cluster.path().join("metrics.txt"));
+    fs::write(&path, &text).unwrap();
+    let program = "import sys
+from prometheus_client.openmetrics.parser import text_fd_to_metric_families
+print(sum(len(family.samples) for family in text_fd_to_metric_families(open(sys.argv[1]))))";
+    let sample_count = run_command(build_python_command(program).arg(path), 0);
+    let expected_count = text.lines().filter(|line| !line.starts_with('#')).count();
+    assert_eq!(sample_count.trim(), expected_count.to_string());
+    assert_eq!(text.matches(r#"le="+Inf""#).count(), 2 * 5);
 }
 
 #[test]

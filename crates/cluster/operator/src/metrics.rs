@@ -148,7 +148,7 @@ impl EncodeMetric for LatencyFamily {
     fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
         self.0.iter().try_for_each(|(labels, LatencyHistogram { bucket_counts, sum })| {
             let bounds = (0..bucket_counts.len() - 1).map(LatencyHistogram::get_upper_bound);
-            let bounds = bounds.map(|bound| bound.as_secs_f64()).chain([f64::MAX]);
+            let bounds = bounds.map(|bound| bound.as_secs_f64()).chain([f64::INFINITY]);
             let buckets: Vec<_> = bounds.zip(*bucket_counts).collect();
             let (sum, count) = (sum.as_secs_f64(), bucket_counts.iter().sum());
             encoder
