@@ -36,5 +36,10 @@ pub fn report_result(result: anyhow::Result<Exit>) -> ExitCode {
         }
         if error.is::<InvalidInput>() { Exit::InvalidInput } else { Exit::Error }
     });
-    ExitCode::from(exit as u8)
+    let output_error = crate::print::take_output_error()
+        .inspect(|error| eprintln!("error: cannot write to standard output: {error}"));
+    // Any other code says more than that the output is incomplete.
+    ExitCode::from(
+        if exit == Exit::Success && output_error.is_some() { Exit::Error } else { exit } as u8
+    )
 }

@@ -9,7 +9,6 @@ mod exit;
 
 use std::process::ExitCode;
 
-use anyhow::Context;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
@@ -43,7 +42,5 @@ fn main() -> ExitCode {
         .log_internal_errors(false)
         .with_writer(std::io::stderr)
         .init();
-    exit::report_result(command.run().and_then(|exit| {
-        print::check_output().context("cannot write to standard output").map(|()| exit)
-    }))
+    exit::report_result(command.run())
 }

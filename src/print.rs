@@ -16,7 +16,7 @@ macro_rules! eprintln {
     };
 }
 
-/// A line that cannot be written fails the command at its end.
+/// Writes to [`ResultOutput`].
 macro_rules! println {
     ($($argument:tt)*) => {
         $crate::print::write_output_line(format_args!($($argument)*))
@@ -28,12 +28,41 @@ pub fn write_diagnostic_line(line: Arguments) {
 }
 
 pub fn write_output_line(line: Arguments) {
-    if let Err(error) = writeln!(io::stdout(), "{line}") {
-        OUTPUT_ERROR.lock().expect("no holder panics").get_or_insert(error);
+    _ = writeln!(ResultOutput, "{line}");
+}
+
+/// Standard output for the results of a command. A write never fails, so that the command finishes
+/// its work. A command whose work is its output, such as `export`, uses the stream itself.
+pub struct ResultOutput;
+
+impl ResultOutput {
+    /// A reader that has closed its pipe needs no more results, which is no error.
+    fn record_result(result: io::Result<()>) -> io::Result<()> {
+        if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::BrokenPipe)
+        {
+            OUTPUT_ERROR.lock().expect("no holder panics").get_or_insert(error);
+        }
+        Ok(())
     }
 }
 
-/// Returns the first error of `println!`.
-pub fn check_output() -> io::Result<()> {
-    OUTPUT_ERROR.lock().expect("no holder panics").take().map_or(Ok(()), Err)
+impl Write for ResultOutput {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Self::record_result(io::stdout().write_all(bytes)).map(|()| bytes.len())
+    }
+
+    /// Locks the stream once, so that the lines of several threads do not mix.
+    fn write_fmt(&mut self, text: Arguments) -> io::Result<()> {
+        Self::record_result(io::stdout().write_fmt(text))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Self::record_result(io::stdout().flush())
+    }
+}
+
+/// Returns the first error of [`ResultOutput`].
+pub fn take_output_error() -> Option<io::Error> {
+    _ = ResultOutput.flush();
+    OUTPUT_ERROR.lock().expect("no holder panics").take()
 }

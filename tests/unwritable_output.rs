@@ -43,3 +43,30 @@ fn cluster_serves_with_logs_that_do_not_open() {
     cluster.run("cluster rolling-restart");
     cluster.run("fs create /file");
 }
+
+/// OTHER-72
+#[test]
+fn closed_pipe_changes_no_verdict_and_drops_no_report() {
+    let campaign = "--set namespace.files=100 --set load.ops_per_s=100 --set cluster.shards=1";
+    let directory = tempfile::tempdir().unwrap();
+    let [campaign_path, scenario_path] =
+        ["campaign.toml", "case.scenario"].map(|name| directory.path().join(name));
+    fs::write(&campaign_path, "phases = [{ duration_s = 1 }]").unwrap();
+    fs::write(&scenario_path, "c1: mkdir /a -> EEXIST\n").unwrap();
+    let (path, campaign_path) = (directory.path().display(), campaign_path.display());
+    for (arguments, expected_code) in [
+        (format!("run {campaign_path} {campaign} --output {path}/run"), 0),
+        (format!("sim {campaign_path} {campaign} --output {path}/sim"), 0),
+        (format!("check {path}/run"), 0),
+        (format!("scenario {} --output {path}/scenario", scenario_path.display()), 1),
+        (format!("examples {path}/examples"), 0),
+    ] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let output = common::build_command(&arguments).stdout(writer).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "{arguments}: {output:?}");
+    }
+    for name in ["run/report.html", "run/junit.xml", "sim/report.html", "examples/scenarios"] {
+        assert!(directory.path().join(name).exists(), "{name} is missing");
+    }
+}

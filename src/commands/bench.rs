@@ -1,4 +1,4 @@
-use std::io::{Write, stdout};
+use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::Command;
@@ -10,6 +10,7 @@ use strum::IntoEnumIterator;
 
 use super::client_options::ClientOptions;
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 /// Measure the throughput and latency of each operation on a running cluster
 ///
@@ -96,7 +97,7 @@ impl Arguments {
             keeps_files: self.keep,
         };
         if !self.json {
-            writeln!(stdout(), "operation               per s    p50 ms    p99 ms    max ms")?;
+            writeln!(ResultOutput, "operation               per s    p50 ms    p99 ms    max ms")?;
         }
         benchmark.run_phases(|measurement| {
             let Measurement { operation, per_s, p50_ms, p99_ms, max_ms, .. } = measurement;
@@ -106,7 +107,7 @@ impl Arguments {
                     format!("{operation:<19}{per_s:10.0}{p50_ms:10.3}{p99_ms:10.3}{max_ms:10.3}")
                 }
             };
-            Ok(writeln!(stdout(), "{line}")?)
+            Ok(writeln!(ResultOutput, "{line}")?)
         })?;
         Ok(Exit::Success)
     }

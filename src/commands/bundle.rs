@@ -17,6 +17,7 @@ use super::explain::{RecordedReport, explain_directory};
 use super::replay;
 use super::report_file::read_report;
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 /// Export one violation as a self-contained file, or verify such a file
 ///
@@ -66,7 +67,7 @@ impl Arguments {
             .inspect_err(|_| _ = std::fs::remove_file(&self.output))?;
         let Violation { promise, rule, .. } = violation;
         writeln!(
-            std::io::stdout(),
+            ResultOutput,
             "{path}: {promise} ({rule}), {} crash records, {byte_count} bytes",
             crashes.len()
         )?;
@@ -135,9 +136,9 @@ fn verify_bundle(path: &Path, output_directory: &Path) -> anyhow::Result<Exit> {
     let is_reproduced = violations
         .iter()
         .any(|violation| (violation.rule, violation.time) == (expected.rule, expected.time));
-    writeln!(std::io::stdout())?;
+    writeln!(ResultOutput)?;
     explain_directory(output_directory, None)?;
     let result = if is_reproduced { "finds" } else { "does not find" };
-    writeln!(std::io::stdout(), "the checker {result} this violation in the bundled history")?;
+    writeln!(ResultOutput, "the checker {result} this violation in the bundled history")?;
     Ok(if is_reproduced && are_images_reproduced { Exit::Success } else { Exit::Inconclusive })
 }

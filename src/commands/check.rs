@@ -13,6 +13,7 @@ use flushline_testbed::RemoteRun;
 use super::explain::RecordedReport;
 use super::report_file::{read_optional_report, read_report};
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 const MISSING_REPORT_GAP: &str =
     "the run has no report.json, so its requirements, errors and streams are unknown";
@@ -76,7 +77,7 @@ impl Arguments {
             (true, false) => Verdict::Inconclusive,
             (true, true) => Verdict::Pass,
         };
-        let mut output = std::io::stdout().lock();
+        let mut output = ResultOutput;
         for violation in &violations {
             writeln!(output, "{violation}")?;
         }

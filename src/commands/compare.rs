@@ -6,6 +6,7 @@ use flushline_report::compare_reports;
 
 use super::report_file::read_report;
 use crate::exit::Exit;
+use crate::print::ResultOutput;
 
 /// Show what changed between two runs in verdict, coverage, stalls and latency
 #[derive(clap::Args)]
@@ -21,7 +22,7 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let [first, second] = [self.first, self.second].map(RunDirectory::new);
         let text = compare_reports(&read_report(&first)?, &read_report(&second)?);
-        std::io::stdout().write_all(text.as_bytes())?;
+        ResultOutput.write_all(text.as_bytes())?;
         Ok(Exit::Success)
     }
 }

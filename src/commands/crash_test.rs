@@ -1,4 +1,4 @@
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use super::examples::check_example_exists;
 use super::run::create_run_directory;
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 pub(super) static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
@@ -69,7 +70,7 @@ pub(super) fn publish_summary(
     directory: &RunDirectory,
 ) -> anyhow::Result<Exit> {
     summary.write_reports(directory)?;
-    let mut output = io::stdout();
+    let mut output = ResultOutput;
     write!(output, "output           {}\n{}", directory.path().display(), summary.text)?;
     for command in &summary.next_commands {
         writeln!(output, "next             {command}")?;
@@ -86,7 +87,7 @@ impl Arguments {
         config.validate()?;
         if let Some(path) = &self.replay {
             let failure = replay_bundle(config, path, &IS_INTERRUPTED)?;
-            writeln!(io::stdout(), "{}", failure.as_deref().unwrap_or("check passed"))?;
+            writeln!(ResultOutput, "{}", failure.as_deref().unwrap_or("check passed"))?;
             return Ok(failure.map_or(Exit::Success, |_| Exit::Failure));
         }
         let directory = create_run_directory(self.output.as_deref())?;

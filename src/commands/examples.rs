@@ -6,6 +6,7 @@ use anyhow::Context;
 use include_dir::{Dir, include_dir};
 
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 static DIRECTORIES: [(&str, Dir); 3] = [
     ("campaigns", include_dir!("$CARGO_MANIFEST_DIR/campaigns")),
@@ -48,7 +49,7 @@ impl Arguments {
         for (path, files) in targets {
             let result = fs::create_dir_all(&path).and_then(|()| files.extract(&path));
             result.with_context(|| format!("cannot write {}", path.display()))?;
-            writeln!(std::io::stdout(), "{}", path.display())?;
+            writeln!(ResultOutput, "{}", path.display())?;
         }
         Ok(Exit::Success)
     }

@@ -12,6 +12,7 @@ use flushline_protocol::Timestamp;
 
 use super::report_file::read_report;
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 /// Show the events that led to each violation of a run
 #[derive(clap::Args)]
@@ -159,7 +160,7 @@ pub fn explain_directory(directory: &Path, violation_name: Option<&str>) -> anyh
         let rule = report.select_rule(violation_name)?;
         report.violations.retain(|recorded| recorded.violation.rule == rule);
     }
-    let mut output = std::io::stdout().lock();
+    let mut output = ResultOutput;
     if report.violations.is_empty() {
         writeln!(output, "No violation; the verdict is {}.", report.verdict)?;
     }

@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use super::explain::RecordedReport;
 use super::report_file::read_optional_report;
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 /// Run recovery on the other states that each recorded crash could have left
 ///
@@ -56,7 +57,7 @@ impl Arguments {
         let duration = start.elapsed();
         explorations.sort_by_key(|exploration| exploration.crash_id);
 
-        let mut output = io::stdout().lock();
+        let mut output = ResultOutput;
         for exploration in &explorations {
             if self.json {
                 writeln!(output, "{}", serde_json::to_string(exploration)?)?;

@@ -1,4 +1,4 @@
-use std::io::{self, Write, stdout};
+use std::io::{self, Write};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use flushline_agent::Deployment;
@@ -9,6 +9,7 @@ use flushline_transport::{ClusterDirectory, Identity};
 
 use super::client_options::{ClientOptions, block_on};
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 /// Verify every replica, and check that the namespace is one tree with correct counts
 ///
@@ -41,7 +42,7 @@ impl Arguments {
             check_cluster(&topology, &connector, self.options.timeout)
         };
         let report = result?;
-        write!(stdout(), "{report}")?;
+        write!(ResultOutput, "{report}")?;
         if !report.problems.is_empty() {
             let next_step = if self.repair {
                 "no correction exists for these problems; restore a backup, or copy the namespace to \

@@ -10,6 +10,7 @@ use serde::Deserialize;
 use super::replay_replica::ReplicaArguments;
 use super::report_file::read_optional_report;
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 /// Rebuild crash images from their records and compare the digests
 ///
@@ -146,7 +147,7 @@ fn print_results(
     results: Vec<ReplayResult>,
     reported_digests: &BTreeMap<u64, ImageDigest>,
 ) -> anyhow::Result<Exit> {
-    let mut output = io::stdout().lock();
+    let mut output = ResultOutput;
     let mut reproduced_count = 0;
     for result in &results {
         match result.as_ref().map(|summary| (summary, reported_digests.get(&summary.id))) {

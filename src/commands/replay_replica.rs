@@ -8,6 +8,7 @@ use flushline_triage::reexecution::{Reexecution, ReexecutionError, ReexecutionSu
 use rayon::prelude::*;
 
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 #[derive(clap::Args, Default)]
 pub struct ReplicaArguments {
@@ -34,7 +35,7 @@ impl ReplicaArguments {
             Reexecution { last_input: self.until, trace }.run(path)
         };
         let results: Vec<_> = paths.par_iter().map(reexecute).collect();
-        let (mut output, mut identical_count) = (io::stdout().lock(), 0);
+        let (mut output, mut identical_count) = (ResultOutput, 0);
         for (path, result) in paths.iter().zip(results) {
             let name = path.file_stem().unwrap_or_default().display();
             match result {

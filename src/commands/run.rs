@@ -16,6 +16,7 @@ use strum::VariantNames;
 
 use super::campaign_arguments::{CampaignArguments, create_output_directory, write_reports};
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 const DEFAULT_OUTPUT_PARENT: &str = "flushline-runs";
 
@@ -126,7 +127,7 @@ impl Arguments {
             is_interrupted: install_signal_handler()?,
         };
         let report = run_campaign(&campaign, &options);
-        write!(io::stdout(), "{:<16} {}\n{report}", "output", options.directory.path().display())?;
+        write!(ResultOutput, "{:<16} {}\n{report}", "output", options.directory.path().display())?;
         write_reports(&report, &options.directory)?;
         Ok(report.verdict.into())
     }

@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use super::campaign_arguments::{build_mutant_parser, write_reports};
 use super::run::create_run_directory;
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 /// Servers use production timeouts, so clusters must not compete for cores.
 const CORES_PER_CLUSTER: usize = 4;
@@ -69,7 +70,7 @@ impl Arguments {
         let start_time = Instant::now();
         let cases = self.select_cases()?;
         if self.list {
-            cases.iter().try_for_each(|case| writeln!(io::stdout(), "{case}"))?;
+            cases.iter().try_for_each(|case| writeln!(ResultOutput, "{case}"))?;
             return Ok(Exit::Success);
         }
         let options = RunOptions { driver: self.driver, seed: self.seed, mutant: self.mutant };
@@ -98,7 +99,7 @@ impl Arguments {
             _ = output.path().ancestors().take(2).try_for_each(std::fs::remove_dir);
         }
         writeln!(
-            io::stdout(),
+            ResultOutput,
             "{passed_count} passed, {} failed; checked {} operations and {} crashes",
             cases.len() - passed_count,
             results.iter().map(|result| result.1).sum::<u64>(),
@@ -146,7 +147,8 @@ impl Arguments {
 }
 
 fn print_result(case: &Case, report: &Report, directory: &Path) -> anyhow::Result<()> {
-    let mut output = io::stdout().lock();
+    // The lock keeps the lines of one case together.
+    let (mut output, _lock) = (ResultOutput, std::io::stdout().lock());
     writeln!(output, "{} {case}", report.verdict)?;
     for violation in &report.violations {
         writeln!(output, "  {}: {}", violation.rule, violation.message)?;

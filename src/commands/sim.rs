@@ -9,6 +9,7 @@ use flushline_sim::{EMBEDDED_CAMPAIGN, RunOptions, SweepReport, run_seed, run_se
 
 use super::campaign_arguments::{CampaignArguments, create_output_directory, write_reports};
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 const PROGRESS_INTERVAL_S: f64 = 5.0;
 
@@ -63,7 +64,7 @@ impl Arguments {
         } else {
             let seed = self.seed.unwrap_or(campaign.seed);
             let report = run_seed(&campaign, seed, &options).map_err(reject_input)?;
-            write!(std::io::stdout(), "{report}")?;
+            write!(ResultOutput, "{report}")?;
             if let Some(directory) = &options.output_directory {
                 write_reports(&report, directory)?;
             }
@@ -98,7 +99,7 @@ fn run_sweep(
     };
     let sweep = pool.install(|| run_seeds(campaign, seeds, options, print_progress));
     let sweep = sweep.map_err(reject_input)?;
-    write!(std::io::stdout(), "{sweep}")?;
+    write!(ResultOutput, "{sweep}")?;
     if let (Some(report), Some(directory)) = (&sweep.recorded_report, &options.output_directory) {
         write_reports(report, directory)?;
     }

@@ -11,6 +11,7 @@ use flushline_transfer::{ImportEvent, Source, TransferError, export_tree, import
 
 use super::client_options::{ClientOptions, block_on};
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -80,7 +81,7 @@ impl ImportArguments {
             if progress.omission_count > 0 {
                 summary += &format!("; omissions: {}", progress.omission_count);
             }
-            writeln!(std::io::stdout(), "{summary}")?;
+            writeln!(ResultOutput, "{summary}")?;
             Ok(if progress.omission_count == 0 { Exit::Success } else { Exit::Partial })
         })
     }

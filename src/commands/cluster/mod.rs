@@ -16,6 +16,7 @@ use flushline_transport::{ClusterDirectory, Secrets, TlsIdentity};
 
 use super::client_options::{ClusterOption, parse_seconds};
 use crate::exit::{Exit, reject_input};
+use crate::print::ResultOutput;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -110,7 +111,7 @@ impl Command {
             }
             Self::CreateSecrets => create_secrets(&directory)?,
         };
-        Ok(writeln!(std::io::stdout(), "{}", message.trim_end())?)
+        Ok(writeln!(ResultOutput, "{}", message.trim_end())?)
     }
 }
 
