@@ -9,8 +9,20 @@ The command's warning is true, but does not say that the loss is avoidable.
 **Cause.** The restart rule, the election and `cluster resume` order logs by term first, so the copy leads. The current disks
 refuse its appends ([LOSS-55](LOSS-55-copy-truncates-returned-current-disks.md)), until the forced era decides for the copy.
 
-**Open.** No fix was tried in code. A replica's status says neither that its disk is current nor that it has diverged, and a forced
-start cannot elect a log behind that of a running member. A fix must change both, which there was no time to test.
-The manual says to empty the remaining copy.
+**Fix.** A detailed status says whether the disk is current, and names the last entry that clients can observe. A disk that is not
+current has appended no such entry since it was copied, so that position orders a copy and a current disk whatever terms the copy has
+reached. A copy that is behind by it, but ahead by its last entry, is a *stale copy*. `cluster status` names it, and `cluster resume` and
+`force-start` make it behave like a disk that does not open: it stops answering with its log, and is formatted once another member has
+verified its own disk. That loses no saved operation even if the disk was only moved, because the current log then has all of them.
+The same rule covers one current disk beside two copies, which have a quorum and report a rollback.
 
-**Test.** `tests/reproducers/store/resume-selects-copy-of-later-term.py` is an expected failure.
+**Failed first.** The last entry with any label does not order them. A leader on a copy appends its checks of the other shards as
+`Internal` entries.
+
+**Not chosen.** A flag for the follower's divergence exists only while the copy leads, so it misses one copy, one current disk and an
+absent member. Ignoring every disk that is not current would lose an operation that a moved disk saved with an absent member.
+
+**Limit.** If the copy's log no longer retains an observable entry, its base counts instead. A base from after the restore hides the copy.
+
+**Test.** `tests/reproducers/store/resume-selects-copy-of-later-term.py`, `resume-selects-quorum-of-copies.py`, and
+`copy_is_erased_only_if_a_current_disk_of_its_era_has_more_operations`.

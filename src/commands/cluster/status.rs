@@ -125,6 +125,13 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
             "has a disk that is not its own, and leaves it untouched; see its log".to_owned(),
         );
     }
+    if replica.is_stale_copy {
+        details.push(
+            "runs on a copy that lacks operations of a current disk; `cluster resume` erases the \
+             copy and keeps them"
+                .into(),
+        );
+    }
     if replica.is_excluded {
         details.push("is excluded, and counts in no quorum until it has caught up".into());
     }

@@ -1,5 +1,4 @@
 # Bug: LOSS-60
-# Expected failure: the saved file is lost
 # Race: the first election on the copies must fail, so that they reach a later term than the current disks
 # Seconds: 25
 # Cores: 1

@@ -79,6 +79,9 @@ pub struct ForcedStart {
     /// The members in the cluster map, or none during a rebuild. They replace the membership of a log
     /// that ends before one of them was promoted.
     pub members: std::collections::BTreeSet<ReplicaIndex>,
+    /// The members whose disks are [stale copies](LogStatus::is_stale_copy_of). Each is formatted once
+    /// another member has verified its own disk.
+    pub stale_copies: std::collections::BTreeSet<ReplicaIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +99,8 @@ pub enum ServerFault {
     SetNetworkRules(Vec<NetworkRule>),
     /// Moves the clock of the replica's timers forward by this much.
     JumpClock(Duration),
+    /// Changes nothing. Refused unless a rule with this id has affected a message of this process.
+    ConfirmNetworkRule(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,6 +218,26 @@ pub struct LogStatus {
     /// The last one in the log, by which the replica counts votes. After a restart, `membership`
     /// is only that of the last checkpoint.
     pub latest_configuration: Box<Configuration>,
+    /// Whether the disk matches its start record, or has since caught up with a shard that serves.
+    pub is_disk_current: bool,
+    /// The last entry that clients can observe, or the base of the log if it retains no such entry.
+    /// Only a status with details has it.
+    pub last_operation_position: LogPosition,
+}
+
+impl LogStatus {
+    /// Whether this disk is a copy that lacks operations of the current disk of `other`, and still has
+    /// the more advanced log, because it has taken part in elections since it was restored.
+    pub fn is_stale_copy_of(&self, other: &Self) -> bool {
+        self.has_data
+            && !self.is_disk_current
+            && other.has_data
+            && other.is_disk_current
+            && self.last_operation_position < other.last_operation_position
+            && self.flushed_position > other.flushed_position
+            // A later era shows that an operator has selected the copy.
+            && self.flushed_position.term.era() == other.flushed_position.term.era()
+    }
 }
 
 /// What a leader knows about another member.

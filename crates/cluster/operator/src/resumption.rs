@@ -17,7 +17,7 @@ use flushline_protocol::{
 use flushline_transport::read_running_clock;
 
 use crate::Operator;
-use crate::status::{Statuses, fetch_statuses, find_leader};
+use crate::status::{Statuses, fetch_statuses, find_leader, is_stale_copy};
 
 /// Bounds the threads and file descriptors of a resumption.
 const MAX_PARALLEL_SHARDS: usize = 64;
@@ -47,6 +47,8 @@ pub struct StoppedShard {
 /// Ordered from the least useful disk for a resumption to the most advanced.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum DiskState {
+    /// It would win an election against a current disk that has more operations. A forced start erases it.
+    StaleCopy,
     /// It may hold saved entries, and a forced start erases it.
     Unreadable,
     Recovering,
@@ -55,8 +57,9 @@ enum DiskState {
 }
 
 impl DiskState {
-    fn from_status(log: &LogStatus) -> Self {
+    fn new(log: &LogStatus, logs: &BTreeMap<ReplicaId, &LogStatus>) -> Self {
         match log.role {
+            _ if is_stale_copy(log, logs.values().copied()) => Self::StaleCopy,
             Role::Recovering => Self::Recovering,
             _ if !log.is_disk_open => Self::Unreadable,
             _ if !log.has_data => Self::Empty,
@@ -74,8 +77,9 @@ fn holds_copy(membership: &Membership, replica: ReplicaId) -> bool {
 fn find_latest_configuration<'a>(
     logs: &BTreeMap<ReplicaId, &'a LogStatus>,
 ) -> Option<&'a Configuration> {
-    let log = logs.values().filter(|log| log.has_data).max_by_key(|log| log.flushed_position)?;
-    Some(&log.latest_configuration)
+    let copies =
+        logs.values().filter(|log| log.has_data && !is_stale_copy(log, logs.values().copied()));
+    Some(&copies.max_by_key(|log| log.flushed_position)?.latest_configuration)
 }
 
 impl StoppedShard {
@@ -103,7 +107,7 @@ impl StoppedShard {
         }
         let configuration = find_latest_configuration(&logs);
         let mut present =
-            Vec::from_iter(logs.iter().map(|(&id, log)| (id, DiskState::from_status(log))));
+            Vec::from_iter(logs.iter().map(|(&id, log)| (id, DiskState::new(log, &logs))));
         let best_disk = present.iter().map(|(_, disk)| *disk).max();
         // The previous voters are preferred, because one that is not forced could elect a second
         // leader with an absent one.
@@ -172,6 +176,11 @@ impl StoppedShard {
         })
     }
 
+    fn list_stale_copies(&self) -> impl Iterator<Item = ReplicaId> {
+        let copies = self.present.iter().filter(|(_, disk)| *disk == DiskState::StaleCopy);
+        copies.map(|(replica, _)| *replica)
+    }
+
     /// Omits the unreadable disks that a quorum does not need. Those stay untouched until a quorum has
     /// verified its copies.
     fn list_forced_members(&self) -> impl Iterator<Item = ReplicaId> {
@@ -190,6 +199,7 @@ impl StoppedShard {
         let members = present.chain(&self.absent).map(|replica| replica.index);
         ForcedStart {
             members: members.filter(|_| self.are_members_final).collect(),
+            stale_copies: self.list_stale_copies().map(|replica| replica.index).collect(),
             era: clock_era.max(Era(self.era.0 + 1)),
             min_position: self.iter_positions().next().unwrap_or_default(),
         }
@@ -199,6 +209,7 @@ impl StoppedShard {
 impl fmt::Display for StoppedShard {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let present = self.present.iter().map(|(replica, disk)| match disk {
+            DiskState::StaleCopy => format!("{replica} has an older copy, which is erased"),
             DiskState::Unreadable => format!("{replica} has a disk that does not open"),
             DiskState::Recovering => format!("{replica} is still opening its disk"),
             DiskState::Empty => format!("{replica} has no data"),
@@ -234,15 +245,16 @@ impl fmt::Display for StoppedShard {
     }
 }
 
-/// Whether `shard` has no leader, or one that has committed nothing and sends no snapshot. Damage
-/// on the leader suspends a snapshot that a member has begun to install.
+/// Whether `shard` has no leader, one on a stale copy, or one that has committed nothing and sends no
+/// snapshot. Damage on the leader suspends a snapshot that a member has begun to install.
 fn is_stopped(statuses: &Statuses, shard: ShardId) -> bool {
     find_leader(statuses, shard).is_none_or(|leader| {
         let mut members = statuses.iter().filter(|(replica, _)| replica.shard == shard);
         let log = &statuses[&leader].log;
-        log.frontier.term < log.term
-            && (log.integrity.damaged_count > 0
-                || members.all(|(_, status)| status.log.installed_chunk_count == 0))
+        is_stale_copy(log, members.clone().map(|(_, status)| &status.log))
+            || log.frontier.term < log.term
+                && (log.integrity.damaged_count > 0
+                    || members.all(|(_, status)| status.log.installed_chunk_count == 0))
     })
 }
 
@@ -445,13 +457,16 @@ impl Operator<'_> {
         stopped: &StoppedShard,
         members: impl Iterator<Item = ReplicaId>,
     ) -> Result<Era, AgentError> {
-        let (start, mut pending) = (stopped.build_forced_start(), Vec::from_iter(members));
-        self.wait_until(stopped.shard, "the replicas to accept a forced start", |_| {
-            pending.retain(|&replica| {
-                !self.try_request(replica, &AdminRequest::ForceStart(start.clone()))
-            });
-            pending.is_empty().then_some(start.era)
-        })
+        let start = stopped.build_forced_start();
+        let request = AdminRequest::ForceStart(start.clone());
+        // The stale copies go first, because their answers would raise the floor of the others.
+        for mut pending in [Vec::from_iter(stopped.list_stale_copies()), Vec::from_iter(members)] {
+            self.wait_until(stopped.shard, "the replicas to accept a forced start", |_| {
+                pending.retain(|&replica| !self.try_request(replica, &request));
+                pending.is_empty().then_some(())
+            })?;
+        }
+        Ok(start.era)
     }
 
     /// Returns the leader once it serves in `era` and `condition` holds. Accepts the rollback that the
@@ -533,6 +548,36 @@ mod tests {
     fn forced_start_has_the_most_advanced_log_as_its_floor() {
         let stopped = build_shard(&[0, 1, 2], &[(0, 4), (1, 9)], &Membership::new(3), None);
         assert_eq!(stopped.build_forced_start().min_position, build_position(9));
+    }
+
+    /// LOSS-60.
+    #[test]
+    fn copy_is_erased_only_if_a_current_disk_of_its_era_has_more_operations() {
+        let build_log = |is_disk_current, operation_lsn, term| LogStatus {
+            role: Role::Follower,
+            is_disk_open: true,
+            has_data: true,
+            is_disk_current,
+            last_operation_position: build_position(operation_lsn),
+            flushed_position: LogPosition { term: Term(term), lsn: Lsn(operation_lsn + 1) },
+            ..LogStatus::default()
+        };
+        let current = build_log(true, 8, 2);
+        for (other, is_erased) in [
+            (build_log(false, 5, 4), true),
+            (build_log(false, 5, 1), false),
+            (build_log(false, 8, 4), false),
+            (build_log(false, 9, 4), false),
+            (build_log(true, 5, 4), false),
+            (build_log(false, 5, 1_000_001), false),
+        ] {
+            let build_id = |index| ReplicaId { shard: ShardId(0), index: ReplicaIndex(index) };
+            let members = (0..).map(build_id).zip([Some(&current), Some(&other), None]);
+            let start = StoppedShard::new(ShardId(0), 3, members.collect()).build_forced_start();
+            assert_eq!(start.stale_copies.len(), usize::from(is_erased), "{other:?}");
+            let best = current.flushed_position.max(other.flushed_position);
+            assert_eq!(start.min_position, if is_erased { current.flushed_position } else { best });
+        }
     }
 
     /// LOSS-56.

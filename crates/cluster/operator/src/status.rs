@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use flushline_agent::{AgentError, Deployment, ServerProcessStatus, ServerState};
 use flushline_protocol::{
-    AdminReply, AdminRequest, BadLink, InDoubtTransaction, LockWait, LogPosition, Lsn, Membership,
-    RelayPath, ReplicaId, ReplicaIndex, ReplicaStatus, Role, ServerCounters, ShardId, Term,
+    AdminReply, AdminRequest, BadLink, InDoubtTransaction, LockWait, LogPosition, LogStatus, Lsn,
+    Membership, RelayPath, ReplicaId, ReplicaIndex, ReplicaStatus, Role, ServerCounters, ShardId,
+    Term,
 };
 use serde::{Serialize, Serializer};
 
@@ -54,6 +55,8 @@ pub struct ReplicaReport {
     pub is_unfit_to_lead: bool,
     /// In the newest membership that any replica of the shard reports.
     pub is_excluded: bool,
+    /// Its disk is a copy that would be elected over a current disk with more operations.
+    pub is_stale_copy: bool,
     pub term: Term,
     pub executed_lsn: Lsn,
     pub flushed_lsn: Lsn,
@@ -145,10 +148,15 @@ impl ClusterReport {
                 || !deployment.lacks_private_agent()
                     && !agents.values().all(|agent| matches!(agent, Err(AgentError::NotRunning))),
         };
-        let mut excluded = BTreeSet::new();
+        let (mut excluded, mut stale_copies) = (BTreeSet::new(), BTreeSet::new());
         for shard in state.topology.config().list_shards() {
             let members = state.topology.list_members(shard);
-
+            let logs = state.topology.list_members(shard);
+            let logs =
+                BTreeMap::from_iter(logs.filter_map(|id| Some((id, &statuses.get(&id)?.log))));
+            let stale_logs =
+                logs.iter().filter(|(_, log)| is_stale_copy(log, logs.values().copied()));
+            stale_copies.extend(stale_logs.map(|(&replica, _)| replica));
             if let Some(membership) = find_latest_membership(&statuses, members) {
                 excluded
                     .extend(membership.excluded.iter().map(|&index| ReplicaId { shard, index }));
@@ -162,6 +170,7 @@ impl ClusterReport {
             let (status, process) = (statuses.remove(&replica), processes.remove(&replica));
             let mut replica_report = ReplicaReport::new(replica.index, address, status, process);
             replica_report.is_excluded = excluded.contains(&replica);
+            replica_report.is_stale_copy = stale_copies.contains(&replica);
             if let Some(AdminReply::Counters(counters)) = counters.remove(&replica) {
                 replica_report.counters = *counters;
             }
@@ -199,6 +208,7 @@ impl ReplicaReport {
             is_frozen: status.is_frozen,
             is_unfit_to_lead: status.log.is_unfit_to_lead,
             is_excluded: false,
+            is_stale_copy: false,
             term: status.log.term,
             executed_lsn: status.log.appended,
             flushed_lsn: status.log.flushed,
@@ -244,6 +254,14 @@ pub(crate) fn find_leader(statuses: &Statuses, shard: ShardId) -> Option<Replica
     let (&replica, status) =
         replicas.max_by_key(|(_, status)| (status.log.term, is_leader(status)))?;
     is_leader(status).then_some(replica)
+}
+
+/// `shard_logs` are those of the members that answer.
+pub(crate) fn is_stale_copy<'a>(
+    log: &LogStatus,
+    mut shard_logs: impl Iterator<Item = &'a LogStatus>,
+) -> bool {
+    shard_logs.any(|other| log.is_stale_copy_of(other))
 }
 
 /// An abandoned history can have the highest epoch.

@@ -415,6 +415,19 @@ impl Node {
         })
     }
 
+    /// Returns the last entry whose label satisfies `predicate`, or else the base of the log.
+    pub fn find_last_entry(&self, predicate: impl Fn(&[u8]) -> bool) -> LogPosition {
+        let Some(log) = self.is_store_open().then(|| self.store().log()) else {
+            return LogPosition::default();
+        };
+        let lsns = (log.base_position().lsn.0 + 1..=log.last_position().lsn.0).rev();
+        lsns.filter_map(|lsn| log.get_entry(Lsn(lsn)))
+            .find(|entry| {
+                decode_payload(entry.payload.clone()).is_some_and(|(label, _)| predicate(&label))
+            })
+            .map_or(log.base_position(), |entry| entry.position)
+    }
+
     pub fn get_status(&self) -> LogStatus {
         let (role, awaited_replicas) = match &self.state {
             State::Opening | State::Failed => (Role::Recovering, Vec::new()),
@@ -454,6 +467,8 @@ impl Node {
             is_disk_open: self.is_store_open(),
             has_data: self.has_data(),
             latest_configuration: Box::new(self.context.configuration().clone()),
+            is_disk_current: self.context.restore_evidence.is_disk_current,
+            last_operation_position: LogPosition::default(),
             followers: self
                 .state
                 .as_leader()

@@ -209,6 +209,12 @@ impl Replica {
             crash_point_counts: gate.outbox.count_crash_points(),
             ..ReplicaStatus::default()
         };
+        if with_details {
+            status.log.last_operation_position = self.context.node.find_last_entry(|label| {
+                use flushline_protocol::EntryLabel::{self, IdsSkipped, Internal};
+                !matches!(EntryLabel::from_bytes(label), Internal | IdsSkipped(_))
+            });
+        }
         if status.is_frozen {
             let clients = gate.iter_fsync_clients().chain(self.deferred.iter_fsync_clients());
             status.parked_fsync_count = clients.collect::<FxHashSet<_>>().len() as u64;

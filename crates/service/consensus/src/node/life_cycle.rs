@@ -35,7 +35,12 @@ impl Node {
         self.context.forced_start = Some(start.clone());
         self.context.config.override_restart_rule = true;
         self.repeat_restart_rule();
-        if let State::Damaged(query) | State::Restarting(query) = &mut self.state {
+        if start.stale_copies.contains(&self.context.config.index)
+            && matches!(self.state, State::Restarting(_))
+            && !self.context.restore_evidence.is_disk_current
+        {
+            self.start_rebuild("the disk is a copy that lacks operations of a current one");
+        } else if let State::Damaged(query) | State::Restarting(query) = &mut self.state {
             *query = RestartQuery::new(&mut self.context);
         }
         true
@@ -146,7 +151,7 @@ impl Node {
         self.format_store();
     }
 
-    fn start_rebuild(&mut self, error: &StoreError) {
+    fn start_rebuild(&mut self, error: impl std::fmt::Display) {
         tracing::warn!(%error, "the disk will be formatted once a quorum of peers have verified theirs");
         self.leave_shard();
         self.state = State::Damaged(RestartQuery::new(&mut self.context));

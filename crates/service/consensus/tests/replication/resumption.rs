@@ -11,6 +11,7 @@ use crate::cluster::{Cluster, millis};
 fn build_forced_start(cluster: &mut Cluster, indexes: &[usize]) -> ForcedStart {
     let logs = Vec::from_iter(indexes.iter().map(|&index| cluster.get_node(index).get_status()));
     ForcedStart {
+        stale_copies: Default::default(),
         members: Default::default(),
         era: Era(logs.iter().map(|log| log.term.era().0).max().unwrap() + 1),
         min_position: logs.iter().map(|log| log.flushed_position).max().unwrap(),
