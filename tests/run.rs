@@ -515,3 +515,23 @@ fn packed_run_is_checked_replayed_and_explored() {
     run_command(&mut run.build_command("replay"), 0);
     run_command(run.build_command("explore").args(["--states", "4"]), 0);
 }
+
+/// VERDICT-56
+#[test]
+fn partition_that_affects_no_message_is_inconclusive() {
+    let campaign = r#"
+        cluster.shards = 1
+        namespace.files = 100
+        load = { clients = 4, ops_per_s = 100 }
+        schedule = { min_healthy_s = 0.2, max_attempts = 1 }
+        faults = [
+          { name = "empty", kind = "partition", target = "shard", peers = "own-shard", duration_s = 0.5 },
+          { kind = "partition", target = "follower", duration_s = 0.5 },
+        ]"#;
+    let mut run = TestRun::start(Some(campaign), "");
+    let faults = run.wait_for_report(3).faults;
+    assert!(
+        faults.len() == 2
+            && faults.iter().all(|fault| fault.is_ineffective == fault.name.is_some())
+    );
+}

@@ -1,6 +1,6 @@
 //! Injected network faults. The process driver and the simulator apply the same filter.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flushline_random::{Random, derive_seed};
@@ -189,6 +189,8 @@ pub enum Delivery {
 pub struct NetworkFilter {
     /// Each with the number of messages to which it has applied.
     rules: Vec<(NetworkRule, u64)>,
+    /// Of the current and earlier rules that have dropped, duplicated or delayed a message.
+    effective_rule_ids: BTreeSet<u64>,
     random: Random,
     /// The latest requests whose replies some rule selects by operation.
     tracked_requests: VecDeque<(RequestId, &'static str)>,
@@ -196,11 +198,20 @@ pub struct NetworkFilter {
 
 impl NetworkFilter {
     pub fn new(seed: u64) -> Self {
-        Self { rules: Vec::new(), random: Random::new(seed), tracked_requests: VecDeque::new() }
+        Self {
+            rules: Vec::new(),
+            effective_rule_ids: BTreeSet::new(),
+            random: Random::new(seed),
+            tracked_requests: VecDeque::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.rules.is_empty()
+    }
+
+    pub fn effective_rule_ids(&self) -> &BTreeSet<u64> {
+        &self.effective_rule_ids
     }
 
     /// A rule that was already set keeps its count of messages.
@@ -278,9 +289,14 @@ impl NetworkFilter {
             let (rule, message_count) = &mut self.rules[index];
             *message_count += 1;
             if self.random.sample_below(100) < rule.loss_percent.into() {
+                self.effective_rule_ids.insert(rule.id);
                 return Delivery::Dropped;
             }
-            is_duplicated |= self.random.sample_below(100) < rule.duplicate_percent.into();
+            let adds_copy = self.random.sample_below(100) < rule.duplicate_percent.into();
+            if adds_copy || !rule.max_delay.is_zero() {
+                self.effective_rule_ids.insert(rule.id);
+            }
+            is_duplicated |= adds_copy;
             max_delay += rule.max_delay;
             applied_id = Some(rule.id);
         }

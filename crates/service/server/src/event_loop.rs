@@ -238,6 +238,17 @@ impl Server {
                 self.network.endpoint.send(connection, &AdminReply::Done);
                 self.network.replace_rules(rules).map_or(Ok(()), |event| self.record_event(event))
             }
+            ServerInput::Local(Input::Admin {
+                connection,
+                request: AdminRequest::InjectFault(ServerFault::ConfirmNetworkRule(id)),
+            }) if self.config.is_test => {
+                let reply = match self.network.is_rule_effective(id) {
+                    true => AdminReply::Done,
+                    false => AdminReply::Refused(format!("rule {id} has affected no message")),
+                };
+                self.network.endpoint.send(connection, &reply);
+                Ok(())
+            }
             input => {
                 self.deliver_input(input)?;
                 self.dispatch_outputs()

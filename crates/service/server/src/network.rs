@@ -111,6 +111,10 @@ impl Network {
         })
     }
 
+    pub fn is_rule_effective(&self, id: u64) -> bool {
+        self.filter.effective_rule_ids().contains(&id)
+    }
+
     /// Returns the effects of the previous rules, if they had any.
     pub fn replace_rules(&mut self, rules: Vec<NetworkRule>) -> Option<ServerEvent> {
         self.filter.set_rules(rules);

@@ -81,6 +81,8 @@ pub enum Action {
     },
     /// Like `PowerOn`, but the process is exempt from the restart rule, as after `cluster resume`.
     ForceStart(ReplicaId),
+    /// Changes nothing. It is skipped unless a rule with this id has dropped, duplicated or delayed a message.
+    ConfirmNetworkRule(u64),
 }
 
 /// What an action needs to know of a replica's machine.
@@ -234,6 +236,7 @@ impl Action {
             Self::JumpClock { .. } => ActionKind::JumpClock,
             Self::TransferLeadership { .. } => ActionKind::TransferLeadership,
             Self::SetNetworkRules(_)
+            | Self::ConfirmNetworkRule(_)
             | Self::Load(_)
             | Self::AddShards { .. }
             | Self::CallAdmin { .. } => {
@@ -259,7 +262,10 @@ impl Action {
             | Self::JumpClock { replica, .. }
             | Self::CallAdmin { replica, .. }
             | Self::TransferLeadership { leader: replica, .. } => std::slice::from_ref(replica),
-            Self::SetNetworkRules(_) | Self::Load(_) | Self::AddShards { .. } => &[],
+            Self::SetNetworkRules(_)
+            | Self::ConfirmNetworkRule(_)
+            | Self::Load(_)
+            | Self::AddShards { .. } => &[],
         }
     }
 }
@@ -342,6 +348,13 @@ fn read_identity(image: &Image) -> Option<DiskIdentity> {
 pub enum ActionResult {
     Applied,
     Skipped,
+}
+
+impl ActionResult {
+    /// An action on several processes has applied if it has on one of them.
+    pub fn merge(results: impl IntoIterator<Item = Self>) -> Self {
+        results.into_iter().find(|&result| result == Self::Applied).unwrap_or(Self::Skipped)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -167,8 +167,10 @@ fn corruption_never_reaches_a_majority_of_a_shard() {
     for replica_count in [1, 3, 5] {
         let (_, history) = run_campaign(&format!(
             "cluster = {{ shards = 1, replicas = {replica_count} }}
-            schedule = {{ min_healthy_s = 0.1, power_off_s = 0.1 }}
-            faults = [{{ kind = 'corrupt-block', target = 'shard', count = 6 }}]"
+            schedule = {{ min_healthy_s = 0.1, power_off_s = 0.1, max_attempts = 1 }}
+            require = {{ effective_faults = {}, effective_faults_percent = 0 }}
+            faults = [{{ kind = 'corrupt-block', target = 'shard', count = 6 }}]",
+            if replica_count == 1 { 0 } else { 6 }
         ));
         let is_corruption =
             |event: &Event| matches!(event, Event::Disk(DiskEvent::Corrupted { .. }));
@@ -215,6 +217,48 @@ fn run_that_tests_too_little_is_inconclusive_by_default() {
         assert_eq!(report.verdict, Verdict::Inconclusive, "{keys}\n{report}");
         assert!(report.to_string().contains(expected), "{keys}\n{report}");
     });
+}
+
+/// VERDICT-56
+#[test]
+fn fault_without_an_effect_is_ineffective() {
+    let cases = [
+        (3, "kind = 'partition', target = 'shard', peers = 'own-shard'"),
+        (3, "kind = 'partition', peers = 'other-shards'"),
+        (1, "kind = 'partition', peers = 'one-replica'"),
+        (1, "kind = 'cut-links', links_percent = 100, peers = 'servers'"),
+        (3, "kind = 'degrade-network'"),
+        (3, "kind = 'lossy-network', loss_percent = 0"),
+        (3, "kind = 'drop', message_types = ['decision']"),
+        (3, "kind = 'drop', message_types = ['reply'], message_count = 0"),
+        (3, "kind = 'duplicate', message_type = 'decision'"),
+        (3, "kind = 'freeze', crash_point = 'transaction.*'"),
+        (1, "kind = 'corrupt-block'"),
+        (1, "kind = 'bit-flip'"),
+        (1, "kind = 'read-error'"),
+        (1, "kind = 'replace-replica'"),
+        (1, "kind = 'power-loss', disk = 'empty'"),
+        (3, "kind = 'jump-clock', milliseconds = 0"),
+        (3, "kind = 'clock-jump', jump_s = 0"),
+        (3, "kind = 'client-death', killed_clients = 0"),
+        (3, "kind = 'random-sequence', length = 0"),
+        (1, "kind = 'transfer-leadership', load_burst = { ops_per_s = 500, duration_s = 0.1 }"),
+        (
+            3,
+            "kind = 'flush-failure' }]\nphases = [{ duration_s = 9, mix_percent = { lookup = 100 }",
+        ),
+    ];
+    let is_counted = |&(replica_count, keys): &(u8, &str)| {
+        let campaign = parse_campaign(&format!(
+            "cluster = {{ shards = 1, replicas = {replica_count} }}
+            schedule.max_attempts = 1
+            faults = [{{ at_s = 2, {keys} }}]"
+        ));
+        let report = run_seed(&campaign, 1, &RunOptions::default()).unwrap();
+        report.verdict != Verdict::Inconclusive || !report.faults[0].is_ineffective
+    };
+    let counted: Vec<_> = cases.into_iter().par_bridge().filter(is_counted).collect();
+    assert!(counted.is_empty(), "{counted:#?}");
 }
 
 #[test]

@@ -93,7 +93,7 @@ pub(super) struct RunningFault {
     pub terms: BTreeMap<ShardId, Term>,
     pub expected_failover_count: u64,
     pub has_missed_trigger: bool,
-    pub has_applied_action: bool,
+    is_injected: bool,
     /// Of the deepest chain through the fault's shards, while the fault waits for one.
     pub lock_chain_depth: u32,
     /// When the wait of a [`PlanStep::WaitAndRepeat`] ends for good, and the steps before its next part.
@@ -136,7 +136,7 @@ impl RunningFault {
             terms,
             expected_failover_count,
             has_missed_trigger: false,
-            has_applied_action: false,
+            is_injected: false,
             lock_chain_depth: 0,
             repetition: None,
             start_time,
@@ -156,6 +156,7 @@ impl RunningFault {
             self.record.rebuild_count += u64::from(self.restarted_replicas.remove(&replica));
         }
         if status.is_frozen && self.record.targets.contains(&replica) {
+            self.is_injected |= matches!(self.queued.config.kind, Fault::Freeze { .. });
             self.record.parked_waiters = self.record.parked_waiters.max(status.parked_fsync_count);
             if self.end_status_gap(now, replica) {
                 self.frozen_status_times.insert(replica, now);
@@ -185,7 +186,9 @@ impl RunningFault {
     pub fn handle_result(&mut self, id: ActionId, result: ActionResult, context: &mut Context) {
         let Some(action) = self.outstanding_actions.remove(&id) else { return };
         if result == ActionResult::Applied {
-            self.has_applied_action = true;
+            // The return of the preferred leaders follows the fault.
+            self.is_injected |= self.queued.config.is_injected_by(&action)
+                && !matches!(self.wait, Some(Wait::PreferredLeaders { .. }));
             for &replica in action.replicas() {
                 let paths = RecoveryPath::list_caused_by(
                     &action,
@@ -213,6 +216,11 @@ impl RunningFault {
             self.has_missed_trigger = true;
             self.steps = plan_cancellation(&replicas);
         }
+    }
+
+    pub fn has_taken_effect(&self) -> bool {
+        let is_flush_failure = matches!(self.queued.config.kind, Fault::FlushFailure { .. });
+        self.is_injected || is_flush_failure && self.record.exit_count > 0
     }
 
     /// Runs steps until one must wait. Returns whether the fault has ended.
@@ -297,6 +305,10 @@ impl RunningFault {
             PlanStep::SetNetworkRules(mut rules) => {
                 rules.iter_mut().for_each(|rule| rule.id = self.record.id.into());
                 self.record_isolation(now, &rules, context);
+                let confirmation = Action::ConfirmNetworkRule(self.record.id.into());
+                if rules.is_empty() && self.queued.config.is_injected_by(&confirmation) {
+                    self.apply_action(confirmation, context);
+                }
                 context.network_rules.insert(self.record.id, rules);
                 context.network_rules.retain(|_, rules| !rules.is_empty());
                 let rules = context.network_rules.values().flatten().cloned().collect();

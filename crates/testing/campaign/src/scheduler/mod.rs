@@ -6,6 +6,7 @@
 //! - Every shard recovers, or ends the run once it has made no progress for `recovery_timeout_s`.
 //! - A timed fault that is due waits only for faults that have already started.
 
+mod effect;
 mod interpreter;
 mod monitor;
 mod outages;
@@ -72,7 +73,7 @@ pub struct FaultRecord {
     pub parked_waiters: u64,
     /// The longest time for which a frozen target reported no status.
     pub frozen_status_gap_ms: Option<u64>,
-    /// The fault did nothing, missed the state that it waited for, or lacks an expected failover.
+    /// The fault had no effect, missed the state that it waited for, or lacks an expected failover.
     pub is_ineffective: bool,
 }
 
@@ -354,6 +355,7 @@ impl Scheduler {
 
     fn end_fault(&mut self, fault: RunningFault) {
         let failover_count = fault.count_failovers(&self.context.monitor);
+        let has_taken_effect = fault.has_taken_effect();
         let (mut queued, mut record) = (fault.queued, fault.record);
         for &shard in fault.terms.keys() {
             let shard = self.context.monitor.get_shard_mut(shard);
@@ -371,7 +373,7 @@ impl Scheduler {
         record.end_s = self.get_load_time().as_secs_f64();
         record.failover_count = if queued.config.can_cause_failover() { failover_count } else { 0 };
         record.is_ineffective = fault.has_missed_trigger
-            || !fault.has_applied_action
+            || !has_taken_effect
             || failover_count < fault.expected_failover_count;
         queued.attempt_count += 1;
         queued.has_own_due_time = false;

@@ -4,7 +4,7 @@ use flushline_protocol::{ReplicaId, ShardId};
 use flushline_random::Random;
 
 use super::monitor::ClusterMonitor;
-use crate::{ClusterConfig, FaultConfig, PlacementConfig, Target};
+use crate::{ClusterConfig, Fault, FaultConfig, PlacementConfig, Target};
 
 /// The replicas of each machine and of each failure domain. No group is empty.
 #[derive(Clone, Debug)]
@@ -74,6 +74,14 @@ pub(super) fn select_targets_by_role(
             replicas = vec![replicas[1 + random.sample_index(replicas.len() - 1)]];
         }
         _ => replicas.truncate(1),
+    }
+    // The shard tolerates no further damaged disk, so the fault would spare these.
+    if matches!(fault.kind, Fault::CorruptBlock {} | Fault::BitFlip {} | Fault::ReadError {})
+        && select_redundant_replicas(&replicas, monitor).is_empty()
+        && let Some(damaged) =
+            monitor.get_shard(replicas[0].shard).replicas.iter().find(|other| other.is_corrupted)
+    {
+        return Some(vec![damaged.id]);
     }
     Some(replicas)
 }

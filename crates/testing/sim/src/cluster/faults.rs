@@ -43,6 +43,10 @@ impl<T> Cluster<T> {
                 self.pending_power_losses.push(PendingPowerLoss { id, fault_id, action, trigger });
                 self.fire_triggers(first_replica);
             }
+            Action::ConfirmNetworkRule(rule_id) => match self.network.is_rule_effective(rule_id) {
+                true => self.finish_action(id, ActionResult::Applied),
+                false => self.finish_action(id, ActionResult::Skipped),
+            },
             _ => self.execute_action(id, fault_id, action),
         }
     }

@@ -100,6 +100,8 @@ pub struct Network {
     rules: Vec<NetworkRule>,
     /// As on real machines, each server process applies the rules with counts of its own.
     filters: BTreeMap<ReplicaId, NetworkFilter>,
+    /// From the filters of the processes that have ended.
+    effective_rule_ids: std::collections::BTreeSet<u64>,
     /// When every packet that has left its sender will have arrived.
     pub last_arrival: Timestamp,
     /// Whether an envelope between servers was lost, delayed or repeated. A relayed connection can
@@ -136,6 +138,7 @@ impl Network {
             unsent_batches: FxHashMap::default(),
             rules: Vec::new(),
             filters: BTreeMap::new(),
+            effective_rule_ids: Default::default(),
             last_arrival: Timestamp(0),
             has_disturbed_envelope: false,
             latency: to_latency(campaign.network.latency_ms),
@@ -167,7 +170,14 @@ impl Network {
     }
 
     pub fn handle_process_start(&mut self, replica: ReplicaId) {
-        self.filters.remove(&replica);
+        if let Some(filter) = self.filters.remove(&replica) {
+            self.effective_rule_ids.extend(filter.effective_rule_ids());
+        }
+    }
+
+    pub fn is_rule_effective(&self, id: u64) -> bool {
+        self.effective_rule_ids.contains(&id)
+            || self.filters.values().any(|filter| filter.effective_rule_ids().contains(&id))
     }
 
     pub fn get_connection(&self, id: ConnectionId) -> Connection {

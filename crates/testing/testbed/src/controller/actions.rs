@@ -62,8 +62,8 @@ impl Testbed {
             }
             _ => {
                 let time = read_clock();
-                self.call_all(request)?;
-                (ActionResult::Applied, time)
+                let replies = self.call_all(request)?;
+                (ActionResult::merge(replies.into_iter().map(|(result, _)| result)), time)
             }
         };
         Ok(ActionOutcome { result, time, crashes: Vec::new() })

@@ -43,6 +43,14 @@ impl TestExtension {
                 })?;
                 ActionResult::Applied
             }
+            (&Action::ConfirmNetworkRule(id), _) => {
+                let request = AdminRequest::InjectFault(ServerFault::ConfirmNetworkRule(id));
+                let results = run_in_parallel(machine.list_servers(), |server| {
+                    let target = FaultTarget { extension: self, server };
+                    target.call_server(&mut target.server.slot.lock(), &request)
+                })?;
+                ActionResult::merge(results)
+            }
             (_, &[replica]) => self.get_target(machine, replica)?.apply_action(action)?,
             _ => bail!("{action:?} is not an action on one server"),
         };

@@ -298,7 +298,10 @@ fn translate_action(action: &Action) -> Option<String> {
         | Action::Freeze(_)
         | Action::Thaw(_)
         | Action::Drive(..) => action.kind()?.to_string(),
-        Action::SetNetworkRules(_) | Action::Load(_) | Action::CallAdmin { .. } => return None,
+        Action::SetNetworkRules(_)
+        | Action::ConfirmNetworkRule(_)
+        | Action::Load(_)
+        | Action::CallAdmin { .. } => return None,
     })
 }
 
