@@ -1,36 +1,21 @@
 //! `report.html` and `junit.xml` of simulated runs.
 
+#[path = "report/browser.rs"]
+mod browser;
+#[path = "report/chromium.rs"]
+mod chromium;
 mod common;
 
 use std::fs;
-use std::process::Command;
 
-use common::{TIMEOUT, build_command, report_skipped_test, run_command};
+use common::{build_command, run_command};
 use flushline_campaign::Report;
 use flushline_checker::{Actor, Rule, Step, Violation};
 use flushline_history::RunDirectory;
 use tempfile::TempDir;
 
 const MARKUP_NAME: &str = "\"><img src=x onerror=alert(1)><script>]]>&amp;\0\x1b[\u{85}\u{ffff}";
-const CHROMIUM_FLAGS: &str = "--headless --disable-gpu --disable-quic --no-first-run \
-    --disable-background-networking --disable-component-update --disable-sync --dump-dom \
-    --allow-file-access-from-files";
-/// Shows the report at the width of a phone, and states in its title what is unusable there.
-const PHONE_PAGE: &str = r#"<title></title><iframe src="report.html" width="360" height="700" onload="
-    const page = this.contentDocument, root = page.documentElement;
-    const isScrolled = (element) => getComputedStyle(element).overflowX == 'auto';
-    const controls = [...page.querySelectorAll('main *')].filter((element) =>
-        element.checkVisibility() && (isScrolled(element) || element.matches('a, summary, .command')));
-    const unfocusable = controls.filter((element) => element.tabIndex < 0 || (element.focus(), page.activeElement != element));
-    document.title = `overflow ${root.scrollWidth - root.clientWidth}, unfocusable ${unfocusable.length}, first ${page.querySelector('section').id}`;
-"></iframe>"#;
-/// Shows the report at the width of a laptop, and states how much of the crash table is cut off.
-const LAPTOP_PAGE: &str = r#"<title></title><iframe src="report.html" width="1366" height="700" onload="
-    const table = this.contentDocument.querySelector('#crashes .scroll');
-    table.style.contentVisibility = 'visible';
-    table.querySelectorAll('details').forEach((element) => element.open = true);
-    document.title = `overflow ${table.scrollWidth - table.clientWidth}`;
-"></iframe>"#;
+const COMMAND_START: &str = "aria-label=\"Command\">";
 
 fn run_simulation(arguments: &str, expected_code: i32) -> (TempDir, Report) {
     let directory = TempDir::new().unwrap();
@@ -127,41 +112,6 @@ fn markup_in_a_name_is_escaped() {
     assert_name_is_text(&read_file(&directory, "junit.xml"));
 }
 
-#[test]
-fn chromium_parses_every_section_and_keeps_names_as_text() {
-    if Command::new("chromium").arg("--version").output().is_err() {
-        report_skipped_test("chromium is not on PATH");
-        return;
-    }
-    let directory = write_markup_reports();
-    let document = load_in_chromium(&directory, "report.html");
-    assert_name_is_text(&document);
-    for id in ["promises", "wrong-result", "timeline", "stalls", "coverage", "crashes", "faults"] {
-        assert!(document.contains(&format!("id=\"{id}\"")), "no section {id}");
-    }
-
-    fs::write(directory.path().join("phone.html"), PHONE_PAGE).unwrap();
-    let result = load_in_chromium(&directory, "phone.html");
-    assert!(
-        result.contains("<title>overflow 0, unfocusable 0, first wrong-result</title>"),
-        "{result}"
-    );
-
-    fs::write(directory.path().join("laptop.html"), LAPTOP_PAGE).unwrap();
-    let result = load_in_chromium(&directory, "laptop.html");
-    assert!(result.contains("<title>overflow 0</title>"), "{result}");
-}
-
-fn load_in_chromium(directory: &TempDir, name: &str) -> String {
-    let path = directory.path().display();
-    let mut command = Command::new("timeout");
-    command.args([&TIMEOUT.as_secs().to_string(), "chromium"]);
-    command.args(CHROMIUM_FLAGS.split_whitespace());
-    command.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-    command.args([format!("--user-data-dir={path}/profile"), format!("file://{path}/{name}")]);
-    run_command(&mut command, 0)
-}
-
 #[cfg(feature = "mutants")]
 #[test]
 fn every_printed_command_runs() {
@@ -170,8 +120,9 @@ fn every_printed_command_runs() {
         "sim --seeds 0..10 --mutant reordered-overwrite --set load.ops_per_s=50 --output";
     run_command(build_command(arguments).arg(directory.path()), 1);
     let page = read_file(&directory, "report.html");
-    let first_violation = page.split_once("<details>").unwrap().0;
-    let cells = first_violation.split("class=\"command\" tabindex=\"0\">").skip(1);
+    let first_violation =
+        page.split_once("</header>").unwrap().1.split_once("<details>").unwrap().0;
+    let cells = first_violation.split(COMMAND_START).skip(1);
     let subcommands = cells.map(|cell| {
         let words = shlex::split(&cell.split_once('<').unwrap().0.replace("&quot;", "\"")).unwrap();
         let limits = if words[1] == "minimize" { &["--max-seeds", "1"][..] } else { &[] };
@@ -212,7 +163,7 @@ fn each_crash_has_its_lost_writes_and_commands_work_in_any_directory() {
     for crash in &report.crashes {
         let row = page.split_once(&format!("id=\"crash-{}\"", crash.id)).unwrap().1;
         let find_text = |start, end| row.split_once(start).unwrap().1.split_once(end).unwrap().0;
-        let output = run_printed_command(find_text("tabindex=\"0\">", "</code>"));
+        let output = run_printed_command(find_text(COMMAND_START, "</textarea>"));
         assert!(output.contains(&crash.image_digest.to_string()), "{output}");
         assert_eq!(find_text("<pre>", "</pre>").lines().count() as u64, crash.lost_write_count);
     }

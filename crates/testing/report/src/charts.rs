@@ -1,6 +1,7 @@
 //! The charts over time, which counts from the start of the load, and the stall histogram.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use flushline_campaign::{FaultRecord, Percentiles, Report};
 use flushline_checker::TIMELINE_INTERVAL;
@@ -18,8 +19,12 @@ const HISTOGRAM_BIN_COUNT: f64 = 100.0;
 /// The throughput of some intervals, and the highest latencies among them.
 struct Point {
     time_s: f64,
+    period_s: Range<f64>,
     ops_per_s: f64,
     latency_ms: Percentiles,
+    /// Every shard was stalled throughout. The only results were then those of fsyncs that needed no
+    /// server, whose latency says nothing about the cluster.
+    is_outage: bool,
 }
 
 pub fn render_timelines(report: &Report) -> Markup {
@@ -32,7 +37,7 @@ pub fn render_timelines(report: &Report) -> Markup {
             (render_legend(&[("primary", "operations"), ("fault", "fault; darker where several overlap"), ("tertiary", "end of the load")]))
             (render_throughput(report, x, &points))
             h2 { "Latency " small { "from each operation's scheduled time" } }
-            (render_legend(&[("primary", "p50"), ("secondary", "p99"), ("tertiary", "maximum")]))
+            (render_legend(&[("primary", "p50"), ("secondary", "p99"), ("tertiary", "maximum"), ("outage", "every shard is stalled")]))
             (render_latency(report, x, &points))
             h2 { "Shards " small { "point at a mark for details" } }
             (render_legend(&[
@@ -64,6 +69,10 @@ fn list_points(report: &Report) -> Vec<Point> {
             (*interval, offset_s) = (latency.into(), time_s % interval_s);
         }
     }
+    let stalled_shard_counts = count_stalled_shards(report, offset_s);
+    let is_outage = |index| {
+        stalled_shard_counts.get(&index).is_some_and(|&count| count >= report.shard_count.into())
+    };
     let chunk_size = interval_count.div_ceil(MAX_POINT_COUNT).max(1);
     let merge_chunk = |(index, chunk): (usize, &[Percentiles])| {
         let latency_ms = chunk.iter().fold(Percentiles::default(), |sum, next| Percentiles {
@@ -73,10 +82,33 @@ fn list_points(report: &Report) -> Vec<Point> {
             max: sum.max.max(next.max),
         });
         let duration_s = chunk.len() as f64 * interval_s;
-        let time_s = offset_s + (index * chunk_size) as f64 * interval_s + duration_s / 2.0;
-        Point { time_s, ops_per_s: latency_ms.count as f64 / duration_s, latency_ms }
+        let first_index = index * chunk_size;
+        let start_s = offset_s + first_index as f64 * interval_s;
+        Point {
+            time_s: start_s + duration_s / 2.0,
+            period_s: start_s..start_s + duration_s,
+            ops_per_s: latency_ms.count as f64 / duration_s,
+            latency_ms,
+            is_outage: (first_index..first_index + chunk.len()).all(is_outage),
+        }
     };
     intervals.chunks(chunk_size).enumerate().map(merge_chunk).collect()
+}
+
+/// Returns how many shards were stalled throughout each interval. Interval 0 starts at `offset_s`.
+fn count_stalled_shards(report: &Report, offset_s: f64) -> BTreeMap<usize, usize> {
+    let to_index = |time| {
+        (subtract_times(time, report.load_start_time) - offset_s) / TIMELINE_INTERVAL.as_secs_f64()
+    };
+    let mut shards = BTreeMap::<usize, BTreeSet<ShardId>>::new();
+    for stall in &report.measurements.stalls {
+        for index in
+            to_index(stall.start).ceil() as usize..to_index(stall.start + stall.duration) as usize
+        {
+            shards.entry(index).or_default().insert(stall.shard);
+        }
+    }
+    shards.into_iter().map(|(index, shards)| (index, shards.len())).collect()
 }
 
 fn render_throughput(report: &Report, x: &Axis, points: &[Point]) -> Markup {
@@ -90,22 +122,36 @@ fn render_throughput(report: &Report, x: &Axis, points: &[Point]) -> Markup {
 }
 
 fn render_latency(report: &Report, x: &Axis, points: &[Point]) -> Markup {
-    let points = points.iter().filter(|point| point.latency_ms.count > 0);
+    let segments = points.chunk_by(|first, second| first.is_outage == second.is_outage);
+    let has_latency = |point: &&Point| point.latency_ms.count > 0 && !point.is_outage;
+    let points = points.iter().filter(has_latency);
     let min_ms = points.clone().map(|point| point.latency_ms.p50).fold(1.0, f64::min).max(0.01);
     let max_ms = points.clone().map(|point| point.latency_ms.max).fold(1.0, f64::max);
     let plot =
         Plot { x, y: &Axis::new_logarithmic(min_ms..max_ms, " ms", PLOT_BOTTOM..TOP_MARGIN) };
-    let render_series = |class, select: fn(Percentiles) -> f64| {
-        plot.render_line(
-            class,
-            points.clone().map(|point| (point.time_s, select(point.latency_ms))),
-        )
+    let render_series = |class, segment: &[Point], select: fn(Percentiles) -> f64| {
+        let points = segment.iter().filter(has_latency);
+        let mut points =
+            Vec::from_iter(points.map(|point| (point.time_s, select(point.latency_ms))));
+        // A line needs two points to be visible.
+        if let [(time_s, latency_ms)] = points[..] {
+            let margin_s = TIMELINE_INTERVAL.as_secs_f64() / 4.0;
+            points = vec![(time_s - margin_s, latency_ms), (time_s + margin_s, latency_ms)];
+        }
+        plot.render_line(class, points.into_iter())
     };
     let content = html! {
         (render_marks(report, &plot))
-        (render_series("tertiary", |latency| latency.max))
-        (render_series("secondary", |latency| latency.p99))
-        (render_series("primary", |latency| latency.p50))
+        @for segment in segments {
+            @if segment[0].is_outage {
+                @let period_s = segment[0].period_s.start..segment[segment.len() - 1].period_s.end;
+                (plot.render_rectangle("outage", period_s, 0.0..f64::MAX, "every shard is stalled"))
+            } @else {
+                (render_series("tertiary", segment, |latency| latency.max))
+                (render_series("secondary", segment, |latency| latency.p99))
+                (render_series("primary", segment, |latency| latency.p50))
+            }
+        }
     };
     plot.render_frame("Latency over time", content)
 }
@@ -174,8 +220,9 @@ fn render_shards(report: &Report, x: &Axis) -> Markup {
 
 pub fn render_stalls(report: &Report) -> Markup {
     let stalls = report.measurements.stalls.iter();
-    let stalls =
-        stalls.map(|stall| (1000.0 * stall.duration.as_secs_f64(), stall.is_quorum_intact));
+    let stalls = stalls.filter_map(|stall| {
+        Some((1000.0 * report.measure_stall(stall)?.as_secs_f64(), stall.is_quorum_intact))
+    });
     let max_ms = stalls.clone().map(|(duration_ms, _)| duration_ms).fold(0.0, f64::max);
     let bin_ms = round_up_step(max_ms / HISTOGRAM_BIN_COUNT);
     // The number of stalls with an intact quorum, and of all stalls.
@@ -201,7 +248,7 @@ pub fn render_stalls(report: &Report) -> Markup {
     html! {
         section #stalls {
             h2 { "Client stalls " small { "from stopping a leader until a sync reply from a later term" } }
-            (render_legend(&[("primary", "quorum intact"), ("tertiary", "quorum lost; includes the outage")]))
+            (render_legend(&[("primary", "quorum intact"), ("tertiary", "quorum lost; from the return of the replicas")]))
             (plot.render_frame("Number of stalls by duration", content))
             (crate::tables::render_longest_stalls(report))
         }

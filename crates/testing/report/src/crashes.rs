@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use flushline_campaign::Report;
+use flushline_campaign::{FaultRecord, Report};
 use flushline_checker::{CrashSummary, WriteOutcome};
 use flushline_history::RunDirectory;
 use maud::{Markup, html};
 
-use crate::next_steps::format_replay_command;
+use crate::next_steps::{format_replay_command, render_command};
 use crate::plot::{format_count, render_legend, subtract_times};
+use crate::tables::render_fault_link;
 
 const OUTCOME_CLASSES: [(WriteOutcome, &str); 3] =
     [(WriteOutcome::Kept, "kept"), (WriteOutcome::Torn, "torn"), (WriteOutcome::Lost, "lost")];
@@ -27,7 +28,7 @@ pub fn render_crashes(report: &Report, directory: &RunDirectory) -> Markup {
             (render_legend(&[("kept", "survived"), ("torn", "lost some sectors"), ("lost", "lost every sector")]))
             .scroll.long tabindex="0" { table {
                 thead { tr {
-                    th.number { "Id" } th.number { "Time, s" } th { "Disk" } th { "Strategy" }
+                    th.number { "Id" } th.number { "Time, s" } th { "Disk" } th { "Fault" } th { "Strategy" }
                     th.number { "Pending" } th.number { "Lost or torn" }
                     th { "Pending writes in submission order" } th { "State" } th { "Image digest" }
                 } }
@@ -37,6 +38,7 @@ pub fn render_crashes(report: &Report, directory: &RunDirectory) -> Markup {
                         td.number { (crash.crash_id) }
                         td.number { (format!("{:.2}", subtract_times(crash.time, report.load_start_time))) }
                         td { (crash.replica) }
+                        td { @if let Some(fault) = find_fault(report, crash) { (render_fault_link(fault.id)) } }
                         td { @if let Some(record) = record { (record.strategy) } }
                         td.number { (format_count(crash.pending_write_count)) }
                         td.number { (format_count(crash.lost_write_count)) }
@@ -50,11 +52,20 @@ pub fn render_crashes(report: &Report, directory: &RunDirectory) -> Markup {
     }
 }
 
+/// Returns the latest fault that had the crashed replica as a target at the time of `crash`.
+fn find_fault<'a>(report: &'a Report, crash: &CrashSummary) -> Option<&'a FaultRecord> {
+    let time_s = (crash.time - report.load_start_time).as_secs_f64();
+    let faults = report.faults.iter().filter(|fault| {
+        fault.targets.contains(&crash.replica) && (fault.start_s..=fault.end_s).contains(&time_s)
+    });
+    faults.max_by(|first, second| first.start_s.total_cmp(&second.start_s))
+}
+
 fn render_details(crash: &CrashSummary, directory: &RunDirectory) -> Markup {
     html! {
         details {
             summary { (render_writes(crash)) " " small { "details" } }
-            code.command tabindex="0" { (format_replay_command(directory, crash.crash_id)) }
+            (render_command(&format_replay_command(directory, crash.crash_id)))
             pre { @for write in &crash.lost_writes { (write) "\n" } }
         }
     }

@@ -10,10 +10,15 @@ use crate::plot::subtract_times;
 /// How much of the history before a violation its command prints.
 const HISTORY_WINDOW_S: f64 = 0.02;
 
+/// Without a script, only a text field lets the keyboard select and copy text.
+pub fn render_command(command: &str) -> Markup {
+    html! { textarea.command readonly aria-label="Command" { (command) } }
+}
+
 fn render_commands(commands: &[(&str, String)]) -> Markup {
     html! {
         dl.commands {
-            @for (purpose, command) in commands { dt { (purpose) } dd { code.command tabindex="0" { (command) } } }
+            @for (purpose, command) in commands { dt { (purpose) } dd { (render_command(command)) } }
         }
     }
 }
@@ -30,7 +35,7 @@ pub fn render_advice(report: &Report) -> Markup {
             h2 { "What to change" }
             @for advice in &report.advice {
                 p { (advice.text) }
-                @if let Some(command) = &advice.command { code.command tabindex="0" { (command) } }
+                @if let Some(command) = &advice.command { (render_command(command)) }
             }
         }
     }

@@ -10,7 +10,7 @@ use strum::IntoEnumIterator;
 
 use crate::charts::{render_stalls, render_timelines};
 use crate::crashes::render_crashes;
-use crate::next_steps::render_advice;
+use crate::next_steps::{render_advice, render_command};
 use crate::plot::format_count;
 use crate::tables::{render_coverage, render_faults, render_requirements, render_status_dump};
 use crate::time::render_time;
@@ -19,7 +19,34 @@ use crate::{PromiseVerdict, evaluate_promise};
 
 pub fn render_page(report: &Report, directory: &RunDirectory) -> Markup {
     let measurements = &report.measurements;
+    // The crashes come last, because each of their rows takes the keyboard's focus.
+    let sections = [
+        ("advice", "Advice", (!report.advice.is_empty()).then(|| render_advice(report))),
+        ("promises", "Promises", Some(render_summary(report))),
+        ("locks", "Locks", render_status_dump(directory)),
+        (
+            "requirements",
+            "Requirements",
+            (!report.requirements.is_empty()).then(|| render_requirements(report)),
+        ),
+        ("timeline", "Timeline", (report.load_s > 0.0).then(|| render_timelines(report))),
+        ("time", "Time", (!report.slowest_operations.is_empty()).then(|| render_time(report))),
+        ("stalls", "Stalls", (!measurements.stalls.is_empty()).then(|| render_stalls(report))),
+        ("coverage", "Coverage", (report.operations.checked > 0).then(|| render_coverage(report))),
+        ("faults", "Faults", (!report.faults.is_empty()).then(|| render_faults(report))),
+        (
+            "crashes",
+            "Crashes",
+            (!measurements.crashes.is_empty()).then(|| render_crashes(report, directory)),
+        ),
+    ];
     let body = html! {
+        nav aria-label="Sections" {
+            @if let Some(first) = report.violations.first() { a href={ "#" (first.rule) } { "Violation" } }
+            @for (id, label, section) in &sections {
+                @if section.is_some() { a href={ "#" (id) } { (label) } }
+            }
+        }
         (render_header(report))
         @if let Some((first, later)) = report.violations.split_first() {
             (render_violation(report, first, directory))
@@ -30,16 +57,7 @@ pub fn render_page(report: &Report, directory: &RunDirectory) -> Markup {
                 }
             }
         }
-        @if !report.advice.is_empty() { (render_advice(report)) }
-        (render_summary(report))
-        @if let Some(dump) = render_status_dump(directory) { (dump) }
-        @if !report.requirements.is_empty() { (render_requirements(report)) }
-        @if report.load_s > 0.0 { (render_timelines(report)) }
-        @if !report.slowest_operations.is_empty() { (render_time(report)) }
-        @if !measurements.stalls.is_empty() { (render_stalls(report)) }
-        @if report.operations.checked > 0 { (render_coverage(report)) }
-        @if !measurements.crashes.is_empty() { (render_crashes(report, directory)) }
-        @if !report.faults.is_empty() { (render_faults(report)) }
+        @for section in sections.iter().filter_map(|(_, _, section)| section.as_ref()) { (section) }
     };
     render_document(
         &format!("{}: Flushline {} seed {}", report.verdict, report.campaign, report.seed),
@@ -74,7 +92,7 @@ fn render_header(report: &Report) -> Markup {
                 " Flushline " (report.campaign) " "
                 small { "seed " (report.seed) (format!(", verdict after {:.1} s", report.wall_s)) }
             }
-            code { (report.command) }
+            (render_command(&report.command))
             @for (label, text) in report.list_problems().filter(|(label, _)| *label != "violation") {
                 p.problem { b { (label) ": " } (text) }
             }
@@ -91,6 +109,9 @@ fn render_summary(report: &Report) -> Markup {
             (render_figure("Verified failovers", &format_count(report.failover_count), &elections))
             (render_figure("Checked operations", &format_count(report.operations.checked), &format!("{rate}/s for {:.1} s", report.load_s)))
             (render_percentiles(&stall_label, report.stall_ms))
+            @if report.quorum_loss_stall_ms.count > 0 {
+                (render_percentiles("Stall p50 after the return of a lost quorum", report.quorum_loss_stall_ms))
+            }
             (render_percentiles("Latency p50, healthy shards", report.healthy_latency_ms.percentiles))
             (render_percentiles("Latency p50, all", report.latency_ms))
             (render_percentiles("Latency p50, net of outages", report.net_latency_ms))

@@ -10,6 +10,7 @@ use quick_junit::{NonSuccessKind, TestCase, TestSuite};
 
 use crate::escape_control_characters;
 use crate::junit::build_status;
+use crate::next_steps::render_command;
 use crate::page::render_document;
 
 pub struct TestSummary {
@@ -47,7 +48,7 @@ impl TestSummary {
             header { h1 { span class={ "verdict " (verdict) } { (verdict) } " " (kind) " test " (name) } }
             section { pre style="white-space: pre-wrap" { (text) } }
             @if !next_commands.is_empty() {
-                section { h2 { "Next steps" } @for command in next_commands { p { code.command tabindex="0" { (command) } } } }
+                section { h2 { "Next steps" } @for command in next_commands { p { (render_command(command)) } } }
             }
         };
         let page = render_document(&format!("{verdict}: {kind} test {name}"), body);

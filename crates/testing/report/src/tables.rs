@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::time::Duration;
 
 use flushline_campaign::{CoverageGroup, Report};
 use flushline_history::RunDirectory;
@@ -84,27 +85,39 @@ fn render_counts<'a>(
 }
 
 pub fn render_longest_stalls(report: &Report) -> Markup {
-    let mut stalls = Vec::from_iter(&report.measurements.stalls);
-    stalls.sort_by_key(|stall| std::cmp::Reverse(stall.duration));
+    let stalls = report.measurements.stalls.iter();
+    let mut stalls = Vec::from_iter(stalls.map(|stall| (report.measure_stall(stall), stall)));
+    stalls.sort_by_key(|&(judged_duration, _)| std::cmp::Reverse(judged_duration));
+    let format_ms = |duration: Duration| format!("{:.1}", 1000.0 * duration.as_secs_f64());
     html! {
-        @for (is_quorum_intact, title) in [(true, "Longest with an intact quorum"), (false, "Longest after a quorum was lost")] {
+        @for (is_quorum_intact, title) in [(true, "Longest with an intact quorum"), (false, "Longest after the return of a lost quorum")] {
             h3 { (title) }
             .scroll tabindex="0" { table {
-                tr { th.number { "Stall, ms" } th.number { "Start, s" } th { "Shard" } th { "Fault" } }
-                @for stall in stalls.iter().filter(|stall| stall.is_quorum_intact == is_quorum_intact).take(MAX_LISTED_STALLS) {
+                tr {
+                    th.number { "Stall, ms" }
+                    @if !is_quorum_intact { th.number { "With the outage, ms" } }
+                    th.number { "Start, s" } th { "Shard" } th { "Fault" }
+                }
+                @for (judged_duration, stall) in stalls.iter().filter(|(_, stall)| stall.is_quorum_intact == is_quorum_intact).take(MAX_LISTED_STALLS) {
                     tr {
-                        td.number { (format!("{:.1}", 1000.0 * stall.duration.as_secs_f64())) }
+                        td.number { (judged_duration.map_or("not judged".into(), format_ms)) }
+                        @if !is_quorum_intact { td.number { (format_ms(stall.duration)) } }
                         td.number { (format!("{:.3}", subtract_times(stall.start, report.load_start_time))) }
                         td { "s" (stall.shard) }
                         td.event {
-                            (stall.fault_id)
-                            @if let Some(fault) = report.faults.iter().find(|fault| fault.id == stall.fault_id) { ": " (fault.description) }
+                            @if let Some(fault) = report.faults.iter().find(|fault| fault.id == stall.fault_id) {
+                                (render_fault_link(fault.id)) ": " (fault.description)
+                            } @else { (stall.fault_id) }
                         }
                     }
                 }
             } }
         }
     }
+}
+
+pub fn render_fault_link(fault_id: u32) -> Markup {
+    html! { a href={ "#fault-" (fault_id) } aria-label={ "Fault " (fault_id) } { (fault_id) } }
 }
 
 pub fn render_faults(report: &Report) -> Markup {
@@ -119,7 +132,7 @@ pub fn render_faults(report: &Report) -> Markup {
                     th.number { "Failovers" } th { "Fault" } th { "Targets" }
                 } }
                 @for fault in faults {
-                    tr {
+                    tr id={ "fault-" (fault.id) } {
                         td.number { (fault.id) }
                         td.number { (format!("{:.2}", fault.start_s)) }
                         td.number { (format!("{:.2}", fault.end_s - fault.start_s)) }

@@ -70,7 +70,7 @@ fn render_diagram(violation: &Violation, frontiers: &[ShardFrontiers]) -> Markup
                 tr.last[index + 1 == violation.evidence.len() && step.time == violation.time] {
                     td.number { (format!("{:.3}", 1000.0 * subtract_times(step.time, violation.time))) }
                     td.lifelines { (render_arrow(step, &actors)) }
-                    td.event { (step.text) }
+                    td.event { b { (step.actor) @if let Some(peer) = step.peer { " → " (peer) } ": " } (step.text) }
                     @for shard in frontiers {
                         @for positions in shard.list_columns(violation) {
                             @let is_unchanged = index > 0 && positions[index - 1] == positions[index];

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use flushline_checker::{CheckReport, Latency, Measurements, Rule, Violation};
+use flushline_checker::{CheckReport, Latency, Measurements, Rule, Stall, Violation};
 use flushline_disk::CrashSummary;
 use flushline_history::RunDirectory;
 use flushline_protocol::{ShardId, Timestamp};
@@ -419,16 +419,21 @@ impl Report {
         divide_count(result_count.saturating_sub(late_count), self.load_s)
     }
 
-    /// Leaves out the time for which the fault kept the replicas away, which the campaign decides.
+    /// Returns the duration that the requirements judge. After a loss of the quorum, it leaves out the
+    /// time for which the fault kept the replicas away, and is `None` unless the fault returned them.
+    pub fn measure_stall(&self, stall: &Stall) -> Option<Duration> {
+        if stall.is_quorum_intact {
+            return Some(stall.duration);
+        }
+        let fault = self.faults.iter().find(|fault| fault.id == stall.fault_id)?;
+        let end_s = (stall.start + stall.duration - self.load_start_time).as_secs_f64();
+        let repair_s = fault.repair_times_s.iter().rfind(|&&repair_s| repair_s <= end_s)?;
+        Some(Duration::from_secs_f64(end_s - repair_s))
+    }
+
     fn measure_quorum_loss_stalls(&self) -> Percentiles {
         let stalls = self.measurements.stalls.iter().filter(|stall| !stall.is_quorum_intact);
-        let durations = stalls.filter_map(|stall| {
-            let fault = self.faults.iter().find(|fault| fault.id == stall.fault_id)?;
-            let end_s = (stall.start + stall.duration - self.load_start_time).as_secs_f64();
-            let repair_s = fault.repair_times_s.iter().rfind(|&&repair_s| repair_s <= end_s)?;
-            Some(Duration::from_secs_f64(end_s - repair_s))
-        });
-        durations.collect()
+        stalls.filter_map(|stall| self.measure_stall(stall)).collect()
     }
 
     pub fn has_hang(&self) -> bool {
