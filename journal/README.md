@@ -8,7 +8,8 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 ## Replication and membership
 
-- [What raft-rs does, and what it does not](raft-adapter.md)
+- [What raft-rs does, and what it does not](raft-adapter.md). **Superseded** by [versioned-memtable.md](versioned-memtable.md), which removed the library.
+- [Keeping the log for a member that lags](log-archive.md)
 - [Failure detection and elections](elections.md). **Partly superseded** by [failure-detection.md](failure-detection.md), which shortened the timeout.
 - [Faster failure detection](failure-detection.md)
 - [The restart rule](restart-rule.md). **Partly superseded** by [membership.md](membership.md): a restart does not wait for every peer.
@@ -31,6 +32,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 ## Storage and integrity
 
 - [The store](store.md)
+- [A memtable of versions, and ranges of entries](versioned-memtable.md)
 - [Detecting gaps in the log](log-watermark.md)
 - [Disk identity](disk-identity.md)
 - [Repairing damaged key ranges](repair.md)

@@ -99,6 +99,27 @@ fn cluster_on_files_opens() {
     RELEASES.iter().for_each(|release| assert_cluster_opens(release, "file-cluster"));
 }
 
+/// Commit 122832d0 wrote these disks, and was killed while only their logs had the last 101 mutations.
+#[test]
+fn log_of_disk_version_5_is_replayed_and_continued() {
+    let (archive, cluster) = (TempDir::new().unwrap(), TestCluster::create());
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/disk-version-5.tar.gz");
+    run_command(Command::new("tar").args(["-xzf", path]).current_dir(&archive), 0);
+    copy_secrets(archive.path(), &archive.path().join("killed-cluster"), &RELEASE_0_2, &[]);
+    fs::rename(archive.path().join("killed-cluster"), cluster.path()).unwrap();
+    let checkpointed = (2..=100).map(|number| format!("checkpointed-{number}"));
+    let logged = (1..=100).map(|number| format!("logged-{number}"));
+    let mut expected = std::collections::BTreeSet::from_iter(checkpointed.chain(logged));
+    for name in ["new-1", "new-2"] {
+        cluster.run("cluster up");
+        cluster.run(&format!("fs create /d/{name}"));
+        expected.insert(name.to_owned());
+        assert!(cluster.run("fs ls /d").lines().eq(&expected));
+        cluster.run("fsck");
+        cluster.run("cluster down");
+    }
+}
+
 #[test]
 fn cluster_on_simulated_disks_opens() {
     RELEASES.iter().for_each(|release| assert_cluster_opens(release, "simulated-cluster"));

@@ -22,7 +22,6 @@ Only the reported role changes, not votes or quorums.
 **Cost.** Maintenance commands and a campaign's next fault wait until those entries are flushed. So a campaign reaches a
 restart in that period only through a crash point or a fault with several steps.
 
-**Still open.** A shard that logs more than 256 MiB during each transfer never rebuilds its follower, as the expected
-failure `tests/reproducers/simulation/backlog-overflows-during-snapshot.py` shows. A throttle like that of HANG-61 was not
-tried: a follower whose link is slower than the load would then slow its healthy shard without end, and cause the
-timeouts of HANG-88.
+**Second fix.** A shard that logged more than 256 MiB during each transfer still never rebuilt its follower. The leader now writes
+those entries to its disk ([log-archive.md](../log-archive.md)), and `tests/reproducers/simulation/backlog-overflows-during-snapshot.py`
+passes.

@@ -1,8 +1,7 @@
 # Bug: HANG-90
-# Expected failure: shard 0 did not recover, and made no progress
 # Seconds: 5
 # Cores: 1
-"""A follower never catches up, because its shard logs more during each snapshot transfer than the leader keeps.
+"""A follower never catches up, because its shard logs more during each snapshot transfer than the leader keeps in memory.
 
 The limit of that backlog is shrunk from 256 MiB to 64 KiB. Expected (S25): the shard recovers. --control keeps the real limit.
 """

@@ -56,7 +56,7 @@ pub enum LimitName {
     SnapshotWindowChunks,
     /// The bytes in one chunk of a snapshot.
     SnapshotChunkBytes,
-    /// The entries that a leader keeps for a follower that installs a snapshot.
+    /// The entries that a leader keeps for a follower in memory, until they are written to its disk.
     SnapshotBacklogBytes,
     /// The consensus messages that wait for a flush of the term and vote.
     HeldMessages,

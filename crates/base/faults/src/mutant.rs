@@ -90,6 +90,8 @@ pub enum Mutant {
     MergeDropsUnreadBlocks,
     /// The result of a search of the runs is still used after a checkpoint has added a run.
     SearchOutlivesCheckpoint,
+    /// The versions of unsaved entries stay in the memtable after the leadership is lost.
+    UnsavedVersionOutlivesTerm,
     /// A repair does not delete the keys that its peer lacks.
     RepairKeepsAbsentKeys,
     /// A repair writes records from a position below the applied one.
@@ -264,6 +266,7 @@ impl Mutant {
             | Self::JointQuorumIgnored
             | Self::ConfigurationBeforeCommit
             | Self::MergeDropsUnreadBlocks
+            | Self::UnsavedVersionOutlivesTerm
             | Self::RepairKeepsAbsentKeys
             | Self::RepairFromLaggingPeer
             | Self::OldDiskVotes => Promise::Durability,

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Configuration, Era, IntegrityMessage, LogPosition, Lsn, ReplicaIndex, Term, Timestamp,
+    Configuration, EntryRange, Era, IntegrityMessage, LogPosition, Lsn, ReplicaIndex, Term,
+    Timestamp,
 };
 
 /// Names one process of a member. Of two processes, only the one with the greater id counts.
@@ -122,7 +123,7 @@ pub struct Append {
     pub nonce: Nonce,
     /// The position before the first of `entries`.
     pub previous: LogPosition,
-    pub entries: Vec<ReplicatedEntry>,
+    pub entries: Vec<EntryRange>,
     pub frontier: Lsn,
     pub read_round: ReadRound,
     /// The leader has damage, of which the receiver may hold the last good copy.
@@ -140,12 +141,6 @@ pub struct EntrySample {
     /// The sum of the payload hashes after the next sample of the list, which is older, and up to
     /// `position`. The last sample hashes one entry.
     pub hash: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReplicatedEntry {
-    pub term: Term,
-    pub payload: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

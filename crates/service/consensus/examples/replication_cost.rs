@@ -88,7 +88,7 @@ fn main() {
         measure_operation(&format!("entry in a batch of {batch_size}"), |shard, number| {
             let mut builder = WriteBatchBuilder::with_capacity(256);
             builder.put(&derive_seed(0, number).to_be_bytes(), &[1; 200]);
-            let (position, _) = shard.leader().propose(&number.to_le_bytes(), &builder);
+            let position = shard.leader().propose(&number.to_le_bytes(), &builder);
             if number % batch_size == 0 {
                 shard.run_until(|leader| *leader.frontier() == *position);
             }

@@ -9,11 +9,11 @@ use flushline_protocol::{
 };
 use flushline_random::{Random, derive_seed};
 
-use crate::adapter::RaftAdapter;
 use crate::clock::Clock;
 use crate::health::Health;
 use crate::integrity::PeerDamage;
 use crate::processes::ProcessTable;
+use crate::raft::Raft;
 use crate::read_rounds::ReadRounds;
 use crate::restore_evidence::RestoreEvidence;
 use crate::{NodeConfig, NodeOutput};
@@ -36,7 +36,7 @@ pub struct Context {
     pub config: NodeConfig,
     pub clock: Clock,
     pub random: Random,
-    pub raft: RaftAdapter,
+    pub raft: Raft,
     pub read_rounds: ReadRounds,
     pub outputs: OutputQueue<NodeOutput>,
     /// False while the disk has neither entries nor records. Bulk-loaded records precede the log,
@@ -66,7 +66,7 @@ impl Context {
     pub fn new(config: NodeConfig, now: Timestamp) -> Self {
         let seed = derive_seed(derive_seed(config.seed, now.0), config.index.0.into());
         let mut random = Random::new(seed);
-        let mut raft = RaftAdapter::new(&config);
+        let mut raft = Raft::new(&config);
         raft.store_mut().track_starts(config.start_record, seed);
         Self {
             config,

@@ -13,9 +13,9 @@ use flushline_protocol::{
     ConsensusMessage, Membership, ReplicaIndex, Term, Timestamp, VoteRequest, VoteResponse,
 };
 
-use crate::adapter::{ElectionPhase, StateRole};
 use crate::context::Context;
 use crate::membership::{include_all, promote_member};
+use crate::raft::{ElectionPhase, StateRole};
 use crate::restart::{RestartQuery, VoteRestriction};
 
 /// After this many pre-votes without a result, a replica stops refusing peers of higher rank.

@@ -5,11 +5,11 @@ use flushline_protocol::{
     Append, ConsensusMessage, Lsn, Nonce, ReadRound, ReplicaIndex, Term, Timestamp,
 };
 
-use crate::adapter::AppendOutcome;
 use crate::context::Context;
 use crate::lineage::Lineage;
 use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
-use crate::payload::decode_payload;
+use crate::payload::has_label;
+use crate::raft::AppendOutcome;
 use crate::snapshot::SnapshotReceiver;
 
 pub struct Follower {
@@ -57,7 +57,7 @@ impl Follower {
     }
 
     /// Whether this replica has installed a snapshot, and still needs entries that only the leader's
-    /// memory may hold. Another leader would have to send another snapshot.
+    /// archive may hold. Another leader would have to send another snapshot.
     pub fn is_catching_up(&self) -> bool {
         self.catch_up_round.is_some()
     }
@@ -87,7 +87,7 @@ impl Follower {
             let request = ConsensusMessage::SnapshotRequest { term, is_final };
             return context.send_message(self.leader, request);
         }
-        match context.raft.handle_append(self.leader, append) {
+        match context.raft.handle_append(append) {
             AppendOutcome::Matched(lsn) => {
                 context.restore_evidence.is_history_current |= is_history_current;
                 (self.matched, self.lineage) = (self.matched.max(lsn), Lineage::Shared)
@@ -131,16 +131,17 @@ impl Follower {
 /// A leader proposes labeled entries only after the first entry of its term is committed.
 fn replaces_committed_entry(context: &Context, append: &Append) -> bool {
     let log = context.raft.store().log();
-    let mut entries = (append.previous.lsn.0..u64::MAX).zip(&append.entries);
-    let conflict = entries.find(|(previous, entry)| {
-        log.get_term(Lsn(previous + 1)).is_some_and(|term| term != entry.term)
-    });
-    let kept_term = conflict.and_then(|(previous, _)| log.get_term(Lsn(previous)));
-    kept_term.filter(|_| context.applied_era() == append.term.era()).is_some_and(|kept_term| {
-        log.iter().any(|entry| {
-            entry.position.term > kept_term
-                && entry.position.term.era() == append.term.era()
-                && decode_payload(entry.payload.clone()).is_some_and(|(label, _)| !label.is_empty())
+    let ranges =
+        append.entries.iter().filter_map(|range| range.slice_after(log.base_position().lsn));
+    let mut matching_ends = ranges.map(|range| (context.raft.find_matching_end(&range), range));
+    let conflict = matching_ends.find(|(end, range)| *end < range.last_position().lsn);
+    let kept_lsn = conflict.map(|(end, _)| end).filter(|end| *end < log.last_position().lsn);
+    let kept = kept_lsn.and_then(|lsn| Some((lsn, log.get_term(lsn)?)));
+    kept.filter(|_| context.applied_era() == append.term.era()).is_some_and(|(lsn, kept_term)| {
+        log.iter_ranges_after(lsn).any(|range| {
+            range.first.term > kept_term
+                && range.first.term.era() == append.term.era()
+                && range.iter().any(|(_, payload)| has_label(payload))
         })
     })
 }

@@ -3,7 +3,6 @@
 //! [`Node`] is a state machine without I/O, clock or threads. `docs/replication.md` describes the
 //! protocol.
 
-mod adapter;
 mod clock;
 mod config;
 mod context;
@@ -21,6 +20,7 @@ mod output;
 mod payload;
 mod position;
 mod processes;
+mod raft;
 mod read_rounds;
 mod restart;
 mod restore_evidence;
@@ -33,6 +33,6 @@ pub use integrity::ScrubNumber;
 pub use leader::ProposalPriority;
 pub use membership::MembershipError;
 pub use node::Node;
-pub use output::{NodeError, NodeOutput, TransferError};
+pub use output::{AppliedEntries, NodeError, NodeOutput, TransferError};
 pub use payload::MAX_PROPOSAL_BYTES;
 pub use position::{ExecutedPosition, FlushedLsn, SavedPosition};

@@ -1,24 +1,24 @@
 //! A replica that has satisfied the restart rule: routes messages to its current role.
 
 use flushline_faults::{Limit, LimitName};
-use flushline_protocol::{ConsensusMessage, EntryLabel, ReplicaIndex, Role, Term, Timestamp};
+use flushline_protocol::{ConsensusMessage, ReplicaIndex, Role, Term, Timestamp};
 use flushline_store::StoreError;
 
-use crate::adapter::{ElectionPhase, StateRole};
 use crate::context::Context;
 use crate::election::Election;
 use crate::follower::Follower;
 use crate::leader::{Leader, StepDownReason};
+use crate::raft::{ElectionPhase, StateRole};
 use crate::restart::RestartQuery;
 use crate::restore_evidence::RestoreEvidence;
 use crate::{NodeError, NodeOutput};
 
-/// Bounds the time for which one call of `advance` delays heartbeats, and the memory of its outputs.
-const MAX_APPLIED_PER_ADVANCE: Limit<u64> = Limit::new(LimitName::AppliedPerAdvance, 1024);
+/// Bounds the time for which one call of `advance` delays heartbeats.
+const MAX_APPLIED_PER_ADVANCE: Limit<u64> = Limit::new(LimitName::AppliedPerAdvance, 4096);
 
 pub struct Member {
     election: Election,
-    /// Present exactly while raft-rs is the leader.
+    /// Present exactly while Raft has that role.
     pub leader: Option<Leader>,
     /// Present from the first message of the current term's leader.
     follower: Option<Follower>,
@@ -153,7 +153,7 @@ impl Member {
         Some(self.follower.get_or_insert_with(|| Follower::new(context, leader)))
     }
 
-    /// Creates and drops the state of the roles after raft-rs has changed its role or term.
+    /// Creates and drops the state of the roles after Raft has changed its role or term.
     fn update_role(&mut self, context: &mut Context) {
         let (term, is_leader) = (context.raft.term(), context.raft.role() == StateRole::Leader);
         if let Some(mut follower) = self.follower.take_if(|follower| follower.term != term) {
@@ -190,7 +190,6 @@ impl Member {
         if leader.is_serving() {
             context.outputs.push_back(NodeOutput::StoppedServing);
         }
-        context.raft.drop_backlog();
         self.election.record_leader_contact(context, context.config.index);
     }
 
@@ -215,11 +214,11 @@ impl Member {
     pub fn advance(&mut self, context: &mut Context) -> Result<(), NodeError> {
         context.report_configuration();
         self.leader.iter().for_each(|leader| leader.advance_frontier(context));
-        let unapplied_count = context.raft.committed_lsn().0 - context.raft.applied_lsn().0;
-        for _ in 0..unapplied_count.min(MAX_APPLIED_PER_ADVANCE.get()) {
-            let (position, label) = context.raft.apply_next_entry()?;
-            let is_backup_cut = EntryLabel::is_backup_cut(&label);
-            context.outputs.push_back(NodeOutput::Applied { position, label });
+        let max_lsn = context.raft.applied_lsn().0 + MAX_APPLIED_PER_ADVANCE.get();
+        while context.raft.applied_lsn().0 < context.raft.committed_lsn().0.min(max_lsn) {
+            let entries = context.raft.apply_next_range(max_lsn - context.raft.applied_lsn().0)?;
+            let (position, is_backup_cut) = (entries.last_position(), entries.is_backup_cut());
+            context.outputs.push_back(NodeOutput::Applied(entries));
             let applied = context.raft.configurations().applied();
             if applied.position == *position && applied.next.is_none() {
                 announce_membership(context);

@@ -11,14 +11,14 @@ use flushline_protocol::{
     ConsensusMessage, Era, IntegrityMessage, Invalidation, LogPosition, LogStatus, Lsn,
     MembershipChange, Nonce, ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
 };
-use flushline_store::{CacheMiss, Store, WriteBatch, WriteBatchBuilder};
+use flushline_store::{CacheMiss, Store, WriteBatchBuilder};
 
 use crate::context::Context;
 use crate::health::{HandoverReason, Health};
 use crate::integrity::{Integrity, ScrubNumber, VerificationQuery};
 use crate::leader::{Leader, ProposalPriority};
 use crate::member::Member;
-use crate::payload::{decode_payload, encode_invalidation, encode_payload};
+use crate::payload::{encode_invalidation, split_payload};
 use crate::position::{ExecutedPosition, SavedPosition};
 use crate::restart::{RestartQuery, SpaceQuery};
 use crate::validation::is_well_formed;
@@ -280,7 +280,8 @@ impl Node {
 
     /// The position that the next proposal will get. Requires `is_serving`.
     pub fn next_position(&self) -> LogPosition {
-        self.state.as_leader().expect("the node is not serving").next_position(&self.context)
+        assert!(self.state.as_leader().is_some(), "the node is not serving");
+        self.context.raft.next_position()
     }
 
     /// The last entry of the log, including queued proposals. Requires `is_serving`.
@@ -290,18 +291,10 @@ impl Node {
     }
 
     /// Requires `is_serving`, and at most [`crate::MAX_PROPOSAL_BYTES`] in `label` and `batch`.
-    /// The returned batch shares its memory with the log entry.
-    pub fn propose(
-        &mut self,
-        label: &[u8],
-        batch: &WriteBatchBuilder,
-    ) -> (ExecutedPosition, WriteBatch) {
+    /// [`Store::get_executed`] shows the writes at once.
+    pub fn propose(&mut self, label: &[u8], batch: &WriteBatchBuilder) -> ExecutedPosition {
         let leader = self.state.as_serving_leader().expect("the node is not serving");
-        let position = leader.next_position(&self.context);
-        let payload = encode_payload(&mut leader.payload_buffer, label, batch);
-        let batch = WriteBatch::decode(payload.slice(payload.len() - batch.as_bytes().len()..));
-        leader.queue_mutation(&self.context, payload);
-        (ExecutedPosition(position), batch.expect("a builder encodes a valid batch"))
+        ExecutedPosition(leader.propose_mutation(&mut self.context, label, batch))
     }
 
     /// Returns a round that starts after this call. Its confirmation proves that no later term had
@@ -349,10 +342,7 @@ impl Node {
     /// Returns the position of the entry, or `None` if this replica cannot append it.
     pub fn propose_invalidation(&mut self, invalidation: &Invalidation) -> Option<LogPosition> {
         let payload = encode_invalidation(invalidation).filter(|_| self.has_capacity())?;
-        let leader = self.state.as_serving_leader()?;
-        let position = leader.next_position(&self.context);
-        leader.queue_proposal(payload);
-        Some(position)
+        Some(self.context.raft.propose_entry([&payload, &[]], &WriteBatchBuilder::default()))
     }
 
     /// Postpones the handover of a slow leader, because requests arrive faster than it executes them.
@@ -363,7 +353,7 @@ impl Node {
     /// On success, `MembershipChanged` or `StoppedServing` follows.
     pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), MembershipError> {
         let leader = self.state.as_serving_leader().ok_or(MembershipError::NotServing)?;
-        leader.change_membership(&self.context, change)
+        leader.change_membership(&mut self.context, change)
     }
 
     /// Whether `get` and `scan` may be called on the store. True while serving.
@@ -408,10 +398,10 @@ impl Node {
 
     /// Returns the labels of the applied entries after `after` that the log still retains.
     pub fn iter_applied_labels(&self, after: Lsn) -> impl Iterator<Item = (LogPosition, Bytes)> {
-        let log = self.store().log();
-        (after.max(log.base_position().lsn).0..self.frontier().lsn.0).map_while(|previous| {
-            let entry = log.get_entry(Lsn(previous + 1))?;
-            Some((entry.position, decode_payload(entry.payload.clone())?.0))
+        let (entries, frontier) =
+            (self.store().log().iter_entries_after(after), self.frontier().lsn);
+        entries.take_while(move |entry| entry.position.lsn <= frontier).map_while(|entry| {
+            Some((entry.position, entry.payload.slice_ref(split_payload(&entry.payload)?.0)))
         })
     }
 
@@ -420,12 +410,10 @@ impl Node {
         let Some(log) = self.is_store_open().then(|| self.store().log()) else {
             return LogPosition::default();
         };
-        let lsns = (log.base_position().lsn.0 + 1..=log.last_position().lsn.0).rev();
-        lsns.filter_map(|lsn| log.get_entry(Lsn(lsn)))
-            .find(|entry| {
-                decode_payload(entry.payload.clone()).is_some_and(|(label, _)| predicate(&label))
-            })
-            .map_or(log.base_position(), |entry| entry.position)
+        let is_match = |payload| split_payload(payload).is_some_and(|(label, _)| predicate(label));
+        let mut ranges = log.iter_ranges_from(Lsn(0)).rev();
+        let last = ranges.find_map(|range| range.iter().filter(|(_, it)| is_match(it)).last());
+        last.map_or(log.base_position(), |(position, _)| position)
     }
 
     pub fn get_status(&self) -> LogStatus {

@@ -1,14 +1,38 @@
 //! What a node reports to its caller.
 
-use bytes::Bytes;
 use flushline_device::IoRequest;
 use flushline_faults::CrashPoint;
 use flushline_protocol::{
-    Configuration, ConsensusMessage, LogPosition, Lsn, ProcessList, ReadRound, ReplicaIndex, Term,
+    Configuration, ConsensusMessage, EntryLabel, EntryRange, LogPosition, Lsn, ProcessList,
+    ReadRound, ReplicaIndex, Term,
 };
 use flushline_store::{ReadToken, StartId, StoreError};
 
 use crate::SavedPosition;
+use crate::payload::split_payload;
+
+/// Consecutive entries of one term.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AppliedEntries(pub(crate) EntryRange);
+
+impl AppliedEntries {
+    pub fn last_position(&self) -> SavedPosition {
+        SavedPosition(self.0.last_position())
+    }
+
+    /// Yields the position and the label of each entry. The label is empty for the entries that the
+    /// node appends by itself, which it may also do while serving.
+    pub fn iter(&self) -> impl Iterator<Item = (LogPosition, &[u8])> {
+        self.0
+            .iter()
+            .map(|(position, payload)| (position, split_payload(payload).unwrap_or_default().0))
+    }
+
+    /// Whether this is the cut of a backup, which is always applied alone.
+    pub fn is_backup_cut(&self) -> bool {
+        self.iter().next().is_some_and(|(_, label)| EntryLabel::is_backup_cut(label))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NodeOutput {
@@ -18,12 +42,8 @@ pub enum NodeOutput {
         message: ConsensusMessage,
         processes: ProcessList,
     },
-    /// A quorum has flushed the entry, and the store shows its writes. `label` is empty for the
-    /// entries that the node appends by itself, which it may also do while serving.
-    Applied {
-        position: SavedPosition,
-        label: Bytes,
-    },
+    /// A quorum has flushed the entries, and the store shows their writes as saved.
+    Applied(AppliedEntries),
     /// The node leads and has applied its whole log. At most once per term.
     StartedServing {
         term: Term,

@@ -3,7 +3,7 @@
 //! of the label length `u16::MAX` and the encoded memberships, and an invalidation, which consists of
 //! the label length below that and an encoded [`Invalidation`].
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use flushline_protocol::{Configuration, Invalidation, LogPosition, Membership, codec};
 use flushline_store::{MAX_ENTRY_BYTES, WriteBatch, WriteBatchBuilder};
 
@@ -15,41 +15,45 @@ const INVALIDATION_MARKER: [u8; 2] = (u16::MAX - 1).to_le_bytes();
 /// The largest sum of the lengths of a proposal's label and encoded batch.
 pub const MAX_PROPOSAL_BYTES: usize = MAX_ENTRY_BYTES - size_of::<u16>();
 
-/// Consecutive payloads share an allocation of this size, and the log frees them together.
-const PAYLOAD_BUFFER_BYTES: usize = 16 << 10;
-
-/// Splits the result off `buffer`.
-pub fn encode_payload(buffer: &mut BytesMut, label: &[u8], batch: &WriteBatchBuilder) -> Bytes {
+/// Returns the bytes that precede `label` in the payload of a proposal.
+pub fn encode_label_length(label: &[u8], batch: &WriteBatchBuilder) -> [u8; 2] {
     let length = label.len() + batch.as_bytes().len();
     assert!(length <= MAX_PROPOSAL_BYTES, "a proposal of {length} bytes exceeds the limit");
-    let label_length = label.len() as u16;
     assert!(label.len() < (u16::MAX - 1).into(), "a label of {} bytes is too long", label.len());
-    if buffer.capacity() < size_of::<u16>() + length {
-        *buffer = BytesMut::with_capacity(PAYLOAD_BUFFER_BYTES);
-    }
-    for part in [&label_length.to_le_bytes(), label, batch.as_bytes()] {
-        buffer.extend_from_slice(part);
-    }
-    buffer.split().freeze()
+    (label.len() as u16).to_le_bytes()
 }
 
-/// Returns the label and the batch, or `None` if `payload` is malformed.
-pub fn decode_payload(mut payload: Bytes) -> Option<(Bytes, WriteBatch)> {
-    if payload.is_empty() {
-        return Some(Default::default());
+/// Whether `payload` has the marker of a configuration or an invalidation.
+#[inline]
+pub fn is_special(payload: &[u8]) -> bool {
+    matches!(payload.first_chunk(), Some(&CONFIGURATION_MARKER | &INVALIDATION_MARKER))
+}
+
+/// Returns the label and the encoded batch, which is not validated.
+#[inline]
+pub fn split_payload(payload: &[u8]) -> Option<(&[u8], &[u8])> {
+    if payload.is_empty() || is_special(payload) {
+        return split_unlabeled_payload(payload);
     }
-    if payload.starts_with(&CONFIGURATION_MARKER) {
-        return decode_configuration(LogPosition::default(), &payload).map(|_| Default::default());
-    }
-    if payload.starts_with(&INVALIDATION_MARKER) {
-        return decode_invalidation(&payload).map(|_| Default::default());
-    }
-    let label_length = usize::from(payload.try_get_u16_le().ok()?);
-    if !(label_length..=MAX_PROPOSAL_BYTES).contains(&payload.len()) {
-        return None;
-    }
-    let label = payload.split_to(label_length);
-    Some((label, WriteBatch::decode(payload).ok()?))
+    let (label_length, rest) = payload.split_first_chunk()?;
+    rest.split_at_checked(u16::from_le_bytes(*label_length).into())
+}
+
+#[cold]
+fn split_unlabeled_payload(payload: &[u8]) -> Option<(&[u8], &[u8])> {
+    let is_valid = payload.is_empty()
+        || decode_configuration(LogPosition::default(), payload).is_some()
+        || decode_invalidation(payload).is_some();
+    is_valid.then_some((&[], &[]))
+}
+
+#[inline]
+pub fn is_valid_payload(payload: &[u8]) -> bool {
+    split_payload(payload).is_some_and(|(_, batch)| WriteBatch::is_valid(batch))
+}
+
+pub fn has_label(payload: &[u8]) -> bool {
+    split_payload(payload).is_some_and(|(label, _)| !label.is_empty())
 }
 
 pub fn encode_configuration(membership: &Membership, next: Option<&Membership>) -> Bytes {

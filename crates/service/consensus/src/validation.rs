@@ -1,11 +1,11 @@
-//! Stateless checks of peer messages. raft-rs panics on several kinds of inconsistent input.
+//! Stateless checks of peer messages. The rules of Raft assume consistent input.
 
 use flushline_protocol::{
     Append, Configuration, ConsensusMessage, ForcedStart, LogPosition, MAX_MEMBER_COUNT, Term,
 };
-use flushline_store::MAX_SAMPLE_COUNT;
+use flushline_store::{MAX_RANGE_BYTES, MAX_SAMPLE_COUNT};
 
-use crate::payload::decode_payload;
+use crate::payload::is_valid_payload;
 
 /// Terms and LSNs below this bound cannot overflow when they are incremented.
 const COUNTER_BOUND: u64 = 1 << 62;
@@ -62,7 +62,7 @@ pub fn is_valid_configuration(configuration: &Configuration) -> bool {
         })
 }
 
-/// raft-rs treats a message with term 0 as local and skips its term checks.
+/// No replica leads or campaigns in term 0.
 fn is_valid_term(term: Term) -> bool {
     (1..COUNTER_BOUND).contains(&term.0)
 }
@@ -74,11 +74,15 @@ fn is_valid_position(position: LogPosition, sender_term: Term) -> bool {
 }
 
 fn is_valid_append(append: &Append) -> bool {
-    let entry_terms = append.previous.term.max(Term(1))..=append.term;
+    let mut previous = append.previous;
     is_valid_term(append.term)
         && is_valid_position(append.previous, append.term)
-        && append.entries.is_sorted_by_key(|entry| entry.term)
-        && append.entries.iter().all(|entry| {
-            entry_terms.contains(&entry.term) && decode_payload(entry.payload.clone()).is_some()
+        && append.entries.iter().all(|range| {
+            let is_valid = (previous.term.max(Term(1))..=append.term).contains(&range.first.term)
+                && range.first.lsn.0 == previous.lsn.0 + 1
+                && range.data.len() <= MAX_RANGE_BYTES
+                && range.is_well_formed()
+                && range.iter().all(|(_, payload)| is_valid_payload(payload));
+            is_valid.then(|| previous = range.last_position()).is_some()
         })
 }

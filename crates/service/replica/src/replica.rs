@@ -351,19 +351,23 @@ impl Replica {
                     message,
                     processes,
                 ),
-                NodeOutput::Applied { position, label } => {
+                NodeOutput::Applied(entries) => {
+                    let position = entries.last_position();
                     if context.config.is_test {
-                        let entry = EntryLabel::from_bytes(&label);
-                        context.record_event(ServerEvent::Applied { position: *position, entry });
+                        for (position, label) in entries.iter() {
+                            let entry = EntryLabel::from_bytes(label);
+                            context.record_event(ServerEvent::Applied { position, entry });
+                        }
                     }
-                    if !label.is_empty()
-                        && position.term == context.node.term()
+                    if position.term == context.node.term()
                         && context.node.leader().is_some()
+                        && let Some((first, _)) =
+                            entries.iter().find(|(_, label)| !label.is_empty())
                     {
                         context.first_service_time.get_or_insert(context.now);
-                        context.resumption_lsn.get_or_insert(position.lsn);
+                        context.resumption_lsn.get_or_insert(first.lsn);
                     }
-                    if EntryLabel::is_backup_cut(&label) {
+                    if entries.is_backup_cut() {
                         self.backup_snapshots.pin_snapshot(context, *position);
                     }
                     context.gate.advance_frontier(position);

@@ -1,5 +1,7 @@
 //! A list of blind writes, held in its encoded form because it is also the payload of a log entry.
 
+use std::convert::Infallible;
+
 use bytes::Bytes;
 
 use crate::MalformedData;
@@ -12,41 +14,39 @@ pub struct WriteBatch(Bytes);
 impl WriteBatch {
     /// Validates `payload` without copying it.
     pub fn decode(payload: Bytes) -> Result<Self, MalformedData> {
-        let mut input = &payload[..];
-        while !input.is_empty() {
-            read_write(&mut input).ok_or(MalformedData("write batch"))?;
+        if Self::is_valid(&payload) { Ok(Self(payload)) } else { Err(MalformedData("write batch")) }
+    }
+
+    #[inline]
+    pub fn is_valid(mut encoded: &[u8]) -> bool {
+        while !encoded.is_empty() {
+            if read_write(&mut encoded).is_none() {
+                return false;
+            }
         }
-        Ok(Self(payload))
+        true
     }
 
     pub fn as_bytes(&self) -> &Bytes {
         &self.0
     }
 
-    /// Yields each key with its value, or with `None` for a delete.
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        let mut input = &self.0[..];
-        std::iter::from_fn(move || read_write(&mut input))
-    }
-
-    /// Yields each key with the offset of its write.
-    pub fn iter_key_offsets(&self) -> impl Iterator<Item = (&[u8], usize)> {
-        let mut input = &self.0[..];
-        std::iter::from_fn(move || {
-            let offset = self.0.len() - input.len();
-            Some((read_write(&mut input)?.0, offset))
-        })
-    }
-
-    /// Returns the key and the value at an `offset` from [`Self::iter_key_offsets`].
-    #[inline]
-    pub fn get_write(&self, offset: usize) -> (&[u8], Option<&[u8]>) {
-        read_write(&mut &self.0[offset..]).expect("offset is not the start of a write")
+    pub fn iter(&self) -> impl Iterator<Item = Write<'_>> {
+        iter_writes(&self.0)
     }
 }
 
+/// A key with its value, or with `None` for a delete.
+pub type Write<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// Ends at the first malformed write.
+#[inline]
+pub fn iter_writes(mut input: &[u8]) -> impl Iterator<Item = Write<'_>> + Clone {
+    std::iter::from_fn(move || read_write(&mut input))
+}
+
 #[inline(always)]
-fn read_write<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
+pub fn read_write<'a>(input: &mut &'a [u8]) -> Option<Write<'a>> {
     let [key_length, value_tag] = read_varints(input)?;
     let key = input.split_off(..key_length)?;
     let value = input.split_off(..value_tag.saturating_sub(1))?;
@@ -54,13 +54,20 @@ fn read_write<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> 
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct WriteBatchBuilder(Vec<u8>);
+pub struct WriteBatchBuilder {
+    data: Vec<u8>,
+    /// The offset in `data` of the last write.
+    last_offset: usize,
+    /// The offsets of the writes that `mark_update` has followed, in ascending order.
+    update_offsets: Vec<usize>,
+}
 
 impl WriteBatchBuilder {
     pub fn with_capacity(capacity_bytes: usize) -> Self {
-        Self(Vec::with_capacity(capacity_bytes))
+        Self { data: Vec::with_capacity(capacity_bytes), ..Self::default() }
     }
 
+    #[inline]
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
         self.push(key, Some(value));
     }
@@ -70,26 +77,101 @@ impl WriteBatchBuilder {
     }
 
     /// Adds a put, or a delete if `value` is `None`.
+    #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
-        write_varint(&mut self.0, key.len());
-        write_value_tag(&mut self.0, value);
-        self.0.extend_from_slice(key);
-        self.0.extend_from_slice(value.unwrap_or_default());
+        self.last_offset = self.data.len();
+        write_varint(&mut self.data, key.len());
+        write_value_tag(&mut self.data, value);
+        self.data.extend_from_slice(key);
+        self.data.extend_from_slice(value.unwrap_or_default());
+    }
+
+    /// Adds a put of the bytes that `encode_value` appends to its argument, and returns their length.
+    #[inline]
+    pub fn put_with(&mut self, key: &[u8], encode_value: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let Ok(length) = self.push_with(key, |buffer| {
+            encode_value(buffer);
+            Ok::<_, Infallible>(true)
+        });
+        length
+    }
+
+    /// Like [`Self::put_with`]. If `encode_value` returns false, it adds a delete. An error adds nothing.
+    #[inline]
+    pub fn push_with<E>(
+        &mut self,
+        key: &[u8],
+        encode_value: impl FnOnce(&mut Vec<u8>) -> Result<bool, E>,
+    ) -> Result<usize, E> {
+        let previous_offset = self.last_offset;
+        self.push(key, None);
+        let (value_offset, tag_offset) = (self.data.len(), self.data.len() - key.len() - 1);
+        match encode_value(&mut self.data) {
+            Ok(true) => {}
+            Ok(false) => {
+                self.data.truncate(value_offset);
+                return Ok(0);
+            }
+            Err(error) => {
+                self.data.truncate(std::mem::replace(&mut self.last_offset, previous_offset));
+                return Err(error);
+            }
+        }
+        let length = self.data.len() - value_offset;
+        if length + 1 < 0x80 {
+            self.data[tag_offset] = length as u8 + 1;
+        } else {
+            let mut tag = Vec::new();
+            write_varint(&mut tag, length + 1);
+            self.data.splice(tag_offset..=tag_offset, tag);
+        }
+        Ok(length)
+    }
+
+    /// Declares that the last write is an *update*: it changes only a part of its record, on which some
+    /// readers do not depend. See [`crate::Version::base_lsn`]. The mark is not stored.
+    #[inline]
+    pub fn mark_update(&mut self) {
+        self.update_offsets.push(self.last_offset);
+    }
+
+    #[inline]
+    pub(crate) fn is_update(&self, offset: usize) -> bool {
+        self.update_offsets.binary_search(&offset).is_ok()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.data.is_empty()
     }
 
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+        &self.data
     }
 
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.data.clear();
+        self.update_offsets.clear();
     }
 
     pub fn finish(self) -> WriteBatch {
-        WriteBatch(self.0.into())
+        WriteBatch(self.data.into())
     }
+}
+
+#[test]
+fn values_that_are_encoded_in_place_equal_copied_ones() {
+    let (mut copied, mut in_place) = (WriteBatchBuilder::default(), WriteBatchBuilder::default());
+    for length in [0, 1, 126, 127, 128, 20_000] {
+        let (key, value) = (vec![1; length % 200], vec![2; length]);
+        let encode_value = |buffer: &mut Vec<u8>, result| {
+            buffer.extend_from_slice(&value);
+            result
+        };
+        copied.put(&key, &value);
+        copied.delete(&key);
+        for (result, expected) in [(Ok(true), Ok(length)), (Err(()), Err(())), (Ok(false), Ok(0))] {
+            assert_eq!(in_place.push_with(&key, |buffer| encode_value(buffer, result)), expected);
+        }
+    }
+    assert_eq!(in_place.as_bytes(), copied.as_bytes());
 }

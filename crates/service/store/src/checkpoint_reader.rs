@@ -12,6 +12,7 @@ use flushline_protocol::LogPosition;
 
 use crate::io::IoQueue;
 use crate::manifest::{Manifest, Superblock};
+use crate::memtable::Visibility;
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::table::Run;
 use crate::volume::Volume;
@@ -99,6 +100,7 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
     ) -> Result<(), StoreError> {
         let skipped_blocks = &self.manifest.dropped_blocks;
         let merge = Merge {
+            visibility: Visibility::Saved,
             memtables: Vec::new(),
             runs,
             skipped_blocks,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use flushline_faults::{CrashPoint, Limit, LimitName, Mutant};
 
 use crate::block::BlockBuilder;
-use crate::memtable::Memtable;
+use crate::memtable::{Memtable, Visibility};
 use crate::merge::{Cursor, Merge, SEQUENTIAL_READ_AHEAD_COUNT, merge_cursors};
 use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
 use crate::pruning::{PruningPass, Rewrite, RewriteProgress, collect_damaged_extents};
@@ -484,7 +484,9 @@ fn measure_merged_bytes<'a>(
     memtables: impl Iterator<Item = &'a Arc<Memtable>>,
     max_bytes: u64,
 ) -> Option<u64> {
-    let cursors = memtables.filter_map(|memtable| memtable.seek(&[])).map(Cursor::Memtable);
+    let cursors = memtables
+        .filter_map(|memtable| memtable.seek(&[], Visibility::Saved))
+        .map(Cursor::Memtable);
     let mut block = BlockBuilder::default();
     let advance_run = |_: &mut _, run: &mut Infallible| Err(*run);
     let Ok(flow) = merge_cursors(cursors.collect(), &mut Vec::new(), advance_run, |key, value| {
@@ -535,7 +537,7 @@ fn memtables_that_overwrite_each_other_fit_in_the_space_of_one() {
     let build_memtable = |first_key: u64| {
         let (mut memtable, mut batch) = (Memtable::default(), crate::WriteBatchBuilder::default());
         (first_key..first_key + 100).for_each(|key| batch.put(&key.to_be_bytes(), &[0; 50]));
-        memtable.apply_batch(Default::default(), &batch.finish());
+        memtable.apply_batch(&batch.finish());
         Arc::new(memtable)
     };
     let max_bytes = build_memtable(0).max_record_bytes();

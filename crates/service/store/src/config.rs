@@ -2,8 +2,12 @@
 
 use std::num::NonZeroU32;
 
+use flushline_protocol::EntryRange;
+
 /// The largest payload of a log entry.
 pub const MAX_ENTRY_BYTES: usize = 256 << 10;
+/// The largest `data` of a range of entries.
+pub const MAX_RANGE_BYTES: usize = MAX_ENTRY_BYTES + EntryRange::LENGTH_BYTES;
 
 /// Only `log_bytes` is fixed when a disk is formatted; the other sizes may change at any restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -16,6 +20,9 @@ pub struct StoreConfig {
     pub log_bytes: u64,
     /// How much log stays available to followers even though a checkpoint covers it.
     pub retained_log_bytes: u64,
+    /// How much older log a leader keeps in free space for a member that lags or is absent.
+    #[serde(default = "get_default_archived_log_bytes")]
+    pub archived_log_bytes: u64,
     /// The log distance between checkpoints. Unless the disk is full, it bounds a memtable and the
     /// replay after a restart.
     pub checkpoint_bytes: u64,
@@ -26,6 +33,10 @@ pub struct StoreConfig {
     /// The most mutations that a leader executes before it submits them to its disk and its peers.
     #[serde(default = "get_default_batch_mutations")]
     pub batch_mutations: NonZeroU32,
+}
+
+fn get_default_archived_log_bytes() -> u64 {
+    16 << 30
 }
 
 fn get_default_batch_mutations() -> NonZeroU32 {
@@ -40,6 +51,7 @@ impl StoreConfig {
             sector_bytes,
             log_bytes: 64 << 20,
             retained_log_bytes: 16 << 20,
+            archived_log_bytes: get_default_archived_log_bytes(),
             checkpoint_bytes: 4 << 20,
             block_bytes: 8 << 10,
             table_bytes: 2 << 20,
@@ -56,6 +68,7 @@ impl StoreConfig {
             sector_bytes,
             log_bytes: 2 << 20,
             retained_log_bytes: 8 << 10,
+            archived_log_bytes: 8 << 10,
             checkpoint_bytes: 4 << 10,
             block_bytes: 512,
             table_bytes: 4 << 10,

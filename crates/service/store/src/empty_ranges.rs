@@ -9,6 +9,8 @@ use std::ops::{Bound, Range};
 
 use flushline_faults::{Limit, LimitName};
 
+use crate::batch::iter_writes;
+
 /// More ranges than this are all discarded.
 const MAX_RANGE_COUNT: Limit<usize> = Limit::new(LimitName::EmptyRanges, 1 << 16);
 /// The ranges are discarded this many ticks after the last insertion, because they slow down puts.
@@ -22,8 +24,13 @@ pub struct EmptyRanges {
 }
 
 impl EmptyRanges {
-    pub fn is_empty(&self) -> bool {
-        self.start_by_end.is_empty()
+    /// Removes the keys that the encoded batch `writes` puts.
+    #[inline]
+    pub fn remove_puts(&mut self, writes: &[u8]) {
+        if !self.start_by_end.is_empty() {
+            let puts = iter_writes(writes).filter(|(_, value)| value.is_some());
+            puts.for_each(|(key, _)| self.remove_key(key));
+        }
     }
 
     /// Returns the end of the range that contains `key`.
@@ -45,7 +52,7 @@ impl EmptyRanges {
         self.insert_disjoint(start..end);
     }
 
-    pub fn remove_key(&mut self, key: &[u8]) {
+    fn remove_key(&mut self, key: &[u8]) {
         let Some(end) = self.find_end(key).cloned() else { return };
         let start = self.start_by_end.remove(&end).expect("the range exists");
         self.insert_disjoint(start..key.to_vec());

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::log::LogChange;
 use crate::space::ALIGNMENT_BYTES;
-use crate::{HardState, MAX_ENTRY_BYTES};
+use crate::{HardState, MAX_RANGE_BYTES};
 
 pub const MAGIC: [u8; 8] = *b"\0FLLOG/1";
 const HEADER_BYTES: usize = 64;
@@ -19,7 +19,7 @@ const HEADER_BYTES: usize = 64;
 const TRAILER_BYTES: usize = 24;
 pub const FRAME_ALIGNMENT_BYTES: usize = 8;
 pub const FRAME_OVERHEAD_BYTES: usize = HEADER_BYTES + TRAILER_BYTES + 2 * FRAME_ALIGNMENT_BYTES;
-pub const MAX_CHANGE_BYTES: usize = MAX_ENTRY_BYTES + LogChange::OVERHEAD_BYTES;
+pub const MAX_CHANGE_BYTES: usize = MAX_RANGE_BYTES + LogChange::OVERHEAD_BYTES;
 pub const MAX_FRAME_BYTES: usize = FRAME_OVERHEAD_BYTES + MAX_CHANGE_BYTES;
 
 /// The parameters of the log that formatting fixes.
@@ -146,6 +146,7 @@ impl<'a> Frame<'a> {
     }
 
     pub fn decode_changes(&self) -> Option<Vec<LogChange>> {
-        postcard::from_bytes(self.changes).ok()
+        let changes: Vec<LogChange> = postcard::from_bytes(self.changes).ok()?;
+        changes.into_iter().map(LogChange::normalize).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use flushline_protocol::golden::assert_golden_encodings;
+use flushline_protocol::{EntryRange, LogPosition, Lsn};
 use flushline_random::fuzz_decoder;
 
 use crate::block::{BlockBuilder, BlockCursor, find_successor};
@@ -39,8 +40,12 @@ fn block_decoder_survives_mutations() {
 
 #[test]
 fn frame_decoder_survives_mutations() {
-    let entry = LogEntry { position: Default::default(), payload: vec![1; 20].into() };
-    let changes = [LogChange::HardState(Default::default()), LogChange::Append(entry)];
+    let position = LogPosition { lsn: Lsn(1), ..LogPosition::default() };
+    let changes = [
+        LogChange::HardState(Default::default()),
+        LogChange::Append(LogEntry { position, payload: vec![1; 20].into() }),
+        LogChange::AppendRange(EntryRange::from_payload(position, &[1; 20])),
+    ];
     let (mut frame, ring) = (Vec::new(), Ring::default());
     append_frame(&mut frame, ring, FrameLink::default(), &FrameHeader::default(), 0, &changes);
     fuzz_decoder(&frame[..frame.len() - 8], |mut data| {

@@ -25,6 +25,8 @@ pub enum Purpose {
     },
     /// A scrub's read of anything but a table.
     StructureRead,
+    /// The reference prevents the reuse of the range while the read is in flight.
+    ArchiveRead(Arc<Extent>),
     LogWrite,
     /// The reference prevents the reuse of the range while the write is in flight.
     ExtentWrite(Arc<Extent>),
@@ -267,7 +269,10 @@ impl IoQueue {
     /// Ignores the completions of the reads in flight, which may never arrive.
     pub fn abandon_reads(&mut self) {
         self.in_flight.retain(|_, purpose| {
-            !matches!(purpose, Purpose::BlockRead { .. } | Purpose::StructureRead)
+            !matches!(
+                purpose,
+                Purpose::BlockRead { .. } | Purpose::StructureRead | Purpose::ArchiveRead(_)
+            )
         });
     }
 

@@ -50,16 +50,17 @@ pub use batch_digest::BatchDigest;
 pub use blocking::BlockingStore;
 pub use bulk::{BulkLoader, TableBatch, measure_table};
 pub use checkpoint_reader::CheckpointReader;
-pub use config::{MAX_ENTRY_BYTES, StoreConfig};
+pub use config::{MAX_ENTRY_BYTES, MAX_RANGE_BYTES, StoreConfig};
 pub use identity::{DiskIdentity, ForeignContent};
 pub use log::{Log, MAX_SAMPLE_COUNT};
 pub use merge_step::MergeStep;
 pub use prefetch::{RunSearcher, SearchResults};
 pub use start_ids::{StartId, StartRecord};
 pub use store::{
-    DiscardProgress, RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store, TICK_INTERVAL,
+    DiscardProgress, LogRetention, RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store,
+    TICK_INTERVAL,
 };
 pub use types::{
     CacheMiss, FlushedState, HardState, LogEntry, LogVersion, MalformedData, ReadToken, StoreError,
-    StoreOutput,
+    StoreOutput, Version,
 };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use flushline_protocol::{EntrySample, LogPosition, Lsn, Term};
+use flushline_protocol::{EntryRange, EntrySample, LogPosition, Lsn, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::space::Extent;
@@ -16,27 +16,44 @@ pub const MAX_SAMPLE_COUNT: u64 = DENSE_SAMPLE_COUNT + 2 * u64::BITS as u64 + 1;
 /// The unit of a frame's body. Recovery applies the same changes as the running store did.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum LogChange {
+    /// Written before disk format 6. [`Self::normalize`] turns it into a range.
     Append(LogEntry),
     HardState(HardState),
     /// Replaces the tree and the log with those of the flushed manifest in this extent.
     Install(Extent),
+    AppendRange(EntryRange),
 }
 
 impl LogChange {
-    /// An upper bound of the encoded size of a change without its payload.
-    pub const OVERHEAD_BYTES: usize = 32;
+    /// An upper bound of the encoded size of a change without the `data` of its range.
+    pub const OVERHEAD_BYTES: usize = 28;
+
+    /// Must follow decoding. Returns `None` if the change is malformed.
+    pub fn normalize(self) -> Option<Self> {
+        let range = match self {
+            Self::Append(entry) => EntryRange::from_payload(entry.position, &entry.payload),
+            Self::AppendRange(range) => range,
+            other => return Some(other),
+        };
+        range.is_well_formed().then_some(Self::AppendRange(range))
+    }
 
     pub fn max_encoded_bytes(&self) -> usize {
         match self {
-            Self::Append(entry) => Self::OVERHEAD_BYTES + entry.payload.len(),
+            Self::AppendRange(range) => Self::OVERHEAD_BYTES + range.data.len(),
             _ => Self::OVERHEAD_BYTES,
         }
+    }
+
+    /// By how much it advances the [`crate::LogVersion`].
+    pub fn count_versions(&self) -> u64 {
+        if let Self::AppendRange(range) = self { range.count.into() } else { 1 }
     }
 
     /// The last entry that the change keeps, if it affects entries.
     pub fn kept_lsn(&self) -> Option<Lsn> {
         match self {
-            Self::Append(entry) => Some(Lsn(entry.position.lsn.0.wrapping_sub(1))),
+            Self::AppendRange(range) => Some(range.previous_lsn()),
             _ => None,
         }
     }
@@ -48,8 +65,8 @@ pub struct Log {
     base: LogPosition,
     /// Of the entries up to a checkpoint at or after `base`. They identify the history before `base`.
     pub(crate) base_samples: Vec<EntrySample>,
-    entries: VecDeque<LogEntry>,
-    /// For each of `entries`, the sum of the payload hashes after `base` and up to it.
+    ranges: VecDeque<EntryRange>,
+    /// For each entry, the sum of the payload hashes after `base` and up to it.
     digests: VecDeque<u64>,
     hard_state: HardState,
 }
@@ -65,15 +82,58 @@ impl Log {
     }
 
     pub fn last_position(&self) -> LogPosition {
-        self.entries.back().map_or(self.base, |entry| entry.position)
+        self.ranges.back().map_or(self.base, EntryRange::last_position)
     }
 
     pub fn hard_state(&self) -> HardState {
         self.hard_state
     }
 
-    pub fn get_entry(&self, lsn: Lsn) -> Option<&LogEntry> {
-        self.entries.get(lsn.0.checked_sub(self.base.lsn.0)?.checked_sub(1)? as usize)
+    /// Counts the ranges that end at or below `lsn`.
+    fn count_ranges_up_to(&self, lsn: Lsn) -> usize {
+        self.ranges.partition_point(|range| range.last_position().lsn <= lsn)
+    }
+
+    /// Yields the retained entries above `lsn`.
+    pub fn iter_ranges_after(&self, lsn: Lsn) -> impl Iterator<Item = EntryRange> {
+        self.iter_ranges_from(lsn).filter_map(move |range| range.slice_after(lsn))
+    }
+
+    /// Yields the ranges that end above `lsn`.
+    pub fn iter_ranges_from(&self, lsn: Lsn) -> impl DoubleEndedIterator<Item = &EntryRange> {
+        self.ranges.range(self.count_ranges_up_to(lsn)..)
+    }
+
+    fn get_position(&self, lsn: Lsn) -> Option<LogPosition> {
+        let range = self.ranges.get(self.count_ranges_up_to(Lsn(lsn.0.checked_sub(1)?)))?;
+        (range.first.lsn <= lsn).then_some(LogPosition { term: range.first.term, lsn })
+    }
+
+    /// Returns the last position, the base included, that is at most `bound` in both LSN and term.
+    pub fn find_last_within(&self, bound: LogPosition) -> Option<LogPosition> {
+        let is_within =
+            |position: LogPosition| position.lsn <= bound.lsn && position.term <= bound.term;
+        let count = self.ranges.partition_point(|range| is_within(range.first));
+        let last = self.ranges.range(..count).next_back().map(EntryRange::last_position);
+        last.map(|last| LogPosition { lsn: last.lsn.min(bound.lsn), ..last })
+            .or(is_within(self.base).then_some(self.base))
+    }
+
+    pub fn get_entry(&self, lsn: Lsn) -> Option<LogEntry> {
+        self.iter_entries_after(Lsn(lsn.0.checked_sub(1)?))
+            .next()
+            .filter(|it| it.position.lsn == lsn)
+    }
+
+    /// Slower than [`Self::iter_ranges_after`].
+    pub fn iter_entries_after(&self, lsn: Lsn) -> impl Iterator<Item = LogEntry> {
+        self.iter_ranges_from(lsn).flat_map(move |range| {
+            let entries = range.iter().filter(move |(position, _)| position.lsn > lsn);
+            entries.map(|(position, payload)| LogEntry {
+                position,
+                payload: range.data.slice_ref(payload),
+            })
+        })
     }
 
     /// Returns the sum of the payload hashes up to `lsn`, minus the sum up to the base. Before the
@@ -94,7 +154,7 @@ impl Log {
     /// Returns the position and the digest of a retained entry, or of one in `base_samples`.
     fn get_sample_bound(&self, lsn: Lsn) -> Option<(LogPosition, u64)> {
         let mut base_positions = self.base_samples.iter().map(|sample| sample.position);
-        let position = self.get_entry(lsn).map(|entry| entry.position);
+        let position = self.get_position(lsn);
         position.or_else(|| base_positions.find(|it| it.lsn == lsn)).zip(self.get_digest(lsn))
     }
 
@@ -141,7 +201,7 @@ impl Log {
     /// Also answers for the base position.
     pub fn get_term(&self, lsn: Lsn) -> Option<Term> {
         let base_term = (lsn == self.base.lsn).then_some(self.base.term);
-        base_term.or_else(|| Some(self.get_entry(lsn)?.position.term))
+        base_term.or_else(|| Some(self.get_position(lsn)?.term))
     }
 
     /// Whether `position` is that of a retained entry or the base.
@@ -149,42 +209,58 @@ impl Log {
         self.get_term(position.lsn) == Some(position.term)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &LogEntry> {
-        self.entries.iter()
+    pub fn iter(&self) -> impl Iterator<Item = LogEntry> {
+        self.iter_entries_after(Lsn(0))
     }
 
     /// Returns false, and changes nothing, if the change does not adjoin the retained entries.
     pub(crate) fn apply_change(&mut self, change: LogChange) -> bool {
-        if let Some(lsn) = change.kept_lsn() {
-            if self.get_term(lsn).is_none() {
-                return false;
-            }
-            self.entries.truncate((lsn.0 - self.base.lsn.0) as usize);
-            self.digests.truncate(self.entries.len());
-        }
         match change {
-            LogChange::Append(entry) => {
-                let mut hash = RecordDigest::default();
-                hash.add_record(&[], &entry.payload);
-                self.digests.push_back(self.digests.back().unwrap_or(&0).wrapping_add(hash.0));
-                self.entries.push_back(entry);
-            }
+            LogChange::AppendRange(range) => return self.append_range(range),
+            LogChange::Append(_) => unreachable!("the change is not normalized"),
             LogChange::Install(_) => {}
             LogChange::HardState(hard_state) => self.hard_state = hard_state,
         }
         true
     }
 
-    /// Drops the entries up to `lsn`, if any are still retained.
-    pub(crate) fn truncate_prefix(&mut self, lsn: Lsn, base_samples: &[EntrySample]) {
-        let count = lsn.0.saturating_sub(self.base.lsn.0) as usize;
-        if let Some(entry) = self.entries.drain(..count).next_back() {
-            (self.base, self.base_samples) = (entry.position, base_samples.to_vec());
+    fn append_range(&mut self, range: EntryRange) -> bool {
+        let kept_lsn = range.previous_lsn();
+        if !(self.base.lsn..=self.last_position().lsn).contains(&kept_lsn) {
+            return false;
         }
-        let base_digest = self.digests.drain(..count).next_back();
-        if let Some(base_digest) = base_digest {
-            self.digests.iter_mut().for_each(|digest| *digest = digest.wrapping_sub(base_digest));
+        while let Some(last) = self.ranges.pop_back_if(|last| last.last_position().lsn > kept_lsn) {
+            self.ranges.extend(last.slice_up_to(kept_lsn));
         }
+        self.digests.truncate((kept_lsn.0 - self.base.lsn.0) as usize);
+        let mut digest = self.digests.back().copied().unwrap_or(0);
+        self.digests.extend(range.iter().map(|(_, payload)| {
+            let mut hash = RecordDigest::default();
+            hash.add_record(&[], payload);
+            digest = digest.wrapping_add(hash.0);
+            digest
+        }));
+        self.ranges.push_back(range);
+        true
+    }
+
+    /// Removes and returns the entries up to `lsn`, if any are still retained.
+    pub(crate) fn truncate_prefix(
+        &mut self,
+        lsn: Lsn,
+        base_samples: &[EntrySample],
+    ) -> Vec<EntryRange> {
+        let Some(base) = self.get_position(lsn) else { return Vec::new() };
+        let base_digest = self.digests.drain(..(lsn.0 - self.base.lsn.0) as usize).next_back();
+        let base_digest = base_digest.expect("the entry at `lsn` has a digest");
+        self.digests.iter_mut().for_each(|digest| *digest = digest.wrapping_sub(base_digest));
+        (self.base, self.base_samples) = (base, base_samples.to_vec());
+        let mut removed = Vec::from_iter(self.ranges.drain(..self.count_ranges_up_to(lsn)));
+        if let Some(first) = self.ranges.front_mut() {
+            removed.extend(first.slice_up_to(lsn));
+            *first = first.slice_after(lsn).expect("the range ends above `lsn`");
+        }
+        removed
     }
 }
 
@@ -208,10 +284,10 @@ mod tests {
         let mut log = Log::default();
         for lsn in 1..=LAST_LSN {
             let position = LogPosition { term: Term(1 + lsn / 3), lsn: Lsn(lsn) };
-            let payload = vec![lsn as u8; 1 + usize::from(lsn == changed_lsn)].into();
+            let payload = vec![lsn as u8; 1 + usize::from(lsn == changed_lsn)];
             // The next append replaces this entry.
-            log.apply_change(LogChange::Append(LogEntry { position, payload: vec![0].into() }));
-            log.apply_change(LogChange::Append(LogEntry { position, payload }));
+            log.append_range(EntryRange::from_payload(position, &[0]));
+            log.append_range(EntryRange::from_payload(position, &payload));
         }
         for &base in bases {
             log.truncate_prefix(

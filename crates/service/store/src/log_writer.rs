@@ -128,7 +128,7 @@ impl LogWriter {
     }
 
     pub fn push_change(&mut self, change: LogChange) {
-        self.version.0 += 1;
+        self.version.0 += change.count_versions();
         self.queued_bytes += change.max_encoded_bytes();
         self.queue.push_back(change);
     }
@@ -165,9 +165,9 @@ impl LogWriter {
         let change = self.queue.pop_front_if(|change| predicate(change))?;
         self.queued_bytes -= change.max_encoded_bytes();
         match &change {
-            LogChange::Append(entry) => self.header.last = entry.position,
+            LogChange::AppendRange(range) => self.header.last = range.last_position(),
             LogChange::HardState(hard_state) => self.header.hard_state = *hard_state,
-            LogChange::Install(_) => unreachable!("an install is never queued"),
+            LogChange::Append(_) | LogChange::Install(_) => unreachable!("it is never queued"),
         }
         Some(change)
     }
@@ -228,7 +228,9 @@ impl LogWriter {
         let FrameHeader { hard_state, last, .. } = self.header;
         let next_link = FrameLink { offset: end_offset, previous_checksum: checksum };
         self.index.push_frame(changes, last.lsn, next_link);
-        let version = LogVersion(self.version.0 - self.queue.len() as u64);
+        let version = LogVersion(
+            self.version.0 - self.queue.iter().map(LogChange::count_versions).sum::<u64>(),
+        );
         self.in_flight =
             Some(LogPrefix { state: FlushedState { version, hard_state, last }, end_offset });
         self.header.frame_number += 1;
@@ -250,6 +252,18 @@ impl LogWriter {
         self.reset.is_some()
     }
 
+    /// Requires that the first queued change is a range that starts at or below `lsn`.
+    fn drop_entries_up_to(&mut self, lsn: Lsn) {
+        let Some(LogChange::AppendRange(range)) = self.pop_change_if(|_| true) else {
+            unreachable!("the first queued change is not a range")
+        };
+        if let Some(remainder) = range.slice_after(lsn).map(LogChange::AppendRange) {
+            self.header.last.lsn = lsn;
+            self.queued_bytes += remainder.max_encoded_bytes();
+            self.queue.push_front(remainder);
+        }
+    }
+
     /// Chooses the start of the log for a manifest whose tree holds the entries up to `checkpoint`.
     pub fn prepare_start(&mut self, log: &Log, checkpoint: Lsn, retained_bytes: u64) -> LogStart {
         let end_link = self.index.end_link();
@@ -257,8 +271,9 @@ impl LogWriter {
         // for its entries to be written could deadlock on a full ring.
         let is_checkpointed =
             |change: &LogChange| change.kept_lsn().is_some_and(|lsn| lsn < checkpoint);
-        for _ in 0..self.queue.iter().rposition(is_checkpointed).map_or(0, |index| index + 1) {
-            self.pop_change_if(|_| true);
+        if let Some(index) = self.queue.iter().rposition(is_checkpointed) {
+            (0..index).for_each(|_| _ = self.pop_change_if(|_| true));
+            self.drop_entries_up_to(checkpoint);
             self.reset = Some(Reset::Requested);
         }
         if self.reset.is_some() {

@@ -11,7 +11,7 @@ use crate::CacheMiss;
 use crate::block::BlockCursor;
 use crate::cache::{BlockHandle, BlockId, BlockSet};
 use crate::filter::KeyHash;
-use crate::memtable::{Memtable, MemtableCursor};
+use crate::memtable::{Memtable, MemtableCursor, Visibility};
 use crate::table::{Run, Table};
 use crate::tree::iter_candidate_tables;
 use crate::volume::{Volume, decode_handle};
@@ -22,6 +22,7 @@ pub const SEQUENTIAL_READ_AHEAD_COUNT: usize = 63;
 /// Both lists are ordered newest first, and every memtable is newer than every run.
 pub struct Merge<'a> {
     pub memtables: Vec<&'a Memtable>,
+    pub visibility: Visibility,
     pub runs: &'a [Arc<Run>],
     /// These count as empty; an index stands for its whole table.
     pub skipped_blocks: &'a BlockSet,
@@ -39,7 +40,8 @@ impl Merge<'_> {
         visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, CacheMiss> {
         let mut cursors = Vec::with_capacity(self.memtables.len() + self.runs.len());
-        let memtables = self.memtables.iter().filter_map(|memtable| memtable.seek(next_key));
+        let memtables =
+            self.memtables.iter().filter_map(|memtable| memtable.seek(next_key, self.visibility));
         cursors.extend(memtables.map(Cursor::Memtable));
         self.seek_runs(volume, next_key, |block, run| cursors.push(Cursor::Run(block, run)))?;
         merge_cursors(cursors, next_key, |block, run| run.advance(block, self, volume), visit)
@@ -101,9 +103,9 @@ impl Merge<'_> {
         key: &[u8],
     ) -> Result<Option<Option<Bytes>>, CacheMiss> {
         let hash = KeyHash::new(key);
-        for Memtable { records, .. } in &self.memtables {
-            if let Some(id) = records.find_id(key, hash) {
-                return Ok(Some(records.get_value(id).map(Bytes::copy_from_slice)));
+        for memtable in &self.memtables {
+            if let Some(value) = memtable.get_records(self.visibility).find_value(key, hash) {
+                return Ok(Some(value.map(Bytes::copy_from_slice)));
             }
         }
         iter_candidate_tables(self.runs, key)

@@ -10,7 +10,7 @@ use flushline_faults::Mutant;
 
 use crate::StoreError;
 use crate::block::BlockCursor;
-use crate::memtable::Memtable;
+use crate::memtable::{Memtable, Visibility};
 use crate::merge::{CachedBlocks, Cursor, merge_cursors};
 use crate::table::{EncodedTable, TableBuilder};
 
@@ -81,7 +81,8 @@ impl StepInput {
     fn merge_records(self) -> Result<StepOutput, StoreError> {
         let Self { mut progress, memtables, runs } = self;
         let MergeProgress { builder, should_cache, next_key } = &mut *progress;
-        let memtables = memtables.iter().filter_map(|memtable| memtable.seek(next_key));
+        let memtables =
+            memtables.iter().filter_map(|memtable| memtable.seek(next_key, Visibility::Saved));
         let runs = runs.into_iter().map(|(block, later_blocks)| Cursor::Run(block, later_blocks));
         let cursors = memtables.map(Cursor::Memtable).chain(runs).collect();
         let result = merge_cursors(cursors, next_key, advance_run, |key, value| {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use flushline_faults::{Limit, LimitName};
 
+use crate::memtable::Visibility;
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::table::{Run, Table, TableBuilder};
 use crate::tree::Tree;
@@ -128,6 +129,7 @@ impl Rewrite {
     fn read_records(&mut self, tree: &Tree, volume: &mut Volume) -> Result<(), CacheMiss> {
         let runs = [Arc::new(Run { tables: self.get_input(tree).to_vec(), ..Run::default() })];
         let merge = Merge {
+            visibility: Visibility::Saved,
             memtables: Vec::new(),
             runs: &runs,
             skipped_blocks: &tree.dropped_blocks,
@@ -167,8 +169,14 @@ impl Rewrite {
         }
         let mut find_record = |runs| {
             let skipped_blocks = &tree.dropped_blocks;
-            Merge { memtables: Vec::new(), runs, skipped_blocks, read_ahead_count: 0 }
-                .find_record(volume, key)
+            Merge {
+                memtables: Vec::new(),
+                visibility: Visibility::Saved,
+                runs,
+                skipped_blocks,
+                read_ahead_count: 0,
+            }
+            .find_record(volume, key)
         };
         let result = find_record(&tree.runs[..self.run_index]).and_then(|newer| {
             Ok(newer.is_some()

@@ -2,7 +2,7 @@
 //! live in one arena, and the index holds only offsets. The index uses linear probing, so the one
 //! cache line that a lookup usually needs follows from the hash and can be prefetched.
 
-use crate::cpu_cache::{LINE_BYTES, prefetch_bytes, prefetch_line};
+use crate::cpu_cache::{prefetch_bytes, prefetch_line};
 use crate::filter::KeyHash;
 
 const MIN_SLOT_COUNT: usize = 16;
@@ -44,11 +44,6 @@ fn to_tag(hash: KeyHash) -> u32 {
 }
 
 impl RecordMap {
-    /// Returns an empty map that holds as much as `other` without reallocating.
-    pub fn with_capacity_of(other: &Self) -> Self {
-        Self::with_capacity(other.record_count, other.size_bytes() + other.size_bytes() / 8)
-    }
-
     pub fn with_capacity(record_count: usize, size_bytes: usize) -> Self {
         let (arena, slots) = (Vec::with_capacity(size_bytes), allocate_slots(record_count));
         Self { arena, slots, record_count: 0 }
@@ -56,10 +51,6 @@ impl RecordMap {
 
     pub fn size_bytes(&self) -> usize {
         self.arena.len()
-    }
-
-    pub fn record_count(&self) -> usize {
-        self.record_count
     }
 
     pub fn clear(&mut self) {
@@ -71,11 +62,6 @@ impl RecordMap {
     #[inline]
     pub fn prefetch_slot(&self, hash: KeyHash) {
         prefetch_line(&self.slots[to_tag(hash) as usize & (self.slots.len() - 1)]);
-    }
-
-    #[inline]
-    pub fn prefetch_record(&self, id: RecordId) {
-        self.arena[id.0 as usize..].iter().step_by(LINE_BYTES).take(2).for_each(prefetch_line);
     }
 
     pub fn prefetch_all_records(&self) {
@@ -115,7 +101,7 @@ impl RecordMap {
     }
 
     /// Adds a tombstone for `key`, which must be absent.
-    pub fn add_key(&mut self, key: &[u8], hash: KeyHash) -> RecordId {
+    fn add_key(&mut self, key: &[u8], hash: KeyHash) -> RecordId {
         let header = [key.len() as u32, 0, 0].map(u32::to_ne_bytes);
         let id = RecordId(self.append_bytes(header.as_flattened()));
         self.append_bytes(key);
@@ -129,7 +115,7 @@ impl RecordMap {
     }
 
     /// Reuses the space of the previous value if `value` fits in it.
-    pub fn set_value(&mut self, id: RecordId, value: Option<&[u8]>) {
+    fn set_value(&mut self, id: RecordId, value: Option<&[u8]>) {
         let fields = value.map_or([0, 0], |value| {
             let offset = if value.len() < self.read_field(id, 2) {
                 let offset = self.read_field(id, 1);
@@ -145,7 +131,7 @@ impl RecordMap {
     }
 
     #[inline]
-    pub fn get_key(&self, id: RecordId) -> &[u8] {
+    fn get_key(&self, id: RecordId) -> &[u8] {
         &self.arena[id.0 as usize + HEADER_BYTES..][..self.read_field(id, 0)]
     }
 

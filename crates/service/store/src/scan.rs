@@ -4,6 +4,8 @@ use std::ops::ControlFlow;
 
 use flushline_faults::{Limit, LimitName};
 
+use crate::memtable::Visibility;
+use crate::merge::Merge;
 use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{CacheMiss, ReadToken};
@@ -22,10 +24,15 @@ impl Tree {
         volume: &mut Volume,
         start: &[u8],
         end: Option<&[u8]>,
+        visibility: Visibility,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), CacheMiss> {
         self.memtable.sort_keys();
-        let merge = self.build_merge(SCAN_READ_AHEAD_COUNT);
+        let merge = Merge { visibility, ..self.build_merge(SCAN_READ_AHEAD_COUNT) };
+        let known_ranges = match visibility {
+            Visibility::Saved => &self.saved_empty_ranges,
+            Visibility::Executed => &self.executed_empty_ranges,
+        };
         let (mut next_key, mut round_count) = (start.to_vec(), self.scanned_tombstone_count);
         // The first key and the number of the tombstones since the last live record.
         let (mut streak_start, mut streak_length) = (Vec::new(), 0);
@@ -47,7 +54,7 @@ impl Tree {
                     key.clone_into(&mut streak_start);
                 }
                 (streak_length, round_count) = (streak_length + 1, round_count + 1);
-                skip_end = self.empty_ranges.find_end(key);
+                skip_end = known_ranges.find_end(key);
                 is_yielding =
                     round_count >= min_yield_count && streak_length >= MIN_SKIPPED_TOMBSTONES.get();
                 let should_stop = skip_end.is_some() || is_yielding;
@@ -65,7 +72,11 @@ impl Tree {
         if result.is_err() {
             let is_long = streak_length >= MIN_SKIPPED_TOMBSTONES.get();
             empty_ranges.extend(is_long.then_some(streak_start..next_key));
-            empty_ranges.into_iter().for_each(|range| self.empty_ranges.insert_range(range));
+            let known_ranges = match visibility {
+                Visibility::Saved => &mut self.saved_empty_ranges,
+                Visibility::Executed => &mut self.executed_empty_ranges,
+            };
+            empty_ranges.into_iter().for_each(|range| known_ranges.insert_range(range));
         }
         result
     }

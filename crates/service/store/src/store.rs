@@ -1,16 +1,18 @@
 //! The store's state machine and its interface for the log and the tree.
 
+mod archive;
 mod commit;
+mod entries;
 mod fullness;
 mod opening;
 mod ranges;
+mod reads;
 mod repair;
 mod reservation;
 mod scrub;
 mod snapshot;
 mod watermark;
 
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +20,10 @@ use flushline_device::{IoCompletion, IoError};
 use flushline_faults::Mutant;
 use flushline_protocol::{Configuration, LogPosition};
 
+use self::archive::LogArchive;
+pub use self::archive::LogRetention;
 use self::commit::Committer;
+use self::entries::Proposals;
 use self::fullness::Fullness;
 use self::opening::Phase;
 use self::ranges::DigestJob;
@@ -33,20 +38,17 @@ pub use self::snapshot::{Snapshot, SnapshotChunk};
 use self::watermark::Watermark;
 use crate::cache::BlockCache;
 use crate::compaction::Compactor;
-use crate::frame::{FRAME_OVERHEAD_BYTES, MAX_CHANGE_BYTES};
+use crate::frame::FRAME_OVERHEAD_BYTES;
 use crate::index_loader::IndexLoader;
 use crate::io::{IoQueue, Purpose};
-use crate::log::{Log, LogChange};
+use crate::log::Log;
 use crate::log_writer::LogWriter;
 use crate::recovery::Recovery;
 use crate::space::Allocator;
 use crate::start_ids::StartTracker;
 use crate::tree::Tree;
 use crate::volume::Volume;
-use crate::{
-    CacheMiss, DiskIdentity, HardState, LogEntry, LogVersion, MergeStep, ReadToken, RunSearcher,
-    SearchResults, StoreConfig, StoreError, StoreOutput, WriteBatch,
-};
+use crate::{DiskIdentity, LogVersion, MergeStep, ReadToken, StoreConfig, StoreError, StoreOutput};
 
 /// The interval at which a caller with a clock calls [`Store::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,6 +62,8 @@ pub struct Store {
     volume: Volume,
     log: Log,
     log_writer: LogWriter,
+    archive: LogArchive,
+    proposals: Proposals,
     tree: Tree,
     compactor: Compactor,
     /// Whether the caller runs a step, which may belong to a job that was dropped since.
@@ -95,6 +99,8 @@ impl Store {
             volume: Volume { io, cache: BlockCache::default(), allocator: Allocator::default() },
             log: Log::default(),
             log_writer: LogWriter::default(),
+            archive: LogArchive::default(),
+            proposals: Proposals::default(),
             tree: Tree::default(),
             compactor: Compactor::default(),
             is_merge_running: false,
@@ -150,6 +156,9 @@ impl Store {
                 let reports = cache.handle_completion(io, id, &result.unwrap_or_default());
                 reports.into_iter().for_each(|report| self.handle_block_report(report));
             }
+            (Purpose::ArchiveRead(extent), result) => {
+                self.archive.complete_read(id, &extent, &result.unwrap_or_default())
+            }
             (Purpose::StructureRead, result) => self.verify_structure(&result.unwrap_or_default()),
             (Purpose::Reservation { end_offset }, result) => {
                 self.complete_reservation(end_offset, result.is_ok())
@@ -173,11 +182,13 @@ impl Store {
         }
         let reports = self.volume.cache.handle_tick(&mut self.volume.io);
         reports.into_iter().for_each(|report| self.handle_block_report(report));
+        self.archive.handle_tick();
         self.retry_reservation();
         self.fullness.is_exhausted = false;
         self.retry_damaged_blocks();
         self.replace_damaged_structures();
-        self.tree.empty_ranges.handle_tick();
+        self.tree.saved_empty_ranges.handle_tick();
+        self.tree.executed_empty_ranges.handle_tick();
         // Peers can repair a table but not a log frame, so an idle store moves its writes to a table.
         // The samples do not count, or the writes of a single call would stay below the threshold.
         let manifest_bytes = self.committer.superblock.manifest.as_ref().map_or(0, |extent| {
@@ -247,6 +258,7 @@ impl Store {
             self.rotate_memtable();
         }
         self.abort_competing_install();
+        self.advance_archive();
         let is_yielding = self.install.is_some() && !self.is_log_awaiting_checkpoint();
         if self.can_run_merge_step() {
             let Self { config, tree, volume, compactor, committer, .. } = self;
@@ -334,27 +346,6 @@ impl Store {
         assert!(self.is_open(), "the store is not open");
     }
 
-    /// Appends `entry`, first removing any entries at or above its LSN.
-    pub fn append(&mut self, entry: LogEntry) {
-        self.change_log(LogChange::Append(entry));
-    }
-
-    /// Call it before appending entries of the new term: a crash keeps a prefix of the changes.
-    pub fn set_hard_state(&mut self, hard_state: HardState) {
-        self.change_log(LogChange::HardState(hard_state));
-    }
-
-    fn change_log(&mut self, change: LogChange) {
-        self.assert_open();
-        assert!(change.max_encoded_bytes() <= MAX_CHANGE_BYTES, "payload exceeds MAX_ENTRY_BYTES");
-        let applied_lsn = self.applied_position().lsn;
-        let keeps_applied = change.kept_lsn().is_none_or(|lsn| lsn >= applied_lsn);
-        assert!(keeps_applied, "the change removes applied entry {applied_lsn}");
-        let is_consecutive = self.log.apply_change(change.clone());
-        assert!(is_consecutive, "the change leaves a gap after {}", self.log.last_position());
-        self.log_writer.push_change(change);
-    }
-
     /// All changes so far are durable once `Flushed` reports this version or a later one.
     pub fn log_version(&self) -> LogVersion {
         self.log_writer.version()
@@ -398,27 +389,6 @@ impl Store {
         self.log_writer.has_space()
     }
 
-    /// Applies the committed entry at `position`, which need not be flushed locally.
-    pub fn apply(&mut self, position: LogPosition, batch: &WriteBatch) {
-        self.assert_open();
-        assert!(position.lsn > self.applied_position().lsn, "entry {position} is already applied");
-        assert!(self.log.contains(position), "entry {position} is not in the log");
-        let starts_era = position.term.era() != self.applied_position().term.era();
-        self.compactor.count_writes(self.tree.apply_batch(position, batch));
-        if starts_era {
-            self.repairs.discard_fetch();
-            // After a restart, the checkpoint shows that the earlier eras are abandoned.
-            self.rotate_memtable();
-        }
-        self.repairs.record_writes(batch);
-        self.pin_digested_range();
-        if self.tree.memtable.size_bytes >= self.config.checkpoint_bytes
-            && !self.is_rotation_deferred()
-        {
-            self.rotate_memtable();
-        }
-    }
-
     /// Stores `configuration` with the first checkpoint that covers its position. Call it with the
     /// `apply` of its entry, or with the `finish_install` of a snapshot.
     pub fn apply_configuration(&mut self, configuration: Configuration) {
@@ -448,70 +418,6 @@ impl Store {
     /// After recovery, the position of the last checkpoint: the caller applies later entries again.
     pub fn applied_position(&self) -> LogPosition {
         self.tree.memtable.position
-    }
-
-    pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
-        Ok(self.get_borrowed(key)?.map(Bytes::copy_from_slice))
-    }
-
-    pub fn get_borrowed(&mut self, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
-        self.prepare_lookup();
-        self.repairs.check_correct(key)?;
-        let value = self.tree.get(&mut self.volume, key)?;
-        if value.is_none() {
-            self.repairs.check_complete(|keys| keys.contains(key))?;
-        }
-        Ok(value)
-    }
-
-    /// Speeds up the next lookups of `keys`, without any disk read. Calls `visit` with each key and
-    /// value that it finds, which may not be all that exist.
-    pub fn prefetch_records<'k>(
-        &mut self,
-        keys: impl Iterator<Item = &'k [u8]>,
-        visit: impl FnMut(&[u8], &[u8]),
-    ) {
-        self.prepare_lookup();
-        self.tree.prefetch_records(&self.volume.cache, keys, visit);
-    }
-
-    /// Lets other threads do the work of `prefetch_records`.
-    pub fn create_searcher(&self) -> RunSearcher {
-        self.tree.create_searcher(&self.volume.cache)
-    }
-
-    /// Speeds up the next lookups of the searched keys. Requires that the store was only read since
-    /// the searcher was created. Afterwards `results` is of no use.
-    pub fn adopt_search_results(&mut self, results: &mut SearchResults) {
-        self.tree.adopt_search_results(results);
-    }
-
-    fn prepare_lookup(&mut self) {
-        self.assert_open();
-        if self.tree.row_cache.size_bytes() >= self.config.row_cache_bytes() {
-            self.tree.row_cache.clear();
-        }
-    }
-
-    /// Visits the records in `start..end` in key order. After a miss, `visit` has seen a prefix,
-    /// and a repetition skips the tombstones of that prefix.
-    pub fn scan(
-        &mut self,
-        start: &[u8],
-        end: Option<&[u8]>,
-        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-    ) -> Result<(), CacheMiss> {
-        self.assert_open();
-        self.repairs.check_complete(|keys| {
-            keys.end.is_above(start) && end.is_none_or(|end| *keys.start < *end)
-        })?;
-        self.tree.scan(&mut self.volume, start, end, visit)
-    }
-
-    /// Lets a long task yield: the result becomes ready in the next `advance`.
-    pub fn request_next_round(&mut self) -> CacheMiss {
-        self.tree.exhaust_scan_budget();
-        CacheMiss(ReadToken::NEXT_ROUND)
     }
 
     /// The bytes that due checkpoints and started compactions have yet to read.

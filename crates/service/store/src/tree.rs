@@ -10,9 +10,9 @@ use crate::cache::BlockSet;
 use crate::empty_ranges::EmptyRanges;
 use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
-use crate::memtable::Memtable;
+use crate::memtable::{Memtable, Visibility};
 use crate::merge::Merge;
-use crate::record_map::{RecordId, RecordMap};
+use crate::record_map::RecordMap;
 use crate::table::{Run, Table};
 use crate::volume::Volume;
 use crate::{CacheMiss, WriteBatch};
@@ -28,7 +28,9 @@ pub struct Tree {
     pub dropped_blocks: BlockSet,
     /// The deletes that were checkpointed since the last compaction of all runs began.
     pub delete_count: u64,
-    pub empty_ranges: EmptyRanges,
+    /// One for each [`Visibility`].
+    pub saved_empty_ranges: EmptyRanges,
+    pub executed_empty_ranges: EmptyRanges,
     /// The tombstones that scans have visited since the last `Store::advance`.
     pub scanned_tombstone_count: usize,
     /// The key of the last lookup, or that at which the visitor of the last scan stopped.
@@ -62,14 +64,11 @@ impl Tree {
         Self { memtable: Memtable::new(checkpoint), runs, checkpoint, ..Self::default() }
     }
 
-    /// Returns the number of writes in `batch`.
-    #[inline]
-    pub fn apply_batch(&mut self, position: LogPosition, batch: &WriteBatch) -> usize {
-        if !self.empty_ranges.is_empty() {
-            let puts = batch.iter().filter(|(_, value)| value.is_some());
-            puts.for_each(|(key, _)| self.empty_ranges.remove_key(key));
-        }
-        self.memtable.apply_batch(position, batch)
+    /// Adds writes that no entry has made to the saved state.
+    pub fn apply_batch(&mut self, batch: &WriteBatch) {
+        self.saved_empty_ranges.remove_puts(batch.as_bytes());
+        self.executed_empty_ranges.remove_puts(batch.as_bytes());
+        self.memtable.apply_batch(batch);
     }
 
     /// Returns the run that has the table, and the table's index in it.
@@ -79,19 +78,22 @@ impl Tree {
         })
     }
 
+    /// The result sees only saved versions.
     pub fn build_merge(&self, read_ahead_count: usize) -> Merge<'_> {
         let (memtables, skipped_blocks) = (self.iter_memtables().collect(), &self.dropped_blocks);
-        Merge { memtables, runs: &self.runs, skipped_blocks, read_ahead_count }
+        Merge {
+            memtables,
+            visibility: Visibility::Saved,
+            runs: &self.runs,
+            skipped_blocks,
+            read_ahead_count,
+        }
     }
 
     /// Makes the memtable immutable, which queues it for a checkpoint.
     pub fn rotate_memtable(&mut self) {
-        if self.memtable.is_mostly_sorted() {
-            self.memtable.sort_keys();
-        }
-        let mut empty = Memtable::new(self.memtable.position);
-        empty.records = RecordMap::with_capacity_of(&self.memtable.records);
-        self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, empty)));
+        let next = self.memtable.split_off_unsaved();
+        self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, next)));
     }
 
     pub fn is_pinned(&self) -> bool {
@@ -113,41 +115,35 @@ impl Tree {
         std::iter::once(&self.memtable).chain(self.immutable_memtables.iter().map(Arc::as_ref))
     }
 
-    /// Numbers the memtables, newest first, and then the row cache.
-    #[inline(always)]
-    fn get_record_map(&self, index: usize) -> &RecordMap {
-        let Some(index) = index.checked_sub(1) else { return &self.memtable.records };
-        self.immutable_memtables.get(index).map_or(&self.row_cache, |memtable| &memtable.records)
-    }
-
-    fn list_record_map_indexes(&self) -> Range<usize> {
-        0..self.immutable_memtables.len() + 2
-    }
-
     #[inline]
     pub fn prefetch_slots(&self, hash: KeyHash) {
-        for index in self.list_record_map_indexes() {
-            self.get_record_map(index).prefetch_slot(hash);
-        }
+        self.iter_memtables().for_each(|memtable| memtable.prefetch_slot(hash));
+        self.row_cache.prefetch_slot(hash);
     }
 
-    #[inline(always)]
-    fn locate_in_memory(&self, key: &[u8], hash: KeyHash) -> Option<(usize, RecordId)> {
-        self.list_record_map_indexes()
-            .find_map(|index| Some((index, self.get_record_map(index).find_id(key, hash)?)))
-    }
-
-    /// Returns `None` if the result requires a search of the runs.
+    /// Returns the executed value of `key`, or `None` if that requires a search of the runs.
+    #[inline]
     pub fn find_in_memory(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
-        self.locate_in_memory(key, hash).map(|(index, id)| self.get_record_map(index).get_value(id))
+        self.iter_memtables()
+            .find_map(|memtable| memtable.get_records(Visibility::Executed).find_value(key, hash))
+            .or_else(|| Some(self.row_cache.get_value(self.row_cache.find_id(key, hash)?)))
     }
 
-    pub fn get(&mut self, volume: &mut Volume, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
-        let hash = KeyHash::new(key);
-        key.clone_into(&mut self.last_read_key);
-        // The borrow checker rejects an early return of the value, so this keeps only its location.
-        if let Some((index, id)) = self.locate_in_memory(key, hash) {
-            return Ok(self.get_record_map(index).get_value(id));
+    /// Returns the value of a key that the newest memtable lacks.
+    #[inline]
+    pub fn find_older_value(
+        &mut self,
+        volume: &mut Volume,
+        key: &[u8],
+        hash: KeyHash,
+    ) -> Result<Option<&[u8]>, CacheMiss> {
+        for memtable in &self.immutable_memtables {
+            if let Some(value) = memtable.get_records(Visibility::Saved).find_value(key, hash) {
+                return Ok(value);
+            }
+        }
+        if let Some(id) = self.row_cache.find_id(key, hash) {
+            return Ok(self.row_cache.get_value(id));
         }
         self.search_count += 1;
         let mut records = iter_candidate_tables(&self.runs, key).filter_map(|table| {

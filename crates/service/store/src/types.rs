@@ -3,13 +3,29 @@
 use bytes::Bytes;
 use flushline_device::{IoError, IoRequest};
 use flushline_faults::CrashPoint;
-use flushline_protocol::{LogPosition, ReplicaIndex, Term};
+use flushline_protocol::{LogPosition, Lsn, ReplicaIndex, Term};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
     pub position: LogPosition,
     pub payload: Bytes,
+}
+
+/// The newest write of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Version<'a> {
+    pub value: Option<&'a [u8]>,
+    /// The entry that has written it, or 0 if that is applied.
+    pub lsn: Lsn,
+    /// The same for the newest write that is not an [update](crate::WriteBatchBuilder::mark_update).
+    pub base_lsn: Lsn,
+}
+
+impl<'a> Version<'a> {
+    pub fn from_saved(value: Option<&'a [u8]>) -> Self {
+        Self { value, lsn: Lsn(0), base_lsn: Lsn(0) }
+    }
 }
 
 #[derive(
@@ -20,7 +36,7 @@ pub struct HardState {
     pub vote: Option<ReplicaIndex>,
 }
 
-/// Counts the changes to the log since [`StoreOutput::Opened`]. Changes become durable in order.
+/// Counts the changes to the log since [`StoreOutput::Opened`]. Each entry is one. They become durable in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LogVersion(pub u64);
 

@@ -93,6 +93,7 @@ pub struct StoreGeometry {
     pub preset: StorePreset,
     pub log_bytes: Option<u64>,
     pub retained_log_bytes: Option<u64>,
+    pub archived_log_bytes: Option<u64>,
     pub checkpoint_bytes: Option<u64>,
     pub block_bytes: Option<usize>,
     pub table_bytes: Option<usize>,
@@ -355,6 +356,7 @@ impl Campaign {
         StoreConfig {
             log_bytes: geometry.log_bytes.unwrap_or(preset.log_bytes),
             retained_log_bytes: geometry.retained_log_bytes.unwrap_or(preset.retained_log_bytes),
+            archived_log_bytes: geometry.archived_log_bytes.unwrap_or(preset.archived_log_bytes),
             checkpoint_bytes: geometry.checkpoint_bytes.unwrap_or(preset.checkpoint_bytes),
             block_bytes: geometry.block_bytes.unwrap_or(preset.block_bytes),
             table_bytes: geometry.table_bytes.unwrap_or(preset.table_bytes),

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use flushline_protocol::{KeyBound, KeyRange, SurvivorPage};
+use flushline_store::WriteBatch;
 
 use crate::Node;
-use crate::payload::{decode_invalidation, decode_payload};
+use crate::payload::{decode_invalidation, split_payload};
 
 /// A page takes no further record once it has this size.
 const MAX_PAGE_BYTES: usize = 256 << 10;
@@ -22,7 +23,8 @@ impl Node {
             {
                 values.retain(|key, _| !invalidation.keys.contains(key));
             }
-            let (_, batch) = decode_payload(entry.payload.clone()).unwrap_or_default();
+            let (_, writes) = split_payload(&entry.payload).unwrap_or_default();
+            let batch = WriteBatch::decode(entry.payload.slice_ref(writes)).unwrap_or_default();
             for (key, value) in batch.iter().filter(|(key, _)| keys.contains(key)) {
                 match value {
                     Some(value) => values.insert(key.to_vec(), value.to_vec()),

@@ -6,12 +6,11 @@ mod handover;
 mod peer;
 mod reconfiguration;
 
-use bytes::{Bytes, BytesMut};
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{
     ConsensusMessage, FollowerStatus, LogPosition, Lsn, ReplicaIndex, Term, Timestamp,
 };
-use flushline_store::ReadToken;
+use flushline_store::{LogRetention, ReadToken, WriteBatchBuilder};
 
 use self::deferral::AppendDeferral;
 use self::flush_stall::{FlushStallDetector, StallAction};
@@ -20,6 +19,7 @@ use self::reconfiguration::Reconfiguration;
 use crate::NodeOutput;
 use crate::context::Context;
 use crate::health::HandoverReason;
+use crate::payload::encode_label_length;
 use crate::snapshot::SnapshotSender;
 
 /// The number of proposed but unapplied entries at which `has_capacity` becomes false.
@@ -46,11 +46,8 @@ pub struct Leader {
     /// The position of the configuration whose members `peers` holds.
     peers_position: Option<LogPosition>,
     reconfiguration: Reconfiguration,
-    /// Proposed since the last `advance`.
-    proposals: Vec<Bytes>,
-    /// The log space of those `proposals` that came from `queue_mutation`.
+    /// The log space of the mutations that were proposed since the last `advance`.
     queued_bytes: u64,
-    pub payload_buffer: BytesMut,
     heartbeat_deadline: Timestamp,
     deferral: AppendDeferral,
     stall_detector: FlushStallDetector,
@@ -88,9 +85,7 @@ impl Leader {
             peers: Vec::new(),
             peers_position: None,
             reconfiguration: Reconfiguration::default(),
-            proposals: Vec::new(),
             queued_bytes: 0,
-            payload_buffer: BytesMut::new(),
             heartbeat_deadline: context.now(),
             deferral: AppendDeferral::default(),
             stall_detector: FlushStallDetector::default(),
@@ -135,34 +130,32 @@ impl Leader {
                 !sender.is_throttling(store, self.queued_bytes)
                     || priority == ProposalPriority::High && sender.has_reserve()
             })
-            && self.next_position(context).lsn.0 - context.raft.applied_lsn().0
+            && context.raft.next_position().lsn.0 - context.raft.applied_lsn().0
                 <= MAX_UNAPPLIED_ENTRIES.get()
     }
 
-    pub fn next_position(&self, context: &Context) -> LogPosition {
-        let lsn = context.raft.last_position().lsn.0 + self.proposals.len() as u64 + 1;
-        LogPosition { term: self.term, lsn: Lsn(lsn) }
-    }
-
-    pub fn queue_proposal(&mut self, payload: Bytes) {
-        self.proposals.push(payload);
-    }
-
-    /// Like `queue_proposal`, and counts `payload` against the throttles of the transfers.
-    pub fn queue_mutation(&mut self, context: &Context, payload: Bytes) {
-        let size_bytes = payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
+    /// Counts the entry against the throttles of the transfers.
+    pub fn propose_mutation(
+        &mut self,
+        context: &mut Context,
+        label: &[u8],
+        batch: &WriteBatchBuilder,
+    ) -> LogPosition {
+        let size_bytes = (label.len() + batch.as_bytes().len()) as u64 + ENTRY_OVERHEAD_BYTES;
         for sender in self.peers.iter_mut().filter_map(|peer| peer.snapshot.as_mut()) {
             if sender.is_throttling(context.raft.store(), self.queued_bytes) {
                 sender.consume_reserve(size_bytes);
             }
         }
         self.queued_bytes += size_bytes;
-        self.queue_proposal(payload);
+        context.raft.propose_entry([&encode_label_length(label, batch), label], batch)
     }
 
     pub fn next_deadline(&self, context: &Context) -> Timestamp {
         let mut snapshots = self.peers.iter().filter_map(|peer| peer.snapshot.as_ref());
-        if !self.proposals.is_empty() || snapshots.any(SnapshotSender::can_read_chunk) {
+        if context.raft.store().count_proposals() > 0
+            || snapshots.any(SnapshotSender::can_read_chunk)
+        {
             return context.now();
         }
         let fallback_deadlines =
@@ -309,6 +302,7 @@ impl Leader {
         self.advance_reconfiguration(context, is_heartbeat);
         self.append_proposals(context);
         self.advance_snapshots(context);
+        self.retain_log(context);
         if is_heartbeat {
             self.heartbeat_deadline = context.now() + context.config.timeouts.heartbeat;
         }
@@ -334,8 +328,8 @@ impl Leader {
     }
 
     pub fn append_proposals(&mut self, context: &mut Context) {
-        if !self.proposals.is_empty() {
-            context.raft.append_payloads(self.proposals.drain(..));
+        if context.raft.store().count_proposals() > 0 {
+            context.raft.append_proposals();
             self.queued_bytes = 0;
             self.update_peers(context);
         }
@@ -355,7 +349,9 @@ impl Leader {
             return;
         }
         match self.stall_detector.poll_action(context) {
-            Some(StallAction::AppendProbe) => self.queue_proposal(Bytes::new()),
+            Some(StallAction::AppendProbe) => {
+                _ = context.raft.propose_entry([&[], &[]], &WriteBatchBuilder::default())
+            }
             Some(StallAction::TransferLeadership) => self.transfer_to_best_peer(context),
             None => {}
         }
@@ -383,7 +379,6 @@ impl Leader {
         let is_entering_era = context.raft.applied_lsn() < context.raft.committed_lsn()
             && context.applied_era() < self.term.era();
         let timeout = SNAPSHOT_TIMEOUT_FACTOR * context.config.timeouts.election;
-        let mut is_backlog_needed = false;
         for peer in &mut self.peers {
             let is_reachable = peer.has_responded_within(context, timeout);
             // A follower with data may have to format, which waits until this disk verifies, and so for the
@@ -407,6 +402,7 @@ impl Leader {
             {
                 self.snapshot_count += 1;
                 let snapshot = context.raft.start_snapshot(peer.index);
+                peer.snapshot_lsn = Some(snapshot.position().lsn);
                 let configuration = context.raft.configurations().applied().clone();
                 let samples = context.raft.store().log().sample_entries(snapshot.position().lsn);
                 peer.snapshot = Some(SnapshotSender::new(
@@ -421,12 +417,25 @@ impl Leader {
             if let Some(sender) = &mut peer.snapshot {
                 sender.advance(context, peer.index);
             }
-            is_backlog_needed |=
-                is_reachable && (peer.snapshot.is_some() || !peer.is_within_log(context));
+            if !is_reachable || peer.snapshot.is_none() && peer.is_within_log(context) {
+                peer.snapshot_lsn = None;
+            }
         }
-        if !is_backlog_needed {
-            context.raft.drop_backlog();
-        }
+    }
+
+    /// Keeps the entries that the peers lack, as long as no snapshot can replace them.
+    fn retain_log(&self, context: &mut Context) {
+        let raft = &mut context.raft;
+        let peers = (self.peers.iter())
+            .filter(|peer| peer.snapshot.is_some() || !raft.needs_snapshot(peer.index));
+        let get_end = |peer: &Peer| {
+            raft.get_acknowledged_lsn(peer.index).max(peer.snapshot_lsn.unwrap_or_default())
+        };
+        let retention = LogRetention {
+            preferred: peers.clone().map(get_end).min(),
+            required: peers.filter(|peer| peer.snapshot_lsn.is_some()).map(get_end).min(),
+        };
+        raft.store_mut().set_log_retention(retention);
     }
 
     fn advance_phase(&mut self, context: &mut Context) -> Result<(), StepDownReason> {

@@ -25,6 +25,8 @@ pub struct Peer {
     /// The peer has requested a snapshot, but the log might continue its state instead.
     pub may_match_log: bool,
     pub snapshot: Option<SnapshotSender>,
+    /// The position of the last snapshot, until the peer is within the log or unreachable.
+    pub snapshot_lsn: Option<Lsn>,
     /// The `SnapshotSender::is_preempted` of the last transfer.
     pub was_snapshot_preempted: bool,
     /// See `FollowerStatus::failed_snapshot_ms`.
@@ -44,6 +46,7 @@ impl Peer {
             has_requested_snapshot: false,
             may_match_log: false,
             snapshot: None,
+            snapshot_lsn: None,
             was_snapshot_preempted: false,
             snapshot_end_time: None,
         }

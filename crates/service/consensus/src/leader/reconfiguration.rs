@@ -37,7 +37,7 @@ impl Leader {
     /// Requires `is_serving`.
     pub fn change_membership(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         change: MembershipChange,
     ) -> Result<(), MembershipError> {
         if !self.is_configuration_applied(context) || context.configuration().next.is_some() {
@@ -78,7 +78,7 @@ impl Leader {
             Some(next) if !next.voters.contains(&context.config.index) => {
                 self.transfer_to_best_peer(context)
             }
-            Some(next) => self.propose_configuration(context, next, None),
+            Some(next) => self.propose_configuration(context, &next.clone(), None),
             None if is_heartbeat => {
                 self.sample_frontier(context);
                 if let Some(next) = self.choose_next_membership(context) {
@@ -142,15 +142,15 @@ impl Leader {
         })
     }
 
-    fn begin_change(&mut self, context: &Context, next: Membership) {
+    fn begin_change(&mut self, context: &mut Context, next: Membership) {
         let next = Membership { epoch: context.membership().epoch + 1, ..next };
         tracing::info!(membership = %next, "changing the membership");
-        self.propose_configuration(context, context.membership(), Some(&next));
+        self.propose_configuration(context, &context.membership().clone(), Some(&next));
     }
 
     pub fn propose_configuration(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         membership: &Membership,
         next: Option<&Membership>,
     ) {
@@ -159,7 +159,7 @@ impl Leader {
             BTreeSet::from_iter(latest.iter_members()).len() == latest.iter_members().count(),
             "a member has two roles in {latest}"
         );
-        self.reconfiguration.proposed = self.next_position(context).lsn;
-        self.queue_proposal(encode_configuration(membership, next));
+        let header = [&encode_configuration(membership, next)[..], &[]];
+        self.reconfiguration.proposed = context.raft.propose_entry(header, &Default::default()).lsn;
     }
 }

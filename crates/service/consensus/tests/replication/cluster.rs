@@ -9,7 +9,8 @@ use flushline_disk::{AtomicUnit, Image};
 use flushline_drive::{Drive, DriveConfig, DriveFault, Latency};
 use flushline_faults::CrashPoint;
 use flushline_protocol::{
-    ConsensusClaim, ConsensusMessage, MembershipChange, ProcessList, ReplicaIndex, Term, Timestamp,
+    ConsensusClaim, ConsensusMessage, LogPosition, MembershipChange, ProcessList, ReplicaIndex,
+    Term, Timestamp,
 };
 use flushline_random::Random;
 use flushline_store::{BulkLoader, StoreConfig};
@@ -287,8 +288,8 @@ impl Cluster {
     /// Returns `None` unless the replica holds all applied entries during the whole scan.
     fn scan_current_records(&mut self, index: usize) -> Option<Records> {
         let (applied, mut records) = (self.oracle.applied_lsn(), Records::new());
-        while self.get_node(index).frontier().lsn == applied && self.oracle.applied_lsn() == applied
-        {
+        let position = LogPosition { term: self.oracle.latest_term(), lsn: applied };
+        while *self.get_node(index).frontier() == position && self.oracle.applied_lsn() == applied {
             let start =
                 records.last_key_value().map_or(vec![], |(key, _)| [key, &[0][..]].concat());
             let result = self.get_node(index).store_mut().scan(&start, None, |key, value| {
@@ -360,7 +361,7 @@ impl Cluster {
         let node = self.replicas[index].node.as_mut().unwrap();
         self.proposal_count += 1;
         let (number, expected) = (self.proposal_count, node.next_position());
-        assert_eq!(*node.propose(&number.to_le_bytes(), &build_batch(number)).0, expected);
+        assert_eq!(*node.propose(&number.to_le_bytes(), &build_batch(number)), expected);
     }
 
     pub fn submit_read(&mut self, index: usize) {
@@ -391,7 +392,9 @@ impl Cluster {
                     }
                 }
             }
-            NodeOutput::Applied { position, label } => self.oracle.check_applied(*position, label),
+            NodeOutput::Applied(entries) => entries.iter().for_each(|(position, label)| {
+                self.oracle.check_applied(position, bytes::Bytes::copy_from_slice(label))
+            }),
             NodeOutput::StartedServing { term } => self.oracle.check_started_serving(term, index),
             NodeOutput::StoppedServing => replica.reads.clear(),
             NodeOutput::ReadRoundConfirmed(confirmed) => {

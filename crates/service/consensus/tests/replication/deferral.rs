@@ -38,7 +38,12 @@ fn commits_do_not_wait_for_a_heartbeat_when_either_follower_fails() {
         cluster.isolate_replica((leader + offset) % 3);
         let position = cluster.get_node(leader).next_position();
         cluster.submit_write(leader);
-        cluster.run_for(Duration::from_millis(15));
-        assert_eq!(*cluster.get_node(leader).frontier(), position, "phase_ms {phase_ms}");
+        // The commit also awaits two durable writes, whose latency is random.
+        cluster.run_for(Duration::from_millis(9));
+        let appended = cluster.get_node((leader + 3 - offset) % 3).get_status().appended;
+        assert_eq!(appended, position.lsn, "phase_ms {phase_ms}");
+        cluster.wait_until("the entry is committed", |cluster| {
+            *cluster.get_node(leader).frontier() == position
+        });
     }
 }

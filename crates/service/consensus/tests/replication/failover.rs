@@ -271,6 +271,6 @@ fn frequently_descheduled_replicas_rarely_elect() {
 fn leader_with_a_queued_proposal_does_not_appear_idle() {
     let mut cluster = Cluster::start_serving(0, 3);
     let leader = cluster.get_node(0);
-    let (position, _) = leader.propose(b"", &Default::default());
+    let position = leader.propose(b"", &Default::default());
     assert_eq!(leader.get_status().appended, position.lsn);
 }

@@ -85,8 +85,13 @@ impl MessageGenerator<'_> {
                 is_last: flag,
             }),
             _ => {
-                let sample_entry =
-                    |_| ReplicatedEntry { term: self.sample_term(), payload: self.sample_bytes() };
+                let sample_entry = |index: u64| {
+                    let lsn = Lsn(position.lsn.0.wrapping_add(index + 1));
+                    let first = LogPosition { term: self.sample_term(), lsn };
+                    let range = EntryRange::from_payload(first, &self.sample_bytes());
+                    let count = [0, 2].get(self.random.sample_index(20)).copied().unwrap_or(1);
+                    EntryRange { count, ..range }
+                };
                 let entries = (0..number.min(3)).map(sample_entry).collect();
                 ConsensusMessage::Append(Append {
                     term,

@@ -33,7 +33,8 @@ pub fn run_read(
         scheduler.acquire_locks(context, task_id, id, set, Instant)?;
     }
     // Without locks and unsaved entries, a read can neither conflict nor depend on anything.
-    let needs_locks = !state.overlay.is_empty() || scheduler.locks.object_count() > 0;
+    let needs_locks =
+        context.node.store().has_unsaved_versions() || scheduler.locks.object_count() > 0;
     let Evaluation { locks, range, execution } =
         state.evaluate_call(context, id, call, &[], needs_locks)?;
     let Ok(execution) = execution else {
@@ -45,14 +46,15 @@ pub fn run_read(
     let set = LockSet { locks: &locks, range: range.as_ref() };
     scheduler.acquire_locks(context, task_id, id, set, Instant)?;
     let mut result = execution.result;
-    let mut position = state.overlay.find_read_position(context.node.frontier(), &locks);
+    let mut position = state.overlay.find_read_position(&context.node, &locks);
     if let Ok(Success::Traversed(traversal)) = &mut result {
         // The last change that the traverse observed created its result. If any observed change is
         // lost, that directory never exists, so no call can act on a wrong one.
         if matches!(task.request.mode, ReplyMode::Provisional { .. })
             && let Some(child) = traversal.child
-            && state.overlay.find_creation(child.id) == Some(position.lsn)
-            && let Some(proof) = state.overlay.prove_independence(id.client, &locks)
+            && state.overlay.is_created_by(child.id, position.lsn)
+            && let Some(proof) =
+                state.overlay.prove_independence(context.node.store(), id.client, &locks)
         {
             let (round, success) =
                 (context.node.request_read_round(), Success::Traversed(traversal.clone()));

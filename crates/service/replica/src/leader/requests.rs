@@ -269,7 +269,8 @@ impl RequestExecutor<'_> {
         let is_grant = matches!(outcome, Outcome::Succeeded(Success::Granted { .. }));
         if let Some(success) = provisional
             && !is_grant
-            && let Some(proof) = self.state.overlay.prove_independence(id.client, &locks)
+            && let Some(proof) =
+                self.state.overlay.prove_independence(self.context.node.store(), id.client, &locks)
         {
             draft.replaying_client = Some(id.client);
             self.context.gate.send_provisional(proof, requester, draft.position, success);

@@ -79,6 +79,8 @@ pub struct RollbackDetector {
     pub saved_rollback: Option<Rollback>,
     /// The entry that ended the latest check. A message that relies on that end must wait for it.
     pub last_check_lsn: Lsn,
+    /// The argument of the last `advance_frontier`.
+    frontier: Lsn,
     /// The last id grant, or this leader's first mutation if that is later.
     pub last_grant: Option<Lsn>,
     /// `None` until the stored records are loaded.
@@ -200,7 +202,8 @@ impl RollbackDetector {
     }
 
     pub fn advance_frontier(&mut self, frontier: Lsn) {
-        if frontier == self.last_check_lsn {
+        let previous = std::mem::replace(&mut self.frontier, frontier);
+        if previous < self.last_check_lsn && self.last_check_lsn <= frontier {
             self.report_rollback();
         }
     }

@@ -193,7 +193,9 @@ impl Store {
         if log_start.link.offset > self.log_writer.start_offset() {
             self.volume.io.mark_crash_point(CrashPoint::CheckpointLogTruncated);
         }
-        self.log.truncate_prefix(log_start.base.lsn, &commit.manifest.base_samples);
+        let previous_base = self.log.base_position();
+        let ranges = self.log.truncate_prefix(log_start.base.lsn, &commit.manifest.base_samples);
+        self.archive.add_ranges(previous_base, ranges);
         self.log_writer.commit_start(log_start);
         (self.committer.superblock, self.committer.manifest) = (commit.superblock, commit.manifest);
         self.repairs.durable_checkpoint = self.repairs.committing_checkpoint;

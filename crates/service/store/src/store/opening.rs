@@ -17,7 +17,6 @@ use crate::index_loader::IndexLoader;
 use crate::io::Purpose;
 use crate::log_writer::LogWriter;
 use crate::manifest::Superblock;
-use crate::record_map::RecordMap;
 use crate::recovery::Recovery;
 use crate::tree::Tree;
 use crate::{DiskIdentity, StartId, StartRecord, StoreError};
@@ -134,9 +133,7 @@ impl Store {
         );
         self.log = log;
         self.tree = Tree::new(manifest.runs.clone(), manifest.checkpoint);
-        // Growing to this size would touch twice as much new memory.
-        self.tree.memtable.records =
-            RecordMap::with_capacity(0, self.config.checkpoint_bytes as usize);
+        (self.proposals, self.archive) = Default::default();
         self.tree.delete_count = manifest.delete_count;
         self.tree.dropped_blocks = manifest.dropped_blocks.clone();
         self.volume.cache.bad_blocks = manifest.dropped_blocks.clone();

@@ -101,11 +101,16 @@ impl Store {
         self.pin_digested_range();
     }
 
+    /// Whether the digest waits for a position that is applied.
     #[inline]
-    pub(super) fn pin_digested_range(&mut self) {
+    pub(super) fn is_digest_due(&self) -> bool {
         let applied = self.applied_position().lsn;
-        let is_due = |job: &mut DigestJob| job.snapshot.is_none() && job.lsn <= applied;
-        if let Some(job) = self.digest_job.take_if(is_due).filter(|job| job.lsn == applied) {
+        self.digest_job.as_ref().is_some_and(|job| job.snapshot.is_none() && job.lsn <= applied)
+    }
+
+    pub(super) fn pin_digested_range(&mut self) {
+        let (applied, is_due) = (self.applied_position().lsn, self.is_digest_due());
+        if let Some(job) = self.digest_job.take_if(|_| is_due).filter(|job| job.lsn == applied) {
             let snapshot = Some(self.create_range_snapshot(job.keys.clone()));
             self.digest_job = Some(DigestJob { snapshot, ..job });
         }

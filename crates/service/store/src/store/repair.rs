@@ -39,9 +39,7 @@ use crate::block::BlockCursor;
 use crate::cache::{BlockReport, BlockSet};
 use crate::encoding::verify_checksum;
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
-use crate::{
-    CacheMiss, MalformedData, ReadToken, StoreError, StoreOutput, WriteBatch, WriteBatchBuilder,
-};
+use crate::{CacheMiss, MalformedData, ReadToken, StoreError, StoreOutput, WriteBatchBuilder};
 
 /// Bounds the time for which one step of a comparison delays other work.
 const MAX_STEP_RECORDS: Limit<usize> = Limit::new(LimitName::StepRecords, 4096);
@@ -144,13 +142,13 @@ impl Repairs {
     }
 
     #[inline]
-    pub fn record_writes(&mut self, batch: &WriteBatch) {
+    pub fn record_writes<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]> + Clone) {
         if let Some(Fetch { request, written_keys, .. }) = &mut self.fetch {
-            let keys = batch.iter().map(|(key, _)| key).filter(|key| request.keys.contains(key));
+            let keys = keys.clone().filter(|key| request.keys.contains(key));
             written_keys.extend(keys.map(<[u8]>::to_vec));
         }
         if let Some(watch) = &mut self.write_watch
-            && (self.ranges.is_empty() || !watch.record_writes(batch))
+            && (self.ranges.is_empty() || !watch.record_writes(keys))
         {
             self.write_watch = None;
         }
@@ -466,7 +464,7 @@ impl Store {
         let awaits_checkpoint = is_compared && self.repairs.ranges[0].requires_durable_pages();
         page.awaits_checkpoint = awaits_checkpoint;
         self.repairs.correction_bytes += corrections.as_bytes().len() as u64;
-        self.tree.apply_batch(self.applied_position(), &corrections.finish());
+        self.tree.apply_batch(&corrections.finish());
         let max_bytes = (self.config.log_bytes / 8).min(self.reserved_bytes() / 4);
         if awaits_checkpoint || self.repairs.correction_bytes >= max_bytes {
             self.repairs.is_release_due = !awaits_checkpoint;

@@ -13,7 +13,7 @@ use crate::cache::BlockSet;
 use crate::compaction::Compactor;
 use crate::encoding::{append_checksum, verify_checksum};
 use crate::log::Log;
-use crate::memtable::Memtable;
+use crate::memtable::{Memtable, Visibility};
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::table::{Run, TableBuilder};
 use crate::tree::Tree;
@@ -178,6 +178,7 @@ impl Store {
         }
         let merge = Merge {
             memtables: snapshot.memtables.iter().map(Arc::as_ref).collect(),
+            visibility: Visibility::Saved,
             runs: &snapshot.runs,
             skipped_blocks: &snapshot.dropped_blocks,
             read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
@@ -298,6 +299,7 @@ impl Store {
             self.volume.io.report_error(error);
         }
         self.fullness.has_failed_install = false;
+        (self.proposals, self.archive) = Default::default();
         self.tree = Tree::new(vec![Arc::new(install.run)], position);
         self.compactor = Compactor::default();
         self.cancel_repairs();

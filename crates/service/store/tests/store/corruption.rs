@@ -29,7 +29,7 @@ fn flipped_bits_in_any_sector_are_reported_or_harmless() {
         Ok((
             list_keys(&mut store)?,
             store.store.log().base_position(),
-            Vec::from_iter(store.store.log().iter().cloned()),
+            Vec::from_iter(store.store.log().iter()),
         ))
     };
     let (expected_keys, _, expected_entries) = read_content(image.clone()).unwrap();
@@ -118,11 +118,11 @@ fn format_waits_for_the_commands_in_flight() {
 fn newer_format_version_is_refused_and_never_formatted() {
     let mut image = build_used_image();
     edit_sector(&mut image, 0, |data| {
-        data[8] = 6;
+        data[8] = 7;
         let checksum = xxhash_rust::xxh3::xxh3_64(&data[..508]) as u32;
         data[508..].copy_from_slice(&checksum.to_le_bytes());
     });
-    let expected = Err(StoreError::UnsupportedVersion { found: 6, supported: 5 });
+    let expected = Err(StoreError::UnsupportedVersion { found: 7, supported: 6 });
     let mut store = BlockingStore::new(image.clone(), build_config());
     assert_eq!(store.run_until_idle(), expected);
     store.store.format(2);

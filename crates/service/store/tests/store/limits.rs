@@ -60,7 +60,7 @@ fn largest_entries_wrap_the_ring_and_survive_each_restart() {
         store.store.append(entry.clone());
         store.run_until_idle().unwrap();
         store = BlockingStore::open(store.device, build_config()).unwrap();
-        assert_eq!(store.store.log().get_entry(position.lsn), Some(&entry));
+        assert_eq!(store.store.log().get_entry(position.lsn), Some(entry));
         store.store.apply(position, &WriteBatch::default());
         store.run_until_idle().unwrap();
         assert!(!store.store.is_full());

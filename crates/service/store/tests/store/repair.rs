@@ -198,7 +198,7 @@ fn each_repair_mutant_gives_a_wrong_read() {
 fn open_and_replay(image: Image) -> BlockingStore<Image> {
     let mut blocking = BlockingStore::open(image, build_config()).unwrap();
     let store = &mut blocking.store;
-    for LogEntry { position, payload } in Vec::from_iter(store.log().iter().cloned()) {
+    for LogEntry { position, payload } in Vec::from_iter(store.log().iter()) {
         if position > store.applied_position() {
             store.apply(position, &WriteBatch::decode(payload).unwrap());
         }

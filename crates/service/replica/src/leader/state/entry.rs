@@ -8,10 +8,12 @@ use flushline_namespace::effects::{count_created_inodes, encode_effect};
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value;
 use flushline_protocol::{
-    ClientId, Effect, EntryChange, EntryLabel, FileKind, Inode, InodeId, LogPosition, Lsn, codec,
+    ClientId, Effect, EntryChange, EntryLabel, FileKind, Inode, InodeId, LogPosition, Lsn, Object,
+    codec,
 };
 use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use super::ExecutedState;
 use super::deleted_inodes::DeletedRecord;
@@ -27,7 +29,7 @@ pub const BYTES_PER_SHARD: usize = 24;
 #[derive(Default)]
 pub struct DraftBuffers {
     batch: WriteBatchBuilder,
-    value: Vec<u8>,
+    label: Vec<u8>,
 }
 
 pub struct DraftEntry {
@@ -38,7 +40,7 @@ pub struct DraftEntry {
     /// The client that gets a provisional reply for the entry.
     pub replaying_client: Option<ClientId>,
     buffers: DraftBuffers,
-    changed_objects: ObjectHashes,
+    created_directories: SmallVec<[InodeId; 1]>,
     versioned_objects: ObjectHashes,
     watched_changes: Vec<(InodeId, EntryChange)>,
     deleted_records: Vec<DeletedRecord>,
@@ -47,10 +49,7 @@ pub struct DraftEntry {
 impl DraftEntry {
     /// Returns the encoded size of `value`.
     pub fn put(&mut self, key: &Key, value: &impl Serialize) -> usize {
-        self.buffers.value.clear();
-        codec::encode_into(value, &mut self.buffers.value);
-        self.buffers.batch.put(key, &self.buffers.value);
-        self.buffers.value.len()
+        self.buffers.batch.put_with(key, |buffer| codec::encode_into(value, buffer))
     }
 
     pub fn delete(&mut self, key: &Key) {
@@ -63,13 +62,10 @@ impl DraftEntry {
         store: &mut Store,
         effect: &Effect,
     ) -> TaskResult {
-        let (key, DraftBuffers { batch, value }) = (Key::for_effect(effect), &mut self.buffers);
-        value.clear();
-        if encode_effect::<Stop>(effect, || Ok(overlay.get(store, &key)?), value)? {
-            batch.put(&key, value);
-        } else {
-            batch.delete(&key);
-        }
+        let key = Key::for_effect(effect);
+        self.buffers.batch.push_with(&key, |buffer| {
+            encode_effect::<Stop>(effect, || Ok(overlay.get(store, &key)?), buffer)
+        })?;
         Ok(())
     }
 }
@@ -98,7 +94,7 @@ impl ExecutedState {
             first_lsn: context.node.next_position().lsn,
             replaying_client: None,
             buffers: std::mem::take(&mut context.draft_buffers),
-            changed_objects: ObjectHashes::new(),
+            created_directories: SmallVec::new(),
             versioned_objects: ObjectHashes::new(),
             watched_changes: Vec::new(),
             deleted_records: Vec::new(),
@@ -127,11 +123,13 @@ impl ExecutedState {
             if changes_version(effect, &self.overlay, store)? {
                 draft.versioned_objects.push(ObjectHash::new(&object));
             }
-            draft.changed_objects.push(ObjectHash::new(&object));
+            if matches!(object, Object::Contents(_)) {
+                draft.buffers.batch.mark_update();
+            }
             if let Effect::CreateInode(Inode { attributes, .. }) = effect
                 && attributes.kind == FileKind::Directory
             {
-                draft.changed_objects.push(ObjectHash::for_creation(attributes.id));
+                draft.created_directories.push(attributes.id);
             }
         }
         if inode_count_change != 0 {
@@ -156,9 +154,9 @@ impl ExecutedState {
         {
             self.rollback_detector.write_peer_lsns(&mut draft);
         }
-        draft.buffers.value.clear();
-        codec::encode_into(label, &mut draft.buffers.value);
-        let (position, batch) = context.node.propose(&draft.buffers.value, &draft.buffers.batch);
+        draft.buffers.label.clear();
+        codec::encode_into(label, &mut draft.buffers.label);
+        let position = context.node.propose(&draft.buffers.label, &draft.buffers.batch);
         draft.buffers.batch.clear();
         context.draft_buffers = draft.buffers;
         assert_eq!(*position, draft.position, "another entry was appended after the draft");
@@ -172,7 +170,12 @@ impl ExecutedState {
             self.deleted_inodes.insert_record(record);
         }
         self.path_versions.record_changes(position.lsn, draft.versioned_objects);
-        self.overlay.push_entry(position.lsn, batch, draft.changed_objects, draft.replaying_client);
+        for directory in draft.created_directories {
+            self.overlay.record_created_directory(position.lsn, directory);
+        }
+        if let Some(client) = draft.replaying_client {
+            self.overlay.record_provisional_entry(position.lsn, client);
+        }
 
         self.watches.report_changes(position.into(), draft.first_lsn, draft.watched_changes);
         position

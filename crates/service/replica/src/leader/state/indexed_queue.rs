@@ -35,6 +35,7 @@ impl<T> Default for IndexedQueue<T> {
 }
 
 impl<T> IndexedQueue<T> {
+    #[cfg(test)]
     pub fn item_count(&self) -> usize {
         self.nodes.len()
     }

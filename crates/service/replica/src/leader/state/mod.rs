@@ -5,7 +5,6 @@ pub mod entry;
 mod indexed_queue;
 pub mod overlay;
 pub mod path_versions;
-mod unsaved_writes;
 
 use bytes::Bytes;
 use flushline_namespace::key::Key;

@@ -1,30 +1,28 @@
-//! The executed state: the store, overlaid with the entries above the durable frontier.
+//! Reads the executed state, and finds the unsaved entries that a result depends on.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 
-use flushline_consensus::SavedPosition;
+use flushline_consensus::Node;
 use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_namespace::value::decode_entry;
 use flushline_protocol::{
     ClientId, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object, PackedEntries, codec,
 };
-use flushline_store::{CacheMiss, Store, WriteBatch};
+use flushline_store::{CacheMiss, Store};
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
-use super::indexed_queue::IndexedQueue;
-use super::unsaved_writes::UnsavedWrites;
 use crate::leader::scheduler::tasks::TaskResult;
 
 /// Shows that a call observed no unsaved state other than its own client's provisional
 /// mutations, which that client replays if they are lost.
 pub struct IndependenceProof(());
 
-/// Stands for an object in dependency tracking. A collision only adds a needless dependency.
+/// Stands for an object where a collision only causes needless work.
 pub struct ObjectHash(pub u64);
 
 pub type ObjectHashes = SmallVec<[ObjectHash; 4]>;
@@ -33,96 +31,73 @@ impl ObjectHash {
     pub fn new(object: &Object) -> Self {
         Self(FxBuildHasher.hash_one(object))
     }
-
-    /// Stands for the existence of `directory`, which only its mkdir changes.
-    pub fn for_creation(directory: InodeId) -> Self {
-        Self(FxBuildHasher.hash_one(directory))
-    }
 }
 
-struct UnsavedChange {
-    lsn: Lsn,
-    /// Present if every unsaved change of the object got a provisional reply to this client.
-    replaying_client: Option<ClientId>,
-}
-
+/// What the store's unsaved versions do not tell about their entries. Both lists are ordered by LSN.
 #[derive(Default)]
 pub struct Overlay {
-    writes: UnsavedWrites,
-    changes: IndexedQueue<UnsavedChange>,
-    /// One for each batch of `writes`.
-    lsns: VecDeque<Lsn>,
+    /// The entries that got a provisional reply, each with its client.
+    provisional_entries: VecDeque<(Lsn, ClientId)>,
+    created_directories: VecDeque<(Lsn, InodeId)>,
+}
+
+/// Yields the unsaved entries that have changed the object of `lock`, newest first. A commutative
+/// update observes nothing, so it depends on nothing.
+fn iter_changes<'a>(store: &'a Store, lock: &Lock) -> impl Iterator<Item = Lsn> + use<'a> {
+    let lsns = match lock.object {
+        _ if lock.mode == LockMode::Update || !store.has_unsaved_versions() => None,
+        Object::Contents(directory) => {
+            Some(store.iter_unsaved_lsns(&Key::for_inode(directory), false))
+        }
+        ref object => Key::for_object(object).map(|key| store.iter_unsaved_lsns(&key, true)),
+    };
+    lsns.into_iter().flatten()
 }
 
 impl Overlay {
-    pub fn is_empty(&self) -> bool {
-        self.lsns.is_empty()
+    pub fn record_provisional_entry(&mut self, lsn: Lsn, client: ClientId) {
+        self.provisional_entries.push_back((lsn, client));
     }
 
-    /// Adds the entry at `lsn`, which writes `batch` and changes `objects`.
-    pub fn push_entry(
-        &mut self,
-        lsn: Lsn,
-        batch: WriteBatch,
-        objects: ObjectHashes,
-        replaying_client: Option<ClientId>,
-    ) {
-        self.writes.push_batch(batch);
-        for object in objects {
-            let replaying_client = replaying_client.filter(|_| {
-                self.find_last_change(&object)
-                    .is_none_or(|last| last.replaying_client == replaying_client)
-            });
-            self.changes.push_back(object.0, UnsavedChange { lsn, replaying_client }, |_| true);
-        }
-        self.lsns.push_back(lsn);
+    pub fn record_created_directory(&mut self, lsn: Lsn, directory: InodeId) {
+        self.created_directories.push_back((lsn, directory));
     }
 
-    /// Removes the entries that the store has applied.
+    /// Forgets the entries that the store has applied.
     pub fn advance_frontier(&mut self, frontier: Lsn) {
-        while self.lsns.pop_front_if(|lsn| *lsn <= frontier).is_some() {
-            self.writes.pop_batch();
-        }
-        self.changes.pop_front_while(|change| change.lsn <= frontier);
+        while self.provisional_entries.pop_front_if(|(lsn, _)| *lsn <= frontier).is_some() {}
+        while self.created_directories.pop_front_if(|(lsn, _)| *lsn <= frontier).is_some() {}
     }
 
-    fn find_last_change(&self, object: &ObjectHash) -> Option<&UnsavedChange> {
-        self.changes.find_newest(object.0, |_| true)
-    }
-
-    /// A commutative update observes nothing, so it depends on nothing.
-    fn iter_observed_changes(&self, locks: &[Lock]) -> impl Iterator<Item = &UnsavedChange> {
-        let observed = locks.iter().filter(|lock| lock.mode != LockMode::Update);
-        observed.filter_map(|lock| self.find_last_change(&ObjectHash::new(&lock.object)))
-    }
-
-    /// Returns the later of `frontier` and the last entry that an execution with `locks` observed.
-    pub fn find_read_position(&self, frontier: SavedPosition, locks: &[Lock]) -> LogPosition {
-        let lsns = self.iter_observed_changes(locks).map(|change| change.lsn);
+    /// Returns the later of the frontier and the last entry that an execution with `locks` observed.
+    pub fn find_read_position(&self, node: &Node, locks: &[Lock]) -> LogPosition {
+        let frontier = node.frontier();
+        let lsns = locks.iter().filter_map(|lock| iter_changes(node.store(), lock).next());
         LogPosition { lsn: lsns.fold(frontier.lsn, Lsn::max), ..*frontier }
     }
 
-    /// Returns the LSN of the mkdir of `directory`, if that is unsaved.
-    pub fn find_creation(&self, directory: InodeId) -> Option<Lsn> {
-        self.find_last_change(&ObjectHash::for_creation(directory)).map(|change| change.lsn)
+    /// Whether the entry at `lsn` is unsaved and creates `directory`.
+    pub fn is_created_by(&self, directory: InodeId, lsn: Lsn) -> bool {
+        let index = self.created_directories.partition_point(|(other, _)| *other < lsn);
+        let later = self.created_directories.range(index..);
+        later.take_while(|(other, _)| *other == lsn).any(|(_, created)| *created == directory)
     }
 
     pub fn prove_independence(
         &self,
+        store: &Store,
         client: ClientId,
         locks: &[Lock],
     ) -> Option<IndependenceProof> {
-        let is_independent =
-            self.iter_observed_changes(locks).all(|change| change.replaying_client == Some(client));
+        let entries = &self.provisional_entries;
+        let is_replayed = |lsn| entries.binary_search(&(lsn, client)).is_ok();
+        let is_independent = locks.iter().all(|lock| iter_changes(store, lock).all(is_replayed));
         (is_independent || Mutant::EarlyLockRelease.is_active()).then_some(IndependenceProof(()))
     }
 
-    pub fn get<'a>(
-        &'a self,
-        store: &'a mut Store,
-        key: &[u8],
-    ) -> Result<Option<&'a [u8]>, CacheMiss> {
-        self.writes.find_value(key).map_or_else(|| store.get_borrowed(key), Ok)
+    #[inline]
+    pub fn get<'a>(&self, store: &'a mut Store, key: &[u8]) -> Result<Option<&'a [u8]>, CacheMiss> {
+        Ok(store.get_executed(key)?.value)
     }
 
     pub fn read_record<T: DeserializeOwned>(
@@ -166,23 +141,11 @@ impl Overlay {
         start: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]) -> TaskResult<ControlFlow<()>>,
     ) -> TaskResult {
-        let end = find_prefix_end(prefix);
-        let mut unsaved = self.writes.iter_range(start, &end).peekable();
         let mut result = Ok(ControlFlow::Continue(()));
-        let mut emit = |key: &[u8], value: Option<&[u8]>| {
-            if let (Some(value), Ok(ControlFlow::Continue(()))) = (value, result) {
-                result = visit(key, value);
-            }
+        store.scan_executed(start, Some(&find_prefix_end(prefix)), |key, value| {
+            result = visit(key, value);
             result.unwrap_or(ControlFlow::Break(()))
-        };
-        store.scan(start, Some(&end), |stored_key, stored_value| {
-            while let Some((key, value)) = unsaved.next_if(|(key, _)| *key < stored_key) {
-                emit(key, value)?;
-            }
-            let replacement = unsaved.next_if(|(key, _)| *key == stored_key);
-            emit(stored_key, replacement.map_or(Some(stored_value), |(_, value)| value))
         })?;
-        let _ = unsaved.try_for_each(|(key, value)| emit(key, value));
         result.map(drop)
     }
 }

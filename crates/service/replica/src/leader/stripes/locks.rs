@@ -195,8 +195,7 @@ fn read_contents(
     queries: &[PageQuery],
     pages: &mut Vec<PackedEntries>,
 ) -> TaskResult<StripeContents> {
-    let position =
-        overlay.find_read_position(context.node.frontier(), &list_directory_locks(stripe));
+    let position = overlay.find_read_position(&context.node, &list_directory_locks(stripe));
     let store = context.node.store_mut();
     let value = overlay.get(store, &Key::for_inode(stripe))?;
     let inode = value.map(|value| decode_inode(stripe, value)).transpose()?;

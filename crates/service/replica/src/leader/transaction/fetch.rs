@@ -47,7 +47,7 @@ impl Participant<'_> {
         let entries = objects.iter().filter(|object| matches!(object, Object::Entry(..)));
         entries.for_each(|entry| counts.record_access(entry));
         let access_count = counts.sum_counts(objects);
-        let position = self.state.overlay.find_read_position(self.context.node.frontier(), &reads);
+        let position = self.state.overlay.find_read_position(&self.context.node, &reads);
         let answer =
             Box::new(TransactionMessage::Fetched { request, facts, position, access_count });
         // While an overdue entry is unsaved, the transaction would hold its locks on earlier shards until

@@ -91,7 +91,7 @@ impl RequestExecutor<'_> {
         let is_contended =
             self.scheduler.rename_targets.add_task(task_id, &task.request.call.operation);
         let Evaluation { mut locks, execution, .. } = evaluation;
-        let position = self.state.overlay.find_read_position(self.context.node.frontier(), &locks);
+        let position = self.state.overlay.find_read_position(&self.context.node, &locks);
         let dependency =
             Dependency::Entry(position.lsn.max(self.state.get_overdue_lsn())).max(predecessor);
         let request = &task.request;

@@ -13,7 +13,7 @@ use flushline_protocol::{
 
 use super::{Fetch, Page, decode_suspect_ranges};
 use crate::merge::Merge;
-use crate::{CacheMiss, ReadToken, Store, WriteBatch, WriteBatchBuilder};
+use crate::{CacheMiss, ReadToken, Store, WriteBatchBuilder};
 
 const MAX_PAGE_BYTES: usize = 256 << 10;
 /// Bounds the memory of a [`WriteWatch`], which ends at this many written keys.
@@ -29,8 +29,7 @@ pub struct WriteWatch {
 
 impl WriteWatch {
     /// Returns false if the watch must end.
-    pub fn record_writes(&mut self, batch: &WriteBatch) -> bool {
-        let keys = batch.iter().map(|(key, _)| key);
+    pub fn record_writes<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) -> bool {
         let keys = keys.filter(|key| self.ranges.iter().any(|range| range.contains(key)));
         self.written_keys.extend(keys.map(<[u8]>::to_vec));
         self.written_keys.len() < MAX_WATCHED_KEYS
@@ -163,7 +162,7 @@ impl Store {
         }
         // The comparison would omit a replacement that equals an older run's record, which the damaged
         // block hides again after a crash.
-        self.tree.apply_batch(self.applied_position(), &batch.finish());
+        self.tree.apply_batch(&batch.finish());
         let lsn = self.applied_position().lsn;
         self.repairs.ranges.swap(0, index);
         self.repairs.ranges[0].is_discarded = true;

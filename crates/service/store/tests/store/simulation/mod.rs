@@ -1,6 +1,7 @@
 //! Runs a store on the simulated disk under a random workload and random faults, and compares every
 //! result with the oracle. Commands complete in any order.
 
+pub mod leadership;
 pub mod oracle;
 pub mod workload;
 
@@ -44,7 +45,9 @@ pub struct Simulation {
     /// Per step and per crash point.
     fault_probability: f64,
     store: Store,
-    workload: Workload,
+    pub workload: Workload,
+    /// Whether the replica also proposes entries, and handles them in ranges.
+    pub may_lead: bool,
     oracle: Oracle,
     submitted_marks: Vec<LogMark>,
     has_opened: bool,
@@ -76,6 +79,7 @@ impl Simulation {
             fault_probability: [0.0005, 0.002, 0.005][random.sample_index(3)],
             store: Store::open(config, Some(Default::default())),
             workload: Workload::new(random.next_u64(), max_value_bytes),
+            may_lead: false,
             oracle: Oracle::new(),
             submitted_marks: Vec::new(),
             has_opened: false,
@@ -101,7 +105,9 @@ impl Simulation {
             if self.random.sample_bool(0.02) {
                 self.store.handle_tick();
             }
-            if !self.is_recovering {
+            if !self.is_recovering && self.may_lead {
+                self.workload.run_leadership_step(&mut self.store, &mut self.oracle)?;
+            } else if !self.is_recovering {
                 self.workload.run_step(&mut self.store, &mut self.oracle)?;
             }
             self.advance_store()?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use flushline_protocol::LogPosition;
+use flushline_protocol::{LogPosition, Lsn};
 use flushline_random::Random;
 use flushline_store::{FlushedState, HardState, Log, Store, WriteBatchBuilder};
 
@@ -51,6 +51,18 @@ impl Oracle {
         &self.entries[&position].records
     }
 
+    /// Yields the entries from `last` down to the one after `lsn`.
+    pub fn iter_history(
+        &self,
+        mut last: LogPosition,
+        lsn: Lsn,
+    ) -> impl Iterator<Item = (LogPosition, &Bytes)> {
+        std::iter::from_fn(move || {
+            let entry = self.entries.get(&last).filter(|_| last.lsn > lsn)?;
+            Some((std::mem::replace(&mut last, entry.previous), &entry.payload))
+        })
+    }
+
     /// Returns the payload of a random entry at `position`.
     pub fn add_entry(
         &mut self,
@@ -81,8 +93,15 @@ impl Oracle {
 
     /// Must follow each change to the log.
     pub fn record_change(&mut self, store: &Store) {
-        assert_eq!(store.log_version().0, self.log_states.len() as u64);
-        self.log_states.push((store.log().hard_state(), store.log().last_position()));
+        self.record_entries(store, 1);
+    }
+
+    /// Must follow the append of a range of `count` entries.
+    pub fn record_entries(&mut self, store: &Store, count: u32) {
+        let (hard_state, last) = (store.log().hard_state(), store.log().last_position());
+        let lsns = (0..u64::from(count)).rev().map(|distance| Lsn(last.lsn.0 - distance));
+        self.log_states.extend(lsns.map(|lsn| (hard_state, LogPosition { lsn, ..last })));
+        assert_eq!(store.log_version().0 + 1, self.log_states.len() as u64);
     }
 
     pub fn record_flush(&mut self, flushed: FlushedState) {

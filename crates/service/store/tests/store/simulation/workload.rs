@@ -13,20 +13,22 @@ use flushline_store::{
 };
 
 use super::CAPACITY_BYTES;
+use super::leadership::Leadership;
 use super::oracle::{Oracle, Records, sample_key, sample_value};
 
 const CHUNK_BYTES: usize = 3000;
 
-enum Read {
+pub enum Read {
     Get(Vec<u8>),
     Scan { start: Vec<u8>, end: Option<Vec<u8>>, limit: usize },
 }
 
 pub struct Workload {
-    random: Random,
-    max_value_bytes: usize,
+    pub random: Random,
+    pub max_value_bytes: usize,
     /// Increases at every restart, truncation and install, which keeps positions unique.
-    term: Term,
+    pub term: Term,
+    pub leadership: Leadership,
     parked_reads: Vec<(ReadToken, Read)>,
     export: Option<(Snapshot, Vec<Bytes>)>,
     install: Option<(Records, VecDeque<Bytes>)>,
@@ -35,7 +37,15 @@ pub struct Workload {
 impl Workload {
     pub fn new(seed: u64, max_value_bytes: usize) -> Self {
         let (random, parked_reads) = (Random::new(seed), Vec::new());
-        Self { random, max_value_bytes, term: Term(0), parked_reads, export: None, install: None }
+        Self {
+            random,
+            max_value_bytes,
+            term: Term(0),
+            leadership: Leadership::default(),
+            parked_reads,
+            export: None,
+            install: None,
+        }
     }
 
     pub fn has_parked_reads(&self) -> bool {
@@ -48,6 +58,7 @@ impl Workload {
         oracle: &mut Oracle,
     ) -> Result<(), String> {
         (self.parked_reads, self.export, self.install) = Default::default();
+        self.leadership.executed = None;
         self.term.0 += 1;
         self.run_read(Read::Scan { start: Vec::new(), end: None, limit: usize::MAX }, store, oracle)
     }
@@ -58,7 +69,7 @@ impl Workload {
             0..45 if !store.is_full() => self.append_entry(Lsn(last), store, oracle),
             0..65 => {
                 for lsn in applied + 1..=self.random.sample_between(applied, last) {
-                    let entry = store.log().get_entry(Lsn(lsn)).unwrap().clone();
+                    let entry = store.log().get_entry(Lsn(lsn)).unwrap();
                     store.apply(entry.position, &WriteBatch::decode(entry.payload).unwrap());
                 }
             }
@@ -83,7 +94,7 @@ impl Workload {
         Ok(())
     }
 
-    fn update_hard_state(&mut self, store: &mut Store, oracle: &mut Oracle) {
+    pub fn update_hard_state(&mut self, store: &mut Store, oracle: &mut Oracle) {
         if store.log().hard_state().term != self.term {
             let vote =
                 self.random.sample_below(4).checked_sub(1).map(|index| ReplicaIndex(index as u8));
@@ -112,16 +123,22 @@ impl Workload {
         reads.into_iter().try_for_each(|(_, read)| self.run_read(read, store, oracle))
     }
 
-    fn run_read(&mut self, read: Read, store: &mut Store, oracle: &Oracle) -> Result<(), String> {
+    pub fn run_read(
+        &mut self,
+        read: Read,
+        store: &mut Store,
+        oracle: &Oracle,
+    ) -> Result<(), String> {
         let records = oracle.get_records(store.applied_position());
         // Half of the keys, so that the others take the unbatched path.
         if let Read::Get(key) = &read
             && key.last().is_some_and(|byte| byte % 2 == 0)
         {
             let other_keys = records.keys().step_by(7).take(4).map(|key| &key[..]);
+            let executed = self.leadership.executed.map_or(records, |it| oracle.get_records(it));
             let mut is_correct = true;
             store.prefetch_records(other_keys.chain([&key[..]]), |key, value| {
-                is_correct &= records.get(key).is_some_and(|expected| **expected == *value);
+                is_correct &= executed.get(key).is_some_and(|expected| **expected == *value);
             });
             if !is_correct {
                 return Err(format!("the prefetch for {key:?} found a wrong value"));
@@ -157,7 +174,7 @@ impl Workload {
     }
 
     /// Reads one chunk. After the last one, installs all in a second store and compares that.
-    fn advance_export(&mut self, store: &mut Store, oracle: &Oracle) -> Result<(), String> {
+    pub fn advance_export(&mut self, store: &mut Store, oracle: &Oracle) -> Result<(), String> {
         let (snapshot, chunks) =
             self.export.get_or_insert_with(|| (store.create_snapshot(), Vec::new()));
         let chunk = match store.read_snapshot_chunk(snapshot, CHUNK_BYTES) {

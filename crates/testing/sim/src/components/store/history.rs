@@ -82,7 +82,7 @@ impl History {
         replica.run_until_idle()?;
         let applied = replica.store.applied_position().lsn;
         let entries = replica.store.log().iter().filter(|entry| entry.position.lsn > applied);
-        for entry in Vec::from_iter(entries.cloned()) {
+        for entry in Vec::from_iter(entries) {
             apply_entry(&mut replica.store, &entry);
         }
         Ok(replica)

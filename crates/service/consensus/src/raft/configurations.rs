@@ -1,10 +1,9 @@
 //! The configurations in the log. One takes effect when it is appended, and ends with its entry if
 //! that is truncated.
 
-use flushline_protocol::{Configuration, LogPosition, Lsn};
-use flushline_store::LogEntry;
+use flushline_protocol::{Configuration, EntryRange, LogPosition, Lsn};
 
-use crate::payload::decode_configuration;
+use crate::payload::{decode_configuration, is_special};
 
 /// The applied configuration, followed by those of the unapplied entries.
 pub struct ConfigurationLog(Vec<Configuration>);
@@ -27,12 +26,15 @@ impl ConfigurationLog {
         &self.0[self.0[1..].partition_point(|unapplied| unapplied.position.lsn <= lsn)]
     }
 
-    /// `entry` replaces all entries at or above its LSN.
-    pub fn append_entry(&mut self, entry: &LogEntry) {
-        while self.0.len() > 1 && self.latest().position.lsn >= entry.position.lsn {
+    /// `range` replaces all entries at or above its first LSN.
+    pub fn append_range(&mut self, range: &EntryRange) {
+        while self.0.len() > 1 && self.latest().position.lsn >= range.first.lsn {
             self.0.pop();
         }
-        self.0.extend(decode_configuration(entry.position, &entry.payload));
+        let entries = range.iter().filter(|(_, payload)| is_special(payload));
+        self.0.extend(
+            entries.filter_map(|(position, payload)| decode_configuration(position, payload)),
+        );
     }
 
     /// Returns the configuration of the entry at `position`, if it has one.

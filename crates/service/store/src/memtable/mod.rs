@@ -1,0 +1,417 @@
+//! The writes that no table holds yet, as versions in the log's own buffers.
+//!
+//! A leader indexes the writes of an entry when it proposes it. They are *unsaved* until the entry is
+//! applied, which only moves a boundary. Any other replica indexes an entry when it applies it.
+//!
+//! Invariants: every saved version precedes every unsaved one, and only the newest memtable has unsaved
+//! versions. So a checkpoint or a snapshot cannot contain one.
+//!
+//! New keys are sorted only when a scan or a checkpoint needs them, and a checkpoint does that on its
+//! own thread.
+
+mod sorted_keys;
+mod versions;
+
+use std::collections::VecDeque;
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use flushline_protocol::{EntryRange, KeyRange, LogPosition, Lsn};
+
+pub use self::sorted_keys::MemtableCursor;
+use self::sorted_keys::SortedKeys;
+use self::versions::{Insertion, KeyId, Location, VersionIndex};
+use self::versions::{Records, VersionId};
+use crate::batch::read_write;
+use crate::filter::KeyHash;
+use crate::{MalformedData, Version, WriteBatch, WriteBatchBuilder};
+
+/// Rebuilding the sorted keys is cheaper than inserting more than this fraction of them.
+const REBUILD_DIVISOR: usize = 8;
+/// An upper bound of what a table stores for a record besides its key and value.
+const RECORD_OVERHEAD_BYTES: usize = 12;
+/// The slots of this many writes are prefetched together.
+const MAX_QUEUED_WRITES: usize = 48;
+
+/// The state that a read sees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Visibility {
+    /// That of the applied entries.
+    Saved,
+    /// That of all entries that this leader has proposed.
+    Executed,
+}
+
+/// A write that is not indexed yet.
+#[derive(Clone, Copy)]
+struct QueuedWrite {
+    location: Location,
+    hash: KeyHash,
+}
+
+/// What a version adds to the memtable's totals once it is saved.
+#[derive(Clone, Copy)]
+struct Growth {
+    record_bytes: u32,
+    is_delete: bool,
+}
+
+struct UnsavedVersion {
+    lsn: Lsn,
+    hash: KeyHash,
+    key_id: KeyId,
+    /// The newest version of the key, up to this one, that is not an update.
+    base: VersionId,
+    growth: Growth,
+}
+
+/// An unsaved version that was hidden, and can be inserted again.
+struct HiddenVersion {
+    write: QueuedWrite,
+    lsn: Lsn,
+    is_update: bool,
+}
+
+#[derive(Default)]
+pub struct Memtable {
+    index: VersionIndex,
+    /// The newest versions of `index`.
+    unsaved: VecDeque<UnsavedVersion>,
+    /// The entries that were proposed since the last `seal_buffer`.
+    open_buffer: Vec<u8>,
+    open_buffer_index: Option<u32>,
+    /// Saved writes that `index_queued_writes` has yet to insert.
+    queue: Vec<QueuedWrite>,
+    sorted_keys: SortedKeys,
+    /// The keys that `sorted_keys` lacks.
+    unsorted_keys: Vec<KeyId>,
+    /// All keys, if `seek` was called while some were unsorted.
+    complete_keys: OnceLock<SortedKeys>,
+    /// An upper bound of the size of the newest saved version of each key.
+    record_bytes: u64,
+    /// The versions that were saved since the last `take_write_count`.
+    write_count: usize,
+    /// The last entry applied to this memtable or an older one.
+    pub position: LogPosition,
+    /// The total size of the saved writes.
+    pub size_bytes: u64,
+    /// The saved deletes.
+    pub delete_count: u64,
+}
+
+impl Memtable {
+    pub fn new(position: LogPosition) -> Self {
+        Self { position, ..Self::default() }
+    }
+
+    /// An upper bound of the size of the records, without most overwritten values.
+    pub fn max_record_bytes(&self) -> u64 {
+        self.size_bytes.min(self.record_bytes)
+    }
+
+    /// Whether it has no saved version.
+    pub fn is_empty(&self) -> bool {
+        self.record_bytes == 0
+    }
+
+    pub fn has_unsaved_versions(&self) -> bool {
+        !self.unsaved.is_empty()
+    }
+
+    /// The id of the oldest unsaved version, or else that of the next version.
+    #[inline]
+    pub fn saved_end_id(&self) -> VersionId {
+        VersionId(self.index.end_id().0 - self.unsaved.len() as u32)
+    }
+
+    #[inline]
+    pub fn get_records(&self, visibility: Visibility) -> Records<'_> {
+        let horizon = match visibility {
+            Visibility::Saved => self.saved_end_id(),
+            Visibility::Executed => self.index.end_id(),
+        };
+        Records { index: &self.index, open_buffer: &self.open_buffer, horizon }
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, hash: KeyHash) {
+        self.index.prefetch_slot(hash);
+    }
+
+    #[inline]
+    fn get_unsaved(&self, id: VersionId) -> Option<&UnsavedVersion> {
+        self.unsaved.get(id.0.checked_sub(self.saved_end_id().0)? as usize)
+    }
+
+    #[inline]
+    pub fn get_version(&self, id: VersionId) -> Version<'_> {
+        let value = self.get_records(Visibility::Executed).get_write(id).1;
+        let Some(unsaved) = self.get_unsaved(id) else { return Version::from_saved(value) };
+        let base_lsn = self.get_unsaved(unsaved.base).map_or(Lsn(0), |base| base.lsn);
+        Version { value, lsn: unsaved.lsn, base_lsn }
+    }
+
+    /// Yields the LSNs of the unsaved versions of `key`, newest first.
+    pub fn iter_unsaved_lsns<'a>(
+        &'a self,
+        key: &[u8],
+        skips_updates: bool,
+    ) -> impl Iterator<Item = Lsn> + use<'a> {
+        let records = self.get_records(Visibility::Executed);
+        let mut next = records.find_version(key, KeyHash::new(key)).unwrap_or(VersionId::NONE);
+        std::iter::from_fn(move || {
+            let id = if skips_updates { self.get_unsaved(next)?.base } else { next };
+            next = self.index.get_previous(id);
+            Some(self.get_unsaved(id)?.lsn)
+        })
+    }
+
+    /// Returns the index under which `queue_writes` finds `data`.
+    pub fn add_buffer(&mut self, data: Bytes) -> u32 {
+        let index = self.index.reserve_buffer();
+        self.index.set_buffer(index, data);
+        index
+    }
+
+    /// Adds `writes`, which start at `offset` in their buffer, as saved versions. Reads require a later
+    /// `index_queued_writes`. An error adds none of them.
+    #[inline]
+    pub fn queue_writes(
+        &mut self,
+        buffer_index: u32,
+        offset: usize,
+        writes: &[u8],
+    ) -> Result<(), MalformedData> {
+        if self.queue.len() >= MAX_QUEUED_WRITES {
+            self.index_queued_writes();
+        }
+        self.hash_writes(buffer_index, offset, writes)
+    }
+
+    #[inline]
+    fn hash_writes(
+        &mut self,
+        buffer_index: u32,
+        offset: usize,
+        mut writes: &[u8],
+    ) -> Result<(), MalformedData> {
+        let (end_offset, queued_count) = (offset + writes.len(), self.queue.len());
+        while !writes.is_empty() {
+            let location = Location { buffer_index, offset: (end_offset - writes.len()) as u32 };
+            let Some((key, _)) = read_write(&mut writes) else {
+                self.queue.truncate(queued_count);
+                return Err(MalformedData("write batch"));
+            };
+            let hash = KeyHash::new(key);
+            self.index.prefetch_slot(hash);
+            self.queue.push(QueuedWrite { location, hash });
+        }
+        Ok(())
+    }
+
+    pub fn index_queued_writes(&mut self) {
+        assert!(self.queue.is_empty() || self.unsaved.is_empty(), "unsaved versions come last");
+        for index in 0..self.queue.len() {
+            let (_, growth) = self.insert_version(self.queue[index]);
+            self.count_saved(growth);
+        }
+        self.queue.clear();
+    }
+
+    #[inline]
+    fn count_saved(&mut self, growth: Growth) {
+        self.record_bytes += u64::from(growth.record_bytes);
+        self.delete_count += u64::from(growth.is_delete);
+        self.write_count += 1;
+    }
+
+    pub fn take_write_count(&mut self) -> usize {
+        std::mem::take(&mut self.write_count)
+    }
+
+    #[inline(always)]
+    fn insert_version(&mut self, write: QueuedWrite) -> (Insertion, Growth) {
+        let (insertion, (key_length, value_length)) =
+            self.index.add_version(&self.open_buffer, write.hash, write.location);
+        if insertion.is_new_key {
+            self.unsorted_keys.push(insertion.key_id);
+            self.complete_keys.take();
+        }
+        let record_bytes = if insertion.previous == VersionId::NONE {
+            RECORD_OVERHEAD_BYTES + key_length + value_length.unwrap_or(0)
+        } else {
+            let (_, previous) = self.get_records(Visibility::Saved).get_write(insertion.previous);
+            value_length.unwrap_or(0).saturating_sub(previous.map_or(0, <[u8]>::len))
+        };
+        (insertion, Growth { record_bytes: record_bytes as u32, is_delete: value_length.is_none() })
+    }
+
+    #[inline(always)]
+    fn insert_unsaved(&mut self, HiddenVersion { write, lsn, is_update }: HiddenVersion) {
+        let (id, saved_end_id) = (self.index.end_id(), self.saved_end_id());
+        let (Insertion { key_id, previous, .. }, growth) = self.insert_version(write);
+        let base = match previous.0.checked_sub(saved_end_id.0) {
+            _ if !is_update => id,
+            Some(index) => self.unsaved[index as usize].base,
+            None => VersionId::NONE,
+        };
+        self.unsaved.push_back(UnsavedVersion { lsn, hash: write.hash, key_id, base, growth });
+    }
+
+    /// Adds `batch`, which no entry has written, to the saved versions.
+    pub fn apply_batch(&mut self, batch: &WriteBatch) {
+        if batch.as_bytes().is_empty() {
+            return;
+        }
+        let hidden = self.hide_unsaved_versions();
+        let buffer_index = self.add_buffer(batch.as_bytes().clone());
+        self.queue_writes(buffer_index, 0, batch.as_bytes()).expect("a `WriteBatch` is valid");
+        self.index_queued_writes();
+        self.size_bytes += batch.as_bytes().len() as u64;
+        self.write_count = 0;
+        hidden.into_iter().for_each(|version| self.insert_unsaved(version));
+    }
+
+    pub fn count_open_bytes(&self) -> usize {
+        self.open_buffer.len()
+    }
+
+    /// Appends to the open buffer the entry at `lsn`, whose payload is `header` followed by `batch`.
+    #[inline]
+    pub fn propose_entry(&mut self, lsn: Lsn, header: [&[u8]; 2], batch: &WriteBatchBuilder) {
+        let buffer_index =
+            *self.open_buffer_index.get_or_insert_with(|| self.index.reserve_buffer());
+        let writes = batch.as_bytes();
+        EntryRange::encode_entry(&mut self.open_buffer, &[header[0], header[1], writes]);
+        let start = self.open_buffer.len() - writes.len();
+        self.hash_writes(buffer_index, start, writes).expect("a builder encodes valid writes");
+        for index in 0..self.queue.len() {
+            let write = self.queue[index];
+            let is_update = batch.is_update(write.location.offset as usize - start);
+            self.insert_unsaved(HiddenVersion { write, lsn, is_update });
+        }
+        self.queue.clear();
+    }
+
+    /// Returns the content of the open buffer, and starts an empty one.
+    pub fn seal_buffer(&mut self) -> Bytes {
+        // A copy has no spare capacity, and the open buffer stays in the CPU cache.
+        let data = Bytes::copy_from_slice(&self.open_buffer);
+        if let Some(index) = self.open_buffer_index.take() {
+            self.index.set_buffer(index, data.clone());
+        }
+        self.open_buffer.clear();
+        data
+    }
+
+    /// Makes the versions up to `lsn` saved ones.
+    pub fn save_versions(&mut self, lsn: Lsn) {
+        while let Some(version) = self.unsaved.pop_front_if(|version| version.lsn <= lsn) {
+            self.count_saved(version.growth);
+        }
+    }
+
+    /// Hides the unsaved versions for good, and drops the open buffer.
+    pub fn discard_unsaved_versions(&mut self) {
+        self.hide_unsaved_versions();
+        self.seal_buffer();
+    }
+
+    /// Returns them oldest first.
+    fn hide_unsaved_versions(&mut self) -> Vec<HiddenVersion> {
+        let ids = (self.saved_end_id().0..self.index.end_id().0).map(VersionId);
+        let versions = std::iter::zip(ids, &self.unsaved);
+        for (id, version) in versions.clone().rev() {
+            self.index.unlink_version(version.key_id, id);
+        }
+        let hidden = Vec::from_iter(versions.map(|(id, version)| HiddenVersion {
+            write: QueuedWrite { location: self.index.get_location(id), hash: version.hash },
+            lsn: version.lsn,
+            is_update: version.base != id,
+        }));
+        self.unsaved.clear();
+        hidden
+    }
+
+    /// Returns the next memtable, which takes over the unsaved versions and the open buffer.
+    pub fn split_off_unsaved(&mut self) -> Self {
+        let hidden = self.hide_unsaved_versions();
+        let mut next = Self::new(self.position);
+        (next.index, next.unsaved) =
+            (self.index.create_successor(), std::mem::take(&mut self.unsaved));
+        next.open_buffer.clone_from(&self.open_buffer);
+        next.open_buffer_index = self.open_buffer_index.map(|_| next.index.reserve_buffer());
+        // The indexes in both memtables of the last version's buffer.
+        let mut buffer_indexes = None;
+        for mut version in hidden {
+            let old_index = version.write.location.buffer_index;
+            buffer_indexes.take_if(|(last_index, _)| *last_index != old_index);
+            let (_, new_index) = *buffer_indexes.get_or_insert_with(|| {
+                let sealed = self.index.get_buffer(old_index);
+                let index = sealed.map(|data| next.add_buffer(data.clone()));
+                (old_index, index.or(next.open_buffer_index).expect("the buffer is open"))
+            });
+            version.write.location.buffer_index = new_index;
+            next.insert_unsaved(version);
+        }
+        self.seal_buffer();
+        self.open_buffer = Vec::new();
+        let records =
+            Records { index: &self.index, open_buffer: &[], horizon: self.index.end_id() };
+        self.unsorted_keys.retain(|id| records.resolve_key(*id).is_some());
+        if self.is_mostly_sorted() {
+            self.sort_keys();
+        }
+        next
+    }
+
+    /// Returns a sorted copy of the saved records in `keys`.
+    pub fn copy_range(&self, keys: &KeyRange) -> Self {
+        let (records, mut batch) =
+            (self.get_records(Visibility::Saved), WriteBatchBuilder::default());
+        let mut cursor = self.sorted_keys.seek(records, &keys.start);
+        while let Some(sorted) = cursor.as_mut().filter(|cursor| keys.end.is_above(cursor.key)) {
+            batch.push(sorted.key, sorted.value);
+            cursor.take_if(|cursor| !cursor.advance());
+        }
+        // Most ranges are small, so filtering the new keys is much cheaper than sorting them.
+        let unsorted = self.unsorted_keys.iter().filter(|id| keys.contains(records.get_key(**id)));
+        for id in unsorted.filter_map(|id| records.resolve_key(*id)) {
+            let (key, value) = records.get_write(id);
+            batch.push(key, value);
+        }
+        let mut copy = Self::new(self.position);
+        copy.apply_batch(&batch.finish());
+        copy.sort_keys();
+        copy
+    }
+
+    /// Returns a cursor on the first key at or above `key`. If more writes will follow, it is
+    /// faster after `sort_keys`.
+    pub fn seek(&self, key: &[u8], visibility: Visibility) -> Option<MemtableCursor<'_>> {
+        let records = self.get_records(visibility);
+        let sorted = if self.unsorted_keys.is_empty() {
+            &self.sorted_keys
+        } else {
+            (self.complete_keys)
+                .get_or_init(|| self.sorted_keys.merge_keys(records, &self.unsorted_keys))
+        };
+        sorted.seek(records, key)
+    }
+
+    /// Whether `sort_keys` is cheap, because scans have kept most keys sorted.
+    fn is_mostly_sorted(&self) -> bool {
+        self.unsorted_keys.len() <= self.index.key_count() / REBUILD_DIVISOR
+    }
+
+    pub fn sort_keys(&mut self) {
+        let horizon = self.index.end_id();
+        let records = Records { index: &self.index, open_buffer: &self.open_buffer, horizon };
+        if self.is_mostly_sorted() {
+            self.sorted_keys.insert_keys(records, &self.unsorted_keys);
+        } else {
+            self.sorted_keys = self.sorted_keys.merge_keys(records, &self.unsorted_keys);
+        }
+        self.unsorted_keys.clear();
+    }
+}

@@ -1,0 +1,109 @@
+//! The keys of a memtable in order, as a tree of two levels.
+
+use std::cmp::Ordering;
+
+use super::versions::{KeyId, Records};
+use crate::key::KeyPrefix;
+
+const MAX_LEAF_LENGTH: usize = 32;
+
+type SortKey = (KeyPrefix, KeyId);
+
+#[derive(Clone, Default)]
+pub struct SortedKeys {
+    /// No leaf is empty.
+    leaves: Vec<Vec<SortKey>>,
+    /// The first key of every leaf but the first.
+    separators: Vec<SortKey>,
+}
+
+fn build_sort_key(records: Records, id: KeyId) -> SortKey {
+    (KeyPrefix::new(records.get_key(id)), id)
+}
+
+impl SortedKeys {
+    fn find_position(&self, records: Records, key: &[u8], prefix: KeyPrefix) -> (usize, usize) {
+        let get_key = |id: &KeyId| records.get_key(*id);
+        let leaf_index = (self.separators)
+            .partition_point(|(other, id)| other.is_below(prefix, || get_key(id) <= key));
+        let leaf = self.leaves.get(leaf_index).map_or(&[][..], Vec::as_slice);
+        (
+            leaf_index,
+            leaf.partition_point(|(other, id)| other.is_below(prefix, || get_key(id) < key)),
+        )
+    }
+
+    /// Returns a copy that also has `new_keys`, which must not be empty.
+    pub fn merge_keys(&self, records: Records, new_keys: &[KeyId]) -> Self {
+        let mut keys = self.leaves.concat();
+        keys.extend(new_keys.iter().map(|id| build_sort_key(records, *id)));
+        // The sort detects that the old keys are in order, and merges the new ones into them.
+        keys.sort_by(|&(prefix, id), &(other, other_id)| {
+            let break_tie = || records.get_key(id) < records.get_key(other_id);
+            if prefix.is_below(other, break_tie) { Ordering::Less } else { Ordering::Greater }
+        });
+        let leaves = Vec::from_iter(keys.chunks(MAX_LEAF_LENGTH * 3 / 4).map(Vec::from));
+        Self { separators: leaves[1..].iter().map(|leaf| leaf[0]).collect(), leaves }
+    }
+
+    /// Inserting many keys in order visits each leaf once.
+    pub fn insert_keys(&mut self, records: Records, new_keys: &[KeyId]) {
+        let mut keys = Vec::from_iter(new_keys.iter().map(|id| build_sort_key(records, *id)));
+        keys.sort_by_key(|(prefix, _)| *prefix);
+        keys.into_iter().for_each(|key| self.insert_key(records, key));
+    }
+
+    fn insert_key(&mut self, records: Records, (prefix, id): SortKey) {
+        let (leaf_index, index) = self.find_position(records, records.get_key(id), prefix);
+        if self.leaves.is_empty() {
+            self.leaves.push(Vec::new());
+        }
+        let leaf = &mut self.leaves[leaf_index];
+        leaf.insert(index, (prefix, id));
+        if leaf.len() == MAX_LEAF_LENGTH {
+            let mut upper_half = Vec::with_capacity(MAX_LEAF_LENGTH);
+            upper_half.extend(leaf.drain(MAX_LEAF_LENGTH / 2..));
+            self.separators.insert(leaf_index, upper_half[0]);
+            self.leaves.insert(leaf_index + 1, upper_half);
+        }
+    }
+
+    /// Returns a cursor on the first of `records` whose key is at least `key`.
+    pub fn seek<'a>(&'a self, records: Records<'a>, key: &[u8]) -> Option<MemtableCursor<'a>> {
+        let (leaf_index, index) = self.find_position(records, key, KeyPrefix::new(key));
+        let (leaf, later_leaves) = self.leaves[leaf_index..].split_first()?;
+        let mut cursor =
+            MemtableCursor { records, leaf: &leaf[index..], later_leaves, key: &[], value: None };
+        cursor.advance().then_some(cursor)
+    }
+}
+
+pub struct MemtableCursor<'a> {
+    records: Records<'a>,
+    /// The keys after the current one.
+    leaf: &'a [SortKey],
+    later_leaves: &'a [Vec<SortKey>],
+    pub key: &'a [u8],
+    pub value: Option<&'a [u8]>,
+}
+
+impl MemtableCursor<'_> {
+    /// Returns false after the last record.
+    pub fn advance(&mut self) -> bool {
+        loop {
+            if self.leaf.is_empty()
+                && let Some(leaf) = self.later_leaves.split_off_first()
+            {
+                self.leaf = leaf;
+                leaf.iter().for_each(|(_, id)| self.records.prefetch_key(*id));
+                let next_keys = self.later_leaves.first().into_iter().flatten();
+                next_keys.for_each(|(_, id)| self.records.prefetch_node(*id));
+            }
+            let Some(&(_, key_id)) = self.leaf.split_off_first() else { return false };
+            if let Some(id) = self.records.resolve_key(key_id) {
+                (self.key, self.value) = self.records.get_write(id);
+                return true;
+            }
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! A hash index of the versions in a memtable's buffers. One thread appends, and any may read.
+//!
+//! The index copies no key and no value: a version is the location of a write in a log buffer. Nothing
+//! is overwritten or reused, so a clone shares all memory and keeps its results below its horizon.
+//! The slots use linear probing, so the one cache line that a lookup usually needs can be prefetched.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+
+use crate::batch::{Write, read_write};
+use crate::cpu_cache::{prefetch_line, prefetch_word};
+use crate::filter::KeyHash;
+
+const MIN_CAPACITY: usize = 8;
+
+/// Versions are numbered in the order of their insertion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct VersionId(pub u32);
+
+impl VersionId {
+    /// Ends every chain, and is below every horizon.
+    pub const NONE: Self = Self(0);
+}
+
+/// The id of the first version of a key.
+#[derive(Clone, Copy)]
+pub struct KeyId(u32);
+
+#[derive(Clone, Copy)]
+pub struct Location {
+    pub buffer_index: u32,
+    pub offset: u32,
+}
+
+#[derive(Default)]
+struct Node {
+    location: AtomicU64,
+    /// The next older version of the key.
+    previous: AtomicU32,
+    /// In a key's first version, its newest one.
+    newest: AtomicU32,
+}
+
+#[derive(Clone)]
+pub struct VersionIndex {
+    /// Zero, or the low half of a key's hash above its id. The length is a power of two, and at most
+    /// half of the slots are used.
+    slots: Arc<[AtomicU64]>,
+    nodes: Arc<[Node]>,
+    /// The cell of the buffer that is still being written is empty.
+    buffers: Arc<[OnceLock<Bytes>]>,
+    key_count: usize,
+    end_id: VersionId,
+    buffer_count: usize,
+}
+
+/// What [`VersionIndex::add_version`] has done.
+pub struct Insertion {
+    pub key_id: KeyId,
+    pub is_new_key: bool,
+    pub previous: VersionId,
+}
+
+fn allocate_array<T: Default>(items: impl Iterator<Item = T>, length: usize) -> Arc<[T]> {
+    let mut items = items.fuse();
+    (0..length).map(|_| items.next().unwrap_or_default()).collect()
+}
+
+fn allocate_slots(key_count: usize) -> Arc<[AtomicU64]> {
+    allocate_array(std::iter::empty(), (2 * key_count).next_power_of_two().max(MIN_CAPACITY))
+}
+
+impl Default for VersionIndex {
+    fn default() -> Self {
+        Self::with_capacity(0, 0, 0)
+    }
+}
+
+impl VersionIndex {
+    pub fn with_capacity(key_count: usize, version_count: usize, buffer_count: usize) -> Self {
+        Self {
+            slots: allocate_slots(key_count),
+            nodes: allocate_array(std::iter::empty(), version_count.max(MIN_CAPACITY)),
+            buffers: allocate_array(std::iter::empty(), buffer_count.max(MIN_CAPACITY)),
+            key_count: 0,
+            end_id: VersionId(1),
+            buffer_count: 0,
+        }
+    }
+
+    /// Returns an empty index that holds a little more than this one without growing.
+    pub fn create_successor(&self) -> Self {
+        let add_margin = |count: usize| count + count / 8;
+        let version_count = add_margin(self.end_id.0 as usize);
+        Self::with_capacity(self.key_count, version_count, add_margin(self.buffer_count))
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.key_count
+    }
+
+    /// The id of the next version.
+    pub fn end_id(&self) -> VersionId {
+        self.end_id
+    }
+
+    /// Returns the index of a buffer whose content [`Self::set_buffer`] provides later.
+    pub fn reserve_buffer(&mut self) -> u32 {
+        if self.buffer_count == self.buffers.len() {
+            self.buffers = allocate_array(self.buffers.iter().cloned(), 2 * self.buffer_count);
+        }
+        self.buffer_count += 1;
+        self.buffer_count as u32 - 1
+    }
+
+    pub fn set_buffer(&mut self, index: u32, data: Bytes) {
+        self.buffers[index as usize].set(data).expect("a buffer is set once");
+    }
+
+    #[inline]
+    pub fn get_buffer(&self, index: u32) -> Option<&Bytes> {
+        self.buffers[index as usize].get()
+    }
+
+    #[inline]
+    pub fn get_location(&self, id: VersionId) -> Location {
+        let location = self.nodes[id.0 as usize].location.load(Relaxed);
+        Location { buffer_index: (location >> 32) as u32, offset: location as u32 }
+    }
+
+    #[inline]
+    pub fn get_previous(&self, id: VersionId) -> VersionId {
+        VersionId(self.nodes[id.0 as usize].previous.load(Relaxed))
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, hash: KeyHash) {
+        prefetch_word(&self.slots[hash.to_u32() as usize & (self.slots.len() - 1)]);
+    }
+
+    /// Returns the index of the first slot for `tag` that is empty or matches, and its key.
+    #[inline(always)]
+    fn probe_slots(&self, tag: u32, is_match: impl Fn(KeyId) -> bool) -> (usize, Option<KeyId>) {
+        let mut index = tag as usize;
+        loop {
+            index &= self.slots.len() - 1;
+            let slot = self.slots[index].load(Acquire);
+            if slot == 0 {
+                return (index, None);
+            }
+            if (slot >> 32) as u32 == tag && is_match(KeyId(slot as u32)) {
+                return (index, Some(KeyId(slot as u32)));
+            }
+            index += 1;
+        }
+    }
+
+    /// Makes the write at `location` the newest version of its key. Also returns the lengths of its key
+    /// and its value.
+    #[inline(always)]
+    pub fn add_version(
+        &mut self,
+        open_buffer: &[u8],
+        hash: KeyHash,
+        location: Location,
+    ) -> (Insertion, (usize, Option<usize>)) {
+        if self.end_id.0 as usize == self.nodes.len() || 2 * self.key_count >= self.slots.len() {
+            self.grow_arrays();
+        }
+        let records = Records { index: self, open_buffer, horizon: self.end_id };
+        let (key, value) = records.read_write_at(location);
+        let lengths = (key.len(), value.map(<[u8]>::len));
+        let (slot_index, found) = self.probe_slots(hash.to_u32(), |id| records.get_key(id) == key);
+        let (id, key_id) = (self.end_id.0, found.unwrap_or(KeyId(self.end_id.0)));
+        let (node, newest) = (&self.nodes[id as usize], &self.nodes[key_id.0 as usize].newest);
+        let previous = VersionId(newest.load(Relaxed));
+        node.location
+            .store(u64::from(location.buffer_index) << 32 | u64::from(location.offset), Relaxed);
+        node.previous.store(previous.0, Relaxed);
+        newest.store(id, Release);
+        if found.is_none() {
+            self.slots[slot_index].store(u64::from(hash.to_u32()) << 32 | u64::from(id), Release);
+            self.key_count += 1;
+        }
+        self.end_id.0 += 1;
+        (Insertion { key_id, is_new_key: found.is_none(), previous }, lengths)
+    }
+
+    /// Hides `id`, which must be the newest version of `key_id`.
+    pub fn unlink_version(&mut self, key_id: KeyId, id: VersionId) {
+        self.nodes[key_id.0 as usize].newest.store(self.get_previous(id).0, Release);
+    }
+
+    /// Clones keep the old arrays, which have everything below their horizons.
+    #[cold]
+    fn grow_arrays(&mut self) {
+        if self.end_id.0 as usize == self.nodes.len() {
+            let copies = self.nodes.iter().map(|node| Node {
+                location: node.location.load(Relaxed).into(),
+                previous: node.previous.load(Relaxed).into(),
+                newest: node.newest.load(Relaxed).into(),
+            });
+            self.nodes = allocate_array(copies, 2 * self.nodes.len());
+        }
+        if 2 * self.key_count >= self.slots.len() {
+            let slots = std::mem::replace(&mut self.slots, allocate_slots(self.key_count + 1));
+            for slot in slots.iter().map(|slot| slot.load(Relaxed)).filter(|slot| *slot != 0) {
+                self.slots[self.probe_slots((slot >> 32) as u32, |_| false).0].store(slot, Relaxed);
+            }
+        }
+    }
+}
+
+/// The newest version below `horizon` of each key.
+#[derive(Clone, Copy)]
+pub struct Records<'a> {
+    pub index: &'a VersionIndex,
+    /// The content of the buffer that is not set yet.
+    pub open_buffer: &'a [u8],
+    pub horizon: VersionId,
+}
+
+impl<'a> Records<'a> {
+    #[inline(always)]
+    fn slice_from(self, Location { buffer_index, offset }: Location) -> &'a [u8] {
+        let buffer = self.index.get_buffer(buffer_index);
+        &buffer.map_or(self.open_buffer, |buffer| buffer)[offset as usize..]
+    }
+
+    #[inline(always)]
+    pub fn get_write(self, id: VersionId) -> Write<'a> {
+        self.read_write_at(self.index.get_location(id))
+    }
+
+    #[inline(always)]
+    fn read_write_at(self, location: Location) -> Write<'a> {
+        read_write(&mut self.slice_from(location)).expect("a version is a valid write")
+    }
+
+    #[inline(always)]
+    pub fn get_key(self, id: KeyId) -> &'a [u8] {
+        self.get_write(VersionId(id.0)).0
+    }
+
+    /// Returns the visible version of a key.
+    #[inline]
+    pub fn resolve_key(self, key_id: KeyId) -> Option<VersionId> {
+        let mut id = VersionId(self.index.nodes[key_id.0 as usize].newest.load(Acquire));
+        while id >= self.horizon {
+            id = self.index.get_previous(id);
+        }
+        (id != VersionId::NONE).then_some(id)
+    }
+
+    #[inline]
+    pub fn find_version(self, key: &[u8], hash: KeyHash) -> Option<VersionId> {
+        let is_match = |id: KeyId| id.0 < self.horizon.0 && self.get_key(id) == key;
+        self.resolve_key(self.index.probe_slots(hash.to_u32(), is_match).1?)
+    }
+
+    /// `Some(None)` is a tombstone.
+    #[inline]
+    pub fn find_value(self, key: &[u8], hash: KeyHash) -> Option<Option<&'a [u8]>> {
+        self.find_version(key, hash).map(|id| self.get_write(id).1)
+    }
+
+    #[inline]
+    pub fn prefetch_node(self, id: KeyId) {
+        prefetch_word(&self.index.nodes[id.0 as usize].location);
+    }
+
+    #[inline]
+    pub fn prefetch_key(self, id: KeyId) {
+        prefetch_line(&self.slice_from(self.index.get_location(VersionId(id.0)))[0]);
+    }
+}

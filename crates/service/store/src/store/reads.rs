@@ -1,0 +1,136 @@
+//! Lookups and scans, of the saved state and of a leader's executed state.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use flushline_protocol::Lsn;
+
+use super::Store;
+use crate::filter::KeyHash;
+use crate::memtable::Visibility;
+use crate::{CacheMiss, ReadToken, RunSearcher, SearchResults, Version};
+
+impl Store {
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
+        Ok(self.get_borrowed(key)?.map(Bytes::copy_from_slice))
+    }
+
+    /// Returns the saved value of `key`.
+    pub fn get_borrowed(&mut self, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
+        Ok(self.find_version(key, Visibility::Saved)?.value)
+    }
+
+    /// Returns the newest version of `key`, which may be that of a proposed entry.
+    pub fn get_executed(&mut self, key: &[u8]) -> Result<Version<'_>, CacheMiss> {
+        self.find_version(key, Visibility::Executed)
+    }
+
+    #[inline(always)]
+    fn find_version(
+        &mut self,
+        key: &[u8],
+        visibility: Visibility,
+    ) -> Result<Version<'_>, CacheMiss> {
+        self.prepare_lookup();
+        let hash = KeyHash::new(key);
+        key.clone_into(&mut self.tree.last_read_key);
+        let newest = self.tree.memtable.get_records(visibility).find_version(key, hash);
+        if let Some(id) = newest.filter(|id| *id >= self.tree.memtable.saved_end_id()) {
+            return Ok(self.tree.memtable.get_version(id));
+        }
+        self.repairs.check_correct(key)?;
+        let value = match newest {
+            Some(id) => self.tree.memtable.get_version(id).value,
+            None => self.tree.find_older_value(&mut self.volume, key, hash)?,
+        };
+        if value.is_none() {
+            self.repairs.check_complete(|keys| keys.contains(key))?;
+        }
+        Ok(Version::from_saved(value))
+    }
+
+    pub fn has_unsaved_versions(&self) -> bool {
+        self.tree.memtable.has_unsaved_versions()
+    }
+
+    /// Yields the LSNs of the unsaved versions of `key`, newest first. With `skips_updates`, it omits
+    /// those of [`crate::WriteBatchBuilder::mark_update`].
+    pub fn iter_unsaved_lsns<'a>(
+        &'a self,
+        key: &[u8],
+        skips_updates: bool,
+    ) -> impl Iterator<Item = Lsn> + use<'a> {
+        self.tree.memtable.iter_unsaved_lsns(key, skips_updates)
+    }
+
+    /// Speeds up the next lookups of `keys`, without any disk read. Calls `visit` with each key and
+    /// executed value that it finds, which may not be all that exist.
+    pub fn prefetch_records<'k>(
+        &mut self,
+        keys: impl Iterator<Item = &'k [u8]>,
+        visit: impl FnMut(&[u8], &[u8]),
+    ) {
+        self.prepare_lookup();
+        self.tree.prefetch_records(&self.volume.cache, keys, visit);
+    }
+
+    /// Lets other threads do the work of `prefetch_records`.
+    pub fn create_searcher(&self) -> RunSearcher {
+        self.tree.create_searcher(&self.volume.cache)
+    }
+
+    /// Speeds up the next lookups of the searched keys. Requires that no `advance` and no completion
+    /// has followed the creation of the searcher. Afterwards `results` is of no use.
+    pub fn adopt_search_results(&mut self, results: &mut SearchResults) {
+        self.tree.adopt_search_results(results);
+    }
+
+    #[inline]
+    fn prepare_lookup(&mut self) {
+        self.assert_open();
+        if self.tree.row_cache.size_bytes() >= self.config.row_cache_bytes() {
+            self.tree.row_cache.clear();
+        }
+    }
+
+    /// Visits the saved records in `start..end` in key order. After a miss, `visit` has seen a prefix,
+    /// and a repetition skips the tombstones of that prefix.
+    pub fn scan(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), CacheMiss> {
+        self.scan_visible(start, end, Visibility::Saved, visit)
+    }
+
+    /// Like [`Self::scan`], with the writes of the proposed entries.
+    pub fn scan_executed(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), CacheMiss> {
+        self.scan_visible(start, end, Visibility::Executed, visit)
+    }
+
+    fn scan_visible(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visibility: Visibility,
+        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), CacheMiss> {
+        self.assert_open();
+        self.repairs.check_complete(|keys| {
+            keys.end.is_above(start) && end.is_none_or(|end| *keys.start < *end)
+        })?;
+        self.tree.scan(&mut self.volume, start, end, visibility, visit)
+    }
+
+    /// Lets a long task yield: the result becomes ready in the next `advance`.
+    pub fn request_next_round(&mut self) -> CacheMiss {
+        self.tree.exhaust_scan_budget();
+        CacheMiss(ReadToken::NEXT_ROUND)
+    }
+}

@@ -1,0 +1,29 @@
+# Keeping the log for a member that lags
+
+## The problem
+
+The ring holds 64 MiB, and 16 MiB of it are retained for followers. A create logs about 200 bytes, so at 800,000 creates/s a follower
+that pauses for 0.1 s needs a snapshot. The entries after that snapshot were kept in memory, up to 256 MiB, which is under 2 s of that
+load. A follower that paused for 2 s at 105,000 creates/s began three snapshots in 60 s, and did not catch up (HANG-90).
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| A larger ring | Its size is fixed when a disk is formatted, so existing disks would gain nothing. No size is enough for a rebuild. |
+| A log of chained extents, without a ring | Every recovery rule (watermark, gaps, unreadable sectors) and the checker's frame marks would change, for entries that need no durability. |
+| Throttling mutations | A follower on a slow link would slow its healthy shard without end. |
+| **An archive in free space** | Chosen. The ring and recovery stay as they are, and a healthy shard writes nothing to it. |
+
+The archive is not durable. Followers keep none either, so a new leader can serve only its retained log. Both could be added: the
+manifest would name the segments, and appends would tell followers what to retain. That is what HANG-28 needs.
+
+## What is kept
+
+A snapshot is cheaper than more log than the tree's size, so that bounds the archive for an absent member. The bound must not apply to a
+member that is being rebuilt, or it would loop on snapshots again. A first version derived the retention from the next entry to send.
+A delayed rejection lowers that during a transfer, and the leader then dropped exactly the entries after its snapshot.
+`follower_needs_no_second_snapshot_after_a_leader_restart` caught it.
+
+A compaction during a transfer takes all spare space, because the snapshot pins its inputs. Dropping the archive then would repeat the
+transfer forever, so it is dropped only once checkpoints wait for space, or when no snapshot is pinned.
