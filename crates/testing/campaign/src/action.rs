@@ -362,8 +362,9 @@ pub enum Observation {
     /// Drivers poll every running process, about every 10 ms while its shard is faulted. A status
     /// of a process must not be reported after the result of the action that ended that process.
     Status { replica: ReplicaId, status: Box<ReplicaStatus> },
-    /// Once for each action. Actions whose results are outstanding may run concurrently.
-    ActionFinished { id: ActionId, result: ActionResult },
+    /// Once for each action. Actions whose results are outstanding may run concurrently. `age` is
+    /// the time since its last effect, which a power loss spends on recording its crashes.
+    ActionFinished { id: ActionId, result: ActionResult, age: Duration },
     /// The process ended by itself, as it does after an I/O error. The scheduler restarts it if a
     /// disk fault explains the exit, and reports a violation otherwise.
     Exited { replica: ReplicaId, exit: ProcessExit },

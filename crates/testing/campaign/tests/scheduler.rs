@@ -27,8 +27,16 @@ fn build_status(replica: ReplicaId, term: u64) -> Box<ReplicaStatus> {
     Box::new(status)
 }
 
-/// Each power loss starts a term. After the first, `alter_observation` sees every status.
 fn run_schedule(
+    alter_observation: impl Fn(ReplicaId, Box<ReplicaStatus>) -> Observation,
+) -> ScheduleReport {
+    run_schedule_with_age(Duration::ZERO, alter_observation)
+}
+
+/// Each power loss starts a term. After the first, `alter_observation` sees every status. Each action
+/// reports that it took effect `age` ago.
+fn run_schedule_with_age(
+    age: Duration,
     alter_observation: impl Fn(ReplicaId, Box<ReplicaStatus>) -> Observation,
 ) -> ScheduleReport {
     let campaign = Campaign::parse_text("test.toml", CAMPAIGN, &[]).unwrap();
@@ -52,7 +60,7 @@ fn run_schedule(
             if let SchedulerOutput::Apply { id, action, .. } = output {
                 term += u64::from(matches!(action, Action::PowerOff { .. }));
                 let result = ActionResult::Applied;
-                scheduler.handle_observation(now, Observation::ActionFinished { id, result });
+                scheduler.handle_observation(now, Observation::ActionFinished { id, result, age });
             }
         }
     }
@@ -102,4 +110,16 @@ fn exit_without_a_disk_fault_violates_liveness() {
     let [violation] = &report.violations[..] else { panic!("{report:?}") };
     assert_eq!(violation.rule, Rule::ServerExit);
     assert_eq!(violation.message, "s0r0 exited unexpectedly: exit code 4");
+}
+
+#[test]
+fn time_without_power_counts_from_the_cut() {
+    for (age_ms, expected_s) in [(0, 1.0), (300, 0.7), (5000, 0.0)] {
+        let report = run_schedule_with_age(Duration::from_millis(age_ms), |replica, status| {
+            Observation::Status { replica, status }
+        });
+        let fault = &report.faults[0];
+        let remaining_s = fault.repair_times_s[0] - fault.start_s;
+        assert!((expected_s..expected_s + 0.025).contains(&remaining_s), "{remaining_s}");
+    }
 }

@@ -226,13 +226,17 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
 
     fn finish_action(&mut self, running: RunningAction) -> anyhow::Result<()> {
         let RunningAction { id, fault_id, action, thread, .. } = running;
-        let ActionOutcome { result, time, crashes } = join_thread(thread)?;
+        let ActionOutcome { result, time, last_time, crashes } = join_thread(thread)?;
         if result == ActionResult::Applied {
             action.to_events(fault_id).for_each(|event| self.recorder.record_event(time, event));
         }
         action.replicas().iter().for_each(|replica| _ = self.statuses.remove(replica));
         self.results.crashes.extend(crashes);
-        self.add_observation(Observation::ActionFinished { id, result });
+        self.add_observation(Observation::ActionFinished {
+            id,
+            result,
+            age: read_clock() - last_time,
+        });
         Ok(())
     }
 
@@ -435,5 +439,5 @@ fn apply_action(loads: LoadGroup, action: &Action) -> Result<ActionOutcome, Agen
         Action::ReplaceMember(replaced) => loads.deployment.start_replacement(replaced)?,
         _ => return loads.deployment.apply_action(action),
     }
-    Ok(ActionOutcome { result: ActionResult::Applied, time, crashes: Vec::new() })
+    Ok(ActionOutcome { result: ActionResult::Applied, time, last_time: time, crashes: Vec::new() })
 }

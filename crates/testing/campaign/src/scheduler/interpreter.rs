@@ -183,7 +183,13 @@ impl RunningFault {
     }
 
     /// Ignores the results of other faults' actions.
-    pub fn handle_result(&mut self, id: ActionId, result: ActionResult, context: &mut Context) {
+    pub fn handle_result(
+        &mut self,
+        id: ActionId,
+        result: ActionResult,
+        age: Duration,
+        context: &mut Context,
+    ) {
         let Some(action) = self.outstanding_actions.remove(&id) else { return };
         if result == ActionResult::Applied {
             // The return of the preferred leaders follows the fault.
@@ -215,6 +221,8 @@ impl RunningFault {
         if is_missed {
             self.has_missed_trigger = true;
             self.steps = plan_cancellation(&replicas);
+        } else if let Some(PlanStep::Sleep(duration)) = self.steps.front_mut() {
+            *duration = duration.saturating_sub(age);
         }
     }
 

@@ -202,9 +202,9 @@ impl Scheduler {
             }
             Observation::Unreachable { replica } => self.handle_unreachable(now, replica),
             Observation::Restarted { replica } => self.handle_restart(now, replica),
-            Observation::ActionFinished { id, result } => {
+            Observation::ActionFinished { id, result, age } => {
                 for fault in &mut self.running {
-                    fault.handle_result(id, result, &mut self.context);
+                    fault.handle_result(id, result, age, &mut self.context);
                 }
             }
             Observation::Exited { replica, exit } => self.handle_exit(now, replica, exit),

@@ -1,5 +1,7 @@
 //! Applies the scheduler's actions to simulated machines.
 
+use std::time::Duration;
+
 use std::convert::Infallible;
 
 use flushline_campaign::{
@@ -167,8 +169,11 @@ impl<T> Cluster<T> {
     }
 
     pub(crate) fn finish_action(&mut self, id: ActionId, result: ActionResult) {
-        self.events
-            .push_back(ClusterEvent::Observation(Observation::ActionFinished { id, result }));
+        self.events.push_back(ClusterEvent::Observation(Observation::ActionFinished {
+            id,
+            result,
+            age: Duration::ZERO,
+        }));
     }
 
     fn power_off(&mut self, replica: ReplicaId, seed: u64, strategy: Option<Strategy>) {

@@ -26,6 +26,8 @@ pub struct ActionOutcome {
     pub result: ActionResult,
     /// When the action took effect, on the controller's clock. For a power loss, the cut.
     pub time: Timestamp,
+    /// Later than `time` if a power loss has cut several machines.
+    pub last_time: Timestamp,
     /// One for each disk that lost power.
     pub crashes: Vec<CrashSummary>,
 }
@@ -66,7 +68,7 @@ impl Testbed {
                 (ActionResult::merge(replies.into_iter().map(|(result, _)| result)), time)
             }
         };
-        Ok(ActionOutcome { result, time, crashes: Vec::new() })
+        Ok(ActionOutcome { result, time, last_time: time, crashes: Vec::new() })
     }
 
     fn power_off(
@@ -81,6 +83,7 @@ impl Testbed {
         let mut outcome = ActionOutcome {
             result: ActionResult::Skipped,
             time: Timestamp(u64::MAX),
+            last_time: Timestamp(0),
             crashes: Vec::new(),
         };
         if self.withhold_completions(&agents, replicas, trigger)? == ActionResult::Applied {
@@ -96,11 +99,14 @@ impl Testbed {
                 .map(|(&agent, targets)| (agent, CutPower { targets: targets.clone(), strategy }));
             let replies = self.call_many(calls)?;
             for (&agent, (time, crashes)) in groups.keys().zip(replies) {
-                outcome.time = outcome.time.min(self.get_clock(agent).to_local_time(time));
+                let time = self.get_clock(agent).to_local_time(time);
+                outcome.time = outcome.time.min(time);
+                outcome.last_time = outcome.last_time.max(time);
                 outcome.crashes.extend(crashes);
             }
         }
         outcome.time = outcome.time.min(read_clock());
+        outcome.last_time = outcome.last_time.max(outcome.time);
         if !outcome.crashes.is_empty() {
             outcome.result = ActionResult::Applied;
         }
