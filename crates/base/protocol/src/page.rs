@@ -69,6 +69,11 @@ impl PackedEntries {
         })
     }
 
+    /// The encodings of the entries, without their count.
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// Allocates each name.
     pub fn to_vec(&self) -> Vec<DirectoryEntry> {
         self.iter().map(DirectoryEntry::from).collect()

@@ -6,10 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminRequest, ClientId, ClientMessage, ConsensusMessage, Fingerprint, InodeId,
-    IntegrityMessage, LogPosition, Lsn, Operation, PeerMessage, ReadRound, ReplicaId, ReplicaIndex,
-    RequestId, RestartResponse, ServerFault, SnapshotId, StripeRequest, StripeStep, Term,
-    TransactionMessage, VoteRequest, VoteResponse,
+    AdminRequest, ClientId, ConsensusMessage, Fingerprint, InodeId, IntegrityMessage, LogPosition,
+    Lsn, Operation, PeerMessage, ReadRound, ReplicaId, ReplicaIndex, Request, RequestId,
+    RestartResponse, ServerFault, SnapshotId, StripeRequest, StripeStep, Term, TransactionMessage,
+    VoteRequest, VoteResponse,
 };
 
 /// An input at the moment before the replica handles it.
@@ -60,8 +60,8 @@ pub enum Received {
 }
 
 impl Received {
-    pub fn from_client_message(message: &ClientMessage) -> Option<Self> {
-        let ClientMessage::Request(request) = message else { return None };
+    #[inline]
+    pub fn from_request(request: &Request) -> Option<Self> {
         let operation = &request.call.operation;
         let observes_nothing =
             matches!(operation, Operation::Fsync { .. } | Operation::Unwatch { .. });

@@ -1,9 +1,9 @@
 //! Summaries of outgoing messages. Drivers derive them from the messages themselves.
 
 use crate::{
-    Append, ClientId, ConsensusClaim, ConsensusMessage, InodeId, LogPosition, Lsn, Nonce, Outcome,
-    PeerMessage, ProcessId, ReadRound, ReplicaId, ReplicaIndex, RequestId, RestartResponse,
-    ServerMessage, ShardId, SnapshotId, StripeResponse, StripeResult, Success, Term, TransactionId,
+    Append, ClientId, ConsensusClaim, ConsensusMessage, EncodeOutcome, InodeId, LogPosition, Lsn,
+    Nonce, PeerMessage, ProcessId, ReadRound, ReplicaId, ReplicaIndex, RequestId, RestartResponse,
+    ServerMessage, ShardId, SnapshotId, StripeResponse, StripeResult, Term, TransactionId,
     TransactionMessage, VoteRequest,
 };
 use serde::{Deserialize, Serialize};
@@ -135,13 +135,7 @@ impl Sent {
     pub fn from_server_message(message: &ServerMessage) -> Self {
         match message {
             ServerMessage::Reply(reply) => {
-                let class = match reply.outcome {
-                    Outcome::Provisional(_) => ReplyClass::Provisional,
-                    Outcome::Succeeded(Success::Granted { .. }) => ReplyClass::IdGrant,
-                    Outcome::Succeeded(_) | Outcome::StripedRead(_) => ReplyClass::Succeeded,
-                    Outcome::Failed(_) => ReplyClass::Failed,
-                    Outcome::Lost => ReplyClass::Lost,
-                };
+                let class = reply.outcome.get_class();
                 Self::Reply { id: reply.id, position: reply.position, class }
             }
             ServerMessage::Refusal { .. } => Self::Refusal,

@@ -78,20 +78,19 @@ impl ServerRelay {
         self.selector.layout().get_relay_delay()
     }
 
-    /// Whether a message for `connection` needs [`Self::wrap_client_message`].
+    /// Whether a message for `connection` needs [`Self::wrap_client_payload`].
     pub fn is_relayed(connection: ConnectionId) -> bool {
         is_virtual(connection)
     }
 
     /// Returns the first hop and the envelope, or `None` if `connection` has closed.
-    pub fn wrap_client_message(
+    pub fn wrap_client_payload(
         &self,
         connection: ConnectionId,
-        message: &ServerMessage,
+        payload: RelayPayload,
     ) -> Option<(ReplicaId, PeerMessage)> {
         let VirtualConnection { relay, token, path, .. } =
             self.virtual_connections.get(connection)?;
-        let payload = RelayPayload::encode_message(message);
         Some(self.build_envelope(path, relay, EnvelopeKind::ToClient(token), payload))
     }
 

@@ -1,11 +1,10 @@
 //! Inputs that arrive while a replica is frozen, or is elected and not yet serving.
 
-use flushline_protocol::{
-    ClientId, ClientMessage, ConnectionId, Operation, Refusal, Request, RequestId, Timestamp,
-};
+use flushline_protocol::{ClientId, ConnectionId, Operation, Refusal, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
 
-use crate::gate::{Gate, Requester};
+use crate::attempt::{Attempt, Requester};
+use crate::gate::Gate;
 use crate::{Input, MAX_WAITERS, WAITER_TIMEOUT};
 
 #[derive(Default)]
@@ -15,30 +14,31 @@ pub struct DeferredInputs {
     request_indexes: FxHashMap<RequestId, usize>,
 }
 
-fn get_request(input: &Input) -> Option<(Requester, &Request)> {
-    let Input::Client { connection, message: ClientMessage::Request(request) } = input else {
-        return None;
-    };
-    Some((Requester { connection: *connection, id: request.id }, request))
+fn as_attempt(input: &Input) -> Option<&Attempt> {
+    if let Input::Request(attempt) = input { Some(attempt) } else { None }
 }
 
-pub fn get_fsync_requester(input: &Input) -> Option<Requester> {
-    let (requester, request) = get_request(input)?;
-    matches!(request.call.operation, Operation::Fsync { .. }).then_some(requester)
+pub fn as_fsync(input: &Input) -> Option<&Attempt> {
+    as_attempt(input).filter(|it| matches!(it.request.call.operation, Operation::Fsync { .. }))
 }
 
 impl DeferredInputs {
     /// When full, refuses requests and drops other messages. Disk completions are always kept; the
     /// commands in flight bound their number. A duplicate of a request replaces the earlier copy.
-    pub fn push(&mut self, now: Timestamp, input: Input, gate: &mut Gate) {
-        let id = input.as_request().map(|request| request.id);
+    pub fn push(&mut self, now: Timestamp, mut input: Input, gate: &mut Gate) {
+        let id = as_attempt(&input).map(|attempt| attempt.request.id);
         if let Some(&index) = id.and_then(|id| self.request_indexes.get(&id)) {
+            if let (Input::Request(first), Input::Request(copy)) =
+                (&self.inputs[index].1, &mut input)
+            {
+                copy.arrival_time = first.arrival_time;
+            }
             self.inputs[index] = (now + WAITER_TIMEOUT, input);
         } else if self.inputs.len() < MAX_WAITERS.get() || matches!(input, Input::Disk(_)) {
             self.request_indexes.extend(id.map(|id| (id, self.inputs.len())));
             self.inputs.push((now + WAITER_TIMEOUT, input));
-        } else if let Some((requester, _)) = get_request(&input) {
-            gate.send_refusal(requester, Refusal::Overloaded);
+        } else if let Some(attempt) = as_attempt(&input) {
+            gate.send_refusal(attempt.requester(), Refusal::Overloaded);
         }
     }
 
@@ -54,10 +54,14 @@ impl DeferredInputs {
         gate: &mut Gate,
     ) {
         self.inputs.retain(|(deadline, input)| match input {
-            Input::Client { connection, .. } if is_closed(*connection) => false,
-            Input::Client { .. } | Input::Peer { .. } if now >= *deadline => {
-                if let Some((requester, _)) = get_request(input) {
-                    gate.send_refusal(requester, Refusal::Interrupted);
+            Input::Client { connection, .. } | Input::Request(Attempt { connection, .. })
+                if is_closed(*connection) =>
+            {
+                false
+            }
+            Input::Client { .. } | Input::Request(_) | Input::Peer { .. } if now >= *deadline => {
+                if let Some(attempt) = as_attempt(input) {
+                    gate.send_refusal(attempt.requester(), Refusal::Interrupted);
                 }
                 false
             }
@@ -65,7 +69,7 @@ impl DeferredInputs {
         });
         let inputs = self.inputs.iter().enumerate();
         self.request_indexes = inputs
-            .filter_map(|(index, (_, input))| Some((input.as_request()?.id, index)))
+            .filter_map(|(index, (_, input))| Some((as_attempt(input)?.request.id, index)))
             .collect();
     }
 
@@ -73,7 +77,11 @@ impl DeferredInputs {
         self.request_indexes.len()
     }
 
+    pub fn iter_requesters(&self) -> impl Iterator<Item = Requester> {
+        self.inputs.iter().filter_map(|(_, input)| Some(as_attempt(input)?.requester()))
+    }
+
     pub fn iter_fsync_clients(&self) -> impl Iterator<Item = ClientId> {
-        self.inputs.iter().filter_map(|(_, input)| Some(get_fsync_requester(input)?.id.client))
+        self.inputs.iter().filter_map(|(_, input)| Some(as_fsync(input)?.request.id.client))
     }
 }

@@ -2,9 +2,11 @@
 
 use flushline_device::{IoCompletion, IoRequest};
 use flushline_protocol::{
-    AdminReply, AdminRequest, ClientMessage, ConnectionId, PeerMessage, ReplicaId, Request,
-    ServerEvent, ServerMessage,
+    AdminReply, AdminRequest, ClientMessage, ConnectionId, PeerMessage, ReplicaId, ServerEvent,
+    ServerMessage,
 };
+
+use crate::{Attempt, ReplyBuffer};
 
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub enum Input {
@@ -25,23 +27,23 @@ pub enum Input {
     /// A connection to or from this peer was reset or refused, which suggests that it exited.
     PeerReset(ReplicaId),
     Disk(IoCompletion),
-}
-
-impl Input {
-    pub(crate) fn as_request(&self) -> Option<&Request> {
-        match self {
-            Self::Client { message: ClientMessage::Request(request), .. } => Some(request),
-            _ => None,
-        }
-    }
+    /// Like `Client`, for a request whose arrival time is known.
+    Request(Attempt),
 }
 
 /// The driver must act on outputs in order. It drops those for connections that have closed.
 #[derive(Debug, serde::Serialize)]
 pub enum Output {
+    Replies(ReplyBuffer),
+    /// Any message other than a reply.
     Client {
         connection: ConnectionId,
         message: ServerMessage,
+    },
+    /// The client has sent a request that cannot be decoded. The driver closes its connection.
+    InvalidRequest {
+        connection: ConnectionId,
+        reason: String,
     },
     Admin {
         connection: ConnectionId,

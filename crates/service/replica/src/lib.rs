@@ -8,6 +8,7 @@
 
 mod admin;
 mod announcer;
+mod attempt;
 mod backup;
 mod context;
 mod deferred;
@@ -21,7 +22,9 @@ mod server_core;
 
 use std::time::Duration;
 
+pub use attempt::Attempt;
 pub use context::ReplicaConfig;
+pub use gate::ReplyBuffer;
 pub use io::{Input, Output};
 pub use replica::Replica;
 pub use server_core::{MAX_OFFLOADED_ITERATION_COST, Search, ServerCore, ServerInput};

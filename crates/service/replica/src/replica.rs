@@ -13,10 +13,11 @@ use flushline_protocol::{
 use rustc_hash::FxHashSet;
 
 use crate::announcer::Announcer;
+use crate::attempt::{Attempt, Requester};
 use crate::backup::BackupSnapshots;
 use crate::context::ReplicaContext;
-use crate::deferred::{DeferredInputs, get_fsync_requester};
-use crate::gate::{CrashScope, Gate, Requester};
+use crate::deferred::{DeferredInputs, as_fsync};
+use crate::gate::{CrashScope, Gate};
 use crate::leader::Leader;
 use crate::scans::Scans;
 use crate::{Input, Output, ReplicaConfig};
@@ -109,6 +110,25 @@ impl Replica {
         self.resume_deferred_inputs();
     }
 
+    /// Executes and removes `attempts`, in order.
+    pub(crate) fn handle_requests(&mut self, now: Timestamp, attempts: &mut Vec<Attempt>) {
+        self.advance_clock(now);
+        if self.is_serving()
+            && let Some(leader) = &mut self.leader
+        {
+            let executed_count = leader.execute_requests(&mut self.context, attempts);
+            attempts.drain(..executed_count);
+            self.resume_deferred_inputs();
+        }
+        attempts.drain(..).for_each(|attempt| self.handle_input(now, Input::Request(attempt)));
+    }
+
+    /// Yields the requests that have no final answer yet.
+    pub(crate) fn iter_held_requests(&self) -> impl Iterator<Item = Requester> {
+        let parked = self.leader.iter().flat_map(|leader| leader.iter_parked_requests());
+        parked.chain(self.deferred.iter_requesters()).chain(self.context.gate.iter_requesters())
+    }
+
     pub(crate) fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
         if !Mutant::ServerIgnoresAddedShards.is_active() {
             self.context.config.shard_count = map.shard_count();
@@ -160,6 +180,9 @@ impl Replica {
         }
         if let Some(leader) = &mut self.leader {
             leader.advance(&mut self.context);
+            if self.context.node.is_serving() {
+                self.context.gate.finish_batch(self.context.node.executed_position().lsn);
+            }
             if leader.is_era_due() && self.context.node.is_serving() {
                 self.context.node.start_era(now);
                 self.drain_node();
@@ -258,14 +281,17 @@ impl Replica {
                 self.unwind_deadline =
                     self.unwind_deadline.min(context.now + DISCONNECT_BATCH_INTERVAL);
             }
+            Input::Client { connection, message: ClientMessage::Request(request) } => {
+                let arrival_time = self.clock.driver_time();
+                self.dispatch_input(Input::Request(Attempt { connection, arrival_time, request }))
+            }
             _ if state == ServingState::Frozen => {
-                if let Some(requester) = get_fsync_requester(&input) {
-                    context.gate.answer_fsync_while_frozen(requester, *context.node.frontier());
+                if let Some(attempt) = as_fsync(&input) {
+                    context.gate.answer_fsync_while_frozen(attempt, *context.node.frontier());
                 }
                 self.deferred.push(context.now, input, &mut context.gate);
             }
-            Input::Client { message: ClientMessage::Request(_), .. }
-            | Input::Peer { message: PeerMessage::Transaction(_), .. }
+            Input::Request(_) | Input::Peer { message: PeerMessage::Transaction(_), .. }
                 if state == ServingState::Elected
                     || state == ServingState::CheckingPeers && !is_peer_check(&input) =>
             {
@@ -281,18 +307,13 @@ impl Replica {
             Input::Client { connection, message: ClientMessage::FindMembers(shard) } => {
                 context.gate.send_members(connection, &context.cluster_map, shard)
             }
-            Input::Client { connection, message: ClientMessage::Request(request) } => {
-                match &mut self.leader {
-                    Some(leader) => leader.handle_request(context, connection, request),
-                    None => {
-                        let requester = Requester { connection, id: request.id };
-                        context.gate.send_refusal(
-                            requester,
-                            Refusal::NotLeader(context.leader_hint_for_client()),
-                        );
-                    }
+            Input::Request(attempt) => match &mut self.leader {
+                Some(leader) => _ = leader.execute_requests(context, &mut [attempt]),
+                None => {
+                    let reason = Refusal::NotLeader(context.leader_hint_for_client());
+                    context.gate.send_refusal(attempt.requester(), reason);
                 }
-            }
+            },
             // The relay layer consumes the others, unless a client has nested them in an envelope.
             Input::Client { .. } => {}
             Input::Peer { from, message } => self.handle_peer_message(from, message),

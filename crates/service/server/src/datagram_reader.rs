@@ -3,12 +3,10 @@
 //! UDP has no backpressure, and the kernel's buffer may be small. So each iteration that reads clients
 //! drains the socket, and whatever the core cannot execute yet waits in its admission queue.
 
-use std::collections::VecDeque;
-
-use flushline_protocol::{ClientMessage, InputDelay, codec};
+use flushline_protocol::RequestBatch;
 use flushline_transport::{CloseReason, DatagramEvent, DatagramListener};
 
-use crate::io_threads::ClientInput;
+use crate::client_input::{ClientInput, InputQueue};
 
 /// Far more than an iteration executes. Otherwise an overload would queue in the kernel, where the
 /// admission queue cannot measure it.
@@ -18,7 +16,7 @@ const MAX_INPUTS_PER_ITERATION: usize = 16_384;
 pub(crate) struct DatagramReader {
     /// The socket may hold datagrams, which it does not report again.
     pub is_readable: bool,
-    inputs: VecDeque<ClientInput>,
+    inputs: InputQueue,
 }
 
 impl DatagramReader {
@@ -28,7 +26,7 @@ impl DatagramReader {
 
     pub fn read_socket(&mut self, listener: &mut DatagramListener) {
         for _ in 0..MAX_INPUTS_PER_ITERATION {
-            if !self.is_readable || self.inputs.len() >= MAX_INPUTS_PER_ITERATION {
+            if !self.is_readable || self.inputs.frame_count() >= MAX_INPUTS_PER_ITERATION {
                 break;
             }
             self.is_readable = listener.receive_datagram(|event| self.push_event(event));
@@ -36,23 +34,20 @@ impl DatagramReader {
     }
 
     pub fn push_event(&mut self, event: DatagramEvent<'_>) {
-        self.inputs.push_back(match event {
+        match event {
             DatagramEvent::Closed { channel } => {
-                ClientInput::Closed(channel, CloseReason::EndOfStream)
+                self.inputs.push_close(channel, CloseReason::EndOfStream)
             }
-            DatagramEvent::Frame { channel, payload } => {
-                // The client falls back to its connection, where it learns what is invalid. Other
-                // messages rely on a connection's address or flow control.
-                let Ok(message @ ClientMessage::Request(_)) = codec::decode(payload) else {
-                    return;
-                };
-                ClientInput::Message(channel, message, InputDelay::default())
+            DatagramEvent::Frame { channel, payload } if RequestBatch::is_request(payload) => {
+                self.inputs.push_frame(channel, payload).expect("a request is not decoded here")
             }
-        });
+            // Other messages rely on a connection's address or flow control.
+            DatagramEvent::Frame { .. } => {}
+        }
     }
 
     pub fn poll_input(&mut self) -> Option<ClientInput> {
-        self.inputs.pop_front()
+        self.inputs.pop_input()
     }
 }
 
@@ -61,7 +56,8 @@ mod tests {
     use std::time::Duration;
 
     use flushline_protocol::{
-        Call, ConnectionId, InodeId, Operation, ReplyMode, Request, RequestId, Sequence,
+        Call, ClientMessage, ConnectionId, InodeId, Operation, ReplyMode, Request, RequestId,
+        Sequence, codec,
     };
     use flushline_replica::MAX_OFFLOADED_ITERATION_COST;
     use flushline_transport::{
@@ -85,11 +81,9 @@ mod tests {
     }
 
     #[test]
-    fn only_valid_requests_are_queued() {
+    fn only_requests_are_queued() {
         let (mut reader, channel) = (DatagramReader::default(), ConnectionId(1));
-        for payload in
-            [&codec::encode(&ClientMessage::FindLeader), &codec::encode(&build_request())[..3]]
-        {
+        for payload in [&codec::encode(&ClientMessage::FindLeader), &[][..]] {
             reader.push_event(DatagramEvent::Frame { channel, payload });
         }
         assert!(!reader.has_input());
@@ -126,6 +120,7 @@ mod tests {
 
         let mut reader = DatagramReader { is_readable: true, ..DatagramReader::default() };
         reader.read_socket(&mut listener);
-        assert_eq!(std::iter::from_fn(|| reader.poll_input()).count(), sent_count);
+        let inputs = std::iter::from_fn(|| reader.poll_input());
+        assert_eq!(inputs.map(|input| input.count_frames()).sum::<usize>(), sent_count);
     }
 }

@@ -236,7 +236,9 @@ impl Server {
                 request: AdminRequest::InjectFault(ServerFault::SetNetworkRules(rules)),
             }) if self.config.is_test => {
                 self.network.endpoint.send(connection, &AdminReply::Done);
-                self.network.replace_rules(rules).map_or(Ok(()), |event| self.record_event(event))
+                self.network
+                    .replace_rules(rules)
+                    .map_or(Ok(()), |event| self.record_event(read_clock(), event))
             }
             ServerInput::Local(Input::Admin {
                 connection,
@@ -257,11 +259,17 @@ impl Server {
     }
 
     fn dispatch_outputs(&mut self) -> Result<(), ServerError> {
+        // All these outputs exist already, and none has taken effect.
+        let mut event_time = None;
         while let Some(output) = self.core.poll_output() {
             if let Some(sink) = &mut self.event_sink {
                 sink.record_output(&output, &self.core).map_err(ServerError::History)?;
             }
             match output {
+                Output::Replies(replies) => self.network.send_replies(replies),
+                Output::InvalidRequest { connection, reason } => {
+                    self.network.reject_request(connection, reason)
+                }
                 Output::Client { connection, message } => {
                     self.network.submit_transfer(Transfer::ToClient(connection, message));
                 }
@@ -279,8 +287,9 @@ impl Server {
                         self.submit_disk_requests()?;
                         self.network.flush_all();
                         tracing::info!(?crash_point, "frozen");
+                        event_time = None;
                     }
-                    self.record_event(event)?;
+                    self.record_event(*event_time.get_or_insert_with(read_clock), event)?;
                 }
                 Output::Fatal(error) => return Err(error.into()),
             }
@@ -300,9 +309,9 @@ impl Server {
         endpoint.send(connection, &reply);
     }
 
-    fn record_event(&mut self, event: ServerEvent) -> Result<(), ServerError> {
+    fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> Result<(), ServerError> {
         let Some(sink) = &mut self.event_sink else { return Ok(()) };
-        sink.record_event(read_clock(), event).map_err(ServerError::History)
+        sink.record_event(time, event).map_err(ServerError::History)
     }
 
     fn submit_disk_requests(&mut self) -> Result<(), ServerError> {

@@ -1,6 +1,7 @@
 //! The process driver of a server core: one thread that connects it to sockets, a disk and a clock.
 //! While that thread is the bottleneck, others take over the clients' sockets.
 
+mod client_input;
 mod datagram_reader;
 mod event_loop;
 mod io_threads;

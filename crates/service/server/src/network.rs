@@ -1,17 +1,17 @@
 //! Turns frames into replica inputs and messages into frames, through the injected network faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
     ClientId, ClientMessage, ClusterMap, ConnectionId, Delivery, Endpoint as Party, InputDelay,
-    MessageRef, MonitorRequest, NetworkFilter, NetworkRule, PeerMessage, ReplicaId, ServerEvent,
-    ServerMessage, Timestamp,
+    MessageRef, MonitorRequest, NetworkFilter, NetworkRule, PeerMessage, ReplicaId, RequestBatch,
+    ServerEvent, ServerMessage, Timestamp,
 };
 use flushline_relay::RelayConfig;
-use flushline_replica::{Input, ServerInput};
+use flushline_replica::{Input, ReplyBuffer, ServerInput};
 use flushline_transport::{
     ClientBudget, CloseReason, ClusterDirectory, Connector, DatagramEvent, DatagramListener,
     Endpoint, Event, Identity, Topology, get_channel_parent, read_clock,
@@ -19,8 +19,9 @@ use flushline_transport::{
 use rustc_hash::FxHashMap;
 
 use crate::ServerError;
+use crate::client_input::{ClientInput, InputQueue, reject_message};
 use crate::datagram_reader::DatagramReader;
-use crate::io_threads::{ClientInput, IoThreads};
+use crate::io_threads::{ClientOutput, IoThreads};
 
 /// After a connection to a peer fails, messages to it are dropped for this long. A peer that
 /// restarts connects by itself, and that connection is used at once.
@@ -53,6 +54,10 @@ pub(crate) struct Network {
     io_threads: IoThreads,
     datagrams: DatagramListener,
     datagram_reader: DatagramReader,
+    /// What this thread has read from clients in this iteration.
+    endpoint_inputs: InputQueue,
+    /// The requests of a batch that `filter` has let pass.
+    filtered_inputs: VecDeque<ServerInput>,
     /// What `io_threads` may still deliver in this iteration.
     thread_budget: ClientBudget,
     filter: NetworkFilter,
@@ -95,6 +100,8 @@ impl Network {
             allows_batching: true,
             io_threads: IoThreads::new(std::thread::available_parallelism().map_or(1, usize::from)),
             datagram_reader: DatagramReader::default(),
+            endpoint_inputs: InputQueue::default(),
+            filtered_inputs: VecDeque::new(),
             thread_budget: ClientBudget::default(),
             filter: NetworkFilter::new(seed),
             replica,
@@ -190,19 +197,25 @@ impl Network {
                 return Some(input);
             }
         }
-        while let Some(input) = self.poll_queued_input() {
-            let input = match input {
-                ClientInput::Message(id, message, delay) => {
-                    self.handle_client_message(id, message, delay)
-                }
-                ClientInput::Closed(id, reason) => {
-                    self.handle_closed(id, Identity::Client, &reason)
-                }
+        loop {
+            if let Some(input) = self.filtered_inputs.pop_front() {
+                return Some(input);
+            }
+            let input = match self.poll_queued_input() {
+                Some(input) => self.handle_client_input(input),
+                None => match self.read_endpoint() {
+                    None if self.endpoint_inputs.is_empty() => return None,
+                    input => input,
+                },
             };
             if input.is_some() {
                 return input;
             }
         }
+    }
+
+    /// Returns the next input that is not from a client. Those of clients go to `endpoint_inputs`.
+    fn read_endpoint(&mut self) -> Option<ServerInput> {
         loop {
             let outgoing_peers = &self.outgoing_peers;
             let resolve_identity = |connection, identity: Option<Identity>| {
@@ -213,10 +226,25 @@ impl Network {
                     self.handle_accepted(connection, identity);
                     None
                 }
+                Event::Frame { connection, identity: Some(Identity::Client), payload } => {
+                    // One pacer must see all writes of a grouped server.
+                    if !self.is_grouped && RequestBatch::is_request(payload) {
+                        self.io_threads.offer_connection(connection);
+                    }
+                    match self.endpoint_inputs.push_frame(connection, payload) {
+                        Ok(()) => self.endpoint_inputs.annotate_last_frame(&self.endpoint),
+                        Err(error) => reject_message(&mut self.endpoint, connection, error),
+                    }
+                    None
+                }
                 Event::Frame { connection, identity, payload } => {
                     let identity = resolve_identity(connection, identity);
                     let result = decode_input(connection, identity, payload);
                     self.handle_decoded(connection, result)
+                }
+                Event::Closed { connection, identity: Some(Identity::Client), reason } => {
+                    self.endpoint_inputs.push_close(connection, reason);
+                    None
                 }
                 Event::Closed { connection, identity, reason } => {
                     self.handle_closed(connection, resolve_identity(connection, identity), &reason)
@@ -225,6 +253,35 @@ impl Network {
             if input.is_some() {
                 return input;
             }
+        }
+    }
+
+    pub fn send_replies(&mut self, mut replies: ReplyBuffer) {
+        let id = replies.connection();
+        if !self.filter.is_empty() {
+            let transfers =
+                replies.decode_messages().map(|message| Transfer::ToClient(id, message));
+            return transfers.for_each(|transfer| _ = self.submit_transfer(transfer));
+        }
+        let parent = get_channel_parent(id);
+        if parent.is_some() {
+            // Those that remain are too large for a datagram.
+            replies.retain_replies(|_, payload| self.datagrams.send_encoded(id, payload).is_some());
+        }
+        if !replies.is_empty() {
+            let output = ClientOutput::Replies(replies);
+            self.io_threads.send_output(&mut self.endpoint, parent.unwrap_or(id), output);
+        }
+    }
+
+    /// The client of a datagram channel falls back to its connection, where it learns what is invalid.
+    pub fn reject_request(&mut self, connection: ConnectionId, reason: String) {
+        if get_channel_parent(connection).is_none() {
+            self.io_threads.send_output(
+                &mut self.endpoint,
+                connection,
+                ClientOutput::Rejection(reason),
+            );
         }
     }
 
@@ -252,7 +309,8 @@ impl Network {
     }
 
     fn poll_queued_input(&mut self) -> Option<ClientInput> {
-        let input = self.io_threads.poll_input(&mut self.thread_budget);
+        let input = self.endpoint_inputs.pop_input();
+        let input = input.or_else(|| self.io_threads.poll_input(&mut self.thread_budget));
         input.or_else(|| self.datagram_reader.poll_input())
     }
 
@@ -291,18 +349,22 @@ impl Network {
     fn deliver_transfer(&mut self, transfer: Transfer) -> Option<ServerInput> {
         match transfer {
             Transfer::FromClient(connection, message, delay) => {
-                // The replica must not see a request after the close of its connection.
-                let is_open = self.datagrams.is_open(connection)
-                    || self.endpoint.is_open(connection)
-                    || self.io_threads.has_connection(connection);
-                return is_open.then_some(ServerInput::Client { connection, message, delay });
+                return self.is_client_open(connection).then_some(ServerInput::Client {
+                    connection,
+                    message,
+                    delay,
+                });
             }
             Transfer::FromPeer(from, message, delay) => {
                 return Some(ServerInput::Peer { from, message, delay });
             }
             Transfer::ToClient(connection, message) => {
                 let connection = self.datagrams.send_message(connection, &message)?;
-                self.io_threads.send_message(&mut self.endpoint, connection, message);
+                self.io_threads.send_output(
+                    &mut self.endpoint,
+                    connection,
+                    ClientOutput::Message(message.into()),
+                );
             }
             Transfer::ToPeer(peer, message) => {
                 let connection = self.connect_peer(peer)?;
@@ -351,23 +413,63 @@ impl Network {
     ) -> Option<ServerInput> {
         let delay = self.endpoint.get_frame_delay();
         match result {
-            Ok(Input::Client { connection, mut message }) => {
-                add_client_address(&self.endpoint, connection, &mut message);
-                // One pacer must see all writes of a grouped server.
-                if !self.is_grouped && matches!(message, ClientMessage::Request(_)) {
-                    self.io_threads.offer_connection(connection);
-                }
-                self.handle_client_message(connection, message, delay)
-            }
             Ok(Input::Peer { from, message }) => {
                 self.submit_transfer(Transfer::FromPeer(from, message, delay))
             }
             Ok(input) => Some(input.into()),
             Err(error) => {
-                reject_message(&mut self.endpoint, connection, &error);
+                reject_message(&mut self.endpoint, connection, error);
                 None
             }
         }
+    }
+
+    /// The replica must not see a request after the close of its connection.
+    fn is_client_open(&self, connection: ConnectionId) -> bool {
+        self.datagrams.is_open(connection)
+            || self.endpoint.is_open(connection)
+            || self.io_threads.has_connection(connection)
+    }
+
+    fn handle_client_input(&mut self, input: ClientInput) -> Option<ServerInput> {
+        match input {
+            ClientInput::Requests(id, requests, delay) => self.handle_requests(id, requests, delay),
+            ClientInput::Message(id, message, delay) => {
+                self.handle_client_message(id, *message, delay)
+            }
+            ClientInput::Closed(id, reason) => self.handle_closed(id, Identity::Client, &reason),
+        }
+    }
+
+    fn handle_requests(
+        &mut self,
+        connection: ConnectionId,
+        requests: RequestBatch,
+        delay: InputDelay,
+    ) -> Option<ServerInput> {
+        self.io_threads.count_requests(requests.request_count());
+        if self.allows_batching {
+            requests.iter_clients().for_each(|client| self.endpoint.record_session_input(client));
+        }
+        if self.filter.is_empty() {
+            return self.is_client_open(connection).then_some(ServerInput::Requests {
+                connection,
+                requests,
+                delay,
+            });
+        }
+        // A fault decides the fate of each request separately.
+        for result in requests.decode_requests() {
+            let Ok(request) =
+                result.map_err(|error| self.reject_request(connection, error.to_string()))
+            else {
+                break;
+            };
+            let transfer = Transfer::FromClient(connection, ClientMessage::Request(request), delay);
+            let input = self.submit_transfer(transfer);
+            self.filtered_inputs.extend(input);
+        }
+        None
     }
 
     fn handle_client_message(
@@ -377,12 +479,6 @@ impl Network {
         delay: InputDelay,
     ) -> Option<ServerInput> {
         match &message {
-            ClientMessage::Request(request) => {
-                self.io_threads.count_request();
-                if self.allows_batching {
-                    self.endpoint.record_session_input(request.id.client);
-                }
-            }
             ClientMessage::OpenDatagrams => {
                 let offer = self.datagrams.open_session(&mut self.endpoint, connection)?;
                 self.endpoint.send(connection, &ServerMessage::Datagrams(offer));
@@ -426,24 +522,6 @@ impl Network {
     }
 }
 
-pub(crate) fn add_client_address(
-    endpoint: &Endpoint,
-    connection: ConnectionId,
-    message: &mut ClientMessage,
-) {
-    if let ClientMessage::ReportLink(link) = message {
-        link.client = endpoint.get_remote_address(connection);
-    }
-}
-
-pub(crate) fn reject_message(
-    endpoint: &mut Endpoint,
-    connection: ConnectionId,
-    error: &DecodeError,
-) {
-    endpoint.reject(connection, format!("invalid message: {error}"));
-}
-
 /// The authenticated role alone selects the message type, so no role can send another's messages.
 fn decode_input(
     connection: ConnectionId,
@@ -451,7 +529,7 @@ fn decode_input(
     payload: &[u8],
 ) -> Result<Input, DecodeError> {
     Ok(match identity {
-        Identity::Client => Input::Client { connection, message: codec::decode(payload)? },
+        Identity::Client => unreachable!("`InputQueue` takes the frames of clients"),
         Identity::Admin => Input::Admin { connection, request: codec::decode(payload)? },
         Identity::Monitor => {
             Input::Admin { connection, request: codec::decode::<MonitorRequest>(payload)?.into() }

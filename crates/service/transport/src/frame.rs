@@ -27,6 +27,12 @@ pub(crate) fn append_message<T: Serialize + ?Sized>(message: &T, buffer: &mut Ve
     buffer[header_offset..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
+/// Like [`append_message`], for a message that is already encoded.
+pub(crate) fn append_payload(payload: &[u8], buffer: &mut Vec<u8>) {
+    buffer.extend_from_slice(&(payload.len() as u32).to_le_bytes());
+    buffer.extend_from_slice(payload);
+}
+
 pub(crate) fn append_rejection(reason: &str, buffer: &mut Vec<u8>) {
     buffer.extend((reason.len() as u32 | REJECTION_FLAG).to_le_bytes());
     buffer.extend(reason.as_bytes());

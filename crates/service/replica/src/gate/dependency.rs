@@ -18,10 +18,10 @@ impl Dependency {
         if mutant.is_active() { Self::None } else { self }
     }
 
-    /// Returns the index of the entry among those above `frontier`, or `None` if it is saved.
-    pub(super) fn get_index_above(self, frontier: Lsn) -> Option<usize> {
+    /// Returns `None` if the dependency is saved at `frontier`.
+    pub(super) fn get_lsn_above(self, frontier: Lsn) -> Option<Lsn> {
         let Self::Entry(lsn) = self else { return None };
-        Some(lsn.0.checked_sub(frontier.0 + 1)? as usize)
+        (lsn > frontier).then_some(lsn)
     }
 }
 

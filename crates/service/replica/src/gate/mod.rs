@@ -5,42 +5,46 @@
 //! hints), what the consensus layer has already held for the local flush, or a provisional reply
 //! together with the proof that it is allowed.
 //!
-//! A waiter is a queue entry, never a thread. Releasing or unwinding n waiters takes O(n) time.
+//! A reply is encoded when it enters, into the buffer of its connection and its dependency. The
+//! entries of one batch are saved together, so they count as one dependency. A reply that depends on
+//! less goes into another buffer, and does not wait for them.
+//!
+//! A waiter is a queue entry, never a thread. Releasing or unwinding n waiters takes O(n log n) time.
 
 mod dependency;
 mod outbox;
+mod reply_buffer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use flushline_consensus::{NodeError, SavedPosition};
 use flushline_device::IoRequest;
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{
-    AdminReply, BackupReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, EvictionPage,
-    LeaderHint, LogPosition, Lsn, NoticeBatch, Outcome, PeerMessage, ProcessList, ReadRound,
-    Refusal, ReplicaId, Reply, RequestId, ServerEvent, ServerMessage, ShardId, Success, Timestamp,
-    TransactionMessage,
+    AdminReply, BackupReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, CreditGrant,
+    EncodeOutcome, EvictionPage, LeaderHint, LogPosition, Lsn, NoticeBatch, Outcome, PeerMessage,
+    ProcessList, ReadRound, Refusal, ReplicaId, ServerEvent, ServerMessage, ShardId, Success,
+    Timestamp, TransactionMessage,
 };
 use rustc_hash::FxHashSet;
-use smallvec::SmallVec;
 
 pub use self::dependency::Dependency;
 pub use self::outbox::CrashScope;
 use self::outbox::Outbox;
+pub use self::reply_buffer::{Reply, ReplyBuffer};
+use crate::attempt::{Attempt, Requester};
 use crate::leader::IndependenceProof;
 use crate::{Output, WAITER_TIMEOUT};
 
-/// Where the answer to a request goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Requester {
-    pub connection: ConnectionId,
-    pub id: RequestId,
-}
+/// The replies of a buffer depend on entries within one aligned range of this many LSNs. That bounds
+/// the search for a reply by its LSN.
+const BUFFER_LSN_COUNT: u64 = 256;
+const MAX_OPEN_BUFFERS: usize = 8;
 
 /// Something that must not happen before a log entry is saved.
 #[derive(Debug)]
 pub enum Message {
-    Reply { to: Requester, position: LogPosition, outcome: Outcome, is_fsync: bool },
+    Replies(ReplyBuffer),
     Refusal(Requester, Refusal),
     Notices(ConnectionId, NoticeBatch),
     Transaction(ReplicaId, Box<TransactionMessage>),
@@ -53,13 +57,23 @@ pub enum Message {
 impl Message {
     fn connection(&self) -> Option<ConnectionId> {
         match self {
-            Self::Reply { to, .. } | Self::Refusal(to, _) => Some(to.connection),
+            Self::Replies(buffer) => Some(buffer.connection()),
+            Self::Refusal(to, _) => Some(to.connection),
             Self::Notices(connection, _)
             | Self::AdminDone(connection)
             | Self::Evictions(connection, _)
             | Self::BackupCut(connection, _) => Some(*connection),
             Self::Transaction(..) | Self::CrashPoint(..) => None,
         }
+    }
+
+    fn as_replies(&self) -> Option<&ReplyBuffer> {
+        if let Self::Replies(buffer) = self { Some(buffer) } else { None }
+    }
+
+    /// Each reply counts as a waiter.
+    fn count_waiters(&self) -> usize {
+        self.as_replies().map_or(1, |buffer| buffer.summaries().len())
     }
 }
 
@@ -70,12 +84,36 @@ struct Waiter {
     deadline: Option<Timestamp>,
 }
 
+/// Replies with equal keys share a buffer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct BufferKey {
+    connection: ConnectionId,
+    round: Option<ReadRound>,
+    /// The first entry of those that count as one dependency.
+    dependency: Dependency,
+}
+
+/// A buffer that still accepts replies.
+struct OpenBuffer {
+    key: BufferKey,
+    /// The latest dependency of its replies.
+    dependency: Dependency,
+    replies: ReplyBuffer,
+}
+
 #[derive(Default)]
 pub struct Gate {
     pub outbox: Outbox,
+    /// What each answer grants. The server core keeps it current.
+    pub grant: CreditGrant,
     frontier: Lsn,
-    /// Element `i` waits for the entry `frontier + 1 + i`.
-    awaiting_frontier: VecDeque<SmallVec<[Waiter; 1]>>,
+    /// The later entries belong to the current batch.
+    submitted_lsn: Lsn,
+    /// They follow all other waiters, so they are closed before another one is added or released.
+    open_buffers: Vec<OpenBuffer>,
+    /// By dependency, then by arrival.
+    awaiting_frontier: BTreeMap<(Lsn, u64), Waiter>,
+    arrival_count: u64,
     /// Reads that first need their leadership confirmed, in round order.
     awaiting_round: VecDeque<(ReadRound, Waiter)>,
     waiter_count: usize,
@@ -83,21 +121,7 @@ pub struct Gate {
 
 impl Gate {
     pub fn send_when_saved(&mut self, dependency: Dependency, message: Message) {
-        self.admit_waiter(Waiter { message, dependency, deadline: None });
-    }
-
-    /// For a request that may be a retransmission, which must not take a second waiter.
-    pub fn send_once_when_saved(&mut self, dependency: Dependency, reply: Message) {
-        let index = dependency.get_index_above(self.frontier);
-        let waiters = index.and_then(|index| self.awaiting_frontier.get(index));
-        let is_queued =
-            waiters.into_iter().flatten().any(|waiter| match (&waiter.message, &reply) {
-                (Message::Reply { to: queued, .. }, Message::Reply { to, .. }) => queued == to,
-                _ => false,
-            });
-        if !is_queued {
-            self.send_when_saved(dependency, reply);
-        }
+        self.add_waiter(None, dependency, message);
     }
 
     /// For a result without a log entry, which a deposed leader could get wrong.
@@ -107,46 +131,138 @@ impl Gate {
         dependency: Dependency,
         message: Message,
     ) {
-        self.awaiting_round.push_back((round, Waiter { message, dependency, deadline: None }));
-        self.waiter_count += 1;
+        self.add_waiter(Some(round), dependency, message);
+    }
+
+    #[inline]
+    pub fn reply_when_saved(&mut self, dependency: Dependency, reply: Reply<impl EncodeOutcome>) {
+        self.add_reply(None, dependency, reply);
+    }
+
+    /// For a request that may be a retransmission, which must not take a second waiter.
+    pub fn reply_once_when_saved(&mut self, dependency: Dependency, reply: Reply<Outcome>) {
+        let Requester { connection, id } = reply.to.requester();
+        let is_queued = dependency.get_lsn_above(self.frontier).is_some_and(|lsn| {
+            let end = Lsn((lsn.0 + 1).next_multiple_of(BUFFER_LSN_COUNT));
+            let waiters = self.awaiting_frontier.range((lsn, 0)..(end, 0));
+            let closed = waiters.filter_map(|(_, waiter)| waiter.message.as_replies());
+            let buffers = closed.chain(self.open_buffers.iter().map(|open| &open.replies));
+            buffers
+                .filter(|buffer| buffer.connection() == connection)
+                .any(|buffer| buffer.summaries().iter().any(|queued| queued.id == id))
+        });
+        if !is_queued {
+            self.reply_when_saved(dependency, reply);
+        }
+    }
+
+    /// Like [`Self::send_when_confirmed_and_saved`].
+    #[inline]
+    pub fn reply_when_confirmed_and_saved(
+        &mut self,
+        round: ReadRound,
+        dependency: Dependency,
+        reply: Reply<impl EncodeOutcome>,
+    ) {
+        self.add_reply(Some(round), dependency, reply);
+    }
+
+    /// The entries up to `executed_lsn` are submitted, and may be saved before any later one.
+    pub fn finish_batch(&mut self, executed_lsn: Lsn) {
+        self.close_buffers();
+        self.submitted_lsn = executed_lsn;
     }
 
     pub fn advance_frontier(&mut self, frontier: SavedPosition) {
-        while self.frontier < frontier.lsn
-            && let Some(waiters) = self.awaiting_frontier.pop_front()
-        {
-            self.frontier.0 += 1;
-            self.waiter_count -= waiters.len();
-            waiters.into_iter().for_each(|waiter| self.release_waiter(waiter));
-        }
+        self.close_buffers();
         self.frontier = frontier.lsn;
+        while let Some(entry) = self.awaiting_frontier.first_entry()
+            && entry.key().0 <= self.frontier
+        {
+            let waiter = entry.remove();
+            self.release_waiter(waiter);
+        }
     }
 
     pub fn confirm_round(&mut self, confirmed: ReadRound) {
+        self.close_buffers();
         while let Some((_, waiter)) =
             self.awaiting_round.pop_front_if(|(round, _)| *round <= confirmed)
         {
-            self.waiter_count -= 1;
-            self.admit_waiter(waiter);
+            self.admit_waiter(None, waiter);
         }
     }
 
-    fn admit_waiter(&mut self, waiter: Waiter) {
-        let Some(index) = waiter.dependency.get_index_above(self.frontier) else {
-            return self.release_waiter(waiter);
+    fn add_waiter(&mut self, round: Option<ReadRound>, dependency: Dependency, message: Message) {
+        self.close_buffers();
+        self.waiter_count += message.count_waiters();
+        self.admit_waiter(round, Waiter { message, dependency, deadline: None });
+    }
+
+    #[inline]
+    fn add_reply(
+        &mut self,
+        round: Option<ReadRound>,
+        dependency: Dependency,
+        reply: Reply<impl EncodeOutcome>,
+    ) {
+        let shared_dependency = match dependency.get_lsn_above(self.frontier) {
+            None if round.is_none() => return self.outbox.push_reply(reply, self.grant),
+            None => Dependency::None,
+            Some(lsn) if lsn <= self.submitted_lsn => dependency,
+            Some(Lsn(lsn)) => {
+                Dependency::Entry(Lsn((lsn - lsn % BUFFER_LSN_COUNT).max(self.submitted_lsn.0 + 1)))
+            }
         };
-        if self.awaiting_frontier.len() <= index {
-            self.awaiting_frontier.resize_with(index + 1, SmallVec::new);
-        }
-        self.awaiting_frontier[index].push(waiter);
+        let key =
+            BufferKey { connection: reply.to.connection, round, dependency: shared_dependency };
+        let index = self.open_buffers.iter().position(|open| open.key == key);
+        let index = index.unwrap_or_else(|| self.open_buffer(key));
+        let open = &mut self.open_buffers[index];
+        open.dependency = open.dependency.max(dependency);
+        open.replies.push_reply(reply, self.grant);
         self.waiter_count += 1;
+    }
+
+    /// Returns the index of the new buffer.
+    fn open_buffer(&mut self, key: BufferKey) -> usize {
+        if self.open_buffers.len() == MAX_OPEN_BUFFERS {
+            self.close_buffers();
+        }
+        let replies = ReplyBuffer::new(key.connection);
+        self.open_buffers.push(OpenBuffer { key, dependency: Dependency::None, replies });
+        self.open_buffers.len() - 1
+    }
+
+    fn close_buffers(&mut self) {
+        if self.open_buffers.is_empty() {
+            return;
+        }
+        let mut buffers = std::mem::take(&mut self.open_buffers);
+        for OpenBuffer { key, dependency, replies } in buffers.drain(..) {
+            let message = Message::Replies(replies);
+            self.admit_waiter(key.round, Waiter { message, dependency, deadline: None });
+        }
+        self.open_buffers = buffers;
+    }
+
+    fn admit_waiter(&mut self, round: Option<ReadRound>, waiter: Waiter) {
+        if let Some(round) = round {
+            self.awaiting_round.push_back((round, waiter));
+        } else if let Some(lsn) = waiter.dependency.get_lsn_above(self.frontier) {
+            self.arrival_count += 1;
+            self.awaiting_frontier.insert((lsn, self.arrival_count), waiter);
+        } else {
+            self.release_waiter(waiter);
+        }
     }
 
     fn release_waiter(&mut self, waiter: Waiter) {
         assert!(waiter.dependency <= Dependency::Entry(self.frontier), "released while unsaved");
+        self.waiter_count -= waiter.message.count_waiters();
         let output = match waiter.message {
-            Message::Reply { to, position, outcome, .. } => build_reply(to, position, outcome),
-            Message::Refusal(to, reason) => build_refusal(to, reason),
+            Message::Replies(buffer) => Output::Replies(buffer),
+            Message::Refusal(to, reason) => self.build_refusal(to, reason),
             Message::Notices(connection, batch) => {
                 Output::Client { connection, message: ServerMessage::Notices(batch) }
             }
@@ -170,8 +286,6 @@ impl Gate {
     /// Unwinds every waiter, because its entry may now be replaced by another leader's.
     pub fn unwind_all(&mut self) {
         self.unwind_if(|_| true);
-        self.awaiting_frontier.clear();
-        self.awaiting_round.clear();
     }
 
     /// Unwinds the waiters whose connection has closed or whose time has run out.
@@ -186,20 +300,21 @@ impl Gate {
     /// Each copy of a read adds a waiter. Only those that an earlier pass has seen are compared.
     fn drop_duplicate_replies(&mut self) {
         let mut requesters = FxHashSet::default();
-        for waiters in &mut self.awaiting_frontier {
-            let duplicates = waiters.drain_filter(|waiter| {
-                waiter.deadline.is_some()
-                    && matches!(waiter.message, Message::Reply { to, .. } if !requesters.insert(to))
-            });
-            self.waiter_count -= duplicates.count();
-        }
+        self.awaiting_frontier.retain(|_, waiter| {
+            let (Message::Replies(buffer), Some(_)) = (&mut waiter.message, waiter.deadline) else {
+                return true;
+            };
+            let (connection, previous_count) = (buffer.connection(), buffer.summaries().len());
+            buffer.retain_replies(|id, _| requesters.insert((connection, id)));
+            self.waiter_count -= previous_count - buffer.summaries().len();
+            !buffer.is_empty()
+        });
     }
 
     fn unwind_if(&mut self, mut predicate: impl FnMut(&mut Waiter) -> bool) {
-        let mut unwound = Vec::new();
-        for waiters in &mut self.awaiting_frontier {
-            unwound.extend(waiters.drain_filter(&mut predicate));
-        }
+        self.close_buffers();
+        let matches = self.awaiting_frontier.extract_if(.., |_, waiter| predicate(waiter));
+        let mut unwound = Vec::from_iter(matches.map(|(_, waiter)| waiter));
         for (round, mut waiter) in std::mem::take(&mut self.awaiting_round) {
             if predicate(&mut waiter) {
                 unwound.push(waiter);
@@ -207,12 +322,13 @@ impl Gate {
                 self.awaiting_round.push_back((round, waiter));
             }
         }
-        self.waiter_count -= unwound.len();
         for waiter in unwound {
+            self.waiter_count -= waiter.message.count_waiters();
             match waiter.message {
-                Message::Reply { to, .. } | Message::Refusal(to, _) => {
-                    self.send_refusal(to, Refusal::Interrupted)
-                }
+                Message::Replies(buffer) => buffer
+                    .iter_requesters()
+                    .for_each(|to| self.send_refusal(to, Refusal::Interrupted)),
+                Message::Refusal(to, _) => self.send_refusal(to, Refusal::Interrupted),
                 Message::AdminDone(connection)
                 | Message::Evictions(connection, _)
                 | Message::BackupCut(connection, _) => self.interrupt_admin_request(connection),
@@ -228,19 +344,33 @@ impl Gate {
 
     fn iter_messages(&self) -> impl Iterator<Item = &Message> {
         let rounds = self.awaiting_round.iter().map(|(_, waiter)| waiter);
-        self.awaiting_frontier.iter().flatten().chain(rounds).map(|waiter| &waiter.message)
+        self.awaiting_frontier.values().chain(rounds).map(|waiter| &waiter.message)
+    }
+
+    fn iter_buffers(&self) -> impl Iterator<Item = &ReplyBuffer> {
+        let open = self.open_buffers.iter().map(|open| &open.replies);
+        self.iter_messages().filter_map(Message::as_replies).chain(open)
     }
 
     /// Counts the waiters that a client or an operator is waiting for.
     pub fn count_client_waiters(&self) -> usize {
-        self.iter_messages().filter_map(Message::connection).count()
+        let others = self.iter_messages().filter(|message| message.connection().is_none());
+        self.waiter_count - others.count()
+    }
+
+    /// Yields the requests whose answers wait here, or behind a freeze.
+    pub fn iter_requesters(&self) -> impl Iterator<Item = Requester> {
+        let refusals = self.iter_messages().filter_map(|message| match message {
+            Message::Refusal(to, _) => Some(*to),
+            _ => None,
+        });
+        let buffers = self.iter_buffers().chain(self.outbox.iter_withheld_replies());
+        buffers.flat_map(ReplyBuffer::iter_requesters).chain(refusals)
     }
 
     pub fn iter_fsync_clients(&self) -> impl Iterator<Item = ClientId> {
-        self.iter_messages().filter_map(|message| match message {
-            Message::Reply { to, is_fsync: true, .. } => Some(to.id.client),
-            _ => None,
-        })
+        let replies = self.iter_buffers().flat_map(ReplyBuffer::summaries);
+        replies.filter(|reply| reply.is_fsync).map(|reply| reply.id.client)
     }
 }
 
@@ -249,11 +379,12 @@ impl Gate {
     pub fn send_provisional(
         &mut self,
         _: IndependenceProof,
-        to: Requester,
+        to: &Attempt,
         position: LogPosition,
         success: Success,
     ) {
-        self.outbox.push(build_reply(to, position, Outcome::Provisional(success)));
+        let reply = Reply { to, position, outcome: &Outcome::Provisional(success) };
+        self.outbox.push_reply(reply, self.grant);
     }
 
     /// For a read, which no replay validates.
@@ -261,20 +392,24 @@ impl Gate {
         &mut self,
         proof: IndependenceProof,
         round: ReadRound,
-        to: Requester,
+        to: &Attempt,
         position: LogPosition,
         success: Success,
     ) {
         if Mutant::UnconfirmedProvisionalTraverse.is_active() {
             return self.send_provisional(proof, to, position, success);
         }
-        let outcome = Outcome::Provisional(success);
-        let reply = Message::Reply { to, position, outcome, is_fsync: false };
-        self.send_when_confirmed_and_saved(round, Dependency::None, reply);
+        let reply = Reply { to, position, outcome: &Outcome::Provisional(success) };
+        self.reply_when_confirmed_and_saved(round, Dependency::None, reply);
     }
 
     pub fn send_refusal(&mut self, to: Requester, reason: Refusal) {
-        self.outbox.push_even_if_frozen(build_refusal(to, reason));
+        self.outbox.push_even_if_frozen(self.build_refusal(to, reason));
+    }
+
+    fn build_refusal(&self, to: Requester, reason: Refusal) -> Output {
+        let message = ServerMessage::Refusal { id: to.id, reason, grant: self.grant };
+        Output::Client { connection: to.connection, message }
     }
 
     pub fn send_hint_to_client(&mut self, connection: ConnectionId, hint: LeaderHint) {
@@ -356,27 +491,12 @@ impl Gate {
     }
 
     /// Does nothing unless the mutant is active.
-    pub fn answer_fsync_while_frozen(&mut self, to: Requester, position: LogPosition) {
+    pub fn answer_fsync_while_frozen(&mut self, to: &Attempt, position: LogPosition) {
         if Mutant::SuccessWhileFrozen.is_active() {
-            self.outbox.push_even_if_frozen(build_reply(
-                to,
-                position,
-                Outcome::Succeeded(Success::Done),
-            ));
+            let (mut buffer, outcome) =
+                (ReplyBuffer::new(to.connection), &Outcome::Succeeded(Success::Done));
+            buffer.push_reply(Reply { to, position, outcome }, self.grant);
+            self.outbox.push_even_if_frozen(Output::Replies(buffer));
         }
-    }
-}
-
-/// The server core fills in the grant of each answer.
-fn build_reply(to: Requester, position: LogPosition, outcome: Outcome) -> Output {
-    let message =
-        ServerMessage::Reply(Reply { id: to.id, position, outcome, grant: Default::default() });
-    Output::Client { connection: to.connection, message }
-}
-
-fn build_refusal(to: Requester, reason: Refusal) -> Output {
-    Output::Client {
-        connection: to.connection,
-        message: ServerMessage::Refusal { id: to.id, reason, grant: Default::default() },
     }
 }

@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 
 use flushline_faults::CrashPoint;
-use flushline_protocol::{OutputQueue, Proposal, ServerEvent, ShardId};
+use flushline_protocol::{CreditGrant, EncodeOutcome, OutputQueue, Proposal, ServerEvent, ShardId};
 
+use super::reply_buffer::{Reply, ReplyBuffer};
 use crate::Output;
 
 /// Which transactions a crash point belongs to, as far as the armed fault distinguishes them.
@@ -31,6 +32,31 @@ impl Outbox {
             Some(withheld) => withheld.push(output),
             None => self.ready.push_back(output),
         }
+    }
+
+    /// Consecutive replies to one connection share a buffer.
+    pub(super) fn push_reply(&mut self, reply: Reply<impl EncodeOutcome>, grant: CreditGrant) {
+        let last_output = match &mut self.withheld {
+            Some(withheld) => withheld.last_mut(),
+            None => self.ready.back_mut(),
+        };
+        match last_output {
+            Some(Output::Replies(buffer)) if buffer.connection() == reply.to.connection => {
+                buffer.push_reply(reply, grant)
+            }
+            _ => {
+                let mut buffer = ReplyBuffer::new(reply.to.connection);
+                buffer.push_reply(reply, grant);
+                self.push(Output::Replies(buffer));
+            }
+        }
+    }
+
+    pub(super) fn iter_withheld_replies(&self) -> impl Iterator<Item = &ReplyBuffer> {
+        self.withheld.iter().flatten().filter_map(|output| match output {
+            Output::Replies(buffer) => Some(buffer),
+            _ => None,
+        })
     }
 
     /// For refusals and replies to the operator, which a freeze does not stop.

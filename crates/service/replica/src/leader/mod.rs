@@ -29,22 +29,22 @@ use flushline_protocol::{
 use flushline_store::ReadToken;
 
 use self::exchanges::{Exchange, Exchanges};
-use self::requests::{RequestExecutor, RequestTask, is_for_other_term};
+use self::requests::{RequestExecutor, RequestTask, is_for_other_term, refuse_request};
 use self::scheduler::Scheduler;
 use self::scheduler::tasks::Wait::{Block, LockRelease, LogSpace, Pong};
-use self::scheduler::tasks::{Stop, Task, TaskId, Wait};
+use self::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use self::session::eviction::Evictor;
 use self::session::release::{SweepSchedule, release_sessions};
 use self::state::ExecutedState;
 pub use self::state::entry::DraftBuffers;
 pub use self::state::overlay::IndependenceProof;
 use self::stripes::run_stripe_step;
-use self::transaction::origin::Prediction;
 use self::transaction::participant::Participant;
 use self::transaction::records::Transactions;
 use self::transaction::route::find_deciding_shard;
+use crate::attempt::{Attempt, Requester};
 use crate::context::ReplicaContext;
-use crate::gate::{Gate, Message, Requester};
+use crate::gate::{Gate, Message};
 use crate::{MAX_WAITERS, WAITER_TIMEOUT};
 
 /// The resolution of retransmission timers.
@@ -115,14 +115,29 @@ impl Leader {
         self.extra_task_count += 1;
     }
 
-    pub fn handle_request(
+    /// Executes `attempts` in order until a crash point freezes the replica, and returns their count.
+    pub fn execute_requests(
         &mut self,
         context: &mut ReplicaContext,
-        connection: ConnectionId,
-        mut request: Request,
-    ) {
-        let requester = Requester { connection, id: request.id };
-        let deadline = context.now + WAITER_TIMEOUT;
+        attempts: &mut [Attempt],
+    ) -> usize {
+        for (index, attempt) in attempts.iter_mut().enumerate() {
+            if context.gate.outbox.is_frozen() {
+                return index;
+            }
+            if self.admit_request(context, attempt) {
+                self.execute_request(context, attempt);
+            } else {
+                self.record_activity(attempt.request.id.client, context.now);
+            }
+        }
+        attempts.len()
+    }
+
+    /// Returns false if `attempt` is refused, or repeats a parked request.
+    #[inline]
+    fn admit_request(&mut self, context: &mut ReplicaContext, attempt: &mut Attempt) -> bool {
+        let request = &mut attempt.request;
         match request.mode {
             ReplyMode::Cancel => self.stop_attempts(context, request.id),
             // A prepare would store the mode.
@@ -131,26 +146,43 @@ impl Leader {
             }
             _ => {}
         }
-        if request.call.operation.origin_shard() != context.config.shard {
-            context.gate.send_refusal(requester, Refusal::WrongShard);
-        } else if is_for_other_term(context, &request) {
-            context
-                .gate
-                .send_refusal(requester, Refusal::NotLeader(context.leader_hint_for_client()));
+        let reason = if request.call.operation.origin_shard() != context.config.shard {
+            Refusal::WrongShard
+        } else if is_for_other_term(context, request) {
+            Refusal::NotLeader(context.leader_hint_for_client())
         } else if let Some((_, task)) = self.scheduler.find_parked_request(request.id) {
-            (task.connection, task.deadline) = (connection, deadline);
+            (task.connection, task.deadline) = (attempt.connection, context.now + WAITER_TIMEOUT);
+            return false;
         } else if self.is_overloaded(context) {
-            context.gate.send_refusal(requester, Refusal::Overloaded);
+            Refusal::Overloaded
         } else {
-            self.state.access_counts.record_operation(&request.call.operation);
-            let task =
-                RequestTask { connection, request, deadline, prediction: Prediction::default() };
-            self.run_spawned_tasks(context);
-            let task_id = self.scheduler.allocate_call_id(context.now, task.request.age_ms);
-            self.run_task(context, task_id, Task::Request(task));
-            return self.run_spawned_tasks(context);
+            return true;
+        };
+        context.gate.send_refusal(attempt.requester(), reason);
+        false
+    }
+
+    /// Runs `attempt` where it is. It becomes a task only if it has left state behind, or must wait.
+    #[inline]
+    fn execute_request(&mut self, context: &mut ReplicaContext, attempt: &mut Attempt) {
+        self.state.access_counts.record_operation(&attempt.request.call.operation);
+        self.run_spawned_tasks(context);
+        let task_id = self.scheduler.allocate_call_id(context.now, attempt.request.age_ms);
+        let mut prediction = None;
+        let result = match context.node.is_serving() {
+            true => self.as_executor(context).run_request(task_id, attempt, &mut prediction),
+            false => Err(Stop::Wait(Wait::Tick)),
+        };
+        if result.is_err() || prediction.is_some() {
+            let deadline = context.now + WAITER_TIMEOUT;
+            let task = RequestTask { attempt: attempt.clone(), deadline, prediction };
+            self.handle_task_result(context, task_id, Task::Request(task), result);
         }
-        self.record_activity(requester.id.client, context.now);
+        self.run_spawned_tasks(context);
+    }
+
+    pub fn iter_parked_requests(&self) -> impl Iterator<Item = Requester> {
+        self.scheduler.iter_parked_requests().map(|task| task.requester())
     }
 
     /// Makes way for the cancellation of the request `id`. The cancellation takes the reply lock, so
@@ -315,7 +347,7 @@ impl Leader {
                 // The fetch windows bound the transactions that have sent a message.
                 Wait::Message => {
                     task.request.call.operation.is_mutation()
-                        && !task.prediction.is_proposed()
+                        && !task.prediction.as_ref().is_some_and(|it| it.is_proposed())
                         && self
                             .exchanges
                             .get_destination(Exchange::Request(task.request.id))
@@ -336,19 +368,31 @@ impl Leader {
         Participant { context, state, scheduler, exchanges, transactions }
     }
 
+    fn as_executor<'a>(&'a mut self, context: &'a mut ReplicaContext) -> RequestExecutor<'a> {
+        let Self { state, scheduler, exchanges, .. } = self;
+        RequestExecutor { context, state, scheduler, exchanges }
+    }
+
+    #[inline]
     fn run_spawned_tasks(&mut self, context: &mut ReplicaContext) {
+        if self.scheduler.has_spawned() {
+            self.drain_spawned_tasks(context);
+        }
+    }
+
+    fn drain_spawned_tasks(&mut self, context: &mut ReplicaContext) {
         while let Some((task_id, task)) = self.scheduler.take_spawned(context.now) {
             self.run_task(context, task_id, task);
         }
     }
 
     fn run_task(&mut self, context: &mut ReplicaContext, task_id: TaskId, mut task: Task) {
-        let Self { state, scheduler, exchanges, .. } = self;
+        let Self { state, scheduler, .. } = self;
         let result = match &mut task {
             // A read found the store corrupt. The leadership ends with the node's next outputs.
             _ if !context.node.is_serving() => Err(Stop::Wait(Wait::Tick)),
-            Task::Request(task) => {
-                RequestExecutor { context, state, scheduler, exchanges }.run_request(task_id, task)
+            Task::Request(RequestTask { attempt, prediction, .. }) => {
+                self.as_executor(context).run_request(task_id, attempt, prediction)
             }
             Task::Evict(connection, client) => {
                 Evictor { context, state, scheduler }.run_eviction(*connection, *client)
@@ -399,6 +443,17 @@ impl Leader {
                 self.as_participant(context).resolve_transaction(*id, decision.as_ref())
             }
         };
+        self.handle_task_result(context, task_id, task, result);
+    }
+
+    /// Finishes, parks or interrupts `task`, whose run has ended with `result`.
+    fn handle_task_result(
+        &mut self,
+        context: &mut ReplicaContext,
+        task_id: TaskId,
+        task: Task,
+        result: TaskResult,
+    ) {
         let result = match result {
             Err(Stop::Malformed) => {
                 context.node.report_malformed_record().map_err(Stop::from).and(result)
@@ -407,7 +462,7 @@ impl Leader {
         };
         let result = match (&task, result) {
             (Task::Request(task), Err(Stop::Wait(wait))) if self.must_shed_waiter(task, wait) => {
-                task.refuse(context, Refusal::Overloaded)
+                refuse_request(context, task, Refusal::Overloaded)
             }
             _ => result,
         };

@@ -3,9 +3,9 @@
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
-use flushline_protocol::{Errno, Operation, Refusal, ReplyMode, Request, Success};
+use flushline_protocol::{Errno, Operation, Outcome, Refusal, ReplyMode, Request, Success};
 
-use super::requests::RequestTask;
+use super::requests::refuse_request;
 use super::scheduler::Scheduler;
 use super::scheduler::locks::LockDuration::Instant;
 use super::scheduler::locks::LockSet;
@@ -13,17 +13,18 @@ use super::scheduler::tasks::{TaskId, TaskResult};
 use super::state::overlay::Overlay;
 use super::state::{Evaluation, ExecutedState};
 use super::stripes::list_directory_locks;
+use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
-use crate::gate::Dependency;
+use crate::gate::{Dependency, Reply};
 
 pub fn run_read(
     context: &mut ReplicaContext,
     state: &mut ExecutedState,
     scheduler: &mut Scheduler,
     task_id: TaskId,
-    task: &RequestTask,
+    attempt: &Attempt,
 ) -> TaskResult {
-    let Request { id, ref call, .. } = task.request;
+    let Request { id, ref call, .. } = attempt.request;
     if let Operation::Readdir { directory, .. } = call.operation
         && let Some(range) = scheduler.locks.get_range(task_id).cloned()
     {
@@ -39,9 +40,9 @@ pub fn run_read(
         state.evaluate_call(context, id, call, &[], needs_locks)?;
     let Ok(execution) = execution else {
         if scheduler.is_congested() {
-            return task.refuse(context, Refusal::Overloaded);
+            return refuse_request(context, attempt, Refusal::Overloaded);
         }
-        return state.stripes.wait_for_snapshot(context, task_id, task);
+        return state.stripes.wait_for_snapshot(context, task_id, attempt);
     };
     let set = LockSet { locks: &locks, range: range.as_ref() };
     scheduler.acquire_locks(context, task_id, id, set, Instant)?;
@@ -50,7 +51,7 @@ pub fn run_read(
     if let Ok(Success::Traversed(traversal)) = &mut result {
         // The last change that the traverse observed created its result. If any observed change is
         // lost, that directory never exists, so no call can act on a wrong one.
-        if matches!(task.request.mode, ReplyMode::Provisional { .. })
+        if matches!(attempt.request.mode, ReplyMode::Provisional { .. })
             && let Some(child) = traversal.child
             && state.overlay.is_created_by(child.id, position.lsn)
             && let Some(proof) =
@@ -58,13 +59,7 @@ pub fn run_read(
         {
             let (round, success) =
                 (context.node.request_read_round(), Success::Traversed(traversal.clone()));
-            context.gate.send_provisional_when_confirmed(
-                proof,
-                round,
-                task.requester(),
-                position,
-                success,
-            );
+            context.gate.send_provisional_when_confirmed(proof, round, attempt, position, success);
             return Ok(());
         }
         traversal.is_unchanged =
@@ -84,19 +79,19 @@ pub fn run_read(
         Operation::Watch { directory } => {
             // The reply follows every notice that it counts.
             position = *context.node.executed_position();
-            match state.watches.subscribe(directory, task.requester(), position) {
+            match state.watches.subscribe(directory, attempt.requester(), position) {
                 Some(success) => result = Ok(success),
-                None => return task.refuse(context, Refusal::Overloaded),
+                None => return refuse_request(context, attempt, Refusal::Overloaded),
             }
         }
         _ => {}
     }
-    let reply = task.build_reply(position, result.into());
+    let reply = Reply { to: attempt, position, outcome: &Outcome::from(result) };
     let dependency = Dependency::Entry(position.lsn);
     if Mutant::StaleRead.is_active() {
-        context.gate.send_when_saved(dependency, reply);
+        context.gate.reply_when_saved(dependency, reply);
     } else {
-        context.gate.send_when_confirmed_and_saved(
+        context.gate.reply_when_confirmed_and_saved(
             context.node.request_read_round(),
             dependency,
             reply,

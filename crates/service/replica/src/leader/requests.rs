@@ -3,8 +3,8 @@
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_namespace::Execution;
 use flushline_protocol::{
-    ClientId, ConnectionId, EntryLabel, Lock, LockMode, LogPosition, Object, Operation, Outcome,
-    Refusal, ReplyMode, Request, RequestId, ServerEvent, Success, Timestamp,
+    ClientId, EntryLabel, Lock, LockMode, Object, Operation, Outcome, Refusal, ReplyMode, Request,
+    RequestId, ServerEvent, Success, Timestamp,
 };
 
 use super::exchanges::Exchanges;
@@ -15,30 +15,28 @@ use super::scheduler::locks::LockSet;
 use super::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use super::state::ExecutedState;
 use super::transaction::origin::Prediction;
+use crate::attempt::Attempt;
 use crate::context::{ReplicaContext, get_priority};
-use crate::gate::{CrashScope, Dependency, Message, Requester};
+use crate::gate::{CrashScope, Dependency, Message, Reply};
 
+/// A request that waits.
+#[derive(derive_more::Deref, derive_more::DerefMut)]
 pub struct RequestTask {
-    pub connection: ConnectionId,
-    pub request: Request,
+    #[deref]
+    #[deref_mut]
+    pub attempt: Attempt,
     pub deadline: Timestamp,
-    pub prediction: Prediction,
+    /// Present once the request has turned out to need another shard.
+    pub prediction: Option<Box<Prediction>>,
 }
 
-impl RequestTask {
-    pub fn requester(&self) -> Requester {
-        Requester { connection: self.connection, id: self.request.id }
-    }
-
-    pub fn build_reply(&self, position: LogPosition, outcome: Outcome) -> Message {
-        let is_fsync = matches!(self.request.call.operation, Operation::Fsync { .. });
-        Message::Reply { to: self.requester(), position, outcome, is_fsync }
-    }
-
-    pub fn refuse(&self, context: &mut ReplicaContext, reason: Refusal) -> TaskResult {
-        context.gate.send_refusal(self.requester(), reason);
-        Ok(())
-    }
+pub fn refuse_request(
+    context: &mut ReplicaContext,
+    attempt: &Attempt,
+    reason: Refusal,
+) -> TaskResult {
+    context.gate.send_refusal(attempt.requester(), reason);
+    Ok(())
 }
 
 /// The lock that keeps two attempts of the mutation `request` from executing together.
@@ -85,21 +83,26 @@ pub struct RequestExecutor<'a> {
 
 impl RequestExecutor<'_> {
     /// Answers the request from its session if possible, and otherwise executes it.
-    pub fn run_request(&mut self, task_id: TaskId, task: &mut RequestTask) -> TaskResult {
-        let Request { id, after, ref call, .. } = task.request;
+    pub fn run_request(
+        &mut self,
+        task_id: TaskId,
+        attempt: &mut Attempt,
+        prediction: &mut Option<Box<Prediction>>,
+    ) -> TaskResult {
+        let Request { id, after, ref call, .. } = attempt.request;
         if self.state.rollback_detector.find_rollback().is_some() {
             // The clients are alive, and must keep their sessions until the operator has decided.
-            for &client in list_owners(&task.request).iter().chain([&id.client]) {
+            for &client in list_owners(&attempt.request).iter().chain([&id.client]) {
                 self.state.load_session(self.context, client)?.active_at = self.context.now;
             }
-            return task.refuse(self.context, Refusal::Interrupted);
+            return refuse_request(self.context, attempt, Refusal::Interrupted);
         }
-        for &owner in list_owners(&task.request) {
+        for &owner in list_owners(&attempt.request) {
             let session = self.state.load_session(self.context, owner)?;
             session.active_at = self.context.now;
             if session.is_evicted {
                 let reason = Refusal::OwnerEvicted(owner);
-                self.context.send_when_all_saved(Message::Refusal(task.requester(), reason));
+                self.context.send_when_all_saved(Message::Refusal(attempt.requester(), reason));
                 return Ok(());
             }
         }
@@ -107,44 +110,46 @@ impl RequestExecutor<'_> {
         let session = self.state.load_session(self.context, id.client)?;
         session.active_at = self.context.now;
         session.acknowledge(
-            task.request.acknowledged_below,
-            task.request.selective_acknowledgement.as_deref(),
+            attempt.request.acknowledged_below,
+            attempt.request.selective_acknowledgement.as_deref(),
         );
         if session.is_evicted {
-            self.context.send_when_all_saved(Message::Refusal(task.requester(), Refusal::Evicted));
+            self.context
+                .send_when_all_saved(Message::Refusal(attempt.requester(), Refusal::Evicted));
             return Ok(());
         }
         let is_mutation = call.operation.is_mutation();
         if is_mutation {
             if let Some(record) = session.get_reply(id.sequence) {
-                let reply = task.build_reply(record.position, record.outcome.clone());
+                let reply =
+                    Reply { to: attempt, position: record.position, outcome: &record.outcome };
                 self.context
                     .gate
-                    .send_once_when_saved(Dependency::Entry(record.position.lsn), reply);
+                    .reply_once_when_saved(Dependency::Entry(record.position.lsn), reply);
                 return Ok(());
             } else if session.is_acknowledged(id.sequence) && !Mutant::LateCopyExecutes.is_active()
             {
-                return task.refuse(self.context, Refusal::Acknowledged);
-            } else if task.request.sent_after.is_none() {
+                return refuse_request(self.context, attempt, Refusal::Acknowledged);
+            } else if attempt.request.sent_after.is_none() {
                 // The frontier of a deposed leader may be below its successor's release watermark.
                 let reason = Refusal::PositionRequired(self.context.node.frontier().lsn);
                 let round = self.context.node.request_read_round();
-                let refusal = Message::Refusal(task.requester(), reason);
+                let refusal = Message::Refusal(attempt.requester(), reason);
                 self.context.gate.send_when_confirmed_and_saved(round, Dependency::None, refusal);
                 return Ok(());
-            } else if session.is_too_old(&task.request) {
+            } else if session.is_too_old(&attempt.request) {
                 let reason = Refusal::Expired(*self.context.node.frontier());
-                self.context.send_when_all_saved(Message::Refusal(task.requester(), reason));
+                self.context.send_when_all_saved(Message::Refusal(attempt.requester(), reason));
                 return Ok(());
-            } else if !session.has_capacity_for(self.context, &task.request, session_count)
-                && !task.prediction.is_proposed()
+            } else if !session.has_capacity_for(self.context, &attempt.request, session_count)
+                && !prediction.as_ref().is_some_and(|it| it.is_proposed())
             {
-                return task.refuse(self.context, Refusal::Overloaded);
+                return refuse_request(self.context, attempt, Refusal::Overloaded);
             }
         }
 
         let must_succeed =
-            is_mutation && session.lacks_reserve_for(self.context, &task.request, session_count);
+            is_mutation && session.lacks_reserve_for(self.context, &attempt.request, session_count);
         let (mut predecessor, mut is_lost) = (None, false);
         if let Some(sequence) = after.filter(|sequence| !session.is_acknowledged(*sequence)) {
             if let Some(record) = session.get_reply(sequence) {
@@ -154,40 +159,43 @@ impl RequestExecutor<'_> {
             {
                 return Err(Stop::Wait(Wait::Completion(*parked)));
             } else {
-                return task.refuse(self.context, Refusal::PredecessorMissing);
+                return refuse_request(self.context, attempt, Refusal::PredecessorMissing);
             }
         }
 
         let dependency = predecessor.map_or(Dependency::None, |entry| Dependency::Entry(entry.lsn));
         match (&call.operation, predecessor) {
-            _ if is_lost => self.answer_after_loss(task_id, task),
+            _ if is_lost => self.answer_after_loss(task_id, attempt),
             (Operation::Fsync { .. }, Some(position)) => {
-                let reply = task.build_reply(position, Outcome::Succeeded(Success::Done));
-                self.context.gate.send_once_when_saved(dependency, reply);
+                let reply =
+                    Reply { to: attempt, position, outcome: &Outcome::Succeeded(Success::Done) };
+                self.context.gate.reply_once_when_saved(dependency, reply);
                 Ok(())
             }
             (&Operation::Watch { directory }, _) => {
-                run_read(self.context, self.state, self.scheduler, task_id, task)?;
-                let owner = list_owners(&task.request).first().copied();
+                run_read(self.context, self.state, self.scheduler, task_id, attempt)?;
+                let owner = list_owners(&attempt.request).first().copied();
                 self.state.watches.set_owner(directory, id.client, owner);
                 Ok(())
             }
-            _ if !is_mutation => run_read(self.context, self.state, self.scheduler, task_id, task),
-            _ if task.request.mode == ReplyMode::Cancel => {
-                self.log_mutation(task_id, task, Vec::new(), None)
+            _ if !is_mutation => {
+                run_read(self.context, self.state, self.scheduler, task_id, attempt)
+            }
+            _ if attempt.request.mode == ReplyMode::Cancel => {
+                self.log_mutation(task_id, attempt, Vec::new(), None)
             }
             (Operation::GrantIds { .. }, _) => {
                 self.state.prepare_grant(self.context)?;
-                self.run_mutation(task_id, task, dependency, must_succeed)
+                self.run_mutation(task_id, attempt, prediction, dependency, must_succeed)
             }
-            _ => self.run_mutation(task_id, task, dependency, must_succeed),
+            _ => self.run_mutation(task_id, attempt, prediction, dependency, must_succeed),
         }
     }
 
     /// Only the client knows whether a request depends on its lost predecessor, so it has to send it
     /// again. A replay that conflicts by itself is lost at once, which saves a flush for each.
-    fn answer_after_loss(&mut self, task_id: TaskId, task: &RequestTask) -> TaskResult {
-        let request = &task.request;
+    fn answer_after_loss(&mut self, task_id: TaskId, attempt: &Attempt) -> TaskResult {
+        let request = &attempt.request;
         if matches!(request.mode, ReplyMode::Replay { .. })
             && let Ok(execution) = self
                 .state
@@ -195,39 +203,47 @@ impl RequestExecutor<'_> {
                 .execution
             && has_conflict(request, &execution)
         {
-            return self.log_mutation(task_id, task, Vec::new(), None);
+            return self.log_mutation(task_id, attempt, Vec::new(), None);
         }
-        task.refuse(self.context, Refusal::PredecessorMissing)
+        refuse_request(self.context, attempt, Refusal::PredecessorMissing)
     }
 
     /// With `must_succeed`, a failure is refused as overloaded: it frees nothing for its reply record.
     fn run_mutation(
         &mut self,
         task_id: TaskId,
-        task: &mut RequestTask,
+        attempt: &mut Attempt,
+        prediction: &mut Option<Box<Prediction>>,
         predecessor: Dependency,
         must_succeed: bool,
     ) -> TaskResult {
-        if task.prediction.is_awaiting_message() {
+        if prediction.as_ref().is_some_and(|it| it.is_awaiting_message()) {
             return Err(Stop::Wait(Wait::Message));
         }
-        let (request, facts) = (&task.request, task.prediction.facts());
+        let (request, facts) =
+            (&attempt.request, prediction.as_ref().map_or(&[][..], |it| it.facts()));
         let evaluation =
             self.state.evaluate_call(self.context, request.id, &request.call, facts, true)?;
         if must_succeed && evaluation.execution.as_ref().is_ok_and(|it| it.result.is_err()) {
-            return task.refuse(self.context, Refusal::Overloaded);
+            return refuse_request(self.context, attempt, Refusal::Overloaded);
         }
         let is_local =
             evaluation.locks.iter().all(|lock| lock.object.shard() == self.context.config.shard);
         let is_lost =
             evaluation.execution.as_ref().is_ok_and(|execution| has_conflict(request, execution));
         if !is_local && !is_lost {
-            task.request.age_ms = task_id.compute_age_ms(self.context.now);
-            return self.start_transaction(task_id, task, evaluation, predecessor);
+            attempt.request.age_ms = task_id.compute_age_ms(self.context.now);
+            return self.start_transaction(
+                task_id,
+                attempt,
+                prediction.get_or_insert_default(),
+                evaluation,
+                predecessor,
+            );
         }
         self.log_mutation(
             task_id,
-            task,
+            attempt,
             evaluation.locks,
             evaluation.execution.ok().filter(|_| !is_lost),
         )
@@ -237,19 +253,19 @@ impl RequestExecutor<'_> {
     pub(super) fn log_mutation(
         &mut self,
         task_id: TaskId,
-        task: &RequestTask,
+        attempt: &Attempt,
         mut locks: Vec<Lock>,
         mut execution: Option<Execution>,
     ) -> TaskResult {
-        let (id, requester) = (task.request.id, task.requester());
-        locks.push(build_reply_lock(&task.request));
+        let id = attempt.request.id;
+        locks.push(build_reply_lock(&attempt.request));
         self.scheduler.acquire_locks(self.context, task_id, id, LockSet::new(&locks), Instant)?;
-        let is_out_of_space = self.context.lacks_space(&task.request.call.operation)
-            && fail_for_space(&task.request, &mut execution);
-        let provisional = match (&task.request.mode, &execution) {
+        let is_out_of_space = self.context.lacks_space(&attempt.request.call.operation)
+            && fail_for_space(&attempt.request, &mut execution);
+        let provisional = match (&attempt.request.mode, &execution) {
             // No read waits for a mutation without effects, although its replay could have some.
             (ReplyMode::Provisional { .. }, Some(execution)) if !execution.effects.is_empty() => {
-                execution.to_provisional(&task.request.call.operation)
+                execution.to_provisional(&attempt.request.call.operation)
             }
             _ => None,
         };
@@ -259,7 +275,7 @@ impl RequestExecutor<'_> {
             }
             None => (EntryLabel::Lost(id), Outcome::Lost, Vec::new()),
         };
-        let priority = get_priority(&task.request.call.operation);
+        let priority = get_priority(&attempt.request.call.operation);
         let mut draft = self.state.draft_entry_with(self.context, &effects, priority)?;
         if is_out_of_space {
             self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
@@ -273,7 +289,7 @@ impl RequestExecutor<'_> {
                 self.state.overlay.prove_independence(self.context.node.store(), id.client, &locks)
         {
             draft.replaying_client = Some(id.client);
-            self.context.gate.send_provisional(proof, requester, draft.position, success);
+            self.context.gate.send_provisional(proof, attempt, draft.position, success);
         }
         let position = self.state.append_entry(self.context, &label, draft);
         let scope = CrashScope::default();
@@ -282,7 +298,10 @@ impl RequestExecutor<'_> {
         if is_grant {
             self.context.reach_crash_point(position.into(), CrashPoint::GrantSaved, scope);
         }
-        self.context.gate.send_when_saved(dependency, task.build_reply(*position, outcome));
+        self.context.gate.reply_when_saved(
+            dependency,
+            Reply { to: attempt, position: *position, outcome: &outcome },
+        );
         if is_grant {
             self.context.reach_crash_point(Dependency::None, CrashPoint::GrantExecuted, scope);
             self.state.rollback_detector.last_grant = Some(position.lsn);

@@ -13,7 +13,8 @@ use flushline_protocol::{
     Success,
 };
 
-use crate::gate::{Dependency, Gate, Message, Requester};
+use crate::attempt::Requester;
+use crate::gate::{Dependency, Gate, Message};
 
 /// Further subscriptions are refused as overloaded.
 const MAX_SUBSCRIPTIONS: Limit<usize> = Limit::new(LimitName::Subscriptions, 1 << 16);

@@ -7,12 +7,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_faults::{Limit, LimitName};
-use flushline_protocol::{
-    ClientId, ConnectionId, CreditGrant, Request, RequestId, Timestamp, codec,
-};
+use flushline_protocol::{ClientId, ConnectionId, CreditGrant, Request, RequestId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::MAX_WAITERS;
+use crate::{Attempt, MAX_WAITERS};
 
 /// Credits grow below this queue delay, and shrink above it.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
@@ -27,15 +25,8 @@ const MAX_QUEUED_BYTES: Limit<usize> = Limit::new(LimitName::AdmissionBytes, 32 
 /// The time from which a request counts as waiting, and a number that breaks ties.
 type Rank = (Timestamp, u64);
 
-pub struct ArrivedRequest {
-    pub connection: ConnectionId,
-    pub request: Request,
-    /// When it reached the server's socket.
-    pub arrival_time: Timestamp,
-}
-
 struct Entry {
-    arrived: ArrivedRequest,
+    attempt: Attempt,
     expiry: Timestamp,
     size_bytes: usize,
 }
@@ -73,7 +64,8 @@ impl AdmissionQueue {
     }
 
     /// Returns whether the queue has not drained for `TARGET_DELAY`. The backlog of a pause drains sooner.
-    pub fn record_delay(&mut self, now: Timestamp, queue_delay: Duration) -> bool {
+    pub fn record_delay(&mut self, now: Timestamp, arrival_time: Timestamp) -> bool {
+        let queue_delay = now - arrival_time;
         self.queue_delay = queue_delay;
         self.standing_since =
             (queue_delay >= MIN_STANDING_DELAY).then(|| self.standing_since.unwrap_or(now));
@@ -81,9 +73,14 @@ impl AdmissionQueue {
     }
 
     /// Returns false if the queue is full. A duplicate replaces the queued copy at its rank.
-    pub fn push_request(&mut self, now: Timestamp, mut arrived: ArrivedRequest) -> bool {
-        let Request { id, age_ms, .. } = arrived.request;
-        let size_bytes = size_of::<Entry>() + codec::encode(&arrived.request).len();
+    pub fn push_request(
+        &mut self,
+        now: Timestamp,
+        mut attempt: Attempt,
+        encoded_bytes: usize,
+    ) -> bool {
+        let Request { id, age_ms, .. } = attempt.request;
+        let size_bytes = size_of::<Entry>() + encoded_bytes;
         let queued = self.ranks.get(&id).map(|&rank| (rank, &self.entries[&rank]));
         let queued_bytes =
             self.queued_bytes + size_bytes - queued.map_or(0, |(_, entry)| entry.size_bytes);
@@ -91,7 +88,7 @@ impl AdmissionQueue {
             return false;
         }
         let rank = if let Some((rank, entry)) = queued {
-            arrived.arrival_time = entry.arrived.arrival_time;
+            attempt.arrival_time = entry.attempt.arrival_time;
             rank
         } else {
             let counted_age_ns = age_ms.saturating_mul(1_000_000) / AGE_DIVISOR;
@@ -104,30 +101,30 @@ impl AdmissionQueue {
         };
         self.queued_bytes = queued_bytes;
         self.entries
-            .insert(rank, Box::new(Entry { arrived, expiry: now + REQUEST_LIFETIME, size_bytes }));
+            .insert(rank, Box::new(Entry { attempt, expiry: now + REQUEST_LIFETIME, size_bytes }));
         true
     }
 
     /// Returns the oldest request for which a client still waits, if it is due.
-    pub fn pop_request(&mut self, now: Timestamp) -> Option<ArrivedRequest> {
+    pub fn pop_request(&mut self, now: Timestamp) -> Option<Attempt> {
         if !self.closed_connections.is_empty() {
             let closed_connections = std::mem::take(&mut self.closed_connections);
             let entries = self.entries.values_mut();
             entries
-                .filter(|entry| closed_connections.contains(&entry.arrived.connection))
+                .filter(|entry| closed_connections.contains(&entry.attempt.connection))
                 .for_each(|entry| entry.expiry = now);
         }
         loop {
             self.entries.keys().next().filter(|rank| self.is_due(rank.0))?;
             let (rank, entry) = self.entries.pop_first()?;
-            let id = entry.arrived.request.id;
+            let id = entry.attempt.request.id;
             self.queued_bytes -= entry.size_bytes;
             self.ranks.remove(&id);
             if self.last_session_ranks[&id.client] == rank {
                 self.last_session_ranks.remove(&id.client);
             }
             if now < entry.expiry {
-                return Some(entry.arrived);
+                return Some(entry.attempt);
             }
         }
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_protocol::{Operation, Outcome, ReplicaId, Reply, Request, RequestId, Timestamp};
+use flushline_protocol::{Operation, ReplicaId, Request, RequestId, Timestamp};
 
 /// Fewer transaction messages may have been lost by chance.
 const MIN_LOST_MESSAGES: u64 = 2;
@@ -76,6 +76,8 @@ pub enum PeerDelivery {
 #[derive(Default)]
 pub struct DeliveryMonitor {
     samples: Vec<Sample>,
+    /// Has the [`get_filter_bit`] of each sample, so that few requests need a search of `samples`.
+    sample_filter: [u64; 16],
     next_sample_time: Timestamp,
     lost_replies: Losses,
     /// Counts transaction messages.
@@ -84,10 +86,23 @@ pub struct DeliveryMonitor {
     last_peer_progress: Timestamp,
 }
 
+/// Returns the index of a word of [`DeliveryMonitor::sample_filter`], and the mask of a bit in it.
+fn get_filter_bit(id: RequestId) -> (usize, u64) {
+    let number = id.client.0.wrapping_add(id.sequence.0) as usize;
+    (number / 64 % 16, 1 << (number % 64))
+}
+
 impl DeliveryMonitor {
+    #[inline]
+    fn find_sample(&mut self, id: RequestId) -> Option<&mut Sample> {
+        let (index, mask) = get_filter_bit(id);
+        let may_be_sampled = self.sample_filter[index] & mask != 0;
+        may_be_sampled.then(|| self.samples.iter_mut().find(|sample| sample.id == id))?
+    }
+
     /// Returns whether `request` shows that replies reach no client.
     pub fn handle_request(&mut self, now: Timestamp, request: &Request) -> bool {
-        if let Some(sample) = self.samples.iter_mut().find(|sample| sample.id == request.id) {
+        if let Some(sample) = self.find_sample(request.id) {
             if !sample.is_answered || now - sample.time < TRANSIT_TIME {
                 return false;
             }
@@ -96,12 +111,12 @@ impl DeliveryMonitor {
             return self.lost_replies.is_persistent()
                 && Duration::from_millis(request.age_ms) >= MIN_LOST_REQUEST_AGE;
         }
-        let is_first_attempt = Duration::from_millis(request.age_ms) < TRANSIT_TIME;
         let is_fsync = matches!(request.call.operation, Operation::Fsync { .. });
         if now < self.next_sample_time || is_fsync {
             return false;
         }
         self.expire_samples(now);
+        let is_first_attempt = Duration::from_millis(request.age_ms) < TRANSIT_TIME;
         if is_first_attempt || self.samples.len() < MIN_SAMPLES {
             self.next_sample_time = now + SAMPLE_INTERVAL;
             if self.samples.len() == MAX_SAMPLES {
@@ -114,14 +129,17 @@ impl DeliveryMonitor {
                 is_answered: false,
                 is_retransmitted: !is_first_attempt,
             });
+            self.sample_filter.fill(0);
+            for (index, mask) in self.samples.iter().map(|sample| get_filter_bit(sample.id)) {
+                self.sample_filter[index] |= mask;
+            }
         }
         false
     }
 
-    pub fn handle_reply(&mut self, now: Timestamp, reply: &Reply) {
-        if let Some(sample) = self.samples.iter_mut().find(|sample| sample.id == reply.id)
-            && !matches!(reply.outcome, Outcome::Provisional(_))
-        {
+    #[inline]
+    pub fn handle_final_reply(&mut self, now: Timestamp, id: RequestId) {
+        if let Some(sample) = self.find_sample(id) {
             (sample.time, sample.is_answered) = (now, true);
         }
     }

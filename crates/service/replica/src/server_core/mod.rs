@@ -5,9 +5,9 @@
 
 mod admission;
 mod delivery;
+mod held_requests;
 mod iteration_budget;
 mod recorder;
-mod request_tracker;
 mod routing;
 mod searches;
 
@@ -17,27 +17,33 @@ use std::sync::Arc;
 use flushline_faults::Mutant;
 use flushline_protocol::{
     AdminReply, AdminRequest, ClientMessage, ClusterMap, ConnectionId, InputDelay, PeerMessage,
-    Received, Refusal, ReplicaId, ReplicaStatus, ServerEvent, ServerFault, Timestamp,
+    Received, Refusal, ReplicaId, ReplicaStatus, Request, RequestBatch, ServerEvent, ServerFault,
+    Timestamp, codec,
 };
 use flushline_relay::{RelayConfig, ServerRelay};
 use serde::{Deserialize, Serialize};
 
-use self::admission::{AdmissionQueue, ArrivedRequest};
+use self::admission::AdmissionQueue;
 use self::delivery::DeliveryMonitor;
+use self::held_requests::HeldRequests;
 use self::iteration_budget::IterationBudget;
 pub use self::iteration_budget::MAX_OFFLOADED_ITERATION_COST;
 use self::recorder::Recorder;
-use self::request_tracker::RequestTracker;
 pub use self::searches::Search;
 use self::searches::{SearchQueue, estimate_cost};
-use crate::gate::Requester;
-use crate::{Input, Output, Replica, ReplicaConfig};
+use crate::{Attempt, Input, Output, Replica, ReplicaConfig};
 
 /// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
-const PREFETCH_INPUT_COUNT: usize = 32;
+const MAX_BATCH_REQUESTS: usize = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ServerInput {
+    Requests {
+        connection: ConnectionId,
+        requests: RequestBatch,
+        delay: InputDelay,
+    },
+    /// A request in this form joins the same batches.
     Client {
         connection: ConnectionId,
         message: ClientMessage,
@@ -76,6 +82,10 @@ impl From<Input> for ServerInput {
     }
 }
 
+fn compute_arrival_time(now: Timestamp, delay: InputDelay) -> Timestamp {
+    Timestamp(now.0.saturating_sub(delay.duration.as_nanos() as u64))
+}
+
 /// The driver drains [`poll_output`](Self::poll_output) after any number of inputs, and passes
 /// [`ServerInput::Advance`] before each wait and at [`next_deadline`](Self::next_deadline).
 pub struct ServerCore {
@@ -84,12 +94,12 @@ pub struct ServerCore {
     delivery: DeliveryMonitor,
     admission: AdmissionQueue,
     iteration_budget: IterationBudget,
-    requests: RequestTracker,
+    held_requests: HeldRequests,
     recorder: Recorder,
-    /// These requests precede `queued_inputs`.
+    /// These requests precede `batch`.
     searches: SearchQueue,
-    /// Inputs whose records are prefetched together; at most `PREFETCH_INPUT_COUNT`.
-    queued_inputs: Vec<Input>,
+    /// Admitted requests, which execute together before any other input; at most `MAX_BATCH_REQUESTS`.
+    batch: Vec<Attempt>,
     batch_mutation_count: u32,
 }
 
@@ -110,16 +120,20 @@ impl ServerCore {
             replica,
             admission: AdmissionQueue::default(),
             iteration_budget: IterationBudget::default(),
-            requests: RequestTracker::default(),
+            held_requests: HeldRequests::default(),
             searches: SearchQueue::default(),
-            queued_inputs: Vec::new(),
+            batch: Vec::new(),
             batch_mutation_count: 0,
         }
     }
 
+    #[inline(never)]
     pub fn handle_input(&mut self, now: Timestamp, input: ServerInput) {
         self.iteration_budget.handle_input(now);
         match input {
+            ServerInput::Requests { connection, requests, delay } => {
+                self.receive_requests(now, connection, &requests, delay)
+            }
             ServerInput::Client { connection, message, delay } => {
                 self.receive_client_message(now, connection, message, delay)
             }
@@ -129,7 +143,7 @@ impl ServerCore {
             ServerInput::Local(Input::Admin { connection, request }) => {
                 match self.answer_admin_request(&request) {
                     Some(reply) => self.recorder.push_output(Output::Admin { connection, reply }),
-                    None => self.queue_input(now, Input::Admin { connection, request }),
+                    None => self.deliver_input(now, Input::Admin { connection, request }),
                 }
             }
             ServerInput::Local(input) => {
@@ -138,7 +152,7 @@ impl ServerCore {
                     Input::PeerReset(peer) => self.relay.handle_peer_reset(now, peer),
                     _ => {}
                 }
-                self.queue_input(now, input);
+                self.deliver_input(now, input);
             }
             ServerInput::MergeCompleted => {
                 self.replica.context.node.store_mut().handle_merge_completion()
@@ -151,22 +165,26 @@ impl ServerCore {
                 self.relay.advance(now);
                 self.run_relay_actions(now, InputDelay::default());
                 while self.has_iteration_budget()
-                    && let Some(arrived) = self.admission.pop_request(now)
+                    && let Some(attempt) = self.admission.pop_request(now)
                 {
-                    self.execute_request(now, arrived);
+                    self.batch.push(attempt);
+                    self.admit_last_request(now);
                 }
                 self.iteration_budget.end_iteration();
                 self.submit_batch(now);
                 self.admission.oldest_wake_time = self.replica.update_wake_times(now);
-                self.requests.scan_requests(now, |to| {
-                    self.replica.context.gate.send_refusal(to, Refusal::Parked)
-                });
+                for to in
+                    self.held_requests.scan_requests(now, || self.replica.iter_held_requests())
+                {
+                    self.replica.context.gate.send_refusal(to, Refusal::Parked);
+                }
                 self.route_outputs(now);
             }
         }
     }
 
     /// The history event of a message precedes the message.
+    #[inline(never)]
     pub fn poll_output(&mut self) -> Option<Output> {
         self.recorder.pop_output()
     }
@@ -177,7 +195,7 @@ impl ServerCore {
             return self.replica.clock.driver_time();
         }
         let deadline = self.replica.next_deadline().min(self.relay.next_deadline());
-        self.requests.next_scan_time.into_iter().fold(deadline, Ord::min)
+        self.held_requests.next_scan_time.into_iter().fold(deadline, Ord::min)
     }
 
     pub fn get_status(&self, with_details: bool) -> ReplicaStatus {
@@ -199,17 +217,49 @@ impl ServerCore {
         delay: InputDelay,
     ) {
         let ClientMessage::Request(request) = message else {
-            return self.queue_input(now, Input::Client { connection, message });
+            return self.deliver_input(now, Input::Client { connection, message });
         };
-        let is_mutation = request.call.operation.is_mutation();
+        let (arrival_time, size_bytes) =
+            (compute_arrival_time(now, delay), codec::compute_size(&request));
+        self.batch.push(Attempt { connection, arrival_time, request });
+        self.offer_last_request(now, size_bytes);
+    }
+
+    fn receive_requests(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        requests: &RequestBatch,
+        delay: InputDelay,
+    ) {
+        let arrival_time = compute_arrival_time(now, delay);
+        for encoded in requests.iter_encoded() {
+            match codec::decode::<Request>(encoded) {
+                Ok(request) => self.batch.push(Attempt { connection, arrival_time, request }),
+                Err(error) => {
+                    let reason = error.to_string();
+                    return self
+                        .recorder
+                        .push_output(Output::InvalidRequest { connection, reason });
+                }
+            }
+            self.offer_last_request(now, encoded.len());
+        }
+    }
+
+    /// Admits the request that has just been added to `batch`, or moves it to the admission queue.
+    #[inline]
+    fn offer_last_request(&mut self, now: Timestamp, size_bytes: usize) {
+        let attempt = self.batch.last().expect("the caller has added a request");
+        let (requester, is_mutation) =
+            (attempt.requester(), attempt.request.call.operation.is_mutation());
         self.recorder.counters.mutation_request_count += u64::from(is_mutation);
         self.recorder.counters.read_request_count += u64::from(!is_mutation);
-        let requester = Requester { connection, id: request.id };
-        let arrival_time = Timestamp(now.0.saturating_sub(delay.duration.as_nanos() as u64));
-        let arrived = ArrivedRequest { connection, request, arrival_time };
         if self.admission.is_empty() && self.has_iteration_budget() && self.admission.is_due(now) {
-            self.execute_request(now, arrived);
-        } else if !self.admission.push_request(now, arrived) {
+            self.admit_last_request(now);
+        } else if let Some(attempt) = self.batch.pop()
+            && !self.admission.push_request(now, attempt, size_bytes)
+        {
             self.replica.refuse_request(requester, Refusal::Overloaded);
         }
     }
@@ -218,25 +268,31 @@ impl ServerCore {
         self.iteration_budget.can_admit_request(self.searches.batch_size.is_some())
     }
 
-    fn execute_request(&mut self, now: Timestamp, arrived: ArrivedRequest) {
-        let ArrivedRequest { connection, request, arrival_time } = arrived;
-        let requester = Requester { connection, id: request.id };
-        let is_mutation = request.call.operation.is_mutation();
-        if self.admission.record_delay(now, now - arrival_time) {
+    /// Accounts for the request that has just been added to `batch`, and executes that if it is full.
+    #[inline]
+    fn admit_last_request(&mut self, now: Timestamp) {
+        let attempt @ Attempt { request, .. } =
+            self.batch.last().expect("the caller has added a request");
+        if self.admission.record_delay(now, attempt.arrival_time) {
             self.replica.context.node.report_saturation();
         }
         self.iteration_budget.add_cost(estimate_cost(&request.call.operation));
-        self.batch_mutation_count += u32::from(is_mutation);
+        self.batch_mutation_count += u32::from(request.call.operation.is_mutation());
         // A retransmission that has waited here may have been sent before the reply.
-        if !self.admission.is_congested() && self.delivery.handle_request(now, &request) {
+        if !self.admission.is_congested() && self.delivery.handle_request(now, request) {
             self.replica.report_unreachable(now);
         }
-        if self.requests.handle_request(now, arrival_time, requester, is_mutation) {
-            self.replica.refuse_request(requester, Refusal::Parked);
+        if self.held_requests.handle_request(now, request.id) {
+            self.replica.refuse_request(attempt.requester(), Refusal::Parked);
         }
-        let message = ClientMessage::Request(request);
-        self.recorder.record_input(|| Received::from_client_message(&message));
-        self.queue_input(now, Input::Client { connection, message });
+        self.recorder.record_input(|| Received::from_request(request));
+        if self.searches.batch_size.is_some_and(|size| self.batch.len() == usize::from(size.get()))
+            && self.replica.is_serving()
+        {
+            self.offload_search(now);
+        } else if self.batch.len() == MAX_BATCH_REQUESTS {
+            self.execute_batch(now);
+        }
         if self.batch_mutation_count >= self.replica.context.config.node.store.batch_mutations.get()
         {
             self.submit_batch(now);
@@ -276,41 +332,46 @@ impl ServerCore {
         }
     }
 
-    fn queue_input(&mut self, now: Timestamp, input: Input) {
+    fn deliver_input(&mut self, now: Timestamp, input: Input) {
         if let Input::ConnectionClosed(connection) = input {
             self.admission.handle_connection_closed(connection);
         }
-        self.queued_inputs.push(input);
-        let input_count = self.queued_inputs.len();
-        if self.searches.batch_size.is_some_and(|size| input_count == usize::from(size.get()))
-            && self.queued_inputs.iter().all(|input| input.as_request().is_some())
-            && self.replica.is_serving()
-        {
-            let requests =
-                std::mem::replace(&mut self.queued_inputs, Vec::with_capacity(input_count));
-            let search = self.searches.push_batch(&self.replica, requests);
-            self.recorder.push_output(Output::Search(search));
-            self.searches.execute_excess_batches(&mut self.replica, now);
-        } else if input_count == PREFETCH_INPUT_COUNT {
-            self.execute_queued_inputs(now);
+        self.execute_batch(now);
+        self.replica.handle_input(now, input);
+    }
+
+    fn offload_search(&mut self, now: Timestamp) {
+        let next_batch = Vec::with_capacity(self.batch.len());
+        let requests = std::mem::replace(&mut self.batch, next_batch);
+        let search = self.searches.push_batch(&self.replica, requests);
+        self.recorder.push_output(Output::Search(search));
+        self.update_grant();
+        self.searches.execute_excess_batches(&mut self.replica, now);
+    }
+
+    /// The first pass looks up the sessions and the records of all requests, and the second executes.
+    fn execute_batch(&mut self, now: Timestamp) {
+        self.update_grant();
+        self.searches.execute_all_batches(&mut self.replica, now);
+        if !self.batch.is_empty() {
+            self.replica.prefetch_records(&self.batch);
+            self.replica.handle_requests(now, &mut self.batch);
         }
     }
 
-    fn execute_queued_inputs(&mut self, now: Timestamp) {
-        self.searches.execute_all_batches(&mut self.replica, now);
-        self.replica.prefetch_records(&self.queued_inputs);
-        self.queued_inputs.drain(..).for_each(|input| self.replica.handle_input(now, input));
+    fn update_grant(&mut self) {
+        self.replica.context.gate.grant =
+            self.admission.compute_grant(self.replica.count_waiters());
     }
 
     fn route_outputs(&mut self, now: Timestamp) {
-        let grant = self.admission.compute_grant(self.replica.count_waiters());
         while let Some(output) = self.replica.poll_output() {
-            self.route_output(now, output, grant);
+            self.route_output(now, output);
         }
     }
 
     fn submit_batch(&mut self, now: Timestamp) {
-        self.execute_queued_inputs(now);
+        self.execute_batch(now);
         self.replica.advance(now);
         self.batch_mutation_count = 0;
         self.route_outputs(now);

@@ -44,8 +44,17 @@ impl Recorder {
     pub fn record_output(&mut self, output: &Output) {
         let counters = &mut self.counters;
         match output {
+            Output::Replies(replies) => {
+                counters.reply_count += replies.summaries().len() as u64;
+                self.is_relaying_recorded = false;
+                if self.emits_events {
+                    self.outputs.extend(replies.summaries().iter().map(|reply| {
+                        let (id, position, class) = (reply.id, reply.position, reply.class);
+                        Output::Event(ServerEvent::Sent(Sent::Reply { id, position, class }))
+                    }));
+                }
+            }
             Output::Client { message, .. } => {
-                counters.reply_count += u64::from(matches!(message, ServerMessage::Reply(_)));
                 if let ServerMessage::Refusal { reason, .. } = message
                     && *reason != Refusal::Parked
                 {
@@ -75,6 +84,7 @@ impl Recorder {
             Output::Event(ServerEvent::Thawed) => self.is_frozen = false,
             Output::Admin { .. }
             | Output::Event(_)
+            | Output::InvalidRequest { .. }
             | Output::Fatal(_)
             | Output::Merge(_)
             | Output::RecordStart(_)

@@ -1,14 +1,14 @@
 //! Passes messages between the network, the relay layer and the replica.
 
 use flushline_protocol::{
-    AdminReply, ClientMessage, ConnectionId, CreditGrant, InputDelay, PeerMessage, Received,
-    ReplicaId, Reply, ServerMessage, Timestamp,
+    AdminReply, ClientMessage, ConnectionId, InputDelay, PeerMessage, Received, Refusal,
+    RelayPayload, ReplicaId, ReplyClass, ServerMessage, Timestamp,
 };
 use flushline_relay::{RelayAction, ServerRelay};
 
 use super::ServerCore;
 use super::delivery::PeerDelivery;
-use crate::{Input, Output};
+use crate::{Input, Output, ReplyBuffer};
 
 impl ServerCore {
     pub(super) fn receive_client_message(
@@ -59,36 +59,27 @@ impl ServerCore {
                     self.admit_peer_message(now, from, message)
                 }
                 RelayAction::DeliverClose(connection) => {
-                    self.queue_input(now, Input::ConnectionClosed(connection))
+                    self.deliver_input(now, Input::ConnectionClosed(connection))
                 }
             }
         }
     }
 
     /// Queues an output of the replica, in an envelope if it needs a relay.
-    pub(super) fn route_output(&mut self, now: Timestamp, mut output: Output, grant: CreditGrant) {
-        if let Output::Client {
-            message:
-                ServerMessage::Reply(Reply { grant: field, .. })
-                | ServerMessage::Refusal { grant: field, .. },
-            ..
-        } = &mut output
-        {
-            *field = grant;
-        }
+    pub(super) fn route_output(&mut self, now: Timestamp, output: Output) {
         self.recorder.record_output(&output);
         match output {
+            Output::Replies(replies) => self.route_replies(now, replies),
             Output::Client { connection, ref message } => {
-                self.requests.handle_answer(now, message, &mut self.recorder.counters);
-                if let ServerMessage::Reply(reply) = message {
-                    self.delivery.handle_reply(now, reply);
-                }
-                if !ServerRelay::is_relayed(connection) {
-                    self.recorder.push_output(output);
-                } else if let Some((to, message)) =
-                    self.relay.wrap_client_message(connection, message)
+                if let ServerMessage::Refusal { id, reason, .. } = *message
+                    && reason != Refusal::Parked
                 {
-                    self.recorder.push_output(Output::Peer { to, message });
+                    self.held_requests.handle_final_answer(id);
+                }
+                if ServerRelay::is_relayed(connection) {
+                    self.relay_to_client(connection, RelayPayload::encode_message(message));
+                } else {
+                    self.recorder.push_output(output);
                 }
             }
             Output::Peer { to, message } => {
@@ -111,6 +102,34 @@ impl ServerCore {
                     .push_output(Output::Admin { connection, reply: AdminReply::Status(status) });
             }
             output => self.recorder.push_output(output),
+        }
+    }
+
+    fn route_replies(&mut self, now: Timestamp, replies: ReplyBuffer) {
+        let counters = &mut self.recorder.counters;
+        for reply in replies.summaries().iter().filter(|it| it.class != ReplyClass::Provisional) {
+            let histogram = match reply.is_mutation {
+                true => &mut counters.mutation_latency,
+                false => &mut counters.read_latency,
+            };
+            histogram.record_latency(now - reply.arrival_time);
+            self.held_requests.handle_final_answer(reply.id);
+            self.delivery.handle_final_reply(now, reply.id);
+        }
+        if !ServerRelay::is_relayed(replies.connection()) {
+            return self.recorder.push_output(Output::Replies(replies));
+        }
+        for payload in replies.iter_payloads() {
+            self.relay_to_client(
+                replies.connection(),
+                RelayPayload::Message(payload.to_vec().into()),
+            );
+        }
+    }
+
+    fn relay_to_client(&mut self, connection: ConnectionId, payload: RelayPayload) {
+        if let Some((to, message)) = self.relay.wrap_client_payload(connection, payload) {
+            self.recorder.push_output(Output::Peer { to, message });
         }
     }
 
@@ -139,6 +158,6 @@ impl ServerCore {
         }
         self.relay.observe_peer_message(now, from, &message);
         self.recorder.record_input(|| Received::from_peer_message(from, &message));
-        self.queue_input(now, Input::Peer { from, message });
+        self.deliver_input(now, Input::Peer { from, message });
     }
 }

@@ -12,7 +12,7 @@ use flushline_protocol::{Operation, ShardId, Timestamp};
 use flushline_store::{RunSearcher, SearchResults};
 
 use crate::prefetch::search_named_keys;
-use crate::{Input, Replica};
+use crate::{Attempt, Replica};
 
 /// Bounds the work that a driver does not see when it limits the time of an iteration.
 const MAX_QUEUED_COST: usize = 1024;
@@ -24,7 +24,7 @@ const READDIR_COST: usize = 32;
 pub struct Search(Arc<Mutex<Batch>>);
 
 struct Batch {
-    requests: Vec<Input>,
+    requests: Vec<Attempt>,
     shard: ShardId,
     /// Present until the search has run. The store must not be shared any longer than that.
     searcher: Option<Arc<RunSearcher>>,
@@ -69,9 +69,8 @@ pub(super) struct SearchQueue {
 
 impl SearchQueue {
     /// Queues `requests`, which arrived at the serving leader `replica`.
-    pub fn push_batch(&mut self, replica: &Replica, requests: Vec<Input>) -> Search {
-        let operations =
-            requests.iter().filter_map(Input::as_request).map(|request| &request.call.operation);
+    pub fn push_batch(&mut self, replica: &Replica, requests: Vec<Attempt>) -> Search {
+        let operations = requests.iter().map(|attempt| &attempt.request.call.operation);
         let cost = operations.map(estimate_cost).sum();
         self.total_cost += cost;
         let create_searcher = || Arc::new(replica.context.node.store().create_searcher());
@@ -108,7 +107,7 @@ impl SearchQueue {
             batch.search_runs();
             replica.context.node.store_mut().adopt_search_results(&mut batch.results);
             replica.prefetch_sessions(&batch.requests);
-            batch.requests.drain(..).for_each(|request| replica.handle_input(now, request));
+            replica.handle_requests(now, &mut batch.requests);
         }
     }
 }

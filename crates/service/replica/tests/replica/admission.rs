@@ -73,8 +73,13 @@ impl Server {
             self.core.handle_input(self.now, ServerInput::Advance);
             while let Some(output) = self.core.poll_output() {
                 match output {
-                    Output::Client { message: ServerMessage::Reply(reply), .. } => {
-                        self.answered_clients.push(reply.id.client.0)
+                    Output::Replies(replies) => {
+                        for message in replies.decode_messages() {
+                            let ServerMessage::Reply(reply) = message else {
+                                panic!("{message:?}")
+                            };
+                            self.answered_clients.push(reply.id.client.0)
+                        }
                     }
                     Output::Disk(request) => {
                         let result = self.disk.execute_command(request.command);

@@ -260,6 +260,8 @@ impl Cluster {
         let output_count = outputs.len();
         for output in outputs {
             match output {
+                Output::Replies(replies) => self.client_messages.extend(replies.decode_messages()),
+                Output::InvalidRequest { reason, .. } => panic!("{reason}"),
                 Output::Client { message, .. } => self.client_messages.push(message),
                 Output::Disk(request) => self.execute_io(shard, request),
                 Output::Peer { to, message } => {

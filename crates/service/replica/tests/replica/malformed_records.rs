@@ -64,6 +64,10 @@ fn read_root(malformed_key: &Key, malformed_count: u8) -> (ServerMessage, u64) {
                     Output::Peer { to, message } => {
                         inputs.push_back((to.index.0.into(), Input::Peer { from, message }))
                     }
+                    Output::Replies(replies) => {
+                        let message = replies.decode_messages().next().unwrap();
+                        return (message, replica.get_status(false).log.integrity.repaired_count);
+                    }
                     Output::Client { message, .. } => {
                         return (message, replica.get_status(false).log.integrity.repaired_count);
                     }

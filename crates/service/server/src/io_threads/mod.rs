@@ -10,22 +10,22 @@ mod policy;
 mod tests;
 mod worker;
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Duration;
 
-use flushline_protocol::{ConnectionId, ServerMessage, Timestamp};
+use flushline_protocol::{ConnectionId, Timestamp};
 use flushline_transport::{
     ClientBudget, DatagramListener, Endpoint, Waker, read_clock, read_run_queue_time,
 };
 use rustc_hash::FxHashMap;
 
 use self::policy::OffloadPolicy;
-pub(crate) use self::worker::ClientInput;
+pub(crate) use self::worker::ClientOutput;
 use self::worker::{Command, InputBatch, Worker, WorkerThread};
+use crate::client_input::{ClientInput, InputQueue};
 
 const MAX_THREAD_COUNT: usize = 3;
 /// The core thread blocks while one thread has this many commands to run.
@@ -35,7 +35,7 @@ struct IoThread {
     commands: SyncSender<Command>,
     waker: Waker,
     thread: WorkerThread,
-    unsent_messages: Vec<(ConnectionId, ServerMessage)>,
+    unsent_messages: Vec<(ConnectionId, ClientOutput)>,
 }
 
 impl IoThread {
@@ -59,7 +59,7 @@ pub(crate) struct IoThreads {
     batches: Receiver<InputBatch>,
     queued_count: Arc<AtomicUsize>,
     /// The rest of the batch that is being delivered, and how long that batch was queued.
-    inputs: VecDeque<ClientInput>,
+    inputs: InputQueue,
     queue_delay: Duration,
 }
 
@@ -80,7 +80,7 @@ impl IoThreads {
             batch_sender,
             batches,
             queued_count: Arc::default(),
-            inputs: VecDeque::new(),
+            inputs: InputQueue::default(),
             queue_delay: Duration::ZERO,
         }
     }
@@ -91,7 +91,7 @@ impl IoThreads {
 
     /// The inputs that the core thread has yet to take.
     pub fn count_queued_inputs(&self) -> usize {
-        self.inputs.len() + self.queued_count.load(Ordering::Acquire)
+        self.inputs.frame_count() + self.queued_count.load(Ordering::Acquire)
     }
 
     pub fn has_connection(&self, connection: ConnectionId) -> bool {
@@ -102,8 +102,8 @@ impl IoThreads {
         self.thread_indexes.len()
     }
 
-    pub fn count_request(&mut self) {
-        self.policy.count_request();
+    pub fn count_requests(&mut self, request_count: usize) {
+        self.policy.count_requests(request_count);
     }
 
     /// Moves a client's connection off the core thread's endpoint, if the threads run.
@@ -144,28 +144,30 @@ impl IoThreads {
         }
         if self.inputs.is_empty() {
             let InputBatch { read_time, inputs } = self.batches.try_recv().ok()?;
-            self.queued_count.fetch_sub(inputs.len(), Ordering::AcqRel);
-            (self.inputs, self.queue_delay) = (inputs.into(), read_clock() - read_time);
+            self.queued_count.fetch_sub(inputs.frame_count(), Ordering::AcqRel);
+            (self.inputs, self.queue_delay) = (inputs, read_clock() - read_time);
         }
-        budget.count_frame();
-        let mut input = self.inputs.pop_front()?;
+        let mut input = self.inputs.pop_input()?;
+        budget.count_frames(input.count_frames());
         match &mut input {
-            ClientInput::Message(_, _, delay) => delay.duration += self.queue_delay,
+            ClientInput::Requests(_, _, delay) | ClientInput::Message(_, _, delay) => {
+                delay.duration += self.queue_delay
+            }
             ClientInput::Closed(connection, _) => _ = self.thread_indexes.remove(connection),
         }
         Some(input)
     }
 
-    /// Queues `message` on the thread that has `connection`, or else on `endpoint`.
-    pub fn send_message(
+    /// Queues `output` on the thread that has `connection`, or else on `endpoint`.
+    pub fn send_output(
         &mut self,
         endpoint: &mut Endpoint,
         connection: ConnectionId,
-        message: ServerMessage,
+        output: ClientOutput,
     ) {
         match self.thread_indexes.get(&connection).and_then(|&index| self.threads.get_mut(index)) {
-            Some(thread) => thread.unsent_messages.push((connection, message)),
-            None => endpoint.send(connection, &message),
+            Some(thread) => thread.unsent_messages.push((connection, output)),
+            None => output.send(endpoint, connection),
         }
     }
 

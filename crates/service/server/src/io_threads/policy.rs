@@ -42,8 +42,8 @@ pub(super) struct OffloadPolicy {
 }
 
 impl OffloadPolicy {
-    pub fn count_request(&mut self) {
-        self.sample.request_count += 1;
+    pub fn count_requests(&mut self, request_count: usize) {
+        self.sample.request_count += request_count as u64;
     }
 
     /// Returns whether the threads should run after an iteration that took `busy_time`.
@@ -142,7 +142,7 @@ mod tests {
             for _ in 0..iteration_count {
                 now = now + ITERATION_TIME;
                 run_queue_time += ITERATION_TIME.mul_f64(run_queue_fraction);
-                (0..request_count).for_each(|_| policy.count_request());
+                (0..request_count).for_each(|_| policy.count_requests(1));
                 let busy_time = ITERATION_TIME.mul_f64(busy_fraction);
                 uses_threads =
                     policy.record_iteration(now, busy_time, is_sparse, || run_queue_time);

@@ -1,4 +1,4 @@
-use flushline_protocol::{ClientId, ClientMessage, LeaderHint, Term, codec};
+use flushline_protocol::{ClientId, ClientMessage, LeaderHint, ServerMessage, Term, codec};
 use flushline_transport::{Event, Identity, Secrets, TlsIdentity};
 
 use super::*;
@@ -51,7 +51,7 @@ impl Fixture {
     fn answer_request(&mut self, connection: ConnectionId, message: &ClientMessage) {
         let ClientMessage::Identify(ClientId(number)) = message else { panic!("{message:?}") };
         let reply = ServerMessage::Leader(LeaderHint { term: Term(*number), leader: None });
-        self.threads.send_message(&mut self.server, connection, reply);
+        self.threads.send_output(&mut self.server, connection, ClientOutput::Message(reply.into()));
         self.answer_count += 1;
     }
 
@@ -62,6 +62,7 @@ impl Fixture {
         while let Some(input) = self.threads.poll_input(&mut budget) {
             match input {
                 ClientInput::Message(id, message, _) => self.answer_request(id, &message),
+                ClientInput::Requests(..) => panic!("the clients send no request"),
                 ClientInput::Closed(..) => self.close_count += 1,
             }
         }

@@ -1,5 +1,5 @@
-//! One I/O thread: it reads, decrypts and decodes the requests of its connections, and encodes,
-//! encrypts and writes their replies. It never blocks on the core thread.
+//! One I/O thread: it reads and decrypts the requests of its connections, and encrypts and writes
+//! their replies. It never blocks on the core thread.
 
 use std::io;
 use std::sync::Arc;
@@ -7,14 +7,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, SyncSender, TryRecvError, channel};
 use std::time::Duration;
 
-use flushline_protocol::{
-    ClientMessage, ConnectionId, InputDelay, ServerMessage, Timestamp, codec,
-};
-use flushline_transport::{
-    CloseReason, DatagramBatch, DetachedConnection, Endpoint, Event, Waker, read_clock,
-};
+use flushline_protocol::{ConnectionId, ServerMessage, Timestamp};
+use flushline_replica::ReplyBuffer;
+use flushline_transport::{DatagramBatch, DetachedConnection, Endpoint, Event, Waker, read_clock};
 
-use crate::network::{add_client_address, reject_message};
+use crate::client_input::{InputQueue, reject_message};
 
 /// The threads read nothing while this many inputs wait for the core thread. TCP then passes the
 /// backpressure to the clients.
@@ -23,20 +20,32 @@ const FULL_QUEUE_POLL_INTERVAL: Duration = Duration::from_micros(500);
 
 pub(super) enum Command {
     Attach(Vec<(ConnectionId, DetachedConnection)>),
-    Send(Vec<(ConnectionId, ServerMessage)>),
+    Send(Vec<(ConnectionId, ClientOutput)>),
     SendDatagrams(DatagramBatch),
     /// Answered once all earlier messages have been passed to their sockets.
     Flush(SyncSender<()>),
 }
 
-pub(crate) enum ClientInput {
-    Message(ConnectionId, ClientMessage, InputDelay),
-    Closed(ConnectionId, CloseReason),
+pub(crate) enum ClientOutput {
+    Replies(ReplyBuffer),
+    Message(Box<ServerMessage>),
+    /// Closes the connection of an invalid request, and tells the reason.
+    Rejection(String),
+}
+
+impl ClientOutput {
+    pub(super) fn send(self, endpoint: &mut Endpoint, connection: ConnectionId) {
+        match self {
+            Self::Replies(replies) => endpoint.send_payloads(connection, replies.iter_payloads()),
+            Self::Message(message) => endpoint.send(connection, &message),
+            Self::Rejection(reason) => reject_message(endpoint, connection, reason),
+        }
+    }
 }
 
 pub(super) struct InputBatch {
     pub read_time: Timestamp,
-    pub inputs: Vec<ClientInput>,
+    pub inputs: InputQueue,
 }
 
 pub(super) struct Worker {
@@ -83,7 +92,7 @@ impl Worker {
                 connections.into_iter().for_each(|(id, it)| self.endpoint.attach_connection(id, it))
             }
             Command::Send(messages) => {
-                messages.into_iter().for_each(|(id, message)| self.endpoint.send(id, &message))
+                messages.into_iter().for_each(|(id, output)| output.send(&mut self.endpoint, id))
             }
             Command::SendDatagrams(batch) => batch.send_datagrams(),
             Command::Flush(sender) => {
@@ -94,20 +103,16 @@ impl Worker {
     }
 
     fn read_inputs(&mut self) {
-        let mut inputs = Vec::new();
+        let mut inputs = InputQueue::default();
         while let Some(event) = self.endpoint.next_event() {
             match event {
-                Event::Frame { connection, payload, .. } => match codec::decode(payload) {
-                    Ok(mut message) => {
-                        add_client_address(&self.endpoint, connection, &mut message);
-                        let delay = self.endpoint.get_frame_delay();
-                        inputs.push(ClientInput::Message(connection, message, delay));
+                Event::Frame { connection, payload, .. } => {
+                    match inputs.push_frame(connection, payload) {
+                        Ok(()) => inputs.annotate_last_frame(&self.endpoint),
+                        Err(error) => reject_message(&mut self.endpoint, connection, error),
                     }
-                    Err(error) => reject_message(&mut self.endpoint, connection, &error),
-                },
-                Event::Closed { connection, reason, .. } => {
-                    inputs.push(ClientInput::Closed(connection, reason))
                 }
+                Event::Closed { connection, reason, .. } => inputs.push_close(connection, reason),
                 Event::Accepted { .. } => unreachable!("an I/O thread has no listener"),
             }
         }
@@ -115,7 +120,7 @@ impl Worker {
             return;
         }
         // The core thread does not block while the count is positive.
-        let needs_wakeup = self.queued_count.fetch_add(inputs.len(), Ordering::AcqRel) == 0;
+        let needs_wakeup = self.queued_count.fetch_add(inputs.frame_count(), Ordering::AcqRel) == 0;
         if self.batches.send(InputBatch { read_time: read_clock(), inputs }).is_ok() && needs_wakeup
         {
             self.core_waker.wake();

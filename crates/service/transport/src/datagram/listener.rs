@@ -163,12 +163,25 @@ impl DatagramListener {
         id: ConnectionId,
         message: &impl Serialize,
     ) -> Option<ConnectionId> {
+        self.append_frame(id, |payload, session| payload.append_message(session, message))
+    }
+
+    /// Like [`Self::send_message`], for a message that is already encoded.
+    pub fn send_encoded(&mut self, id: ConnectionId, message: &[u8]) -> Option<ConnectionId> {
+        self.append_frame(id, |payload, session| payload.append_encoded(session, message))
+    }
+
+    fn append_frame(
+        &mut self,
+        id: ConnectionId,
+        try_append: impl Fn(&mut Payload, &DatagramSession) -> bool,
+    ) -> Option<ConnectionId> {
         let Some(channel @ (parent, _)) = split_channel_id(id) else { return Some(id) };
         if self.payload_channel != channel {
             self.finish_datagram();
             self.payload_channel = channel;
         }
-        while !self.payload.append_message(&self.sessions.get(&parent)?.session, message) {
+        while !try_append(&mut self.payload, &self.sessions.get(&parent)?.session) {
             if self.payload.is_empty() {
                 return Some(parent);
             }

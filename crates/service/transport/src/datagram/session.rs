@@ -42,6 +42,16 @@ impl Payload {
         is_within_limit
     }
 
+    /// Like [`Self::append_message`], for a message that is already encoded.
+    pub fn append_encoded(&mut self, session: &DatagramSession, message: &[u8]) -> bool {
+        let is_within_limit =
+            self.0.len() + frame::HEADER_BYTES + message.len() <= session.max_payload_bytes;
+        if is_within_limit {
+            frame::append_payload(message, &mut self.0);
+        }
+        is_within_limit
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -15,14 +15,11 @@ pub(super) const MAX_FRAMES: usize = 128;
 /// Sparse traffic is not a closed loop, so only the system calls count.
 const MAX_SPARSE_FRAMES: usize = 512;
 const MAX_BACKLOG_FRAMES: usize = 1024;
-/// A server with a backlog executes its requests in larger groups than this anyway.
-const BACKLOG_FRAMES_PER_CLOCK_READ: usize = 8;
 
 /// What one source of client input may still deliver in this iteration. The default is nothing.
 #[derive(Clone, Copy, Default)]
 pub struct ClientBudget {
     frame_count: usize,
-    has_backlog: bool,
     /// Set by the first check.
     deadline: Option<Timestamp>,
 }
@@ -35,24 +32,18 @@ impl ClientBudget {
 
     /// A long queue fills the pipeline with larger batches too, which need fewer system calls.
     pub fn extend_for_backlog(&mut self, queued_count: usize) {
-        self.has_backlog = queued_count > self.frame_count;
         self.frame_count = self.frame_count.max((queued_count / 2).min(MAX_BACKLOG_FRAMES));
     }
 
     pub fn is_exhausted(&mut self) -> bool {
         if self.frame_count == 0 {
             return true;
-        } else if self.has_backlog
-            && self.deadline.is_some()
-            && !self.frame_count.is_multiple_of(BACKLOG_FRAMES_PER_CLOCK_READ)
-        {
-            return false;
         }
         let now = read_clock();
         now >= *self.deadline.get_or_insert(now + MAX_TIME)
     }
 
-    pub fn count_frame(&mut self) {
-        self.frame_count = self.frame_count.saturating_sub(1);
+    pub fn count_frames(&mut self, count: usize) {
+        self.frame_count = self.frame_count.saturating_sub(count);
     }
 }

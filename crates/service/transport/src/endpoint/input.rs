@@ -259,7 +259,7 @@ impl Endpoint {
             Parsed::Hello(identity)
         } else {
             if connection.has_read_budget() {
-                self.input.client_budget.count_frame();
+                self.input.client_budget.count_frames(1);
             }
             Parsed::Frame(connection.origin.to_identity(), start..end)
         };

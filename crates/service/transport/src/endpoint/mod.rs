@@ -227,6 +227,21 @@ impl Endpoint {
     /// Queues `message` for the next flush, or a later one if it is paced. Does nothing if the
     /// connection has closed.
     pub fn send<T: Serialize + ?Sized>(&mut self, id: ConnectionId, message: &T) {
+        self.append_output(id, |output| frame::append_message(message, output));
+    }
+
+    /// Like [`Self::send`], for messages that are already encoded.
+    pub fn send_payloads<'a>(
+        &mut self,
+        id: ConnectionId,
+        payloads: impl Iterator<Item = &'a [u8]>,
+    ) {
+        self.append_output(id, |output| {
+            payloads.for_each(|payload| frame::append_payload(payload, output))
+        });
+    }
+
+    fn append_output(&mut self, id: ConnectionId, append_frames: impl FnOnce(&mut Vec<u8>)) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let is_overflow = if connection.origin.is_client() {
             connection.count_unsent_bytes() > MAX_CLIENT_OUTPUT_BYTES
@@ -243,7 +258,7 @@ impl Endpoint {
             let expected_bytes = connection.last_output_bytes.next_power_of_two();
             connection.output.reserve(expected_bytes.clamp(MIN_RESERVED_BYTES, MAX_RESERVED_BYTES));
         }
-        frame::append_message(message, &mut connection.output);
+        append_frames(&mut connection.output);
         let is_paced = matches!(
             connection.origin,
             Origin::Outgoing | Origin::Accepted(Identity::Client | Identity::Peer(_))

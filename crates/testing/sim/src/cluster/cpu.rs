@@ -91,17 +91,23 @@ pub fn estimate_input_cost(input: &ServerInput) -> Duration {
     }
 }
 
-/// Includes the work that produced `output`.
+/// Includes the work that produced `reply`.
+pub fn estimate_reply_cost(reply: &ServerMessage) -> Duration {
+    let entry_count = match reply {
+        ServerMessage::Reply(Reply { outcome: Outcome::Succeeded(success), .. }) => {
+            count_entries(success)
+        }
+        ServerMessage::Reply(Reply { outcome: Outcome::StripedRead(read), .. }) => {
+            count_entries(&read.success)
+        }
+        _ => 0,
+    };
+    MESSAGE_COST + EXECUTION_COST + entry_count * LISTED_ENTRY_COST
+}
+
+/// Includes the work that produced `output`, other than [`estimate_reply_cost`].
 pub fn estimate_output_cost(output: &Output) -> Duration {
     match output {
-        Output::Client { message: ServerMessage::Reply(Reply { outcome, .. }), .. } => {
-            let entry_count = match outcome {
-                Outcome::Succeeded(success) => count_entries(success),
-                Outcome::StripedRead(read) => count_entries(&read.success),
-                _ => 0,
-            };
-            MESSAGE_COST + EXECUTION_COST + entry_count * LISTED_ENTRY_COST
-        }
         Output::Client { .. } => MESSAGE_COST,
         Output::Peer { message, .. } => estimate_peer_message_cost(message, LISTED_ENTRY_COST),
         Output::Disk(_) => DISK_COMMAND_COST,

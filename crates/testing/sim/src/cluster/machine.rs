@@ -8,13 +8,13 @@ use flushline_campaign::Observation;
 use flushline_drive::Drive;
 use flushline_faults::{ExitCause, ProcessExit};
 use flushline_history::{Event as HistoryEvent, Source};
-use flushline_protocol::{ClusterMap, ReplicaId, Timestamp};
+use flushline_protocol::{ClusterMap, ConnectionId, ReplicaId, ServerMessage, Timestamp};
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_store::StartRecord;
 
 use super::consensus_audit::ConsensusAudit;
-use super::cpu::{Iteration, estimate_input_cost, estimate_output_cost};
+use super::cpu::{Iteration, estimate_input_cost, estimate_output_cost, estimate_reply_cost};
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event, MIN_STEP};
 use crate::failures::OutputCounter;
@@ -200,9 +200,17 @@ impl<T> Cluster<T> {
                         iteration.end.max(now + MAX_BUSY_TIME.mul_f64(busy_fraction));
                     return Ok(());
                 }
+                Some(Output::Replies(replies)) => {
+                    for message in replies.decode_messages() {
+                        cost += estimate_reply_cost(&message);
+                        self.send_to_client(replies.connection(), message);
+                    }
+                }
                 Some(Output::Client { connection, message }) => {
-                    self.server_messages.iter_mut().for_each(|sent| sent.push(message.clone()));
-                    self.send_packet(Packet::ToClient { connection, message });
+                    self.send_to_client(connection, message)
+                }
+                Some(Output::InvalidRequest { reason, .. }) => {
+                    panic!("a client core has sent an invalid request: {reason}")
                 }
                 Some(Output::Peer { to, .. }) if !self.has_machine(to) => {}
                 Some(Output::Peer { to, message }) => {
@@ -240,6 +248,11 @@ impl<T> Cluster<T> {
                 }
             }
         }
+    }
+
+    fn send_to_client(&mut self, connection: ConnectionId, message: ServerMessage) {
+        self.server_messages.iter_mut().for_each(|sent| sent.push(message.clone()));
+        self.send_packet(Packet::ToClient { connection, message });
     }
 
     /// The core runs the step by itself once it learns of the completion.

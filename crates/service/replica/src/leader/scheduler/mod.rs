@@ -19,8 +19,8 @@ use super::requests::RequestTask;
 use super::stripes::DELAYED_AGE_MS;
 use super::transaction::records::{ProposalKey, get_transaction_id};
 use super::transaction::rename_targets::RenameTargets;
-use crate::MAX_WAITERS;
 use crate::context::ReplicaContext;
+use crate::{Attempt, MAX_WAITERS};
 
 /// An origin repeats its begin at least once a second, for as long as its client waits.
 const BEGIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,7 +63,7 @@ impl Scheduler {
     pub fn take_spawned(&mut self, now: Timestamp) -> Option<(TaskId, Task)> {
         let task = self.spawned.pop_front()?;
         let age_ms = match &task {
-            Task::Request(RequestTask { request, .. })
+            Task::Request(RequestTask { attempt: Attempt { request, .. }, .. })
             | Task::Participate(Proposal { request, .. }, _) => request.age_ms,
             Task::Stripe(task) if task.is_drain() => DELAYED_AGE_MS,
             _ => return Some((self.allocate_id(), task)),
@@ -125,6 +125,17 @@ impl Scheduler {
 
     pub fn iter_waiters(&self, wait: Wait) -> impl Iterator<Item = &Task> {
         self.waiting.get(&wait).into_iter().flatten().filter_map(|id| self.parked.get(id))
+    }
+
+    pub fn has_spawned(&self) -> bool {
+        !self.spawned.is_empty()
+    }
+
+    pub fn iter_parked_requests(&self) -> impl Iterator<Item = &RequestTask> {
+        self.parked.values().filter_map(|task| match task {
+            Task::Request(task) => Some(task),
+            _ => None,
+        })
     }
 
     pub fn has_runnable(&self) -> bool {

@@ -22,11 +22,12 @@ use self::locks::StripeLocks;
 pub use self::locks::{StripeTask, list_directory_locks, run_stripe_step};
 use self::readers::Reader;
 use super::Leader;
-use super::requests::RequestTask;
+use super::requests::refuse_request;
 use super::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use crate::MAX_WAITERS;
+use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
-use crate::gate::Dependency;
+use crate::gate::{Dependency, Reply};
 
 /// A call on all stripes counts as delayed from this age on. It is then probably part of the backlog of
 /// an outage.
@@ -62,16 +63,16 @@ pub struct Stripes {
 }
 
 impl Stripes {
-    /// Parks the read `task` until a snapshot answers it.
+    /// Parks the read `attempt` until a snapshot answers it.
     pub fn wait_for_snapshot(
         &mut self,
         context: &mut ReplicaContext,
         task_id: TaskId,
-        task: &RequestTask,
+        attempt: &Attempt,
     ) -> TaskResult {
-        let (directory, reader) = Reader::from_request(&task.request);
+        let (directory, reader) = Reader::from_request(&attempt.request);
         if directory.iter_stripes().any(|stripe| stripe.shard().0 >= context.config.shard_count) {
-            return task.refuse(context, Refusal::Interrupted);
+            return refuse_request(context, attempt, Refusal::Interrupted);
         }
         let coordinator = self.coordinators.entry(directory);
         let reader_count = coordinator
@@ -82,7 +83,7 @@ impl Stripes {
         if task_id.compute_age_ms(context.now) >= DELAYED_AGE_MS
             && reader_count < MAX_WAITERS.get() / 2
         {
-            context.gate.send_refusal(task.requester(), Refusal::Parked);
+            context.gate.send_refusal(attempt.requester(), Refusal::Parked);
         }
         Err(Stop::Wait(Wait::Message))
     }
@@ -127,9 +128,11 @@ impl Leader {
                 continue;
             };
             // The other stripes have passed their own gates.
-            let (round, reply) =
-                (context.node.request_read_round(), read.build_reply(position, outcome));
-            context.gate.send_when_confirmed_and_saved(
+            let (round, reply) = (
+                context.node.request_read_round(),
+                Reply { to: read, position, outcome: &outcome },
+            );
+            context.gate.reply_when_confirmed_and_saved(
                 round,
                 Dependency::Entry(position.lsn),
                 reply,

@@ -13,6 +13,7 @@ use super::participant::list_local_locks;
 use super::prepare_size::is_prediction_oversized;
 use super::rename_targets::choose_target_route;
 use super::route::{choose_route, list_participants};
+use crate::attempt::Attempt;
 use crate::gate::Dependency;
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock, has_conflict};
@@ -84,7 +85,8 @@ impl RequestExecutor<'_> {
     pub fn start_transaction(
         &mut self,
         task_id: TaskId,
-        task: &mut RequestTask,
+        task: &Attempt,
+        prediction: &mut Prediction,
         evaluation: Evaluation,
         predecessor: Dependency,
     ) -> TaskResult {
@@ -105,11 +107,11 @@ impl RequestExecutor<'_> {
             // A replay is lost if its predicted result differs, so it needs real values.
             if let Some(directory) = find_time_change(request)
                 && directory.last_stripe().shard().0 < self.context.config.shard_count
-                && task.prediction.facts.is_empty()
-                && !(task.prediction.attempt + 1).is_multiple_of(FETCHING_ATTEMPT_INTERVAL)
+                && prediction.facts.is_empty()
+                && !(prediction.attempt + 1).is_multiple_of(FETCHING_ATTEMPT_INTERVAL)
                 && !matches!(request.mode, ReplyMode::Replay { .. })
             {
-                task.prediction.assume_absent_stripes(directory);
+                prediction.assume_absent_stripes(directory);
                 self.scheduler.wake_task(task_id);
                 return Err(Stop::Wait(Wait::Message));
             }
@@ -118,9 +120,9 @@ impl RequestExecutor<'_> {
             if !objects.contains(missing) {
                 objects = vec![missing.clone()];
             }
-            task.prediction.phase = Phase::Fetching(missing.clone());
-            let is_retry = task.prediction.attempt > 0;
-            let retried_locks = task.prediction.list_retried_locks(&objects);
+            prediction.phase = Phase::Fetching(missing.clone());
+            let is_retry = prediction.attempt > 0;
+            let retried_locks = prediction.list_retried_locks(&objects);
             let fetch =
                 TransactionMessage::Fetch { request: request.id, objects, is_retry, retried_locks };
             let Self { context, exchanges, .. } = self;
@@ -134,7 +136,7 @@ impl RequestExecutor<'_> {
         }
 
         locks.push(build_reply_lock(request));
-        let Prediction { ref facts, attempt, .. } = task.prediction;
+        let Prediction { ref facts, attempt, .. } = *prediction;
         let mut proposal = Proposal {
             request: Request { selective_acknowledgement: None, ..request.clone() },
             attempt,
@@ -151,12 +153,12 @@ impl RequestExecutor<'_> {
         let local_locks = list_local_locks(self.context, &proposal.locks);
         let access_count =
             self.state.access_counts.sum_counts(local_locks.iter().map(|lock| &lock.object));
-        task.prediction.access_counts.insert(self.context.config.shard, access_count);
+        prediction.access_counts.insert(self.context.config.shard, access_count);
         proposal.route = execution
             .ok()
-            .filter(|_| !task.prediction.is_target_full)
+            .filter(|_| !prediction.is_target_full)
             .and_then(|execution| choose_target_route(&proposal, &execution, is_contended))
-            .unwrap_or_else(|| choose_route(&proposal, &task.prediction.access_counts));
+            .unwrap_or_else(|| choose_route(&proposal, &prediction.access_counts));
         let first_shard = list_participants(&proposal)[0];
         let is_first = first_shard == self.context.config.shard;
         if !is_first && attempt > 0 {
@@ -176,7 +178,7 @@ impl RequestExecutor<'_> {
             let execution = Some(failure).filter(|failure| !has_conflict(request, failure));
             return self.log_mutation(task_id, task, Vec::new(), execution);
         }
-        task.prediction.locks.clone_from(&proposal.locks);
+        prediction.locks.clone_from(&proposal.locks);
         if is_first {
             self.scheduler.admit_proposal(self.context, proposal);
         } else {
@@ -189,7 +191,7 @@ impl RequestExecutor<'_> {
                 begin,
             );
         }
-        task.prediction.phase = Phase::Proposed;
+        prediction.phase = Phase::Proposed;
         Err(Stop::Wait(Wait::Message))
     }
 }
@@ -201,7 +203,8 @@ pub fn handle_fetched(
     facts: Vec<Fact>,
     access_count: u32,
 ) {
-    if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
+    if let Some((task_id, RequestTask { prediction: Some(prediction), .. })) =
+        scheduler.find_parked_request(request)
         && let Phase::Fetching(missing) = &prediction.phase
         && facts.iter().any(|fact| fact.object == *missing)
     {
@@ -217,10 +220,10 @@ pub fn handle_fetched(
 /// Runs `request` again, now that a transaction for it has ended on this shard. It finds its
 /// reply record, or predicts a new lock set.
 pub fn resume_request(scheduler: &mut Scheduler, exchanges: &mut Exchanges, request: RequestId) {
-    if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
-    {
+    if let Some((task_id, task)) = scheduler.find_parked_request(request) {
+        let prediction = task.prediction.get_or_insert_default();
         let (attempt, locks) = (prediction.attempt + 1, std::mem::take(&mut prediction.locks));
-        *prediction = Prediction { attempt, locks, ..Prediction::default() };
+        **prediction = Prediction { attempt, locks, ..Prediction::default() };
         exchanges.end_exchange(Exchange::Request(request));
         scheduler.wake_task(task_id);
     }
@@ -235,11 +238,12 @@ pub fn handle_outdated(
     attempt: u32,
     is_target_full: bool,
 ) {
-    if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
+    if let Some((task_id, RequestTask { prediction: Some(prediction), .. })) =
+        scheduler.find_parked_request(request)
         && prediction.is_proposed()
         && prediction.attempt == attempt
     {
-        *prediction = Prediction { attempt, is_target_full, ..Prediction::default() };
+        **prediction = Prediction { attempt, is_target_full, ..Prediction::default() };
         exchanges.end_exchange(Exchange::Request(request));
         scheduler.wake_task(task_id);
     }

@@ -1,0 +1,105 @@
+//! Encodes a [`ServerMessage::Reply`](crate::ServerMessage::Reply) from borrowed parts, and copies
+//! those that are encoded already.
+
+use crate::{CreditGrant, LogPosition, Outcome, ReplyClass, RequestId, Success, codec};
+
+// The indexes of the variants `ServerMessage::Reply`, `Outcome::Succeeded` and `Success::Page`.
+const REPLY_TAG: u8 = 0;
+const SUCCEEDED_TAG: u8 = 1;
+const PAGE_TAG: u8 = 3;
+
+/// An [`Outcome`] in any form.
+pub trait EncodeOutcome {
+    fn get_class(&self) -> ReplyClass;
+
+    fn append_encoding(&self, buffer: &mut Vec<u8>);
+}
+
+impl EncodeOutcome for Outcome {
+    #[inline]
+    fn get_class(&self) -> ReplyClass {
+        match self {
+            Self::Provisional(_) => ReplyClass::Provisional,
+            Self::Succeeded(Success::Granted { .. }) => ReplyClass::IdGrant,
+            Self::Succeeded(_) | Self::StripedRead(_) => ReplyClass::Succeeded,
+            Self::Failed(_) => ReplyClass::Failed,
+            Self::Lost => ReplyClass::Lost,
+        }
+    }
+
+    fn append_encoding(&self, buffer: &mut Vec<u8>) {
+        if let Self::Succeeded(Success::Page { entries, is_last }) = self {
+            codec::encode_into(&(SUCCEEDED_TAG, PAGE_TAG, entries.len()), buffer);
+            buffer.extend_from_slice(entries.as_bytes());
+            codec::encode_into(is_last, buffer);
+        } else {
+            codec::encode_into(self, buffer);
+        }
+    }
+}
+
+/// The outcome of a mutation, which both its reply record and its reply contain.
+pub struct EncodedOutcome<'a> {
+    class: ReplyClass,
+    bytes: &'a [u8],
+}
+
+impl<'a> EncodedOutcome<'a> {
+    /// Replaces the contents of `buffer`.
+    #[inline]
+    pub fn new(outcome: &Outcome, buffer: &'a mut Vec<u8>) -> Self {
+        buffer.clear();
+        outcome.append_encoding(buffer);
+        Self { class: outcome.get_class(), bytes: buffer }
+    }
+}
+
+impl EncodeOutcome for EncodedOutcome<'_> {
+    #[inline]
+    fn get_class(&self) -> ReplyClass {
+        self.class
+    }
+
+    #[inline]
+    fn append_encoding(&self, buffer: &mut Vec<u8>) {
+        buffer.extend_from_slice(self.bytes);
+    }
+}
+
+/// Appends the server message with the [`Reply`](crate::Reply) that has these fields.
+#[inline]
+pub fn encode_reply(
+    id: RequestId,
+    position: LogPosition,
+    outcome: &impl EncodeOutcome,
+    grant: CreditGrant,
+    buffer: &mut Vec<u8>,
+) {
+    codec::encode_into(&(REPLY_TAG, id, position), buffer);
+    outcome.append_encoding(buffer);
+    codec::encode_into(&grant, buffer);
+}
+
+#[test]
+fn reply_from_parts_has_the_encoding_of_its_message() {
+    use crate::*;
+    let child = Child { id: InodeId(u64::MAX), kind: FileKind::File };
+    let entry = DirectoryEntry { name: Name::new("name").unwrap(), child };
+    let build_page =
+        |count| Success::Page { entries: vec![entry.clone(); count].into(), is_last: count == 0 };
+    let id = RequestId { client: ClientId(1 << 60), sequence: Sequence(300) };
+    let position = LogPosition { term: Term(2), lsn: Lsn(70_000) };
+    let grant = CreditGrant { change_percent: -3, queue_delay_ms: 500 };
+    for outcome in [
+        Outcome::Succeeded(build_page(0)),
+        Outcome::Succeeded(build_page(200)),
+        Outcome::Provisional(Success::Changed(child)),
+        Outcome::Failed(Errno::ENOENT),
+    ] {
+        let (mut direct, mut copied, mut buffer) = (Vec::new(), Vec::new(), vec![9]);
+        encode_reply(id, position, &outcome, grant, &mut direct);
+        encode_reply(id, position, &EncodedOutcome::new(&outcome, &mut buffer), grant, &mut copied);
+        let expected = codec::encode(&ServerMessage::Reply(Reply { id, position, outcome, grant }));
+        assert_eq!([&direct, &copied], [&expected; 2]);
+    }
+}

@@ -1,0 +1,106 @@
+//! Collects the frames of clients into batches of requests, on whichever thread reads them.
+
+use std::collections::VecDeque;
+
+use flushline_protocol::codec::{self, DecodeError};
+use flushline_protocol::{ClientMessage, ConnectionId, InputDelay, RequestBatch};
+use flushline_transport::{CloseReason, Endpoint};
+
+/// An iteration's budget can end only between two batches.
+const MAX_BATCH_REQUESTS: usize = 128;
+
+pub(crate) enum ClientInput {
+    Requests(ConnectionId, RequestBatch, InputDelay),
+    /// Any message other than a request.
+    Message(ConnectionId, Box<ClientMessage>, InputDelay),
+    Closed(ConnectionId, CloseReason),
+}
+
+impl ClientInput {
+    /// The close of a connection counts as one.
+    pub fn count_frames(&self) -> usize {
+        if let Self::Requests(_, requests, _) = self { requests.request_count() } else { 1 }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct InputQueue {
+    inputs: VecDeque<ClientInput>,
+    frame_count: usize,
+}
+
+impl InputQueue {
+    pub fn frame_count(&self) -> usize {
+        self.frame_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.inputs.is_empty()
+    }
+
+    /// The core decodes and validates requests. Any other `payload` is decoded here.
+    pub fn push_frame(
+        &mut self,
+        connection: ConnectionId,
+        payload: &[u8],
+    ) -> Result<(), DecodeError> {
+        match self.inputs.back_mut() {
+            _ if !RequestBatch::is_request(payload) => {
+                let message = codec::decode(payload)?;
+                self.inputs.push_back(ClientInput::Message(
+                    connection,
+                    message,
+                    InputDelay::default(),
+                ));
+            }
+            Some(ClientInput::Requests(last_connection, requests, _))
+                if *last_connection == connection
+                    && requests.request_count() < MAX_BATCH_REQUESTS =>
+            {
+                requests.push_payload(payload)
+            }
+            _ => {
+                let mut requests = RequestBatch::default();
+                requests.push_payload(payload);
+                self.inputs.push_back(ClientInput::Requests(
+                    connection,
+                    requests,
+                    InputDelay::default(),
+                ));
+            }
+        }
+        self.frame_count += 1;
+        Ok(())
+    }
+
+    /// Adds what only `endpoint` knows about the last frame, which it has just returned.
+    pub fn annotate_last_frame(&mut self, endpoint: &Endpoint) {
+        match self.inputs.back_mut() {
+            Some(ClientInput::Requests(_, _, delay)) => *delay = endpoint.get_frame_delay(),
+            Some(ClientInput::Message(connection, message, delay)) => {
+                *delay = endpoint.get_frame_delay();
+                if let ClientMessage::ReportLink(link) = &mut **message {
+                    link.client = endpoint.get_remote_address(*connection);
+                }
+            }
+            Some(ClientInput::Closed(..)) | None => {}
+        }
+    }
+
+    pub fn push_close(&mut self, connection: ConnectionId, reason: CloseReason) {
+        self.inputs.push_back(ClientInput::Closed(connection, reason));
+        self.frame_count += 1;
+    }
+
+    pub fn pop_input(&mut self) -> Option<ClientInput> {
+        self.inputs.pop_front().inspect(|input| self.frame_count -= input.count_frames())
+    }
+}
+
+pub(crate) fn reject_message(
+    endpoint: &mut Endpoint,
+    connection: ConnectionId,
+    error: impl std::fmt::Display,
+) {
+    endpoint.reject(connection, format!("invalid message: {error}"));
+}
