@@ -4,4 +4,5 @@ fn main() {
     println!("cargo::rerun-if-changed=campaigns");
     println!("cargo::rerun-if-changed=scenarios");
     println!("cargo::rerun-if-changed=crash-tests");
+    println!("cargo::rerun-if-changed=failover-tests");
 }

@@ -65,7 +65,7 @@ fn campaign_blocks_parse() {
 fn examples_equal_the_shipped_files_and_overwrite_nothing() {
     let directory = tempfile::tempdir().unwrap();
     run_command(build_command("examples").arg(directory.path()), 0);
-    for name in ["campaigns", "crash-tests", "scenarios"] {
+    for name in ["campaigns", "crash-tests", "failover-tests", "scenarios"] {
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join(name);
         run_command(Command::new("diff").arg("-r").args([source, directory.path().join(name)]), 0);
     }

@@ -8,9 +8,10 @@ use include_dir::{Dir, include_dir};
 use crate::exit::{Exit, reject_input};
 use crate::print::ResultOutput;
 
-static DIRECTORIES: [(&str, Dir); 3] = [
+static DIRECTORIES: [(&str, Dir); 4] = [
     ("campaigns", include_dir!("$CARGO_MANIFEST_DIR/campaigns")),
     ("crash-tests", include_dir!("$CARGO_MANIFEST_DIR/crash-tests")),
+    ("failover-tests", include_dir!("$CARGO_MANIFEST_DIR/failover-tests")),
     ("scenarios", include_dir!("$CARGO_MANIFEST_DIR/scenarios")),
 ];
 
@@ -29,7 +30,7 @@ pub fn check_example_exists(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Write the shipped examples to DIR/campaigns, DIR/scenarios and DIR/crash-tests
+/// Write the shipped examples to DIR/campaigns, DIR/scenarios, DIR/crash-tests and DIR/failover-tests
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   flushline examples

@@ -14,6 +14,7 @@ mod disk;
 mod examples;
 mod explain;
 mod explore;
+mod failover_test;
 mod fault;
 mod fs;
 mod fsck;
@@ -59,6 +60,9 @@ pub enum Command {
     Explore(explore::Arguments),
     Compare(compare::Arguments),
     CrashTest(crash_test::Arguments),
+    FailoverTest(failover_test::Arguments),
+    #[command(hide = true)]
+    WriteBack(failover_test::WriteBackArguments),
     Cluster(cluster::Arguments),
     Fault(fault::Arguments),
     Examples(examples::Arguments),
@@ -90,6 +94,8 @@ impl Command {
             Self::Bench(arguments) => arguments.run(),
             Self::Compare(arguments) => arguments.run(),
             Self::CrashTest(arguments) => arguments.run(),
+            Self::FailoverTest(arguments) => arguments.run(),
+            Self::WriteBack(arguments) => arguments.run(),
             Self::Explore(arguments) => arguments.run(),
             Self::Cluster(arguments) => arguments.run(),
             Self::Fault(arguments) => arguments.run(),

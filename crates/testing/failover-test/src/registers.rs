@@ -1,0 +1,289 @@
+//! Checks that a history of registers is linearizable.
+//!
+//! The order of the lines is the order in time, so no clock is involved: a client prints `invoke` before
+//! it sends a request, and the outcome after it has the reply.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Instant;
+
+use porcupine_rs::{CheckResult, Model, Operation};
+use serde::Deserialize;
+use serde_json::Value;
+
+/// Equal JSON values have equal numbers. That of `null`, the initial value, is 0.
+type ValueId = usize;
+
+#[derive(Deserialize)]
+struct Event {
+    process: Value,
+    #[serde(rename = "type")]
+    kind: EventKind,
+    #[serde(rename = "f")]
+    function: Option<Function>,
+    #[serde(default)]
+    key: Value,
+    #[serde(default)]
+    value: Value,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum EventKind {
+    Invoke,
+    Ok,
+    /// The operation certainly had no effect.
+    Fail,
+    /// It may take effect at any later time, or never.
+    Info,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Function {
+    Read,
+    Write,
+    Cas,
+}
+
+/// A read has only `observed`, a write only `written`, and a compare-and-set both.
+#[derive(Clone, Copy, Debug)]
+struct Access {
+    observed: Option<ValueId>,
+    written: Option<ValueId>,
+    is_certain: bool,
+}
+
+struct Call {
+    access: Access,
+    invoke_line: usize,
+    outcome: Option<(EventKind, usize)>,
+}
+
+#[derive(Clone)]
+struct Register;
+
+impl Model for Register {
+    type State = ValueId;
+    type Op = Access;
+    type Metadata = ();
+
+    fn init() -> ValueId {
+        0
+    }
+
+    fn step(state: &ValueId, access: &Access) -> (bool, ValueId) {
+        if access.observed.is_none_or(|value| value == *state) {
+            (true, access.written.unwrap_or(*state))
+        } else {
+            (!access.is_certain, *state)
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum RegisterResult {
+    Linearizable,
+    /// The history of `key` has no linearization once it includes the line with this number.
+    Violated {
+        key: String,
+        line_number: usize,
+    },
+    TimedOut {
+        key: String,
+    },
+}
+
+#[derive(Default)]
+pub struct RegisterHistory {
+    /// All lines, as they were printed.
+    pub text: Vec<u8>,
+    line_count: usize,
+    pub completed_count: u64,
+    value_ids: HashMap<String, ValueId>,
+    calls_by_key: BTreeMap<String, Vec<Call>>,
+    /// The key and the index of the call that each process has open.
+    open_calls: HashMap<String, (String, usize)>,
+}
+
+impl RegisterHistory {
+    /// Returns whether `line` reports a success.
+    pub fn add_line(&mut self, line: &[u8]) -> Result<bool, String> {
+        self.text.extend(line);
+        self.line_count += 1;
+        if line.trim_ascii().is_empty() {
+            return Ok(false);
+        }
+        let event = serde_json::from_slice(line).map_err(|error| error.to_string());
+        event.and_then(|event| self.add_event(event)).map_err(|message| {
+            format!("line {}, {:?}: {message}", self.line_count, String::from_utf8_lossy(line))
+        })
+    }
+
+    fn identify_value(&mut self, value: &Value) -> ValueId {
+        let next_id = self.value_ids.len() + 1;
+        if value.is_null() {
+            0
+        } else {
+            *self.value_ids.entry(value.to_string()).or_insert(next_id)
+        }
+    }
+
+    fn add_event(&mut self, event: Event) -> Result<bool, String> {
+        let (process, line) = (event.process.to_string(), self.line_count);
+        let open_call = self.open_calls.remove(&process);
+        if event.kind != EventKind::Invoke {
+            let (key, index) = open_call.ok_or("the process has no operation in progress")?;
+            let value = self.identify_value(&event.value);
+            let call = &mut self.calls_by_key.get_mut(&key).expect("the key has a call")[index];
+            call.outcome = Some((event.kind, line));
+            if call.access.written.is_none() {
+                call.access.observed = Some(value);
+            }
+            self.completed_count += u64::from(event.kind == EventKind::Ok);
+            return Ok(event.kind == EventKind::Ok);
+        }
+        if open_call.is_some() {
+            return Err("the process already has an operation in progress".into());
+        }
+        let values = match (event.function.ok_or("expected the field `f`")?, &event.value) {
+            (Function::Read, _) => [None, None],
+            (Function::Write, value) => [None, Some(value)],
+            (Function::Cas, Value::Array(pair)) if pair.len() == 2 => [pair.first(), pair.last()],
+            (Function::Cas, _) => return Err("expected [old, new] as the value of cas".into()),
+        };
+        let [observed, written] = values.map(|value| value.map(|value| self.identify_value(value)));
+        let calls = self.calls_by_key.entry(event.key.to_string()).or_default();
+        self.open_calls.insert(process, (event.key.to_string(), calls.len()));
+        let access = Access { observed, written, is_certain: false };
+        calls.push(Call { access, invoke_line: line, outcome: None });
+        Ok(false)
+    }
+
+    pub fn check_registers(&self, deadline: Instant) -> RegisterResult {
+        let mut result = RegisterResult::Linearizable;
+        for (key, calls) in &self.calls_by_key {
+            let check_prefix = |line_count| {
+                let timeout = deadline.saturating_duration_since(Instant::now());
+                if timeout.is_zero() {
+                    return CheckResult::Unknown;
+                }
+                porcupine_rs::check_operations_timeout(&list_operations(calls, line_count), timeout)
+            };
+            match check_prefix(self.line_count) {
+                CheckResult::Ok => {}
+                CheckResult::Unknown => result = RegisterResult::TimedOut { key: key.clone() },
+                CheckResult::Illegal => {
+                    let mut lines =
+                        Vec::from_iter(calls.iter().filter_map(|call| Some(call.outcome?.1)));
+                    lines.sort_unstable();
+                    let index =
+                        lines.partition_point(|&line| check_prefix(line) != CheckResult::Illegal);
+                    let line_number = lines.get(index).copied().unwrap_or(self.line_count);
+                    return RegisterResult::Violated { key: key.clone(), line_number };
+                }
+            }
+        }
+        result
+    }
+}
+
+/// Returns the operations in the first `line_count` lines. One whose outcome is unknown never returns.
+fn list_operations(calls: &[Call], line_count: usize) -> Vec<Operation<Register>> {
+    let calls = calls.iter().take_while(|call| call.invoke_line <= line_count);
+    let mut operations = Vec::from_iter(calls.filter_map(|call| {
+        let return_time = match call.outcome.filter(|(_, line)| *line <= line_count) {
+            Some((EventKind::Ok, line)) => Some(line as i64),
+            Some((EventKind::Fail, _)) => return None,
+            _ => call.access.written.map(|_| None)?,
+        };
+        Some(Operation::<Register> {
+            client_id: None,
+            call_time: call.invoke_line as i64,
+            return_time: return_time.unwrap_or(i64::MAX),
+            op: Access { is_certain: return_time.is_some(), ..call.access },
+            metadata: None,
+        })
+    }));
+    // Each uncertain write doubles the search. One whose value nothing observes explains nothing.
+    let observed_values =
+        HashSet::<_>::from_iter(operations.iter().map(|operation| operation.op.observed));
+    operations.retain(|operation| {
+        operation.op.is_certain || observed_values.contains(&operation.op.written)
+    });
+    operations
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Each event is `PROCESS TYPE FUNCTION VALUE`, on the key of its position in `registers`.
+    fn check_history(registers: &[&str]) -> Result<RegisterResult, String> {
+        let mut history = RegisterHistory::default();
+        for (key, events) in registers.iter().enumerate() {
+            for event in events.split("; ") {
+                let [process, kind, function, value] = Vec::from_iter(event.split(' '))[..] else {
+                    panic!("{event}")
+                };
+                let line = format!(
+                    r#"{{"process":{process},"type":"{kind}","f":"{function}","key":{key},"value":{value}}}"#
+                );
+                history.add_line(line.as_bytes())?;
+            }
+        }
+        Ok(history.check_registers(Instant::now() + Duration::from_secs(60)))
+    }
+
+    fn build_violation(key: &str, line_number: usize) -> Result<RegisterResult, String> {
+        Ok(RegisterResult::Violated { key: key.into(), line_number })
+    }
+
+    #[test]
+    fn stale_read_is_located_by_key_and_line() {
+        let concurrent = "0 invoke write 1; 1 invoke read null; 0 ok write 1; 1 ok read null";
+        assert_eq!(check_history(&[concurrent]), Ok(RegisterResult::Linearizable));
+        let stale = "0 invoke write 1; 0 ok write 1; 1 invoke read null; 1 ok read null; 1 invoke read null; 1 ok read 1";
+        assert_eq!(check_history(&[concurrent, stale]), build_violation("1", 8));
+    }
+
+    #[test]
+    fn uncertain_write_may_take_effect_late_but_only_once_and_a_failed_one_never() {
+        let late = "0 invoke write 1; 0 info write 1; 0 invoke write 2; 0 ok write 2; 1 invoke read null; 1 ok read 1";
+        assert_eq!(check_history(&[late]), Ok(RegisterResult::Linearizable));
+        assert_eq!(check_history(&[&late.replace("info", "fail")]), build_violation("0", 6));
+        let twice =
+            format!("{late}; 0 invoke write 3; 0 ok write 3; 1 invoke read null; 1 ok read 1");
+        assert_eq!(check_history(&[&twice]), build_violation("0", 10));
+    }
+
+    #[test]
+    fn compare_and_set_needs_its_old_value() {
+        let chain = "0 invoke write 1; 0 info write 1; 0 invoke cas [1,2]; 0 info cas null; 1 invoke cas [2,3]; 1 ok cas null";
+        assert_eq!(check_history(&[chain]), Ok(RegisterResult::Linearizable));
+        let both = format!("{chain}; 0 invoke cas [2,4]; 0 ok cas null");
+        assert_eq!(check_history(&[&both]), build_violation("0", 8));
+    }
+
+    #[test]
+    fn unobserved_uncertain_writes_do_not_prolong_the_search() {
+        let writes = (1..200).map(|value| format!("0 invoke write {value}; 0 info write null; "));
+        let events = String::from_iter(writes) + "0 invoke read null; 0 ok read 0";
+        assert_eq!(check_history(&[&events]), build_violation("0", 400));
+    }
+
+    #[test]
+    fn malformed_events_name_their_line() {
+        let cases = [
+            ("0 ok read 1", "no operation in progress"),
+            ("0 invoke read 1; 0 invoke read 1", "line 2"),
+            ("0 invoke cas 1", "[old, new]"),
+            ("0 invoke add 1", "`read`, `write`, `cas`"),
+        ];
+        for (events, expected) in cases {
+            let message = check_history(&[events]).unwrap_err();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,450 @@
+//! `flushline failover-test`, on `data/key_service.py` and on etcd. The tests need root, FUSE, loop and
+//! TUN devices, e2fsprogs, iproute2, Python and etcd.
+
+mod common;
+
+use std::collections::{BTreeSet, HashSet};
+use std::fs;
+use std::process::Command;
+
+use common::{
+    BackgroundProcess, build_command, print_logs, report_skipped_test, run_command, send_signal,
+    wait_until,
+};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const SERVICE: &str =
+    concat!("python3 -IS ", env!("CARGO_MANIFEST_DIR"), "/tests/data/key_service.py");
+const TEST_TEXT: &str = r#"
+    schedule = { min_healthy_s = 0.1, power_off_s = 0.1, catch_up_timeout_s = 0.2 }
+    [nodes]
+    count = 3
+    filesystem = "ext4"
+    size_mib = 32
+    start = "$SERVICE serve"
+    ready = "$SERVICE ready"
+    is_leader = "[ $FLUSHLINE_NODE = 1 ]"
+    [client]
+    workload = "$SERVICE put"
+    read = "$SERVICE list"
+"#;
+
+struct Test {
+    directory: TempDir,
+    variables: Vec<(&'static str, &'static str)>,
+}
+
+impl Test {
+    /// Returns `None` if this machine cannot run it.
+    fn create(text: &str) -> Option<Self> {
+        common::cores::reserve_cores();
+        let script = "[ -w /dev/fuse -a -w /dev/loop-control -a -w /dev/net/tun ] && which mkfs.ext4 ip python3 etcd etcdctl";
+        if !Command::new("sh").args(["-c", script]).output().unwrap().status.success() {
+            report_skipped_test(
+                "needs root, FUSE, loop and TUN devices, e2fsprogs, iproute2, Python and etcd",
+            );
+            return None;
+        }
+        let directory = TempDir::new().unwrap();
+        fs::write(directory.path().join("test.toml"), text).unwrap();
+        Some(Self { directory, variables: vec![("SERVICE", SERVICE)] })
+    }
+
+    /// `faults` are the elements of a TOML array.
+    fn with_faults(faults: &str) -> Option<Self> {
+        Self::create(&format!("faults = [{faults}]\n{TEST_TEXT}"))
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = build_command(arguments);
+        command
+            .current_dir(&self.directory)
+            .envs(self.variables.clone())
+            .env("TMPDIR", self.directory.path());
+        command
+    }
+
+    fn replace_text(&self, old: &str, new: &str) {
+        let path = self.directory.path().join("test.toml");
+        let text = fs::read_to_string(&path).unwrap();
+        assert!(text.contains(old), "{old}");
+        fs::write(path, text.replace(old, new)).unwrap();
+    }
+
+    fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.directory.path().join("result").join(name)).unwrap_or_default()
+    }
+
+    /// Returns the exit code and the summary.
+    fn run_unchecked(&self, options: &str) -> (Option<i32>, String) {
+        _ = fs::remove_dir_all(self.directory.path().join("result"));
+        let output = self
+            .build_command(&format!("failover-test test.toml --output result {options}"))
+            .output()
+            .unwrap();
+        eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+        (output.status.code(), String::from_utf8(output.stdout).unwrap())
+    }
+
+    /// Returns the report. Each printed next command must run, and a replay must fail again.
+    #[track_caller]
+    fn run(&self, options: &str, expected_code: i32) -> Value {
+        let (code, summary) = self.run_unchecked(options);
+        if code != Some(expected_code) {
+            print_logs(&self.directory.path().join("result/cluster0"));
+            panic!("exit code {code:?}\n{summary}");
+        }
+        let commands = summary
+            .lines()
+            .filter_map(|line| line.strip_prefix("next")?.trim().strip_prefix("flushline"));
+        for command in commands {
+            run_command(&mut self.build_command(command), command.contains("--replay").into());
+        }
+        run_command(&mut self.build_command("replay result"), 0);
+        assert_eq!(self.read_file("junit.xml").contains("<failure"), expected_code == 1);
+        self.read_file("report.json").parse().unwrap()
+    }
+
+    /// Returns the node and the time of each line `event NODE TIME` that the client has logged.
+    fn list_client_events(&self, event: &str) -> Vec<(u64, f64)> {
+        let log = self.read_file("cluster0/client.log");
+        let fields =
+            log.lines().filter_map(|line| line.strip_prefix(event)?.trim().split_once(' '));
+        fields.map(|(node, time)| (node.parse().unwrap(), time.parse().unwrap())).collect()
+    }
+
+    /// Counts the events of the targets of `fault` from `margin_s` after its start to its end.
+    fn count_events(&self, event: &str, fault: &Value, margin_s: f64) -> usize {
+        let [start, end] = ["start_unix_s", "end_unix_s"].map(|key| fault[key].as_f64().unwrap());
+        let nodes = fault["nodes"].as_array().unwrap();
+        let is_inside = |(node, time): &(u64, f64)| {
+            nodes.contains(&json!(node)) && (start + margin_s..end).contains(time)
+        };
+        self.list_client_events(event).into_iter().filter(is_inside).count()
+    }
+
+    /// Returns what no real power loss could have shown to the client or to a server.
+    fn list_impossible_events(&self) -> BTreeSet<&'static str> {
+        let report: Value = self.read_file("report.json").parse().unwrap();
+        let mut events = BTreeSet::new();
+        for fault in report["faults"].as_array().unwrap() {
+            events.extend(
+                (self.count_events("acknowledged", fault, 0.0) > 0).then_some("acknowledgement"),
+            );
+            events.extend(
+                (self.count_events("closed", fault, -0.2) > 0).then_some("closed connection"),
+            );
+        }
+        for node in 0..3 {
+            let (log, mut flushed_keys) =
+                (self.read_file(&format!("cluster0/node{node}.log")), HashSet::new());
+            events.extend(log.contains("Input/output error").then_some("I/O error"));
+            for line in log.lines() {
+                flushed_keys.extend(line.strip_prefix("flushed "));
+                if let Some(keys) = line.strip_prefix("recovered ") {
+                    let has_all = flushed_keys.is_subset(&keys.split(' ').collect());
+                    events.extend((!has_all).then_some("flush without effect"));
+                }
+            }
+        }
+        events
+    }
+}
+
+const LOSSY_CUT: &str =
+    r#"{ kind = "power-loss", target = "cluster", strategy = "lose-all", duration_s = 0.3 }"#;
+
+#[test]
+fn power_loss_is_one_instant_inside_a_flush_window() {
+    let faults = r#"{ kind = "power-loss", target = "cluster", count = 3, trigger_timeout_s = 60 },
+        { kind = "power-loss", target = "leader", trigger_timeout_s = 60 }"#;
+    let Some(test) = Test::with_faults(faults) else { return };
+    let report = test.run("", 0);
+    let crashes = report["crashes"].as_array().unwrap();
+    assert_eq!((&report["failover_count"], crashes.len()), (&json!(4), 10));
+    assert!(
+        crashes.iter().filter(|crash| crash["pending_write_count"] != 0).count() >= 4,
+        "{report}"
+    );
+    assert!(!test.list_client_events("acknowledged").is_empty());
+    assert_eq!(test.list_impossible_events(), BTreeSet::new());
+}
+
+/// Its servers wait for no disk, so they would acknowledge until they are killed.
+#[cfg(feature = "mutants")]
+#[test]
+fn service_that_never_flushes_acknowledges_nothing_after_a_slow_cut() {
+    let Some(mut test) =
+        Test::with_faults(&LOSSY_CUT.replace("duration_s", "pending_writes = 0, duration_s"))
+    else {
+        return;
+    };
+    test.variables.push(("FLUSH", "no"));
+    assert_eq!(test.run_unchecked("--cut-order isolate,kill,crash").0, Some(1));
+    assert_eq!(test.list_impossible_events(), BTreeSet::new());
+}
+
+#[cfg(feature = "mutants")]
+#[test]
+fn every_other_order_of_the_cut_is_observable() {
+    let cases = [
+        ("isolate,kill,crash", None),
+        ("isolate,crash,kill", Some("flush without effect")),
+        ("kill,isolate,crash", Some("closed connection")),
+        ("kill,crash,isolate", Some("closed connection")),
+        ("crash,isolate,kill", Some("acknowledgement")),
+        ("crash,kill,isolate", Some("acknowledgement")),
+    ];
+    let fault = LOSSY_CUT.replace("duration_s", "trigger_timeout_s = 60, duration_s");
+    let Some(test) = Test::with_faults(&fault) else { return };
+    for (order, expected_event) in cases {
+        let (code, summary) = test.run_unchecked(&format!("--cut-order {order}"));
+        let events = test.list_impossible_events();
+        let is_expected = expected_event
+            .map_or(events.is_empty() && code == Some(0), |event| events.contains(event));
+        assert!(is_expected, "{order}: {events:?}\n{summary}");
+    }
+}
+
+#[test]
+fn loss_names_its_keys_and_files_and_shows_again_on_the_recorded_images() {
+    for (target, has_crash_images) in [("cluster", true), ("leader", false)] {
+        let fault =
+            format!(r#"{{ kind = "power-loss", target = "{target}", pending_writes = 0 }}"#);
+        let text = format!("faults = [{fault}]\n{TEST_TEXT}")
+            .replace("power_off_s", "writeback_percent = 0, power_off_s");
+        let Some(mut test) = Test::create(&text) else { return };
+        test.variables.push(("FLUSH", "no"));
+        let report = test.run("", 1);
+        let violation = &report["violations"][0];
+        assert_eq!(
+            (&violation["promise"], &report["failover_count"]),
+            (&json!("durability"), &json!(0))
+        );
+        assert_eq!(violation["lost_files"][0]["path"], "log");
+        let lost_keys = violation["lost_keys"].as_array().unwrap();
+        assert!(
+            has_crash_images
+                || lost_keys.iter().all(|key| key.as_str().unwrap().starts_with("n1-"))
+        );
+        let image = &violation["images"][0];
+        assert_eq!(image["image_digest"] == report["crashes"][0]["image_digest"], has_crash_images);
+
+        let replay = || test.build_command("failover-test test.toml --replay result");
+        let summary = String::from_utf8(replay().output().unwrap().stdout).unwrap();
+        let is_repeated =
+            summary.contains(&format!("of the {} keys that the test lost", lost_keys.len()));
+        assert!(is_repeated && !summary.contains("\n0 of"), "{summary}");
+        let directory = test.directory.path().join("result/cluster0");
+        fs::copy(directory.join("node0.image"), directory.join("node1.image")).unwrap();
+        assert!(run_command(&mut replay(), 2).contains("node 1 differs from the report"));
+    }
+}
+
+#[test]
+fn other_faults_stop_their_targets_and_lose_nothing() {
+    let faults = r#"{ kind = "kill", target = "leader", duration_s = 0.5 },
+        { kind = "pause", target = "quorum", duration_s = 0.5 },
+        { kind = "flush-stall", target = "follower", duration_s = 0.5 },
+        { kind = "partition", target = "leader", peers = "all", direction = "outbound", duration_s = 0.5 },
+        { kind = "power-loss", target = "follower", kill_s = 0.1, recovery_losses = 2, trigger_timeout_s = 0.5 }"#;
+    let Some(test) = Test::with_faults(faults) else { return };
+    let report = test.run("", 0);
+    assert_eq!(
+        (&report["failover_count"], report["crashes"].as_array().unwrap().len()),
+        (&json!(1), 3)
+    );
+    for fault in report["faults"].as_array().unwrap() {
+        let description = fault["description"].as_str().unwrap();
+        // The reply to an operation that was in progress may still be on its way.
+        let node_count = fault["nodes"].as_array().unwrap().len();
+        assert!(test.count_events("acknowledged", fault, 0.0) <= node_count, "{fault}");
+        assert_eq!(
+            fault["nodes"].as_array().unwrap().contains(&json!(1)),
+            !description.contains("follower")
+        );
+        assert_eq!(node_count, if description.contains("quorum") { 2 } else { 1 });
+    }
+}
+
+#[test]
+fn partition_separates_nodes_from_each_other_but_not_from_the_client() {
+    let probe = r#"start = "$SERVICE serve & while FLUSHLINE_ADDRESS=${FLUSHLINE_PEERS%%,*} $SERVICE ready || echo unreachable; do sleep 0.1; done""#;
+    let fault = r#"faults = [{ kind = "partition", target = "leader", duration_s = 3 }]"#;
+    let Some(test) = Test::create(&format!(
+        "{fault}\n{}",
+        TEST_TEXT.replace(r#"start = "$SERVICE serve""#, probe)
+    )) else {
+        return;
+    };
+    let report = test.run("", 0);
+    assert!(test.count_events("acknowledged", &report["faults"][0], 0.0) > 1);
+    let has_timed_out =
+        |node| test.read_file(&format!("cluster0/node{node}.log")).contains("timed out");
+    assert!(has_timed_out(1));
+}
+
+#[test]
+fn service_without_flushes_is_inconclusive_unless_writeback_reaches_the_disk() {
+    let fault = r#"faults = [{ kind = "power-loss", target = "cluster", count = 4, trigger_timeout_s = 0.1 }]"#;
+    // The service needs no data, so the files that it writes may lose any.
+    let text = TEST_TEXT
+        .replace("$SERVICE serve", "while seq 5000 >> file; do sleep 0.05; done")
+        .replace("$SERVICE ready", "true")
+        .replace("$SERVICE put", "while echo key; do sleep 0.05; done")
+        .replace("$SERVICE list", "echo key")
+        .replace("size_mib", "mount_options = ['commit=600']\nsize_mib");
+    for (percent, path, expected_code) in [(100, "file", 0), (0, "/dev/null", 3)] {
+        let schedule = format!("writeback_percent = {percent}, power_off_s");
+        let text = text.replace(">> file", &format!(">> {path}"));
+        let Some(test) =
+            Test::create(&format!("{fault}\n{}", text.replace("power_off_s", &schedule)))
+        else {
+            return;
+        };
+        let report = test.run("", expected_code);
+        assert_eq!(report["gaps"].to_string().contains("flush window"), percent == 0);
+    }
+}
+
+#[test]
+fn registers_are_linearizable_only_if_the_service_flushes() {
+    let text = TEST_TEXT
+        .replace(r#"workload = "$SERVICE put""#, "")
+        .replace(r#"read = "$SERVICE list""#, r#"registers = "$SERVICE registers""#);
+    let fault = r#"faults = [{ kind = "power-loss", target = "cluster", count = 4, trigger_timeout_s = 0.5 }]"#;
+    let Some(mut test) = Test::create(&format!(
+        "{fault}\n{}",
+        text.replace("power_off_s", "writeback_percent = 0, power_off_s")
+    )) else {
+        return;
+    };
+    assert_ne!(test.run("", 0)["register_operation_count"], 0);
+    test.variables.push(("FLUSH", "no"));
+    // A write that comes first after a recovery hides that loss.
+    test.replace_text("count = 4", "count = 32");
+    let violation = test.run("", 1)["violations"][0].take();
+    assert_eq!(violation["promise"], "linearizability");
+    let message = violation["message"].as_str().unwrap();
+    let line_number: usize = message.split(' ').find_map(|word| word.parse().ok()).unwrap();
+    let event: Value = test
+        .read_file("cluster0/registers.jsonl")
+        .lines()
+        .nth(line_number - 1)
+        .unwrap()
+        .parse()
+        .unwrap();
+    assert_eq!((&event["type"], &event["f"]), (&json!("ok"), &json!("read")));
+}
+
+#[test]
+fn service_that_does_not_restart_violates_liveness() {
+    let Some(mut test) = Test::with_faults(LOSSY_CUT) else { return };
+    test.variables.push(("REFUSE_RESTART", "yes"));
+    let violation = test.run("", 1)["violations"][0].take();
+    assert_eq!(violation["promise"], "liveness");
+    assert!(violation["message"].as_str().unwrap().contains("the log is damaged"), "{violation}");
+}
+
+#[test]
+fn etcd_example_passes_on_two_clusters_and_fails_without_fsync() {
+    let mut text = include_str!("../failover-tests/etcd.toml").to_owned();
+    for count in [40, 30, 20, 10] {
+        text = text.replace(&format!("count = {count}"), "count = 1");
+    }
+    let Some(mut test) = Test::create(&text) else { return };
+    let report = test.run("--jobs 2", 0);
+    let clusters =
+        report["faults"].as_array().unwrap().iter().map(|fault| fault["cluster"].as_u64());
+    assert_eq!((&report["failover_count"], BTreeSet::from_iter(clusters).len()), (&json!(4), 2));
+    test.variables.push(("ETCD_UNSAFE_NO_FSYNC", "true"));
+    // Only the crash states of all nodes are certain to show the failure again.
+    test.replace_text("\"leader\"", "\"cluster\"");
+    test.replace_text("\"quorum\"", "\"cluster\"");
+    test.run("", 1);
+}
+
+#[test]
+fn shipped_examples_are_short_and_valid() {
+    let Some(test) = Test::create("") else { return };
+    for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/failover-tests")).unwrap() {
+        let path = entry.unwrap().path();
+        assert!(fs::read_to_string(&path).unwrap().lines().count() < 40, "{path:?}");
+        let message = run_command(test.build_command("failover-test").arg(path).env("PATH", ""), 4);
+        assert!(message.contains("`ip` in PATH (package iproute2), and"), "{message}");
+    }
+}
+
+#[test]
+fn invalid_test_is_refused_with_its_key() {
+    let fault = r#"kind = "kill", target = "leader""#;
+    let cases = [
+        ("count = 3", "count = 0", "nodes.count: expected 1 to 31"),
+        ("size_mib", "size", "unknown field `size`"),
+        ("is_leader", "setup", "faults.0.target: \"leader\" needs nodes.is_leader"),
+        ("\"kill\"", "\"bit-flip\"", "faults.0.kind: expected power-loss"),
+        ("\"kill\"", "\"kill\", at_s = 1", "faults.0.at_s: a failover test's kill accepts only"),
+        ("\"kill\"", "\"kill\", recovery_losses = 1", "faults.0.recovery_losses"),
+        ("\"kill\"", "\"kill\", typo = 1", "typo"),
+        (fault, r#"kind = "partition", target = "cluster""#, "no node on its other side"),
+        ("read = ", "setup = ", "expected both workload and read"),
+        ("$SERVICE serve", "echo no such option; exit 7", "no such option"),
+        ("$SERVICE put", "true", "client.workload: it exited with code 0"),
+        ("$SERVICE list", "true", "before any fault, client.read lacks"),
+        ("read = ", "registers = 'echo text; sleep 99'\nread = ", "client.registers: line 1"),
+    ];
+    for (old, new, expected_message) in cases {
+        let text = format!("faults = [{{ {fault} }}]\n{TEST_TEXT}").replace(old, new);
+        let Some(test) = Test::create(&text) else { return };
+        let message = run_command(&mut test.build_command("failover-test test.toml"), 2);
+        assert!(message.contains(expected_message), "{message}");
+    }
+}
+
+/// The signal arrives while the nodes wait for their disks.
+#[test]
+fn interrupted_test_leaves_no_process_mount_or_loop_device() {
+    let list_devices = "findmnt -no SOURCE . >> $TMPDIR/devices; $SERVICE serve";
+    let fault = r#"faults = [{ kind = "flush-stall", target = "cluster", duration_s = 999 }]"#;
+    for signal in [Signal::TERM, Signal::KILL] {
+        let Some(test) = Test::create(&format!(
+            "{fault}\n{}",
+            TEST_TEXT.replace("$SERVICE serve", list_devices)
+        )) else {
+            return;
+        };
+        let mut process = BackgroundProcess::spawn(
+            &mut test.build_command("failover-test test.toml --output result"),
+        );
+        wait_until("the workload has timed out", || {
+            test.read_file("cluster0/client.log").contains("timeout")
+        });
+        let devices = fs::read_to_string(test.directory.path().join("devices")).unwrap();
+        // A sequence number changes when the device is detached, even if another test takes it at once.
+        let read_sequence = |device: &str| {
+            fs::read_to_string(device.replace("/dev", "/sys/block") + "/diskseq").ok()
+        };
+        let sequences =
+            Vec::from_iter(devices.lines().map(|device| (device, read_sequence(device))));
+        assert_eq!(sequences.len(), 3);
+        let path = test.directory.path().to_str().unwrap();
+        let count_processes = || {
+            let variables = fs::read_dir("/proc")
+                .unwrap()
+                .flatten()
+                .flat_map(|entry| fs::read(entry.path().join("environ")));
+            variables.filter(|bytes| String::from_utf8_lossy(bytes).contains(path)).count()
+        };
+        assert!(count_processes() > 4);
+        send_signal(process.child.id().into(), signal);
+        assert_eq!(process.child.wait().unwrap().code(), (signal == Signal::TERM).then_some(4));
+        wait_until("the processes end", || count_processes() == 0);
+        wait_until("the loop devices are detached", || {
+            sequences.iter().all(|(device, old)| read_sequence(device) != *old)
+        });
+        assert!(!fs::read_to_string("/proc/mounts").unwrap().contains(path));
+        assert_eq!(test.read_file("report.json").contains("interrupted"), signal == Signal::TERM);
+    }
+}
