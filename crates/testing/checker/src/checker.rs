@@ -147,9 +147,8 @@ impl Checker {
         if thread_count < 2 {
             return self;
         }
-        let limit = usize::from(self.config.shard_count);
-        let [input_workers, workers] = [thread_count / 2, thread_count.div_ceil(2)]
-            .map(|count| Workers::new(count.min(limit)));
+        let [input_workers, workers] =
+            [thread_count / 2, thread_count.div_ceil(2)].map(Workers::new);
         Self { input_workers, workers, ..self }
     }
 
@@ -313,7 +312,7 @@ impl Checker {
     /// the coordinator, returns whether any node `has_more_records`.
     pub(crate) fn process_window(&mut self, has_more_records: bool) -> bool {
         self.routing.wait_until_idle().has_more_records = has_more_records;
-        self.partitions.iter_mut().for_each(|partition| partition.decoder.end_window());
+        self.end_window();
         self.start_routing();
         self.pass_window_to_shards(0);
         self.routing.wait_until_idle().has_more_records
@@ -344,7 +343,7 @@ impl Checker {
     /// Passes every window to the next stage, and opens the one that contains `time`.
     fn start_window(&mut self, time: Timestamp) {
         self.window_end = get_window_end(time);
-        self.partitions.iter_mut().for_each(|partition| partition.decoder.end_window());
+        self.end_window();
         // Only a live check visits empty windows, so they must have no effect.
         if self.partitions.iter().all(|partition| partition.decoder.outputs.is_empty()) {
             return self.drain_pipeline();
@@ -353,12 +352,16 @@ impl Checker {
         self.start_routing();
     }
 
+    fn end_window(&mut self) {
+        self.input_workers.map_items(&mut self.partitions, |it| it.decoder.end_window());
+    }
+
     fn start_routing(&mut self) {
         let routing = self.routing.wait_until_idle();
         for Partition { key, decoder, .. } in &mut self.partitions {
             routing.router_batches.push(take_batch(&mut decoder.outputs.router));
-            if let Source::Clients(index) = *key {
-                routing.lanes.add_batch(index, take_batch(&mut decoder.outputs.clients));
+            if let (Source::Clients(index), Some(dispatcher)) = (*key, &mut decoder.dispatcher) {
+                routing.lanes.add_batch(index, dispatcher.take_window(&mut routing.shard_batches));
             }
             if let Some(replica) = decoder.replica {
                 routing.shard_batches.push((replica.shard, take_batch(&mut decoder.outputs.shard)));

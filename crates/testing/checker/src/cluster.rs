@@ -72,7 +72,7 @@ impl Cluster {
         workers.map_items(&mut self.shards, |shard| {
             shard.retirements.check_events(&mut shard.findings);
             shard.executor.verdicts.is_stopped |= !has_fixed_point;
-            shard.executor.execute_window();
+            shard.executor.execute_window(workers);
         });
         self.finish_window();
     }

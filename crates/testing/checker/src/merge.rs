@@ -10,6 +10,10 @@ pub(crate) fn merge_batches<T>(
     batches: &mut [Batch<T>],
     mut handle_item: impl FnMut(Timestamp, T),
 ) {
+    if batches.iter().filter(|batch| !batch.is_empty()).count() < 2 {
+        let items = batches.iter_mut().flat_map(|batch| batch.drain(..));
+        return items.for_each(|(time, item)| handle_item(time, item));
+    }
     // Only keys are sorted, so each item moves once. The stable sort merges the ascending runs.
     let mut keys = Vec::with_capacity(batches.iter().map(Vec::len).sum());
     for (index, batch) in batches.iter().enumerate() {

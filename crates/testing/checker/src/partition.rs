@@ -7,9 +7,9 @@ use flushline_protocol::{ReplicaId, Timestamp};
 
 use crate::Config;
 use crate::audit::{AuditEvent, ClusterEvent, ReplicaAudit, StoredAuditEvent};
-use crate::clients::ClientInput;
+use crate::clients::Dispatcher;
 use crate::merge::Batch;
-use crate::request::HistoryVersion;
+
 use crate::router::RouterInput;
 use crate::scan::ScanDigester;
 use crate::shard::ShardInput;
@@ -96,14 +96,15 @@ pub(crate) struct Decoder {
     /// Of the current window, without those that `audit` counts.
     pub record_count: u64,
     last_time: Timestamp,
-    version: HistoryVersion,
+    /// Present for a load process.
+    pub dispatcher: Option<Box<Dispatcher>>,
     pub outputs: Outputs,
 }
 
 #[derive(Default)]
 pub(crate) struct Outputs {
     pub router: Batch<RouterInput>,
-    pub clients: Batch<ClientInput>,
+
     /// For the shard of the partition's replica.
     pub shard: Batch<ShardInput>,
     /// The learners that the replica has heard of, whose streams a live check must follow too.
@@ -152,7 +153,10 @@ impl Partition {
             is_repetition: false,
             record_count: 0,
             last_time: Timestamp(0),
-            version: HistoryVersion::First,
+            dispatcher: match key {
+                Source::Clients(index) => Some(Dispatcher::new(index, config.shard_count).into()),
+                _ => None,
+            },
             outputs: Outputs::default(),
         };
         let scan_count = usize::from(config.shard_count) * usize::from(config.replica_count);
@@ -201,9 +205,8 @@ impl Decoder {
                 let emit = |event| outputs.add_audit_event(time, replica, event);
                 return audit.handle_disk_event(time, event, emit);
             }
-            (Source::Clients(_), _, _, Event::Client(event)) => {
-                let input = ClientInput::new(time, event, &mut self.version);
-                outputs.clients.extend(input.map(|input| (time, input)));
+            (_, _, _, Event::Client(event)) if let Some(dispatcher) = &mut self.dispatcher => {
+                dispatcher.add_event(time, event)
             }
             (Source::Scan(_), Some(replica), _, Event::Scan(event)) => {
                 let Some(digester) = &mut self.digester else {
@@ -237,6 +240,7 @@ impl Decoder {
 
     /// Completes `outputs` with the counts and findings of the window.
     pub fn end_window(&mut self) {
+        self.dispatcher.iter_mut().for_each(|dispatcher| dispatcher.end_window());
         if let (Some(replica), Some(audit)) = (self.replica, &mut self.audit)
             && let Some((time, summary)) = audit.take_summary()
         {

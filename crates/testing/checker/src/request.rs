@@ -57,21 +57,17 @@ pub(crate) fn get_reply_position(completion: &Completion) -> Option<LogPosition>
 }
 
 impl Request {
-    pub fn new(
-        version: HistoryVersion,
-        id: RequestId,
-        call: Call,
-        invoked: Timestamp,
-    ) -> Box<Self> {
-        Box::new(Self {
-            version,
-            id,
-            call,
-            invoked,
-            is_snapshot: false,
-            provisional: None,
-            completion: None,
-        })
+    pub fn new(version: HistoryVersion, id: RequestId, call: Call, invoked: Timestamp) -> Self {
+        Self { version, id, call, invoked, is_snapshot: false, provisional: None, completion: None }
+    }
+
+    /// Replaces the first placeholder of the call.
+    pub fn assign_id(&mut self, inode: InodeId) {
+        if let Some(placeholder) =
+            self.call.operation.iter_new_ids_mut().find(|id| is_placeholder(**id))
+        {
+            *placeholder = inode;
+        }
     }
 
     /// Returns when the client received a saved result, and its position.

@@ -65,7 +65,7 @@ impl Routing {
     }
 
     pub fn route_window(&mut self, workers: &Workers) {
-        let clients = Message::NewClients(self.exchange.node, self.lanes.start_window(workers));
+        let clients = Message::NewClients(self.exchange.node, self.lanes.take_new_clients());
         let inputs = self.router_batches.drain(..).map(Message::Router).chain([clients]);
         let inputs = inputs.chain(self.has_more_records.then_some(Message::HasMoreRecords));
         let outbox = inputs.map(|message| (NodeId::COORDINATOR, message)).collect();
@@ -84,8 +84,9 @@ impl Routing {
         let Self { exchange, router, lanes, client_nodes, .. } = self;
         let ids = router.list_named_requests().into_iter();
         let ids = ids.filter_map(|id| Some((*client_nodes.get(&id.client)?, id)));
-        let ids = exchange.send_to_nodes(Scope::Lanes, ids).into_iter();
-        let states = ids.filter_map(|id| Some((NodeId::COORDINATOR, lanes.find_operation(id)?)));
+        let ids = exchange.send_to_nodes(Scope::Lanes, ids);
+        let states = lanes.start_window(&ids, workers).into_iter();
+        let states = states.map(|state| (NodeId::COORDINATOR, state));
         router.clients.add_operations(exchange.send_to_nodes(Scope::Lanes, states));
         router.route_window();
         let operations = router.clients.take_operations().map(|operation| {

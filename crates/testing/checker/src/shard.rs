@@ -15,7 +15,7 @@ use crate::audit::{
     RetirementAudit, SentFacts, ShardEvent, TransactionAudit,
 };
 use crate::cluster::Horizon;
-use crate::execution::{Executor, SnapshotAudit, WatchTransition};
+use crate::execution::{Executor, ReadBatch, SnapshotAudit, WatchTransition};
 use crate::merge::{Batch, merge_batches};
 use crate::model::ShardState;
 use crate::request::{ProvisionalResult, Request};
@@ -27,12 +27,15 @@ use crate::{Actor, Config, Progress, Rule, Step};
 /// the router moves only pointers.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ShardInput {
-    Invoked(Box<Request>),
+    Reads(Box<ReadBatch>),
+    /// With the replies that arrived in the same window.
+    Mutation(Box<Request>),
+    // The later events of a mutation.
     Provisional(RequestId, Box<ProvisionalResult>),
     Completed(RequestId, Box<Completion>),
     IdAssigned(RequestId, InodeId),
-    /// The read completes next, with the result of all stripes of its directory.
-    SnapshotTaken(RequestId),
+    WatchInvoked(ClientId, InodeId),
+    WatchCompleted(Box<Request>),
     Notice(Box<Notice>),
     Watch(ClientId, InodeId, WatchTransition),
     Replica(ReplicaId, ShardEvent),
@@ -90,7 +93,7 @@ impl ShardChecker {
         let mut inbox = std::mem::take(&mut self.inbox);
         merge_batches(&mut inbox, |time, input| self.handle_input(time, input));
         self.log.check_acknowledgements(&mut self.findings);
-        self.executor.update_limit(horizon);
+        self.executor.end_inputs(horizon);
         for scan in self.scans.values_mut() {
             scan.compare_events(&self.executor);
         }
@@ -129,12 +132,16 @@ impl ShardChecker {
 
     fn handle_input(&mut self, time: Timestamp, input: ShardInput) {
         match input {
-            ShardInput::Invoked(request) => self.executor.add_invocation(request),
+            ShardInput::Reads(batch) => self.executor.add_reads(*batch),
+            ShardInput::Mutation(request) => self.executor.add_mutation(request),
             ShardInput::Provisional(id, result) => self.executor.add_provisional_result(id, result),
             ShardInput::Completed(id, completion) => {
                 self.executor.add_completion(time, id, *completion)
             }
-            ShardInput::SnapshotTaken(id) => self.executor.mark_snapshot(id),
+            ShardInput::WatchInvoked(client, directory) => {
+                self.executor.notices.start_watch(time, client, directory)
+            }
+            ShardInput::WatchCompleted(request) => self.executor.complete_watch(&request),
             ShardInput::IdAssigned(id, inode) => self.executor.assign_id(id, inode),
             ShardInput::Notice(notice) => self.executor.notices.add_notice(time, *notice),
             ShardInput::Watch(client, directory, transition) => self
@@ -176,7 +183,7 @@ impl ShardChecker {
             ShardEvent::Applied { position, label, is_leading } => {
                 let entry = Entry { position, label, replica, time };
                 if let Some(end) = self.log.abandon_entries(position, &mut self.findings) {
-                    self.executor.truncate_log(end);
+                    self.executor.truncate_log(time, end);
                 }
                 if is_leading {
                     self.executor.add_read_bound(&entry);

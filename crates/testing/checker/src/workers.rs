@@ -29,6 +29,13 @@ impl Workers {
             None => items.iter_mut().map(function).collect(),
         }
     }
+
+    /// Keeps the destructors of `items` out of a serial stage.
+    pub fn drop_in_background<T: Send + 'static>(&self, items: Vec<T>) {
+        if let Some(pool) = self.0.as_ref().filter(|_| !items.is_empty()) {
+            pool.spawn(move || drop(items));
+        }
+    }
 }
 
 /// A value that a worker thread can take for one task, so that the stages of a pipeline overlap.

@@ -15,6 +15,8 @@ use crate::{Actor, Rule, Step};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct UnverifiedSend {
     pub(super) sent: Sent,
+    /// Whether the replica had received the request of a reply as a read.
+    pub(super) answers_read: bool,
     pub(super) position: LogPosition,
     pub(super) frontier: Lsn,
     pub(super) evidence: Vec<Step>,
@@ -30,7 +32,7 @@ impl UnverifiedSend {
         find_request: impl Fn(RequestId) -> Option<&'a Request>,
         findings: &mut Findings,
     ) {
-        let Self { sent, position, frontier, mut evidence } = self;
+        let Self { sent, answers_read, position, frontier, mut evidence } = self;
         if position.lsn <= frontier && !log.contradicts(position) {
             return;
         }
@@ -40,7 +42,8 @@ impl UnverifiedSend {
             | Sent::Decision { request: id, .. } => find_request(id),
             _ => None,
         };
-        findings.report_violation(select_rule(sent, request), time, replica.shard, || {
+        let is_read = request.map_or(answers_read, |it| !it.call.operation.is_mutation());
+        findings.report_violation(select_rule(sent, is_read), time, replica.shard, || {
             let step = explain_message(replica, time, sent);
             let reason = if position.lsn > frontier {
                 format!("while a quorum had flushed the log only to LSN {frontier}")
@@ -111,8 +114,7 @@ pub(super) fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -
 }
 
 /// Names the promise that an early release of `sent` breaks.
-fn select_rule(sent: Sent, request: Option<&Request>) -> Rule {
-    let is_read = request.is_some_and(|request| !request.call.operation.is_mutation());
+fn select_rule(sent: Sent, is_read: bool) -> Rule {
     match sent {
         Sent::Reply { class: ReplyClass::Succeeded, .. } if !is_read => Rule::EarlyReply,
         Sent::Reply { class: ReplyClass::IdGrant, .. } => Rule::EarlyGrant,

@@ -379,9 +379,10 @@ impl OutputAudit {
         process.read_rounds.confirmed
     }
 
-    fn check_read_round(&mut self, time: Timestamp, id: ReadId, findings: &mut Findings) {
-        if let Some(read) = self.process.read_rounds.answer_read(id)
-            && self.process.read_rounds.confirmed <= read.round
+    /// Returns whether `id` is a pending read.
+    fn check_read_round(&mut self, time: Timestamp, id: ReadId, findings: &mut Findings) -> bool {
+        let Some(read) = self.process.read_rounds.answer_read(id) else { return false };
+        if self.process.read_rounds.confirmed <= read.round
             && self.confirm_read_rounds() <= read.round
         {
             let arrival = self
@@ -396,6 +397,7 @@ impl OutputAudit {
                 [arrival],
             );
         }
+        true
     }
 
     /// A read may observe an unsaved entry only if its client has that entry's provisional reply.
@@ -443,6 +445,7 @@ impl OutputAudit {
         if let Some(reason) = self.find_election_error(sent) {
             self.report_message(Rule::WrongElection, time, sent, &reason, findings);
         }
+        let mut answers_read = false;
         let position = match sent {
             Sent::Reply { class: ReplyClass::Provisional, id, position } => {
                 self.check_provisional_reply(time, sent, id, position, findings);
@@ -478,7 +481,7 @@ impl OutputAudit {
                 return None;
             }
             Sent::Reply { id, position, .. } => {
-                self.check_read_round(time, ReadId::Request(id), findings);
+                answers_read = self.check_read_round(time, ReadId::Request(id), findings);
                 position
             }
             Sent::StripeContents { stripe, snapshot, position } => {
@@ -500,7 +503,7 @@ impl OutputAudit {
             position.term == term_start.term && (term_start.lsn..=applied).contains(&position.lsn);
         (position.lsn > frontier || !is_applied).then(|| {
             let evidence = self.explain_frontier();
-            Box::new(UnverifiedSend { sent, position, frontier, evidence })
+            Box::new(UnverifiedSend { sent, answers_read, position, frontier, evidence })
         })
     }
 

@@ -134,7 +134,13 @@ impl StoredShardEvent {
             Self::ProvisionalSent(position, frontier) => ProvisionalSent { position, frontier },
             Self::UnverifiedSent(agent_time, sent, position, frontier, steps) => {
                 let evidence = ClockOffset::new(agent_time, time).convert_steps(steps);
-                UnverifiedSent(Box::new(UnverifiedSend { sent, position, frontier, evidence }))
+                UnverifiedSent(Box::new(UnverifiedSend {
+                    sent,
+                    answers_read: false,
+                    position,
+                    frontier,
+                    evidence,
+                }))
             }
             Self::StartedLeading(term, process_number) => StartedLeading { term, process_number },
             Self::OutOfSpace(position) => OutOfSpace(position),

@@ -1,14 +1,17 @@
+//! What a lane needs of the events of a load process.
+
 use std::time::Duration;
 
-use flushline_history::{ClientEvent, Completion};
+use flushline_history::Completion;
 use flushline_protocol::{
-    ClientId, Durability, Errno, InodeId, LogPosition, Notice, Operation, OperationKind, PathCall,
-    PathCompletion, RequestId, ResolutionId, Sequence, ShardId, Timestamp,
+    ClientId, Errno, InodeId, LogPosition, Operation, OperationKind, RequestId, Sequence, ShardId,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::execution::WatchTransition;
-use crate::request::{HistoryVersion, ProvisionalResult, Request, is_placeholder};
+use crate::merge::Batch;
+use crate::request::HistoryVersion;
+use crate::rule::Findings;
 
 /// What the client checks need of a call.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -27,7 +30,7 @@ pub(crate) struct Invocation {
     /// The directory of which it needs every stripe, or else the default.
     pub striped_directory: InodeId,
     pub scheduled: Timestamp,
-    /// Of its load process. Until its lane registers it, only among the processes of that lane.
+    /// Of its load process.
     pub process_index: u32,
 }
 
@@ -39,7 +42,8 @@ impl Invocation {
         shards.filter(|_| self.kind != OperationKind::Fsync)
     }
 
-    fn new(
+    pub(super) fn new(
+        process_index: u32,
         id: RequestId,
         operation: &Operation,
         time: Timestamp,
@@ -54,21 +58,7 @@ impl Invocation {
             }
             _ => shard,
         };
-        let striped_directory = match *operation {
-            Operation::Getattr { inode }
-            | Operation::Readdir { directory: inode, .. }
-            | Operation::Watch { directory: inode }
-            | Operation::Unwatch { directory: inode }
-            | Operation::Mkdir { id: inode, .. }
-            | Operation::Setattr { inode, .. }
-            | Operation::Setxattr { inode, .. }
-            | Operation::Removexattr { inode, .. }
-                if inode.is_striped() =>
-            {
-                inode
-            }
-            _ => InodeId::default(),
-        };
+        let striped_directory = super::stripes::find_striped_directory(operation);
         let scheduled = Timestamp(time.0.saturating_sub(schedule_delay.as_nanos() as u64));
         let (kind, is_mutation) = (operation.kind(), operation.is_mutation());
         Self {
@@ -82,7 +72,7 @@ impl Invocation {
             other_shard,
             striped_directory,
             scheduled,
-            process_index: 0,
+            process_index,
         }
     }
 
@@ -122,103 +112,51 @@ impl CompletionSummary {
     }
 }
 
-/// A [`ClientEvent`] whose large part is already in the allocation that its shard receives. A
-/// lane never reads that allocation, which is in the cache of another core.
+/// An event without its arguments and results, which go to its shard.
 pub(crate) enum ClientInput {
-    Invoked {
-        invocation: Invocation,
-        request: Box<Request>,
-    },
-    Provisional {
-        id: RequestId,
-        result: Box<ProvisionalResult>,
-    },
-    Completed {
-        id: RequestId,
-        summary: CompletionSummary,
-        completion: Box<Completion>,
-    },
-    FsyncInvoked(Invocation),
+    /// Also of an fsync.
+    Invoked(Invocation),
     Refused(Invocation),
+    IdAssigned(RequestId, InodeId),
+    SentLate(RequestId),
+    Provisional(RequestId),
+    /// A provisional reply that also completes its operation.
+    TraversedProvisionally(RequestId, LogPosition),
+    Completed(RequestId, CompletionSummary),
+    /// Follows the completion of the grant.
+    IdsGranted {
+        shard: ShardId,
+        first: InodeId,
+        count: u32,
+    },
+    Resolved(RequestId, Box<Completion>),
     FsyncCompleted {
         id: RequestId,
         unsaved: Vec<Sequence>,
     },
-    NoticeReceived(Box<Notice>),
     Died(ClientId),
-    IdAssigned(RequestId, InodeId),
-    Watch(ClientId, InodeId, WatchTransition),
-    /// `process_index` counts among the processes of the lane.
+
     Stalled {
         duration: Duration,
         process_index: u32,
     },
-    Resolved(RequestId, Box<Completion>),
-    StripesRead(RequestId, Vec<LogPosition>),
-    PathInvoked(ResolutionId, Box<PathCall>),
-    PathCompleted(ResolutionId, Option<Box<PathCompletion>>),
-    SentLate(RequestId),
 }
 
 impl ClientInput {
-    #[inline]
-    pub fn new(time: Timestamp, event: ClientEvent, version: &mut HistoryVersion) -> Option<Self> {
-        Some(match event {
-            ClientEvent::Invoked { id, mut call, durability, schedule_delay } => {
-                let mut invocation = Invocation::new(id, &call.operation, time, schedule_delay);
-                invocation.version = *version;
-                invocation.lacks_id =
-                    call.operation.iter_new_ids_mut().any(|id| is_placeholder(*id));
-                invocation.is_async = durability == Durability::Async;
-                Self::Invoked { invocation, request: Request::new(*version, id, call, time) }
-            }
-            ClientEvent::Provisional { id, position, success } => {
-                let result = ProvisionalResult { time, position, result: Ok(success) };
-                Self::Provisional { id, result: result.into() }
-            }
-            ClientEvent::Completed { id, completion } => Self::Completed {
-                id,
-                summary: CompletionSummary::new(&completion),
-                completion: completion.into(),
-            },
-            ClientEvent::FsyncInvoked { id, schedule_delay } => {
-                let fsync = Operation::Fsync { shard: ShardId(0) };
-                Self::FsyncInvoked(Invocation::new(id, &fsync, time, schedule_delay))
-            }
-            ClientEvent::Refused { id, kind, shard, schedule_delay_ms } => {
-                let delay = Duration::from_millis(schedule_delay_ms.into());
-                let on_shard = Invocation::new(id, &Operation::Statfs { shard }, time, delay);
-                let (is_mutation, version) = (kind.is_mutation(), *version);
-                Self::Refused(Invocation { kind, is_mutation, version, ..on_shard })
-            }
-            ClientEvent::FsyncCompleted { id, unsaved } => Self::FsyncCompleted { id, unsaved },
-            ClientEvent::NoticeReceived(notice) => Self::NoticeReceived(notice.into()),
-            ClientEvent::Died(client) => Self::Died(client),
-            ClientEvent::Resolved { id, completion } => Self::Resolved(id, completion.into()),
-            ClientEvent::IdAssigned { id, inode } => Self::IdAssigned(id, inode),
-            ClientEvent::WatchGap { client, directory } => {
-                Self::Watch(client, directory, WatchTransition::Gap)
-            }
-            ClientEvent::WatchEnded { client, directory } => {
-                Self::Watch(client, directory, WatchTransition::End)
-            }
-            ClientEvent::SentLate(id) => Self::SentLate(id),
-            ClientEvent::Stalled(duration) => Self::Stalled { duration, process_index: 0 },
-            ClientEvent::PathInvoked { id, call } => Self::PathInvoked(id, call),
-            ClientEvent::PathCompleted { id, completion } => Self::PathCompleted(id, completion),
-            ClientEvent::StripesRead { id, positions } => Self::StripesRead(id, positions),
-            ClientEvent::SessionOpened(_) => {
-                *version = HistoryVersion::Second;
-                return None;
-            }
-            ClientEvent::SessionStarted(_) => {
-                *version = HistoryVersion::Third;
-                return None;
-            }
-            ClientEvent::SessionCreated(_) => {
-                *version = HistoryVersion::Current;
-                return None;
-            }
-        })
+    pub fn get_invocation(&self) -> Option<&Invocation> {
+        if let Self::Invoked(invocation) | Self::Refused(invocation) = self {
+            Some(invocation)
+        } else {
+            None
+        }
     }
+}
+
+/// One window of one load process.
+#[derive(Default)]
+pub(crate) struct LaneBatch {
+    pub inputs: Batch<ClientInput>,
+    /// Those that have not invoked an operation before.
+    pub new_clients: Vec<ClientId>,
+    pub findings: Findings,
 }

@@ -1,30 +1,28 @@
-//! Follows each client's operations in the order of its own stream, and routes them to their shards.
+//! Follows each client's operations in the order of its own stream.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flushline_history::Completion;
 use flushline_protocol::{
-    ClientId, InodeId, LogPosition, Lsn, OperationKind, RequestId, Sequence, ShardId, Success,
-    Term, Timestamp,
+    ClientId, InodeId, Lsn, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::faulted_mutations::FaultedMutations;
 use super::ids::FreeIds;
 use super::input::{ClientInput, CompletionSummary, Invocation};
-use super::lanes::MAX_LANE_COUNT;
+
 use super::liveness::MAX_SERVICE_TIME;
 use super::operation::{Moment, PendingOperation};
-use super::paths::PathAudit;
+
 use super::process::LoadProcess;
 use super::session::Session;
 use crate::describe::describe_inode;
 use crate::faults::FaultTimeline;
 use crate::measure::LatencyRecorder;
 use crate::merge::{Batch, merge_batches};
-use crate::request::{HistoryVersion, ProvisionalResult};
+use crate::request::HistoryVersion;
 use crate::rule::Findings;
 use crate::shard::ShardInput;
 use crate::{OperationCounts, Rule};
@@ -66,21 +64,18 @@ pub(super) struct ShardOutbox {
 /// The clients of some load processes.
 #[derive(Default)]
 pub(super) struct Lane {
-    index: u32,
     /// The current window, by load process.
     pub batches: Vec<Batch<ClientInput>>,
     /// The rest of the current window.
-    inputs: VecDeque<(Moment, ClientInput)>,
-    /// Includes the operations that `inputs` has yet to invoke.
+    inputs: VecDeque<(Timestamp, ClientInput)>,
+    /// Includes those operations of `inputs` that the servers' events name.
     pub pending: FxHashMap<RequestId, PendingOperation>,
     sessions: FxHashMap<ClientId, Session>,
     free_ids: FreeIds,
-    paths: PathAudit,
-    /// Those of the snapshots that are about to complete.
-    pub stripe_positions: FxHashMap<RequestId, Vec<LogPosition>>,
-    event_count: u64,
+    /// The number of the first of `inputs`. The completion of a refusal takes the next number.
+    next_number: u64,
     pub faulted_mutations: FaultedMutations,
-    pub new_clients: Vec<ClientId>,
+
     pub events: Batch<LaneEvent>,
     /// Indexed by shard.
     pub outboxes: Vec<ShardOutbox>,
@@ -108,54 +103,51 @@ fn find_fault_blocking_fsync(
 
 /// A session fails its unsent mutations just before the operation that reports its eviction.
 fn is_eviction_next(
-    inputs: &VecDeque<(Moment, ClientInput)>,
+    inputs: &VecDeque<(Timestamp, ClientInput)>,
     client: ClientId,
     time: Timestamp,
 ) -> bool {
-    let mut inputs = inputs.iter().take_while(|(next, _)| next.time - time < MAX_REFUSAL_DELAY);
+    let mut inputs = inputs.iter().take_while(|(next, _)| *next - time < MAX_REFUSAL_DELAY);
     inputs.any(|(_, input)| {
-        matches!(input, ClientInput::Completed { id, summary: CompletionSummary::Evicted, .. } if id.client == client)
+        matches!(input, ClientInput::Completed(id, CompletionSummary::Evicted) if id.client == client)
     })
 }
 
 impl Lane {
-    pub fn new(index: u32, shard_count: u16) -> Self {
+    pub fn new(shard_count: u16) -> Self {
         Self {
-            index,
             outboxes: (0..shard_count).map(|_| ShardOutbox::default()).collect(),
             ..Self::default()
         }
     }
 
-    /// Registers the window's operations, so that the servers' events can refer to them.
-    pub fn start_window(&mut self) {
-        merge_batches(&mut std::mem::take(&mut self.batches), |time, mut input| {
-            self.event_count += 1;
-            let now = Moment { number: self.event_count, time };
-            if let ClientInput::Invoked { invocation, .. }
-            | ClientInput::FsyncInvoked(invocation)
-            | ClientInput::Refused(invocation) = &mut input
+    /// Adds to `pending` those of `named_ids` that the window invokes.
+    pub fn start_window(&mut self, named_ids: &[RequestId]) {
+        let mut batches = std::mem::take(&mut self.batches);
+        match &mut batches[..] {
+            [batch] => self.inputs = std::mem::take(batch).into(),
+            batches => merge_batches(batches, |time, input| self.inputs.push_back((time, input))),
+        }
+        let mut ids =
+            FxHashSet::from_iter(named_ids.iter().filter(|id| !self.pending.contains_key(id)));
+        for (&(time, ref input), number) in self.inputs.iter().zip((self.next_number..).step_by(2))
+        {
+            if let Some(invocation) = input.get_invocation()
+                && ids.remove(&invocation.id)
             {
-                invocation.process_index = invocation.process_index * MAX_LANE_COUNT + self.index;
-                if self.pending.contains_key(&invocation.id) {
-                    return self.report_unmatched(invocation.id);
-                }
-                self.pending.insert(invocation.id, PendingOperation::new(*invocation, now));
-                self.sessions.entry(invocation.id.client).or_insert_with_key(|&client| {
-                    self.new_clients.push(client);
-                    Session::default()
-                });
+                self.pending.insert(
+                    invocation.id,
+                    PendingOperation::new(*invocation, Moment { number, time }),
+                );
             }
-            // The completion of a refusal takes the next number.
-            self.event_count += u64::from(matches!(input, ClientInput::Refused(_)));
-            self.inputs.push_back((now, input));
-        });
+        }
     }
 
     /// `faults` must not change before `end`.
     pub fn advance_to(&mut self, end: Timestamp, faults: &FaultTimeline) {
-        while let Some((now, input)) = self.inputs.pop_front_if(|(now, _)| now.time < end) {
-            self.handle_input(now, input, faults);
+        while let Some((time, input)) = self.inputs.pop_front_if(|(time, _)| *time < end) {
+            self.next_number += 2;
+            self.handle_input(Moment { number: self.next_number - 2, time }, input, faults);
         }
     }
 
@@ -169,71 +161,44 @@ impl Lane {
     fn handle_input(&mut self, now: Moment, event: ClientInput, faults: &FaultTimeline) {
         let time = now.time;
         match event {
-            ClientInput::StripesRead(id, positions) => {
-                _ = self.stripe_positions.insert(id, positions)
-            }
-            ClientInput::PathInvoked(id, call) => self.paths.start_resolution(now, id, *call),
-            ClientInput::PathCompleted(id, completion) => {
-                let findings = &mut self.findings;
-                if self.paths.check_resolution(time, id, completion.as_deref(), findings).is_none()
-                {
-                    findings.report_gap(format!(
-                        "a path resolution of c{} lacks an invocation",
-                        id.client
-                    ));
-                }
-            }
-            ClientInput::Invoked { invocation, request } => {
-                let outbox = self.outboxes.get(usize::from(invocation.shard.0));
-                let saved_lsn = outbox.map(|outbox| outbox.saved_lsn).unwrap_or_default();
-                self.paths.add_invocation(now, invocation.id, &request.call, saved_lsn);
-                self.invoke_on_stripes(&invocation, &request);
-                self.route_input(time, invocation.shard, ShardInput::Invoked(request));
-                self.start_operation(time, invocation);
-            }
-            ClientInput::Provisional { id, result } if self.is_async_traverse(id) => {
-                if self.complete_provisional_traverse(now, id, result, faults).is_none() {
+            ClientInput::Invoked(invocation) => _ = self.start_operation(now, invocation),
+            ClientInput::TraversedProvisionally(id, position) => {
+                let summary = CompletionSummary::Replied(position, None);
+                if self.complete_operation(now, id, summary, faults).is_none() {
                     self.report_unmatched(id);
                 }
             }
-            ClientInput::Provisional { id, result } => {
-                if let Some(shard) = self.accept_provisional(now, id, faults) {
-                    self.route_input(time, shard, ShardInput::Provisional(id, result));
-                } else {
+            ClientInput::Provisional(id) => {
+                if self.accept_provisional(now, id, faults).is_none() {
                     self.report_unmatched(id);
                 }
             }
-            ClientInput::Completed { id, summary, completion } => {
-                self.handle_completion(now, id, summary, completion, faults)
-            }
-            ClientInput::FsyncInvoked(invocation) => {
-                self.start_operation(time, invocation);
+            ClientInput::Completed(id, summary) => self.handle_completion(now, id, summary, faults),
+            ClientInput::IdsGranted { shard, first, count } => {
+                if let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0)) {
+                    self.free_ids.add_range(first, count);
+                    outbox.last_grant = time;
+                }
             }
             ClientInput::Refused(invocation) => {
-                self.start_operation(time, invocation);
-                let next = Moment { number: now.number + 1, time };
-                self.complete_operation(next, invocation.id, CompletionSummary::Refused, faults);
+                if self.start_operation(now, invocation) {
+                    let next = Moment { number: now.number + 1, time };
+                    self.complete_operation(
+                        next,
+                        invocation.id,
+                        CompletionSummary::Refused,
+                        faults,
+                    );
+                }
             }
             ClientInput::FsyncCompleted { id, unsaved } => {
                 if self.complete_fsync(time, id, &unsaved, faults).is_none() {
                     self.report_unmatched(id);
                 }
             }
-            ClientInput::NoticeReceived(mut notice) => {
-                notice.directory = notice.directory.find_stripe(&notice.name);
-                self.route_input(time, notice.directory.shard(), ShardInput::Notice(notice))
-            }
-            ClientInput::IdAssigned(id, inode) => match self.assign_id(time, id, inode) {
-                Some(shard) => self.route_input(time, shard, ShardInput::IdAssigned(id, inode)),
-                None => self.report_unmatched(id),
-            },
-            ClientInput::Watch(client, directory, transition) => {
-                for stripe in directory.iter_stripes() {
-                    self.route_input(
-                        time,
-                        stripe.shard(),
-                        ShardInput::Watch(client, stripe, transition),
-                    );
+            ClientInput::IdAssigned(id, inode) => {
+                if self.assign_id(time, id, inode).is_none() {
+                    self.report_unmatched(id);
                 }
             }
             ClientInput::Resolved(id, completion) => {
@@ -259,33 +224,11 @@ impl Lane {
                 }
             }
             ClientInput::Stalled { duration, process_index } => {
-                let event = LaneEvent::Starved(process_index * MAX_LANE_COUNT + self.index);
+                let event = LaneEvent::Starved(process_index);
                 self.events.extend((duration > MAX_SCHEDULE_DELAY).then_some((time, event)));
             }
             ClientInput::Died(client) => self.remove_client(now, client, faults),
         }
-    }
-
-    fn is_async_traverse(&self, id: RequestId) -> bool {
-        let invocation = self.pending.get(&id).map(|operation| &operation.invocation);
-        invocation.is_some_and(|call| call.kind == OperationKind::Traverse && call.is_async)
-    }
-
-    /// A provisional reply is the only one of a traverse that observes its client's unsaved mkdir.
-    fn complete_provisional_traverse(
-        &mut self,
-        now: Moment,
-        id: RequestId,
-        reply: Box<ProvisionalResult>,
-        faults: &FaultTimeline,
-    ) -> Option<()> {
-        let completion = Completion::from_result(reply.position, &reply.result);
-        let summary = CompletionSummary::new(&completion);
-        let shard = self.complete_operation(now, id, summary, faults)?.invocation.shard;
-        self.paths.add_completion(now, id, &completion);
-        self.route_input(now.time, shard, ShardInput::Provisional(id, reply));
-        self.route_input(now.time, shard, ShardInput::Completed(id, completion.into()));
-        Some(())
     }
 
     fn handle_completion(
@@ -293,40 +236,27 @@ impl Lane {
         now: Moment,
         id: RequestId,
         summary: CompletionSummary,
-        completion: Box<Completion>,
         faults: &FaultTimeline,
     ) {
-        let time = now.time;
-        let Some(operation) = self.complete_operation(now, id, summary, faults) else {
+        let Some(Invocation { is_mutation, shard, .. }) =
+            self.complete_operation(now, id, summary, faults)
+        else {
             return self.report_unmatched(id);
         };
-        self.complete_on_stripes(time, &operation.invocation, &completion);
-        let Invocation { kind, is_mutation, shard, .. } = operation.invocation;
-        let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0)) else { return };
-        self.paths.add_completion(now, id, &completion);
-        outbox.saved_lsn = outbox.saved_lsn.max(summary.get_position().unwrap_or_default().lsn);
-        if kind == OperationKind::GrantIds
-            && let Completion::Finished { result: Ok(Success::Granted { first, count }), .. } =
-                *completion
-        {
-            self.free_ids.add_range(first, count);
-            outbox.last_grant = time;
-        }
-        if let Some(position) = summary.get_position()
-            && is_mutation
-            && position.term > outbox.acknowledged_term
-        {
+        let outbox = self.outboxes.get_mut(usize::from(shard.0));
+        let Some((outbox, position)) = outbox.zip(summary.get_position()) else { return };
+        outbox.saved_lsn = outbox.saved_lsn.max(position.lsn);
+        if is_mutation && position.term > outbox.acknowledged_term {
             outbox.acknowledged_term = position.term;
-            self.events.push((time, LaneEvent::Acknowledged(shard, position.term)));
+            self.events.push((now.time, LaneEvent::Acknowledged(shard, position.term)));
         }
-        outbox.inputs.push((time, ShardInput::Completed(id, completion)));
     }
 
     fn remove_client(&mut self, now: Moment, client: ClientId, faults: &FaultTimeline) {
         let time = now.time;
         self.counts.dead_clients += 1;
         self.sessions.remove(&client);
-        self.paths.remove_client(client);
+
         let pending =
             self.pending.extract_if(|id, operation| id.client == client && operation.invoked < now);
         let pending: Vec<_> = pending.map(|(_, operation)| operation).collect();
@@ -334,11 +264,10 @@ impl Lane {
             self.events.push((time, LaneEvent::WaiterKilled(fault_id)));
         }
         self.processes.values_mut().for_each(|process| process.remove_client(client));
-        for Invocation { id, shard, process_index, .. } in pending.iter().map(|it| it.invocation) {
+        for Invocation { shard, process_index, .. } in pending.iter().map(|it| it.invocation) {
             let process = self.processes.entry(process_index).or_default();
             process.pending_count = process.pending_count.saturating_sub(1);
             process.add_failure(shard, time);
-            self.route_input(time, shard, ShardInput::Completed(id, Completion::TimedOut.into()));
         }
     }
 
@@ -346,8 +275,15 @@ impl Lane {
         self.findings.report_gap(format!("the events of {id} are repeated or lack an invocation"));
     }
 
-    fn start_operation(&mut self, time: Timestamp, invocation: Invocation) {
-        let Invocation { id, is_mutation, shard, scheduled, .. } = invocation;
+    /// Returns false if an operation with the same id is pending.
+    fn start_operation(&mut self, now: Moment, invocation: Invocation) -> bool {
+        let (Invocation { id, is_mutation, shard, scheduled, .. }, time) = (invocation, now.time);
+        let operation =
+            self.pending.entry(id).or_insert_with(|| PendingOperation::new(invocation, now));
+        if operation.invoked != now {
+            self.report_unmatched(id);
+            return false;
+        }
         self.counts.invoked += 1;
         self.processes.entry(invocation.process_index).or_default().pending_count += 1;
         // In the first version, a mutation is also late if it waited for an id grant.
@@ -355,18 +291,17 @@ impl Lane {
             self.events.push((time, LaneEvent::Starved(invocation.process_index)));
         }
         let session = self.sessions.entry(id.client).or_default();
-        if is_mutation && let Some(operation) = self.pending.get_mut(&id) {
-            session.order.add_invocation(operation);
-        }
+        session.order.add_invocation(operation);
         if session.add_invocation(&invocation)
             && let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0))
         {
             outbox.max_reply_count += 1;
         }
+        true
     }
 
-    /// Returns the origin shard of the operation.
-    fn assign_id(&mut self, time: Timestamp, id: RequestId, inode: InodeId) -> Option<ShardId> {
+    /// Returns `None` if `id` is not pending.
+    fn assign_id(&mut self, time: Timestamp, id: RequestId, inode: InodeId) -> Option<()> {
         let operation = self.pending.get_mut(&id)?;
         operation.invocation.other_shard = inode.shard();
         (operation.invocation.lacks_id, operation.ready) = (false, time);
@@ -381,7 +316,7 @@ impl Lane {
                 )
             });
         }
-        Some(operation.invocation.shard)
+        Some(())
     }
 
     fn accept_provisional(
@@ -389,7 +324,7 @@ impl Lane {
         now: Moment,
         id: RequestId,
         faults: &FaultTimeline,
-    ) -> Option<ShardId> {
+    ) -> Option<()> {
         let operation =
             self.pending.get_mut(&id).filter(|operation| operation.provisional.is_none())?;
         let session = self.sessions.entry(id.client).or_default();
@@ -418,7 +353,7 @@ impl Lane {
                 (message, vec![operation.explain_invocation(), reply])
             });
         }
-        Some(operation.invocation.shard)
+        Some(())
     }
 
     fn complete_operation(
@@ -427,7 +362,7 @@ impl Lane {
         id: RequestId,
         completion: CompletionSummary,
         faults: &FaultTimeline,
-    ) -> Option<PendingOperation> {
+    ) -> Option<Invocation> {
         let mut operation = self.pending.remove(&id).filter(|operation| operation.invoked < now)?;
         let session = self.sessions.get_mut(&id.client)?;
         let blocked_until = session.blocked_until;
@@ -524,7 +459,7 @@ impl Lane {
                 if is_behind_backlog { LaneEvent::RefusedLate } else { LaneEvent::Expired };
             self.events.push((now.time, build_event(Box::new(operation))));
         }
-        Some(operation)
+        Some(operation.invocation)
     }
 
     fn complete_fsync(

@@ -5,7 +5,7 @@ use flushline_protocol::{ClientId, RequestId, ShardId, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::input::{ClientInput, Invocation};
+use super::input::{Invocation, LaneBatch};
 use super::lane::{Lane, LaneEvent};
 use super::operation::PendingOperation;
 use crate::OperationCounts;
@@ -18,7 +18,7 @@ use crate::shard::ShardInput;
 use crate::workers::Workers;
 
 /// Independent of the number of threads, so that the report is too.
-pub(super) const MAX_LANE_COUNT: u32 = 16;
+const MAX_LANE_COUNT: u32 = 16;
 
 /// What a lane knows of an operation that a server's event names.
 #[derive(Serialize, Deserialize)]
@@ -51,56 +51,53 @@ pub(crate) struct Lanes {
     shard_count: u16,
     lanes: Vec<Lane>,
     lane_indexes: FxHashMap<ClientId, usize>,
+    new_clients: Vec<ClientId>,
     faults: FaultTimeline,
 }
 
 impl Lanes {
     pub fn new(shard_count: u16) -> Self {
         let faults = FaultTimeline::new(shard_count);
-        Self { shard_count, lanes: Vec::new(), lane_indexes: FxHashMap::default(), faults }
+        let (lanes, lane_indexes, new_clients) = Default::default();
+        Self { shard_count, lanes, lane_indexes, new_clients, faults }
     }
 
     /// Adds the next window of the load process `process_index`.
-    pub fn add_batch(&mut self, process_index: u32, mut batch: Batch<ClientInput>) {
-        if process_index >= MAX_LANE_COUNT {
-            for (_, input) in &mut batch {
-                if let ClientInput::Invoked {
-                    invocation: Invocation { process_index: index, .. },
-                    ..
-                }
-                | ClientInput::FsyncInvoked(Invocation { process_index: index, .. })
-                | ClientInput::Refused(Invocation { process_index: index, .. })
-                | ClientInput::Stalled { process_index: index, .. } = input
-                {
-                    *index = process_index / MAX_LANE_COUNT;
-                }
-            }
-        }
+    pub fn add_batch(&mut self, process_index: u32, batch: LaneBatch) {
         let index = (process_index % MAX_LANE_COUNT) as usize;
-        let new_indexes = self.lanes.len()..=index;
-        self.lanes.extend(new_indexes.map(|index| Lane::new(index as u32, self.shard_count)));
-        self.lanes[index].batches.push(batch);
+        self.lanes.resize_with(self.lanes.len().max(index + 1), || Lane::new(self.shard_count));
+        self.lane_indexes.extend(batch.new_clients.iter().map(|&client| (client, index)));
+        self.new_clients.extend(batch.new_clients);
+        self.lanes[index].findings.merge_findings(batch.findings);
+        self.lanes[index].batches.push(batch.inputs);
     }
 
     /// Returns the clients that first appear in this window.
-    pub fn start_window(&mut self, workers: &Workers) -> Vec<ClientId> {
-        workers.map_items(&mut self.lanes, Lane::start_window);
-        let mut clients = Vec::new();
-        for (index, lane) in self.lanes.iter_mut().enumerate() {
-            self.lane_indexes.extend(lane.new_clients.iter().map(|&client| (client, index)));
-            clients.append(&mut lane.new_clients);
+    pub fn take_new_clients(&mut self) -> Vec<ClientId> {
+        std::mem::take(&mut self.new_clients)
+    }
+
+    /// Returns what the lanes know of `ids`, including the operations that this window invokes.
+    pub fn start_window(&mut self, ids: &[RequestId], workers: &Workers) -> Vec<OperationState> {
+        let mut lanes = Vec::from_iter(self.lanes.iter_mut().map(|lane| (lane, Vec::new())));
+        for &id in ids {
+            if let Some(&index) = self.lane_indexes.get(&id.client) {
+                lanes[index].1.push(id);
+            }
         }
-        clients
+        let states = workers.map_items(&mut lanes, |(lane, ids)| {
+            lane.start_window(ids);
+            Vec::from_iter(ids.iter().filter_map(|&id| {
+                let pending = lane.pending.get(&id).copied().map(OperationState::Pending);
+                pending.or_else(|| {
+                    lane.faulted_mutations.contains(id).then_some(OperationState::Faulted(id))
+                })
+            }))
+        });
+        states.into_iter().flatten().collect()
     }
 
-    pub fn find_operation(&self, id: RequestId) -> Option<OperationState> {
-        let lane = &self.lanes[*self.lane_indexes.get(&id.client)?];
-        let pending = lane.pending.get(&id).copied().map(OperationState::Pending);
-        pending
-            .or_else(|| lane.faulted_mutations.contains(id).then_some(OperationState::Faulted(id)))
-    }
-
-    /// Takes back an operation of [`Self::find_operation`], with what the servers' events added.
+    /// Takes back an operation of [`Self::start_window`], with what the servers' events added.
     pub fn update_operation(&mut self, operation: PendingOperation) {
         let id = operation.invocation.id;
         self.lanes[self.lane_indexes[&id.client]].pending.insert(id, operation);

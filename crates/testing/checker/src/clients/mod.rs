@@ -4,6 +4,7 @@
 //! What remains for the coordinator is proportional to the transactions, lock waits and timeouts, not
 //! to the operations.
 
+mod dispatcher;
 mod faulted_mutations;
 mod fsync;
 mod ids;
@@ -26,7 +27,8 @@ use flushline_protocol::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub(crate) use self::input::{ClientInput, Invocation};
+pub(crate) use self::dispatcher::Dispatcher;
+pub(crate) use self::input::Invocation;
 use self::lane::LaneEvent;
 pub(crate) use self::lanes::{LaneReport, LaneSummary, Lanes, OperationState};
 use self::liveness::LivenessAudit;

@@ -1,50 +1,50 @@
 //! Passes the reads and watches of a striped directory to the shards of its hidden stripes.
 
 use flushline_history::Completion;
-use flushline_protocol::{OperationKind, Timestamp};
+use flushline_protocol::{InodeId, Operation, ShardId};
 
-use super::input::Invocation;
-use super::lane::Lane;
+use super::dispatcher::Dispatcher;
 use crate::execution::WatchTransition;
-use crate::request::Request;
 use crate::shard::ShardInput;
 
-impl Lane {
-    pub fn invoke_on_stripes(&mut self, invocation: &Invocation, request: &Request) {
-        for stripe in invocation.iter_hidden_stripes() {
-            let input = match invocation.kind {
-                OperationKind::Getattr | OperationKind::Readdir => {
-                    ShardInput::Invoked(request.clone().into())
-                }
-                OperationKind::Unwatch => {
-                    ShardInput::Watch(request.id.client, stripe, WatchTransition::End)
-                }
-                _ => return,
-            };
-            self.route_input(request.invoked, stripe.shard(), input);
+/// Returns the directory of which `operation` needs every stripe, or else the default.
+pub(super) fn find_striped_directory(operation: &Operation) -> InodeId {
+    match *operation {
+        Operation::Getattr { inode }
+        | Operation::Readdir { directory: inode, .. }
+        | Operation::Watch { directory: inode }
+        | Operation::Unwatch { directory: inode }
+        | Operation::Mkdir { id: inode, .. }
+        | Operation::Setattr { inode, .. }
+        | Operation::Setxattr { inode, .. }
+        | Operation::Removexattr { inode, .. }
+            if inode.is_striped() =>
+        {
+            inode
         }
+        _ => InodeId::default(),
     }
+}
 
-    /// Call it before the origin shard gets `completion`.
-    pub fn complete_on_stripes(
-        &mut self,
-        time: Timestamp,
-        invocation: &Invocation,
-        completion: &Completion,
-    ) {
-        let Invocation { id, kind, striped_directory, .. } = *invocation;
-        if !striped_directory.is_striped() {
-            return;
-        }
-        let positions = self.stripe_positions.remove(&id);
-        let positions =
-            positions.filter(|all| all.len() == usize::from(striped_directory.stripe_count()));
-        for stripe in striped_directory.iter_stripes().filter(|_| positions.is_some()) {
-            self.route_input(time, stripe.shard(), ShardInput::SnapshotTaken(id));
-        }
-        for stripe in invocation.iter_hidden_stripes() {
-            let input = match (kind, completion) {
-                (OperationKind::Getattr | OperationKind::Readdir, _) => {
+pub(super) fn iterate_hidden_stripes(
+    operation: &Operation,
+) -> impl Iterator<Item = InodeId> + use<> {
+    find_striped_directory(operation).iter_stripes().skip(1)
+}
+
+impl Dispatcher {
+    /// The read at `index` in the batch of `origin` has completed, and its directory is striped.
+    pub(super) fn complete_on_stripes(&mut self, origin: ShardId, index: usize) {
+        let mut request = self.get_outbox(origin).reads.get_read_mut(index).clone();
+        let Some((time, completion)) = request.completion.take() else { return };
+        let directory = find_striped_directory(&request.call.operation);
+        let positions = self.stripe_positions.remove(&request.id);
+        let positions = positions.filter(|all| all.len() == usize::from(directory.stripe_count()));
+        request.is_snapshot = positions.is_some();
+        self.get_outbox(origin).reads.get_read_mut(index).is_snapshot = request.is_snapshot;
+        for stripe in iterate_hidden_stripes(&request.call.operation) {
+            match (&request.call.operation, &completion) {
+                (Operation::Getattr { .. } | Operation::Readdir { .. }, _) => {
                     let mut part = completion.clone();
                     match (&mut part, &positions) {
                         (
@@ -54,14 +54,17 @@ impl Lane {
                         ) => *position = positions[usize::from(stripe.stripe_index())],
                         _ => part = Completion::NotSent,
                     }
-                    ShardInput::Completed(id, part.into())
+                    let mut read = request.clone();
+                    read.completion = Some((time, part));
+                    self.get_outbox(stripe.shard()).reads.add_completed_read(read);
                 }
-                (OperationKind::Watch, Completion::Finished { result: Ok(_), .. }) => {
-                    ShardInput::Watch(id.client, stripe, WatchTransition::Start)
+                (Operation::Watch { .. }, Completion::Finished { result: Ok(_), .. }) => {
+                    let input =
+                        ShardInput::Watch(request.id.client, stripe, WatchTransition::Start);
+                    self.route_input(time, stripe.shard(), input);
                 }
                 _ => return,
-            };
-            self.route_input(time, stripe.shard(), input);
+            }
         }
     }
 }

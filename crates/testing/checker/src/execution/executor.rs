@@ -5,35 +5,37 @@ use std::time::Duration;
 
 use flushline_history::{Completion, EntryLabel};
 use flushline_protocol::{
-    Call, ClientId, InodeId, LogPosition, Lsn, Operation, OperationKind, RequestId, Timestamp,
-    TransactionId,
+    Call, ClientId, InodeId, LogPosition, Lsn, Operation, RequestId, Timestamp, TransactionId,
 };
 use rustc_hash::FxHashMap;
 
-use super::accesses::Access;
 use super::cuts::Cuts;
-use super::dependencies::DependencyAudit;
 use super::entry_queue::EntryQueue;
-use super::lookahead::Lookahead;
+use super::mutations::accesses::Access;
+use super::mutations::dependencies::DependencyAudit;
 use super::mutations::{Mutations, check_mutation};
 use super::notices::NoticeAudit;
-use super::own_writes::OwnWriteAudit;
-use super::reads::{LowerBound, PendingRead, Reads};
+use super::reads::Reads;
+use super::reads::batch::ReadBatch;
+use super::reads::bounds::LowerBound;
+use super::reads::own_writes::OwnWriteAudit;
+use super::reads::snapshots::StripeOutbox;
+use super::reads::versions::Versions;
 use super::results::{Mismatch, check_result};
 use super::sessions::SessionAudit;
 use super::shard_model::{Execution, ShardModel};
-use super::snapshots::StripeOutbox;
 use super::transactions::OpenPrepare;
+use super::transactions::lookahead::Lookahead;
 use super::verdicts::Verdicts;
 use crate::Rule;
 use crate::audit::{Entry, SentFacts};
 use crate::cluster::Horizon;
 use crate::model::{Effect, Footprint, ShardState, evaluate_call};
 use crate::partition::END_OF_TIME;
-use crate::request::{HistoryVersion, ProvisionalResult, Request, is_placeholder};
+use crate::request::{HistoryVersion, ProvisionalResult, Request};
 use crate::spill::SpillTimer;
 
-/// How long a committed entry waits for pending operations before they are deferred.
+/// How long a committed entry waits for the replies to its mutation and to the reads before it.
 const MAX_ENTRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Executor {
@@ -51,7 +53,7 @@ pub(crate) struct Executor {
     pub(super) prepares: FxHashMap<TransactionId, OpenPrepare>,
     pub(super) lookahead: Lookahead,
     pub(super) reads: Reads,
-    own_writes: OwnWriteAudit,
+    pub(super) own_writes: OwnWriteAudit,
     /// Each with the LSN whose state it has.
     abandoned_cuts: VecDeque<(Lsn, Entry)>,
     scratch_footprint: Footprint,
@@ -88,53 +90,60 @@ impl Executor {
     /// `entry` was applied by a replica that was leading.
     pub fn add_read_bound(&mut self, entry: &Entry) {
         let &Entry { position, replica: leader, time, .. } = entry;
-        self.reads.add_bound(LowerBound { position, leader, time });
+        self.reads.bounds.add_bound(LowerBound { position, leader, time });
     }
 
     /// A forced start has abandoned the entries after `end`, none of which changed the model. Whatever
     /// still waits for one of them is therefore checked at `end`.
-    pub fn truncate_log(&mut self, end: LogPosition) {
-        let (executed, abandoned) = (self.log.executed, self.log.truncate_entries(end));
-        self.reads.move_completed(end, |position| {
-            position == executed
-                || abandoned.binary_search_by_key(&position, |entry| entry.position).is_ok()
-        });
+    pub fn truncate_log(&mut self, time: Timestamp, end: LogPosition) {
+        self.queue_reads_before(time);
+        self.reads.move_reads(end, |position| self.log.has_position(position));
+        let abandoned = self.log.truncate_entries(end);
         move_items(&mut self.facts, end.lsn);
         self.notices.move_observations(end.lsn);
         let cuts =
             abandoned.into_iter().filter(|entry| matches!(entry.label, EntryLabel::BackupCut));
         self.abandoned_cuts.extend(cuts.map(|entry| (end.lsn, entry)));
-        self.reads.limit_bounds(end);
+        self.reads.bounds.limit_bounds(end);
     }
 
-    pub fn add_invocation(&mut self, request: Box<Request>) {
-        if request.call.operation.is_mutation() {
-            self.mutations.unexecuted.insert(request.id, request);
-        } else {
-            self.notices.add_invocation(&request);
-            self.reads.invoke_read(request);
+    pub fn add_reads(&mut self, batch: ReadBatch) {
+        self.reads.add_batch(batch);
+    }
+
+    /// `request` is a watch with its completion.
+    pub fn complete_watch(&mut self, request: &Request) {
+        let bound = self.reads.bounds.find_bound(request.invoked);
+        self.notices.complete_watch(request, bound.position.lsn);
+    }
+
+    /// `request` has the replies that arrived in the window of its invocation.
+    pub fn add_mutation(&mut self, mut request: Box<Request>) {
+        let id = request.id;
+        if let Operation::Open { .. } = request.call.operation {
+            self.sessions.add_handle_user(id.client);
+        }
+        if let Some(reply) = &request.provisional {
+            self.own_writes.add_provisional(reply.time, id);
+        }
+        let mut unusual_completion = None;
+        match request.get_acknowledgement().filter(|_| !self.verdicts.is_stopped) {
+            Some((time, _)) => _ = self.sessions.bound_arrival(id.client, time),
+            None => unusual_completion = request.completion.take(),
+        }
+        self.mutations.unexecuted.insert(id, request);
+        if let Some((time, completion)) = unusual_completion {
+            self.add_completion(time, id, completion);
         }
     }
 
     pub fn assign_id(&mut self, id: RequestId, inode: InodeId) {
-        let request = self.mutations.find_request(id);
-        if let Some(placeholder) = request.and_then(|request| {
-            request.call.operation.iter_new_ids_mut().find(|id| is_placeholder(**id))
-        }) {
-            *placeholder = inode;
-        }
-    }
-
-    pub fn mark_snapshot(&mut self, id: RequestId) {
-        if let Some(request) = self.reads.find_pending_mut(id) {
-            request.is_snapshot = true;
+        if let Some(request) = self.mutations.find_request(id) {
+            request.assign_id(inode);
         }
     }
 
     pub fn add_provisional_result(&mut self, id: RequestId, result: Box<ProvisionalResult>) {
-        if let Some(read) = self.reads.find_pending_mut(id) {
-            return read.provisional = Some(result);
-        }
         if self.mutations.unexecuted.contains_key(&id) {
             self.own_writes.add_provisional(result.time, id);
         }
@@ -145,10 +154,7 @@ impl Executor {
 
     pub fn add_completion(&mut self, time: Timestamp, id: RequestId, completion: Completion) {
         self.sessions.bound_arrival(id.client, time);
-        if let Some(mut read) = self.reads.take_pending(id) {
-            read.request.completion = Some((time, completion));
-            return self.complete_read(read);
-        }
+
         if matches!(completion, Completion::NotSent | Completion::Refused)
             || self.verdicts.is_stopped
         {
@@ -166,80 +172,8 @@ impl Executor {
         self.mutations.check_deferred(id, None, &self.log, &mut self.verdicts);
     }
 
-    fn complete_read(&mut self, PendingRead { request, bound, is_deferred }: PendingRead) {
-        self.notices.add_completion(&request, bound.position.lsn);
-        // An fsync observes nothing, and the send-time audit covers its position.
-        let is_checked =
-            !self.verdicts.is_stopped && request.call.operation.kind() != OperationKind::Fsync;
-        let mut queued_lsn = None;
-        if let Some((time, position)) = request.get_acknowledgement().filter(|_| is_checked) {
-            match bound.check_position(&request, position) {
-                Err(mismatch) => self.verdicts.report_mismatch(mismatch),
-                Ok(()) if position.lsn >= self.log.executed.lsn => queued_lsn = Some(position.lsn),
-                Ok(()) => self.check_deferred_read(&request, time, position),
-            }
-        }
-        if is_deferred {
-            self.reads.deferred.remove_reader(&request, bound.position.lsn);
-        }
-        if let Some(lsn) = queued_lsn {
-            self.reads.queue_completed(lsn, request);
-        }
-    }
-
-    fn check_deferred_read(
-        &mut self,
-        request: &Request,
-        time: Timestamp,
-        LogPosition { term, lsn }: LogPosition,
-    ) {
-        if self.log.find_term_start(lsn).0.term != term {
-            return self.verdicts.report_unsaved_read(request);
-        }
-        self.verdicts.count_operation(request);
-        let result = self.reads.deferred.check_reader(request, lsn, &self.model.state);
-        match result
-            .and_then(|outcome| self.model.deleted_inodes.check_reply(request).map(|()| outcome))
-        {
-            Ok((expected, footprint)) => {
-                self.model
-                    .accesses
-                    .record_reads(Access { lsn, request: request.id, time }, footprint);
-                self.stripes.add_read(request, &expected);
-            }
-            Err(mismatch) => self.verdicts.report_mismatch(mismatch),
-        }
-    }
-
-    fn check_read(&mut self, request: Box<Request>, footprint: &mut Footprint) {
-        let Some((time, position)) = request.get_acknowledgement() else { return };
-        if position != self.log.executed {
-            return self.verdicts.report_unsaved_read(&request);
-        }
-        match check_result(&self.model, &[], &request, false, footprint) {
-            Ok(expected) => self.stripes.add_read(&request, &expected),
-            Err(mismatch) => self.verdicts.report_mismatch(mismatch),
-        }
-        // A provisional traverse takes effect with its mkdir, which may be saved after it returned.
-        let earlier = if request.provisional.is_some() {
-            Default::default()
-        } else {
-            self.log.latest_invocation
-        };
-        self.verdicts.check_real_time(&request, earlier);
-        self.log.latest_read_invocation =
-            self.log.latest_read_invocation.max((request.invoked, request.id));
-        if !self.prepares.is_empty() {
-            let access = Access { lsn: position.lsn, request: request.id, time };
-            self.model.accesses.record_reads(access, footprint);
-        }
-        self.sessions.add_request(&request);
-        self.own_writes.add_read(request, &footprint.reads);
-        self.prune_accesses(time);
-    }
-
     pub fn find_request(&self, id: RequestId) -> Option<&Request> {
-        self.mutations.unexecuted.get(&id).map(Box::as_ref).or_else(|| self.reads.find_pending(id))
+        self.mutations.unexecuted.get(&id).map(Box::as_ref).or_else(|| self.reads.find_read(id))
     }
 
     /// Whether the state includes every committed entry and every committed transaction.
@@ -249,27 +183,28 @@ impl Executor {
             && !self.prepares.values().any(OpenPrepare::is_committed)
     }
 
-    pub fn update_limit(&mut self, horizon @ Horizon { now, .. }: Horizon) {
+    /// Call it after the last input of each window. It sets how far the model may advance.
+    pub fn end_inputs(&mut self, horizon @ Horizon { now, .. }: Horizon) {
+        self.queue_window_reads(now);
         let EntryQueue { entries, executed, limit, .. } = &mut self.log;
         if now == END_OF_TIME {
             return *limit = Lsn(u64::MAX);
         }
         let overdue_count = entries.partition_point(|entry| is_overdue(entry.time, horizon));
         let overdue = Lsn(executed.lsn.0 + overdue_count as u64);
-        *limit = overdue.min(self.reads.find_lowest_position(now, overdue, &self.model));
+        *limit = overdue.min(self.reads.bounds.find_bound(now).position.lsn);
     }
 
     /// Executes until an entry has to wait for records or for another shard.
     pub(super) fn execute_entries(&mut self) {
         let mut footprint = std::mem::take(&mut self.scratch_footprint);
+        self.log.start_pass();
         while !self.verdicts.is_stopped {
             let lsn = self.log.executed.lsn;
             if self.notices.has_unsettled_changes() {
                 self.notices.settle_changes(lsn, self.get_resolved_lsn());
             }
-            for request in self.reads.take_completed(lsn).unwrap_or_default() {
-                self.check_read(request, &mut footprint);
-            }
+            self.order_reads();
             // The model has passed the position of a late retransmission.
             let sent_facts =
                 self.facts.extract_if(..=lsn, |_, _| true).filter(|facts| facts.0 == lsn);
@@ -286,6 +221,20 @@ impl Executor {
         self.verdicts.is_stopped |= self.spill_timer.context.has_error();
         if !self.verdicts.is_stopped {
             self.notices.check_observations(self.get_resolved_lsn(), &mut self.verdicts.findings);
+        }
+    }
+
+    /// Places the reads of the executed entry in the witness order.
+    fn order_reads(&mut self) {
+        let Self { log, reads, sessions, .. } = self;
+        log.record_state();
+        while let Some(read) =
+            reads.summaries.pop_front_if(|it| it.position.lsn <= log.executed.lsn)
+        {
+            if read.position == log.executed {
+                log.latest_read_invocation = log.latest_read_invocation.max(read.invocation);
+                sessions.add_request(read.invocation.1.client, read.invocation.0);
+            }
         }
     }
 
@@ -407,7 +356,7 @@ impl Executor {
     pub(super) fn apply_footprint(
         &mut self,
         entry: Entry,
-        prepare: Option<Lsn>,
+        prepare: Option<Box<Entry>>,
         request: Box<Request>,
         footprint: &mut Footprint,
     ) {
@@ -416,7 +365,8 @@ impl Executor {
         let access = Access { lsn: position.lsn, request: request.id, time };
         let execution =
             Execution { entry, prepare, request, writes: footprint.list_writes().collect() };
-        let Execution { entry, request, writes, .. } = &execution;
+        let Execution { entry, request, writes, prepare } = &execution;
+        let prepare = prepare.as_ref().map(|prepare| prepare.position.lsn);
         let dependency = prepare
             .is_none()
             .then(|| dependencies.check_dependency(model, position, request, footprint, verdicts));
@@ -424,12 +374,18 @@ impl Executor {
         if !self.prepares.is_empty() {
             model.accesses.record_reads(access, footprint);
         }
-        let provisional = self.own_writes.find_reply_time(request.id);
+        let changes = &mut model.versions.current;
+        changes.add_effects(position.lsn, time, &footprint.effects, &model.state);
+        if let Some(prepare) = prepare {
+            changes.add_resolution(position.lsn, prepare, request.id, &footprint.effects);
+        }
+        if let Some(replied) = self.own_writes.find_reply_time(request.id) {
+            changes.add_provisional_writes(position.lsn, request.id, replied, writes);
+        }
         verdicts.report_mismatch(self.own_writes.remove_provisional(request, writes));
         self.mutations.check_deferred(request.id, Some(entry), &self.log, verdicts);
         self.stripes.add_mutation(entry, request, &footprint.effects);
-        let affected_calls = self.reads.deferred.list_affected_calls(footprint, &model.state);
-        self.reads.deferred.record_old_entries(footprint, &model.state);
+
         model.deleted_inodes.add_deletions(&footprint.effects, &model.state);
         for effect in footprint.effects.drain(..) {
             match effect {
@@ -441,15 +397,20 @@ impl Executor {
                 }
                 _ => {}
             }
-            model.path_changes.add_effect(position.lsn, &effect, &model.state);
+            if let Some((object, previous)) =
+                model.path_changes.add_effect(position.lsn, &effect, &model.state)
+            {
+                changes.add_path_change(object, position.lsn, previous);
+            }
             self.cuts.apply_effect(&mut model.state, entry, effect);
         }
         // A transaction may be decided long after its request arrived, and on another shard.
         if matches!(entry.label, EntryLabel::Executed(_)) {
-            self.sessions.add_request(request);
+            self.sessions.add_version(request.version);
+            self.sessions.add_request(request.id.client, request.invoked);
             self.sessions.bound_arrival(request.id.client, entry.time);
         }
-        self.reads.deferred.update_calls(affected_calls, &execution, provisional, model);
+
         model.add_execution(execution);
         if self.spill_timer.poll_deadline(time) {
             model.state.spill_records();
@@ -459,9 +420,9 @@ impl Executor {
     }
 
     /// Drops the accesses that no check needs, and spills those and the notices that wait for an old prepare.
-    fn prune_accesses(&mut self, now: Timestamp) {
+    pub(super) fn prune_accesses(&mut self, now: Timestamp) {
         let (spill, accesses) = (&self.spill_timer.context, &mut self.model.accesses);
-        let max_age = spill.get_config().interval / 4;
+        let max_age = spill.get_config().get_max_waiting_time();
         let is_due = now - self.access_spill_time >= max_age;
         if !is_due && !accesses.needs_pruning() {
             return;
@@ -489,7 +450,7 @@ impl Executor {
     /// Reports the acknowledged operations that the whole log did not account for.
     pub fn check_remainder(&mut self) {
         self.mutations.check_remainder(&mut self.verdicts);
-        for request in std::iter::from_fn(|| self.reads.take_completed(Lsn(u64::MAX))).flatten() {
+        for request in self.reads.take_queued() {
             self.verdicts.report_unsaved_read(&request);
         }
         self.notices.settle_changes(Lsn(u64::MAX), Lsn(u64::MAX));
@@ -503,7 +464,8 @@ impl Executor {
         (self.lookahead, self.stripes.events) = Default::default();
         self.mutations.unexecuted.retain(|_, request| request.completion.is_none());
         self.notices.discard_observations();
-        while self.reads.take_completed(Lsn(u64::MAX)).is_some() {}
+        drop(self.reads.take_queued());
+        self.model.versions = Versions::new(self.spill_timer.context.clone());
     }
 }
 
@@ -523,5 +485,5 @@ pub(super) fn is_overdue(time: Timestamp, Horizon { now, has_load_ended }: Horiz
 pub(super) fn build_reclaim(entry: &Entry, inode: InodeId, id: RequestId) -> Box<Request> {
     let operation = Operation::Close { inode, handle: id.sequence };
     let call = Call { caller: Default::default(), time: Default::default(), operation };
-    Request::new(Default::default(), id, call, entry.time)
+    Request::new(Default::default(), id, call, entry.time).into()
 }

@@ -7,9 +7,9 @@ use flushline_protocol::{
 };
 use smallvec::SmallVec;
 
-use super::guess::get_result;
 use super::shard_model::ShardModel;
-use super::votes::Vote;
+use super::transactions::guess::get_result;
+use super::transactions::votes::Vote;
 use crate::describe::{describe_completion, describe_result, remove_equal_fields};
 use crate::model::{Excerpt, Footprint, ForeignShard, Object, StateView, evaluate_call};
 use crate::request::Request;
@@ -38,8 +38,8 @@ impl Mismatch {
     }
 }
 
-/// Returns the outcome of `request` on `model` and the `votes` of other shards, without a
-/// position, and fills `footprint`.
+/// Returns the outcome of the mutation `request` on `model` and the `votes` of other shards, and fills
+/// `footprint`.
 pub(super) fn evaluate_request(
     model: &ShardModel,
     votes: &[Vote],
@@ -51,21 +51,9 @@ pub(super) fn evaluate_request(
     let mut states: SmallVec<[_; 4]> =
         excerpts.iter().map(|excerpt| excerpt as &dyn StateView).collect();
     states.push(&model.state);
-    let mut result =
-        evaluate_call(&states, request, footprint).map_err(|ForeignShard(shard)| {
-            if let Some(Object::Parent(_)) = footprint.reads.last() {
-                let predicate =
-                    format!("did not examine the ancestors of its destination on s{shard}");
-                return Mismatch::new(Rule::TreeShape, request, predicate);
-            }
-            let predicate = format!("depends on s{shard}, which took no part in it");
-            Mismatch::new(Rule::MissingParticipant, request, predicate)
-        })?;
+    let mut result = evaluate_on_states(&states, request, footprint)?;
     assert!(!excerpts.iter().any(Excerpt::has_miss), "`votes` lack a record of {}", request.id);
-    if let Ok(Success::Traversed(traversal)) = &mut result {
-        traversal.is_unchanged =
-            model.path_changes.is_unchanged(&request.call.operation, traversal, &footprint.reads);
-    }
+
     let shards = votes.iter().map(|vote| (vote.shard, vote.may_be_full));
     let mut shards = shards.chain([(model.state.shard, model.may_be_full)]);
     let is_full =
@@ -74,14 +62,35 @@ pub(super) fn evaluate_request(
         result = Err(Errno::ENOSPC);
         footprint.effects.clear();
     }
+    Ok(to_completion(request, result))
+}
+
+/// Fills `footprint`. It is a mismatch if `request` needs a shard that `states` lacks.
+pub(super) fn evaluate_on_states(
+    states: &[&dyn StateView],
+    request: &Request,
+    footprint: &mut Footprint,
+) -> Result<OperationResult, Mismatch> {
+    evaluate_call(states, request, footprint).map_err(|ForeignShard(shard)| {
+        if let Some(Object::Parent(_)) = footprint.reads.last() {
+            let predicate = format!("did not examine the ancestors of its destination on s{shard}");
+            return Mismatch::new(Rule::TreeShape, request, predicate);
+        }
+        let predicate = format!("depends on s{shard}, which took no part in it");
+        Mismatch::new(Rule::MissingParticipant, request, predicate)
+    })
+}
+
+/// Returns `result` in the form in which a client records it, without a position.
+pub(super) fn to_completion(request: &Request, result: OperationResult) -> Completion {
     // The pages of stripes are digested once they are merged.
     let is_stripe = matches!(request.call.operation, Operation::Readdir { directory, .. } if directory.is_striped());
-    Ok(match result {
+    match result {
         Ok(Success::Page { .. }) if !is_stripe => {
             Completion::from_result(Default::default(), &result)
         }
         result => Completion::Finished { position: Default::default(), result },
-    })
+    }
 }
 
 /// Like [`evaluate_request`], and compares the outcome with the replies so far.
@@ -94,7 +103,6 @@ pub(super) fn check_result(
 ) -> Result<Completion, Mismatch> {
     let expected = evaluate_request(model, votes, request, claims_no_space, footprint)?;
     compare_replies(request, &expected)
-        .and_then(|()| model.deleted_inodes.check_reply(request))
         .map_err(|mismatch| mismatch.with_steps(model.explain_writers(&footprint.reads)))?;
     Ok(expected)
 }

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::results::Mismatch;
 use crate::Rule;
 use crate::audit::Entry;
-use crate::request::{HistoryVersion, Request};
+use crate::request::HistoryVersion;
 
 /// Covers the skew between clocks, and between the record of an action and its effect.
 const TIMEOUT_TOLERANCE: Duration = Duration::from_secs(2);
@@ -31,7 +31,8 @@ pub(crate) struct SessionAudit {
     /// The first version has no record of requests to evict.
     version: HistoryVersion,
     owners: FxHashMap<ClientId, HandleOwner>,
-    /// The latest time at which the shard may have received a request of each client.
+    /// The latest time at which the shard may have received a request of each client that has
+    /// invoked an open there.
     latest_arrivals: FxHashMap<ClientId, Timestamp>,
     /// The actions that stop or advance the timers of a replica.
     actions: Vec<(Timestamp, ReplicaId, ActionKind)>,
@@ -50,17 +51,30 @@ impl SessionAudit {
         }
     }
 
-    pub(super) fn add_request(&mut self, request: &Request) {
-        self.version = self.version.max(request.version);
-        if let Some(owner) = self.owners.get_mut(&request.id.client) {
-            owner.last_request = owner.last_request.max(request.invoked);
+    pub(super) fn add_version(&mut self, version: HistoryVersion) {
+        self.version = self.version.max(version);
+    }
+
+    /// The shard has answered a request that `client` invoked at `invoked`.
+    pub(super) fn add_request(&mut self, client: ClientId, invoked: Timestamp) {
+        if let Some(owner) = self.owners.get_mut(&client) {
+            owner.last_request = owner.last_request.max(invoked);
         }
     }
 
+    /// `client` has invoked an open.
+    pub(super) fn add_handle_user(&mut self, client: ClientId) {
+        self.latest_arrivals.entry(client).or_default();
+    }
+
+    pub(super) fn has_handle_users(&self) -> bool {
+        !self.latest_arrivals.is_empty()
+    }
+
     /// A fault can delay the arrival of a request until its execution or completion at `time`.
-    pub(super) fn bound_arrival(&mut self, client: ClientId, time: Timestamp) {
-        let arrival = self.latest_arrivals.entry(client).or_default();
-        *arrival = time.max(*arrival);
+    /// Returns whether `client` uses handles.
+    pub(super) fn bound_arrival(&mut self, client: ClientId, time: Timestamp) -> bool {
+        self.latest_arrivals.get_mut(&client).map(|arrival| *arrival = time.max(*arrival)).is_some()
     }
 
     pub(super) fn update_handles(&mut self, client: ClientId, is_open: bool) {

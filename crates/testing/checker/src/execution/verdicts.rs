@@ -29,6 +29,11 @@ impl Verdicts {
         Self { shard, clock_uncertainty, spill, findings, counts, is_stopped }
     }
 
+    /// Returns the verdicts of the same shard without any operation.
+    pub(super) fn to_empty(&self) -> Self {
+        Self::new(self.shard, self.clock_uncertainty, self.spill.clone())
+    }
+
     pub(super) fn report_mismatch(&mut self, mismatch: impl Into<Option<Mismatch>>) {
         if let Some(mismatch) = mismatch.into().filter(|_| !self.spill.has_error()) {
             let (rule, time) = (mismatch.rule, mismatch.get_time());

@@ -7,7 +7,7 @@ use flushline_protocol::{
     ShardId, Success,
 };
 
-use super::{CallTime, Effect, Footprint, Object, PageRange, ShardState, StateView};
+use super::{CallTime, Effect, Footprint, Object, PageRange, StateView};
 use crate::request::{HistoryVersion, Request};
 
 pub(super) const READ: u16 = 4;
@@ -102,7 +102,8 @@ impl<'a> Evaluation<'a> {
                 Ok(Success::XattrNames(self.read_inode(*inode)?.xattrs.into_keys().collect()))
             }
             Statfs { shard } => {
-                let inode_count = self.get_whole_state(*shard)?.inode_count;
+                let inode_count =
+                    self.get_state(*shard)?.count_inodes().ok_or(Failure::ForeignShard(*shard))?;
                 Ok(Success::Usage { inode_count, capacity_bytes: 0, used_bytes: 0 })
             }
             Watch { directory } => {
@@ -179,10 +180,6 @@ impl<'a> Evaluation<'a> {
     pub fn get_state(&self, shard: ShardId) -> Checked<&'a dyn StateView> {
         let state = self.states.iter().find(|state| state.get_shard() == shard);
         state.copied().ok_or(Failure::ForeignShard(shard))
-    }
-
-    fn get_whole_state(&self, shard: ShardId) -> Checked<&'a ShardState> {
-        self.get_state(shard)?.as_state().ok_or(Failure::ForeignShard(shard))
     }
 
     /// Records the read, and returns the state that holds `object`.
@@ -305,9 +302,9 @@ impl<'a> Evaluation<'a> {
         let directory = self.find_local_stripe(directory)?;
         self.read_directory_stripe(directory, READ)?;
         let limit = limit as usize;
-        self.read_object(Object::Contents(directory))?;
-        let state = self.get_whole_state(directory.shard())?;
-        let mut entries = state.list_entries(directory, after, limit + 1);
+        let state = self.read_object(Object::Contents(directory))?;
+        let entries = state.list_entries(directory, after, limit + 1);
+        let mut entries = entries.ok_or(Failure::ForeignShard(directory.shard()))?;
         let is_last = entries.len() <= limit;
         let next_name = entries.get(limit).map(|entry| entry.name.clone());
         self.footprint.page = Some(PageRange { directory, after: after.cloned(), next_name });

@@ -27,13 +27,13 @@ pub(crate) use self::digest::{StateDigest, count_contents, count_names};
 pub(crate) use self::evaluation::{ForeignShard, SETGID, evaluate_call};
 pub(crate) use self::pages::build_page;
 pub(crate) use self::restored::RestoredChange;
-pub(crate) use self::state::ShardState;
+pub(crate) use self::state::{CompactInode, ShardState};
 pub(crate) use self::stripes::{is_stripe, merge_stripe_results};
 use self::times::CallTime;
 pub(crate) use self::view::{Excerpt, Overlay, StateView};
 
 /// A unit of dependency and conflict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Object {
     Entry {
         parent: InodeId,
@@ -181,8 +181,11 @@ pub(crate) struct PageRange {
 impl PageRange {
     pub fn is_changed_by(&self, effect: &Effect) -> bool {
         let Effect::SetEntry { parent, name, .. } = effect else { return false };
-        *parent == self.directory
-            && Some(name) > self.after.as_ref()
+        *parent == self.directory && self.has_name(name)
+    }
+
+    pub fn has_name(&self, name: &Name) -> bool {
+        Some(name) > self.after.as_ref()
             && self.next_name.as_ref().is_none_or(|next_name| name <= next_name)
     }
 }

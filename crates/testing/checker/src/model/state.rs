@@ -18,8 +18,8 @@ use super::{Effect, Object, StateDigest};
 use crate::spill::{ColdTable, SpillContext};
 
 /// An [`Inode`] in half the space, since few have more than attributes.
-#[derive(Clone)]
-pub(super) enum CompactInode {
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub(crate) enum CompactInode {
     Plain(Attributes),
     Extended(Box<Inode>),
 }
@@ -100,6 +100,15 @@ impl ShardState {
             .map(|inode| inode.as_ref().map(CompactInode::to_inode))
             .or_else(|| self.cold.get_inode(id));
         changed.unwrap_or_else(|| self.initial.get_inode(id))
+    }
+
+    pub fn get_compact_inode(&self, id: InodeId) -> Option<CompactInode> {
+        self.hot.inodes.get(&id).cloned().unwrap_or_else(|| {
+            self.cold
+                .get_inode(id)
+                .unwrap_or_else(|| self.initial.get_inode(id))
+                .map(CompactInode::from)
+        })
     }
 
     pub fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {

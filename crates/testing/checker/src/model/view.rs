@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 
-use flushline_protocol::{Child, Inode, InodeId, Name, RequestId, ShardId};
+use flushline_protocol::{Child, DirectoryEntry, Inode, InodeId, Name, RequestId, ShardId};
 use rustc_hash::FxHashMap;
 
 use super::{Effect, Object, ShardState};
@@ -16,8 +16,18 @@ pub(crate) trait StateView {
     fn get_next_number(&self) -> u64;
     fn has_handle(&self, inode: InodeId, handle: RequestId) -> bool;
 
-    /// Only reads list or count records, and they are evaluated on the state itself.
-    fn as_state(&self) -> Option<&ShardState> {
+    /// Only the views on which reads are evaluated count and list records.
+    fn count_inodes(&self) -> Option<u64> {
+        None
+    }
+
+    /// Like [`ShardState::list_entries`].
+    fn list_entries(
+        &self,
+        _directory: InodeId,
+        _after: Option<&Name>,
+        _limit: usize,
+    ) -> Option<Vec<DirectoryEntry>> {
         None
     }
 
@@ -59,10 +69,6 @@ impl StateView for ShardState {
 
     fn has_handle(&self, inode: InodeId, handle: RequestId) -> bool {
         self.handles.contains(&(inode, handle))
-    }
-
-    fn as_state(&self) -> Option<&ShardState> {
-        Some(self)
     }
 }
 

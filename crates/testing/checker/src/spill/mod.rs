@@ -21,7 +21,7 @@ pub(crate) use self::cold_table::{ColdKey, ColdTable, Row};
 pub struct SpillConfig {
     /// From the first change of a table to its first spill.
     pub delay: Duration,
-    /// Between later spills. What waits for a prepare moves in quarters of this, once that is as old.
+    /// Between later spills. What waits for a prepare or a read moves once it is a quarter as old.
     pub interval: Duration,
     /// Each file is created, without a name, in the first of these that allows it.
     pub directories: Vec<PathBuf>,
@@ -37,6 +37,11 @@ impl SpillConfig {
             interval: Duration::from_secs(20),
             directories: preferred.into_iter().chain([std::env::temp_dir()]).collect(),
         }
+    }
+
+    /// Returns how long the state that an unresolved prepare or a pending read needs stays in memory.
+    pub(crate) fn get_max_waiting_time(&self) -> Duration {
+        self.interval / 4
     }
 }
 

@@ -6,15 +6,15 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::guess::{Guess, get_result};
-use super::results::can_add_bytes;
-use super::verdicts::LatestInvocation;
 use crate::audit::Entry;
+use crate::execution::results::can_add_bytes;
+use crate::execution::verdicts::LatestInvocation;
 use crate::model::{Effect, Excerpt, Footprint, StateView, evaluate_call};
 use crate::request::Request;
 
 /// What precedes a point of a log, in any log.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Order {
+pub(crate) struct Order {
     pub latest_invocation: LatestInvocation,
     /// A Lamport clock. It has no fixed point if the transactions order the logs in a cycle.
     pub rank: u64,
@@ -22,17 +22,17 @@ pub(super) struct Order {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Vote {
-    pub(super) shard: ShardId,
+    pub(crate) shard: ShardId,
     /// The records of `shard` that the transaction reads.
-    pub(super) values: Vec<Effect>,
+    pub(crate) values: Vec<Effect>,
     /// At the prepare or the decision.
-    pub(super) order: Order,
-    pub(super) may_be_full: bool,
-    pub(super) claims_no_space: bool,
+    pub(crate) order: Order,
+    pub(crate) may_be_full: bool,
+    pub(crate) claims_no_space: bool,
 }
 
 impl Vote {
-    pub(super) fn to_excerpt(&self) -> Excerpt<'_> {
+    pub(crate) fn to_excerpt(&self) -> Excerpt<'_> {
         Excerpt::from_values(self.shard, &self.values)
     }
 }
@@ -48,10 +48,10 @@ pub(crate) enum TransactionMessage {
     Retraction(Lsn, ShardId),
 }
 
-pub(super) type Outbox = Vec<(ShardId, TransactionMessage)>;
+pub(crate) type Outbox = Vec<(ShardId, TransactionMessage)>;
 
 /// A committed transaction, as one of its members knows it.
-pub(super) struct Transaction {
+pub(crate) struct Transaction {
     pub id: TransactionId,
     pub request_id: RequestId,
     pub decision: Entry,

@@ -7,7 +7,7 @@ use flushline_protocol::Lsn;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::executor::move_items;
+use crate::execution::executor::move_items;
 use crate::spill::{ColdKey, ColdTable, Row, SpillContext};
 
 pub(super) struct LsnQueue<T> {

@@ -3,35 +3,36 @@
 //! Positions alone do not show this: a read that such a mutation does not affect may be placed
 //! before it.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
 
 use flushline_protocol::{ClientId, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
-use super::results::Mismatch;
 use crate::Rule;
+use crate::execution::results::Mismatch;
 use crate::model::Object;
 use crate::request::Request;
 
 #[derive(Default)]
 struct Overtaken {
     /// The provisional mutations that the model has not reached, by the time of their replies.
-    mutations: VecDeque<(Timestamp, RequestId)>,
+    mutations: SmallVec<[(Timestamp, RequestId); 2]>,
     /// The reads that were invoked after one of them, with what they observed.
     reads: Vec<(Box<Request>, Vec<Object>)>,
 }
 
 #[derive(Default)]
-pub(super) struct OwnWriteAudit {
+pub(crate) struct OwnWriteAudit {
     clients: FxHashMap<ClientId, Overtaken>,
     failures: FxHashMap<ClientId, Vec<(RequestId, RangeInclusive<Timestamp>)>>,
 }
 
 impl OwnWriteAudit {
     pub fn add_provisional(&mut self, time: Timestamp, id: RequestId) {
-        self.clients.entry(id.client).or_default().mutations.push_back((time, id));
+        let mutations = &mut self.clients.entry(id.client).or_default().mutations;
+        mutations.insert(mutations.partition_point(|other| other.0 <= time), (time, id));
     }
 
     /// `mutation` ended unsaved. Its client's invocations until `end` depend on it.
@@ -60,12 +61,15 @@ impl OwnWriteAudit {
         Some(self.clients.get(&id.client)?.mutations.iter().find(|mutation| mutation.1 == id)?.0)
     }
 
-    pub fn add_read(&mut self, read: Box<Request>, objects: &[Object]) {
-        if let Some(overtaken) = self.clients.get_mut(&read.id.client)
-            && overtaken.mutations[0].0 < read.invoked
-        {
-            overtaken.reads.push((read, objects.to_vec()));
-        }
+    /// Whether `read` was invoked after the reply to a provisional mutation that has yet to execute.
+    pub fn is_overtaken_by(&self, read: &Request) -> bool {
+        self.clients.get(&read.id.client).is_some_and(|it| it.mutations[0].0 < read.invoked)
+    }
+
+    /// [`Self::is_overtaken_by`] must hold for `read`, which observed `objects`.
+    pub fn add_read(&mut self, read: Box<Request>, objects: Vec<Object>) {
+        let overtaken = self.clients.get_mut(&read.id.client).expect("`read` overtakes a mutation");
+        overtaken.reads.push((read, objects));
     }
 
     /// Call it when a provisional mutation executes, or with no `writes` when it ends unsaved.
@@ -81,19 +85,23 @@ impl OwnWriteAudit {
         let missed = reads.iter().find(|(read, objects)| {
             read.invoked > replied && objects.iter().any(|object| writes.contains(object))
         });
-        let mismatch = missed.map(|(read, _)| Mismatch {
-            rule: Rule::ClientOrder,
-            message: format!(
-                "{} does not observe its client's earlier provisional {}",
-                read.describe_call(),
-                mutation.describe_call()
-            ),
-            evidence: [mutation.explain_exchange(), read.explain_exchange()].concat(),
-        });
-        match mutations.front() {
+        let mismatch = missed.map(|(read, _)| explain_missed_write(read, mutation));
+        match mutations.first() {
             Some(&(earliest, _)) => reads.retain(|(read, _)| read.invoked > earliest),
             None => drop(slot.remove()),
         }
         mismatch
+    }
+}
+
+pub(super) fn explain_missed_write(read: &Request, mutation: &Request) -> Mismatch {
+    Mismatch {
+        rule: Rule::ClientOrder,
+        message: format!(
+            "{} does not observe its client's earlier provisional {}",
+            read.describe_call(),
+            mutation.describe_call()
+        ),
+        evidence: [mutation.explain_exchange(), read.explain_exchange()].concat(),
     }
 }

@@ -12,10 +12,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::results::{Mismatch, compare_replies};
-use super::verdicts::{LatestInvocation, Verdicts};
 use crate::Rule;
 use crate::audit::Entry;
+use crate::execution::results::{Mismatch, compare_replies};
+use crate::execution::verdicts::{LatestInvocation, Verdicts};
 use crate::model::{Effect, is_stripe, merge_stripe_results};
 use crate::request::{HistoryVersion, Request};
 

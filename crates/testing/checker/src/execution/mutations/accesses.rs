@@ -12,7 +12,7 @@ const MIN_PRUNE_SIZE: usize = 1024;
 
 /// A read is placed after the entry at `lsn`. The default stands for no access.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Access {
+pub(crate) struct Access {
     pub lsn: Lsn,
     pub request: RequestId,
     pub time: Timestamp,
@@ -34,14 +34,14 @@ impl ObjectAccesses {
     }
 }
 
-pub(super) struct Conflict {
+pub(crate) struct Conflict {
     pub object: Object,
     pub access: Access,
     pub is_write: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct PageRead {
+pub(crate) struct PageRead {
     pub access: Access,
     /// Orders the reads of one LSN.
     pub number: u64,
@@ -49,7 +49,7 @@ pub(super) struct PageRead {
 }
 
 #[derive(Default)]
-pub(super) struct AccessTable {
+pub(crate) struct AccessTable {
     objects: FxHashMap<Object, ObjectAccesses>,
     /// In log order.
     pages: Vec<PageRead>,

@@ -6,6 +6,10 @@
 //! A transaction can return before a participant has applied it. So changes are numbered in the order
 //! of their first entries, and a change has no number while an earlier prepare is in doubt.
 
+mod change_log;
+mod lsn_queue;
+pub(super) mod subscriptions;
+
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -18,9 +22,9 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::change_log::{Change, ChangeLog};
-use super::lsn_queue::LsnQueue;
-use super::subscriptions::{Coverage, Subscriptions, WatchTransition};
+use self::change_log::{Change, ChangeLog};
+use self::lsn_queue::LsnQueue;
+use self::subscriptions::{Coverage, Subscriptions};
 use crate::describe::{describe_child, describe_entry, describe_inode};
 use crate::request::{HistoryVersion, Request};
 use crate::rule::Findings;
@@ -69,26 +73,15 @@ impl NoticeAudit {
         }
     }
 
-    pub fn add_invocation(&mut self, request: &Request) {
-        let (client, time) = (request.id.client, request.invoked);
-        match request.call.operation {
-            Operation::Watch { directory } => {
-                if let Some((coverage, due)) = self.subscriptions.start_watch(client, directory) {
-                    self.add_observation(
-                        due,
-                        Observation::Renewal { time, client, directory, coverage },
-                    );
-                }
-            }
-            Operation::Unwatch { directory } => {
-                self.subscriptions.update_watch(time, client, directory, WatchTransition::End);
-            }
-            _ => {}
+    /// `client` invokes a watch of `directory` at `time`.
+    pub fn start_watch(&mut self, time: Timestamp, client: ClientId, directory: InodeId) {
+        if let Some((coverage, due)) = self.subscriptions.start_watch(client, directory) {
+            self.add_observation(due, Observation::Renewal { time, client, directory, coverage });
         }
     }
 
     /// `bound` was saved before `request` was invoked.
-    pub fn add_completion(&mut self, request: &Request, bound: Lsn) {
+    pub fn complete_watch(&mut self, request: &Request, bound: Lsn) {
         let Operation::Watch { directory } = request.call.operation else { return };
         let Some((time, ref completion)) = request.completion else { return };
         let mut established_bound = None;

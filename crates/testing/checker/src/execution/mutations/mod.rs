@@ -1,5 +1,9 @@
 //! The mutations of one origin shard, from their invocation until their outcome is checked.
 
+pub(super) mod accesses;
+mod cold_accesses;
+pub(super) mod dependencies;
+
 use flushline_history::{Completion, EntryLabel};
 use flushline_protocol::RequestId;
 use rustc_hash::FxHashMap;
@@ -7,8 +11,8 @@ use rustc_hash::FxHashMap;
 use super::entry_queue::EntryQueue;
 use super::results::{Mismatch, check_result, compare_replies};
 use super::shard_model::ShardModel;
+use super::transactions::votes::Vote;
 use super::verdicts::Verdicts;
-use super::votes::Vote;
 use crate::Rule;
 use crate::audit::Entry;
 use crate::describe::describe_label;

@@ -5,16 +5,16 @@ use std::collections::VecDeque;
 use flushline_protocol::{DeletedInode, Inode, InodeId, Operation, Success};
 use rustc_hash::FxHashMap;
 
-use super::guess::get_result;
-use super::results::Mismatch;
 use crate::Rule;
+use crate::execution::results::Mismatch;
+use crate::execution::transactions::guess::get_result;
 use crate::model::{Effect, ShardState};
 use crate::request::Request;
 
 const MAX_INODE_COUNT: usize = 1024;
 
 #[derive(Default)]
-pub(super) struct DeletedInodes {
+pub(crate) struct DeletedInodes {
     inodes: FxHashMap<InodeId, DeletedInode>,
     /// The oldest first.
     order: VecDeque<InodeId>,
@@ -32,6 +32,10 @@ impl DeletedInodes {
             self.inodes.insert(id, DeletedInode { inode, parent: state.get_parent(id) });
             self.order.push_back(id);
         }
+    }
+
+    /// Call it once the reads up to the model's position are checked.
+    pub fn discard_oldest(&mut self) {
         for id in self.order.drain(..self.order.len().saturating_sub(MAX_INODE_COUNT)) {
             self.inodes.remove(&id);
             self.has_dropped_inodes = true;

@@ -5,15 +5,19 @@
 //! sound because each participant then verifies that nothing in that interval conflicts with the
 //! transaction. The origin shard also compares the result with what the client was told.
 
+pub(super) mod guess;
+pub(super) mod lookahead;
+pub(super) mod votes;
+
 use flushline_protocol::{Lsn, RequestId, ShardId, TransactionId};
 
+use self::votes::{Transaction, Vote};
 use super::Executor;
-use super::accesses::Conflict;
+use super::mutations::accesses::Conflict;
 use super::mutations::{check_mutation, check_position};
 use super::results::{Mismatch, evaluate_request};
 use super::shard_model::ShardModel;
 use super::verdicts::LatestInvocation;
-use super::votes::{Transaction, Vote};
 use crate::audit::Entry;
 use crate::model::{Footprint, StateView};
 use crate::request::Request;
@@ -190,11 +194,11 @@ impl Executor {
         self.verdicts
             .report_mismatch(check_position(&request, &entry).err().filter(|_| is_executed));
         self.log.order_after(latest_invocation);
-        self.apply_footprint(entry, Some(prepare.position.lsn), request, &mut footprint);
+        self.apply_footprint(entry, Some(prepare.into()), request, &mut footprint);
     }
 }
 
-fn explain_conflict(
+pub(super) fn explain_conflict(
     model: &ShardModel,
     id: RequestId,
     interval: [&Entry; 2],

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use flushline_protocol::{LogPosition, Lsn};
 
 use super::accesses::Access;
-use super::results::Mismatch;
-use super::shard_model::ShardModel;
-use super::verdicts::Verdicts;
 use crate::audit::ProvisionalSend;
+use crate::execution::results::Mismatch;
+use crate::execution::shard_model::ShardModel;
+use crate::execution::verdicts::Verdicts;
 use crate::model::Footprint;
 use crate::request::Request;
 use crate::{Actor, Rule, Step};
@@ -22,13 +22,13 @@ impl DependencyAudit {
         self.0.entry(position).or_insert(send);
     }
 
-    pub(super) fn get_lowest_frontier(&self) -> Option<Lsn> {
+    pub(crate) fn get_lowest_frontier(&self) -> Option<Lsn> {
         Some(self.0.first_key_value()?.1.frontier)
     }
 
     /// Judges the provisional reply of the entry at `position`, if one was sent. Returns the last
     /// write of another client on which the entry depends.
-    pub(super) fn check_dependency(
+    pub(crate) fn check_dependency(
         &mut self,
         model: &ShardModel,
         position: LogPosition,

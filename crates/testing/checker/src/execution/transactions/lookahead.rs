@@ -17,22 +17,23 @@ use flushline_history::EntryLabel;
 use flushline_protocol::{InodeId, Lsn, Name, Operation, RequestId, Timestamp, TransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Executor;
-use super::executor::{build_reclaim, is_overdue};
-use super::results::{Mismatch, can_add_bytes};
 use super::votes::{Order, Outbox, Transaction, TransactionMessage, Vote};
 use crate::Rule;
 use crate::audit::Entry;
 use crate::cluster::Horizon;
+use crate::execution::Executor;
+use crate::execution::executor::{build_reclaim, is_overdue};
+use crate::execution::results::{Mismatch, can_add_bytes};
 use crate::model::{Excerpt, Footprint, Overlay, StateView, evaluate_call};
 use crate::request::Request;
+use crate::workers::Workers;
 
 /// After so many windows at one entry, a pass ends with that entry. It would otherwise repeat a
 /// growing backlog in every window.
 const MAX_BLOCKED_WINDOWS: u32 = 4;
 
 #[derive(Default)]
-pub(super) struct Lookahead {
+pub(crate) struct Lookahead {
     /// By the LSN of this shard's prepare or decision, until re-execution evaluates them.
     pub transactions: FxHashMap<Lsn, Box<Transaction>>,
     /// With the times of their decisions. Their invocations may not have arrived yet.
@@ -173,10 +174,11 @@ impl Executor {
     }
 
     /// Executes as far as the votes allow. Call it once they have reached their fixed point.
-    pub fn execute_window(&mut self) {
+    pub fn execute_window(&mut self, workers: &Workers) {
         let start = self.log.executed.lsn;
         self.commit_open_prepares();
         self.execute_entries();
+        self.check_reads(workers);
         let is_blocked = self.log.executed.lsn == start && self.log.peek_entry().is_some();
         let Lookahead { transactions, voted, changed, blocked_window_count, .. } =
             &mut self.lookahead;
@@ -225,10 +227,10 @@ impl Pass<'_> {
         let needs_vote =
             |entry: &Entry| self.lookahead.transactions.contains_key(&entry.position.lsn);
         let Some(last) = log.entries.range(..ready_count).rposition(needs_vote) else { return };
-        let mut reads = reads.iterate_completed().peekable();
+        let mut reads = reads.summaries.iter().peekable();
         for entry in log.entries.range(..=last) {
-            while let Some((_, read)) = reads.next_if(|(lsn, _)| *lsn < entry.position.lsn) {
-                self.order_after(read.invoked, read.id);
+            while let Some(read) = reads.next_if(|read| read.position.lsn < entry.position.lsn) {
+                self.order_after(read.invocation.0, read.invocation.1);
             }
             self.order.rank = entry.time.0.max(self.order.rank + 1);
             if self.apply_entry(entry).is_none() {

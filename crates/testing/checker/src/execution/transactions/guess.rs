@@ -13,13 +13,13 @@ use crate::model::{SETGID, StateView};
 use crate::request::Request;
 
 /// A state of `shard` in which `request` probably has its real effects on the other shards.
-pub(super) struct Guess<'a> {
+pub(crate) struct Guess<'a> {
     pub shard: ShardId,
     pub request: &'a Request,
 }
 
 /// Returns the result that the client has received, if it has.
-pub(super) fn get_result(request: &Request) -> Option<&OperationResult> {
+pub(crate) fn get_result(request: &Request) -> Option<&OperationResult> {
     let (_, Completion::Finished { result, .. }) = request.completion.as_ref()? else {
         return None;
     };
