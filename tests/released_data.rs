@@ -215,16 +215,33 @@ fn upgrade_stops_at_a_disk_of_another_shard_which_stays_foreign_afterwards() {
     run_on_disks("cmp", "--bytes=80M wrong s0r2.disk");
 }
 
+/// Unpacks a campaign and its history.
+fn unpack_history(name: &str) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let path = format!("{}/tests/data/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    run_command(Command::new("tar").args(["-xzf", &path]).current_dir(&directory), 0);
+    // The archive omits the report, without which a run is inconclusive.
+    let report = r#"{"verdict": "pass", "violations": []}"#;
+    std::fs::write(directory.path().join("report.json"), report).unwrap();
+    directory
+}
+
+#[test]
+fn last_history_of_stream_version_1_passes() {
+    let directory = unpack_history("release-122832d0-history");
+    let output = run_in_directory(directory.path(), "check .");
+    assert!(
+        output.starts_with("pass: checked 452 operations and 1 crashes in 10051 records"),
+        "{output}"
+    );
+    assert_eq!(run_in_directory(directory.path(), "history .").lines().count(), 10051);
+}
+
 /// Release 0.2.0 wrote this history with an inventory and `--pack all`. After the loss of an agent it
 /// kept only the audit streams of the replicas.
 #[test]
 fn packed_history_and_audit_streams_give_the_same_summary() {
-    let directory = TempDir::new().unwrap();
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/release-0.2.0-audits.tar.gz");
-    run_command(Command::new("tar").args(["-xzf", path]).current_dir(&directory), 0);
-    // The archive omits the report, without which a run is inconclusive.
-    let report = r#"{"verdict": "pass", "violations": []}"#;
-    std::fs::write(directory.path().join("report.json"), report).unwrap();
+    let directory = unpack_history("release-0.2.0-audits");
     let assert_summary = || {
         let output = run_in_directory(directory.path(), "check .");
         assert!(

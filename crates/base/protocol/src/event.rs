@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use flushline_faults::CrashPoint;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -229,6 +230,46 @@ pub enum ServerEvent {
         is_membership: bool,
         description: Box<str>,
     },
+    /// Stands for an `Applied` event for each of its entries.
+    AppliedRange(AppliedRange),
+}
+
+/// Consecutive entries of one term.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppliedRange {
+    pub first: LogPosition,
+    /// The encoding of each label as a byte string, so that a replica need not decode it.
+    labels: Bytes,
+}
+
+impl AppliedRange {
+    /// Each of `labels` is an argument of [`EntryLabel::from_bytes`].
+    pub fn new<'a>(first: LogPosition, labels: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut bytes = Vec::with_capacity(16 * labels.size_hint().0.max(1));
+        for label in labels {
+            crate::codec::encode_into(&label.len(), &mut bytes);
+            bytes.extend_from_slice(label);
+        }
+        Self { first, labels: bytes.into() }
+    }
+
+    /// Returns `None` for an empty range.
+    pub fn find_last_position(&self) -> Option<LogPosition> {
+        Some(self.iterate_labels().last()?.0)
+    }
+
+    pub fn iterate_entries(&self) -> impl Iterator<Item = (LogPosition, EntryLabel)> {
+        self.iterate_labels().map(|(position, label)| (position, EntryLabel::from_bytes(label)))
+    }
+
+    fn iterate_labels(&self) -> impl Iterator<Item = (LogPosition, &[u8])> {
+        let mut input = &self.labels[..];
+        (self.first.lsn.0..u64::MAX).map_while(move |lsn| {
+            let label;
+            (label, input) = postcard::take_from_bytes(input).ok()?;
+            Some((LogPosition { lsn: Lsn(lsn), ..self.first }, label))
+        })
+    }
 }
 
 /// What a log entry claims to be. It carries no arguments or results: those come from the clients.

@@ -17,7 +17,7 @@ use crate::final_checks::{FinalChecks, NodeSummary};
 use crate::final_state::{RunEnd, check_final_state};
 use crate::merge::take_batch;
 use crate::model::ShardState;
-use crate::partition::{END_OF_TIME, Partition, to_partition_key};
+use crate::partition::{END_OF_TIME, MAX_WINDOW_CLIENT_RECORDS, Partition, to_partition_key};
 use crate::routing::Routing;
 use crate::scan::ScanDigester;
 use crate::shard::ShardChecker;
@@ -25,7 +25,8 @@ use crate::spill::{SpillConfig, SpillContext};
 use crate::workers::{Stage, Workers};
 use crate::{CheckReport, Progress};
 
-/// Windows end at the multiples of this. They depend on nothing else, so neither does the report.
+/// Windows end at the multiples of this, and after [`MAX_WINDOW_CLIENT_RECORDS`]. They depend only on the
+/// records, so the report does too.
 const WINDOW_NS: u64 = 128_000_000;
 /// Re-execution comes in bursts, since it waits briefly for slow operations. The earlier stages can
 /// run this far ahead meanwhile.
@@ -85,6 +86,8 @@ pub struct Checker {
     /// The directory of the followed streams.
     followed: Option<RunDirectory>,
     is_following: bool,
+    /// The directory of the scans that are read for their digests, until those are compared.
+    digested_scans: Option<RunDirectory>,
     /// New members whose streams do not exist yet.
     learners: BTreeSet<ReplicaId>,
 }
@@ -134,6 +137,7 @@ impl Checker {
             are_streams_unfinished: false,
             followed: None,
             is_following: true,
+            digested_scans: None,
             learners: BTreeSet::new(),
             config,
             initial,
@@ -159,8 +163,12 @@ impl Checker {
         }
         let decoder = &mut self.find_partition(source).decoder;
         decoder.add_event(time, event);
-        if matches!(source, Source::Scan(_)) && decoder.record_count == MAX_PUSHED_SCAN_RECORDS {
-            self.start_window(time);
+        match (source, decoder.record_count) {
+            (Source::Scan(_), MAX_PUSHED_SCAN_RECORDS) => self.start_window(time),
+            (Source::Clients(_), MAX_WINDOW_CLIENT_RECORDS) => {
+                self.window_end = Timestamp(time.0 + 1)
+            }
+            _ => {}
         }
     }
 
@@ -196,8 +204,10 @@ impl Checker {
     /// Makes the nodes read those scans again, with their records, whose digests are wrong. Returns
     /// whether there is any.
     pub(crate) fn repeat_differing_scans(&mut self, directory: &RunDirectory) -> bool {
-        let shards = self.cluster.wait_until_idle().shards.iter_mut();
-        let replicas = Vec::from_iter(shards.flat_map(ShardChecker::remove_differing_scans));
+        let shards = &mut self.cluster.wait_until_idle().shards;
+        let replicas =
+            self.workers.map_items(shards, |it| it.remove_differing_scans(&self.workers));
+        let replicas = replicas.concat();
         let replicas = self.exchange.broadcast_messages(Scope::All, &replicas);
         for source in replicas.iter().copied().map(Source::Scan) {
             if let Some(Partition { decoder, .. }) =
@@ -259,6 +269,12 @@ impl Checker {
             if is_audit(&source) == audited.contains(&to_partition_key(source)) {
                 self.add_stream(source, stream.path().to_owned());
             }
+            if let Source::Scan(replica) = source
+                && stream.path() == directory.stream_path(source)
+            {
+                self.digest_scan(directory, replica);
+                self.digested_scans = Some(directory.clone());
+            }
         }
         self.stop_following();
         self.window_end = Timestamp(0);
@@ -288,8 +304,14 @@ impl Checker {
     /// Reads the next window of the streams. Returns false at their end or, while following, until
     /// the slowest writer has passed the window.
     pub fn read_window(&mut self) -> Result<bool, StreamError> {
-        let end = self.window_end;
-        let next_time = self.read_records(end)?;
+        let limit_window = |it: &mut Partition| it.limit_window(self.window_end, &self.clock);
+        let (mut end, mut certain_end) = (self.window_end, self.window_end);
+        for limits in self.input_workers.map_items(&mut self.partitions, limit_window) {
+            let [own_end, own_certain_end] = limits?;
+            (end, certain_end) = (end.min(own_end), certain_end.min(own_certain_end));
+        }
+        self.window_end = end;
+        let next_time = self.read_records(certain_end)?;
         if self.follow_learners() {
             return self.read_window();
         }
@@ -297,6 +319,13 @@ impl Checker {
             self.start_window(next_time);
         } else {
             self.drain_pipeline();
+        }
+        if next_time == END_OF_TIME
+            && let Some(directory) = self.digested_scans.take()
+        {
+            self.drain_pipeline();
+            self.window_end = Timestamp(0);
+            return Ok(self.repeat_differing_scans(&directory));
         }
         Ok((end..END_OF_TIME).contains(&next_time))
     }

@@ -23,6 +23,10 @@ const MAX_WINDOW_SCAN_RECORDS: usize = 1 << 14;
 /// The same on several nodes, where each window costs exchanges.
 const MAX_DISTRIBUTED_SCAN_RECORDS: usize = 1 << 22;
 
+/// A window ends early once a load process has so many records in it. A backlog can release any number
+/// of notices at once.
+pub(crate) const MAX_WINDOW_CLIENT_RECORDS: u64 = 1 << 14;
+
 /// Returns the source that names the partition of `source`.
 pub(crate) fn to_partition_key(source: Source) -> Source {
     match source {
@@ -164,6 +168,23 @@ impl Partition {
             if has_peers { MAX_DISTRIBUTED_SCAN_RECORDS } else { MAX_WINDOW_SCAN_RECORDS };
         let scan_limit = matches!(key, Source::Scan(_)).then(|| total_limit.div_ceil(scan_count));
         Self { key, streams: Streams::default(), decoder, scan_limit }
+    }
+
+    /// Returns where the window that would end at `end` must end for this partition, and up to where that
+    /// is certain not to change.
+    pub fn limit_window(
+        &mut self,
+        end: Timestamp,
+        clock: &ClockMap,
+    ) -> Result<[Timestamp; 2], StreamError> {
+        let count = MAX_WINDOW_CLIENT_RECORDS.saturating_sub(self.decoder.record_count);
+        if self.decoder.dispatcher.is_none() || count == 0 {
+            return Ok([end; 2]);
+        }
+        Ok(match self.streams.main.look_ahead::<Event>(count as usize, end, clock)? {
+            Ok(time) => [Timestamp(time.0 + 1); 2],
+            Err(bound) => [end, end.min(bound)],
+        })
     }
 
     /// Decodes the available records before `end`, and returns a lower bound on the next time.

@@ -1,7 +1,7 @@
 //! Compares the final scan of one replica with the model.
 //!
-//! On several machines, a scan is first reduced to a digest where it is stored. Its records are sent
-//! only if that differs from the model's.
+//! A stored scan is first reduced to a digest where it is decoded. It is read again for its records only
+//! if that differs from the model's.
 
 use flushline_history::ScanEvent;
 use flushline_protocol::{

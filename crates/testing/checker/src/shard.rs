@@ -21,6 +21,7 @@ use crate::model::ShardState;
 use crate::request::{ProvisionalResult, Request};
 use crate::rule::Findings;
 use crate::scan::{ScanAudit, finish_scans};
+use crate::workers::Workers;
 use crate::{Actor, Config, Progress, Rule, Step};
 
 /// A replica here is within the topology. Large values are boxed where they are decoded, so that
@@ -169,35 +170,44 @@ impl ShardChecker {
         self.scans.entry(replica).or_insert_with(|| ScanAudit::new(replica))
     }
 
-    /// Forgets the scans whose digests differ from the model's, and yields their replicas.
-    pub fn remove_differing_scans(&mut self) -> impl Iterator<Item = ReplicaId> {
-        let executor = &self.executor;
-        let is_wrong = |_: &_, scan: &mut ScanAudit| {
-            !executor.verdicts.is_stopped && scan.has_wrong_digest(executor)
-        };
-        self.scans.extract_if(.., is_wrong).map(|(replica, _)| replica)
+    /// Forgets the scans whose digests differ from the model's, and returns their replicas.
+    pub fn remove_differing_scans(&mut self, workers: &Workers) -> Vec<ReplicaId> {
+        if self.executor.verdicts.is_stopped {
+            return Vec::new();
+        }
+        self.executor.model.state.start_digest(workers);
+        let is_wrong = |_: &_, scan: &mut ScanAudit| scan.has_wrong_digest(&self.executor);
+        self.scans.extract_if(.., is_wrong).map(|(replica, _)| replica).collect()
+    }
+
+    fn add_applied_entry(&mut self, entry: Entry, is_leading: bool) {
+        if let Some(end) = self.log.abandon_entries(entry.position, &mut self.findings) {
+            self.executor.truncate_log(entry.time, end);
+        }
+        if is_leading {
+            self.executor.add_read_bound(&entry);
+        }
+        self.log.add_entry(entry, &mut self.findings, |entry| {
+            let findings = &mut self.executor.verdicts.findings;
+            self.forced_starts.check_committed_entry(&entry, findings);
+            if TransactionAudit::is_relevant(&entry.label) {
+                self.resolutions.add_entry(&entry);
+                self.transaction_entries.push(entry.clone());
+            }
+            self.executor.log.entries.push_back(entry);
+        });
+        self.executor.verdicts.is_stopped |= self.log.is_divergent;
     }
 
     fn handle_replica_event(&mut self, time: Timestamp, replica: ReplicaId, event: ShardEvent) {
         match event {
             ShardEvent::Applied { position, label, is_leading } => {
-                let entry = Entry { position, label, replica, time };
-                if let Some(end) = self.log.abandon_entries(position, &mut self.findings) {
-                    self.executor.truncate_log(time, end);
+                self.add_applied_entry(Entry { position, label, replica, time }, is_leading)
+            }
+            ShardEvent::AppliedRange { range, is_leading } => {
+                for (position, label) in range.iterate_entries() {
+                    self.add_applied_entry(Entry { position, label, replica, time }, is_leading);
                 }
-                if is_leading {
-                    self.executor.add_read_bound(&entry);
-                }
-                self.log.add_entry(entry, &mut self.findings, |entry| {
-                    let findings = &mut self.executor.verdicts.findings;
-                    self.forced_starts.check_committed_entry(&entry, findings);
-                    if TransactionAudit::is_relevant(&entry.label) {
-                        self.resolutions.add_entry(&entry);
-                        self.transaction_entries.push(entry.clone());
-                    }
-                    self.executor.log.entries.push_back(entry);
-                });
-                self.executor.verdicts.is_stopped |= self.log.is_divergent;
             }
             ShardEvent::ProvisionalSent { position, frontier } => {
                 let send = ProvisionalSend { time, replica, frontier };

@@ -167,7 +167,8 @@ fn assert_damage_is_detected(is_packed: bool) {
         bytes[offset] ^= 1 << (offset % 8);
         let error = get_error(&bytes).unwrap_or_else(|| panic!("offset {offset} is unprotected"));
         let is_version_error = matches!(error, StreamErrorKind::UnsupportedVersion(_));
-        assert_eq!(is_version_error, (8..12).contains(&offset));
+        let version = u32::from_le_bytes(bytes[8..12].try_into().unwrap());
+        assert_eq!(is_version_error, !(1..=3).contains(&version));
         assert!(matches!(get_error(&original[..offset]), Some(StreamErrorKind::Truncated)));
     }
 }
@@ -182,4 +183,89 @@ fn unsealed_stream_is_readable_after_the_highest_watermark() {
     drop(writer);
     assert_eq!(read_stream(&directory).unwrap().len(), 50);
     assert!(!StreamReader::open(&directory.stream_path(SOURCE)).unwrap().is_finished());
+}
+
+/// Adds the records in batches of up to 6 with one time, and returns them.
+fn add_batches(writer: &mut StreamWriter, indexes: std::ops::Range<u32>) -> Vec<Record> {
+    let time = |index: u32| Timestamp((index - index % 7 + index % 7 / 6).into());
+    let records = Vec::from_iter(indexes.map(|it| Record { time: time(it), ..create_record(it) }));
+    records.iter().for_each(|record| writer.add_event(record.time, &record.event));
+    records
+}
+
+#[test]
+fn kill_loses_exactly_the_uncommitted_records_and_the_watermark_does_not_pass_them() {
+    let (_guard, directory) = create_directory();
+    let mut expected = Vec::new();
+    for indexes in [0..10, 10..11, 11..6000, 6000..6020] {
+        let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
+        expected.extend(add_batches(&mut writer, indexes.clone()));
+        writer.commit_records().unwrap();
+        add_batches(&mut writer, indexes.end..indexes.end + 20);
+        writer.advance_watermark(Timestamp(1 << 40));
+        std::mem::forget(writer);
+        let mut reader = StreamReader::open(&directory.stream_path(SOURCE)).unwrap();
+        assert!(iter::from_fn(|| reader.read_record().unwrap()).eq(expected.iter().cloned()));
+        assert_eq!(reader.watermark(), expected.last().unwrap().time);
+    }
+}
+
+#[test]
+fn cursor_resumes_within_a_batch() {
+    let (_guard, directory) = create_directory();
+    let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
+    let mut expected = add_batches(&mut writer, 4990..5010);
+    writer.commit_records().unwrap();
+    expected.extend(add_batches(&mut writer, 5010..5030));
+    writer.commit_records().unwrap();
+    let mut cursor = Default::default();
+    let records = iter::from_fn(|| {
+        let mut reader = StreamReader::open_at(&directory.stream_path(SOURCE), cursor).unwrap();
+        let record = reader.read_record().unwrap();
+        reader.peek_time().unwrap();
+        cursor = reader.cursor();
+        record
+    });
+    assert!(records.eq(expected));
+}
+
+/// Gives the empty stream of `directory` the header of format version 1.
+fn create_version_1_stream(directory: &RunDirectory) {
+    drop(StreamWriter::open(directory, SOURCE).unwrap());
+    let mut bytes = fs::read(directory.stream_path(SOURCE)).unwrap();
+    bytes[8] = 1;
+    let checksum = crc32c::crc32c(&bytes[..28]);
+    bytes[28..32].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(directory.stream_path(SOURCE), bytes).unwrap();
+}
+
+/// A server that is upgraded continues its stream in that stream's version.
+#[test]
+fn follower_finds_the_time_of_a_later_event_in_both_versions_and_skips_none() {
+    for is_version_1 in [false, true] {
+        let (_guard, directory) = create_directory();
+        if is_version_1 {
+            create_version_1_stream(&directory);
+        }
+        let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
+        let expected = add_batches(&mut writer, 0..100);
+        writer.commit_records().unwrap();
+        let (mut follower, clock) =
+            (StreamFollower::new(directory.stream_path(SOURCE)), ClockMap::default());
+        let (mut actual, end) = (Vec::new(), Timestamp(1000));
+        while let Some(record) = expected.get(actual.len() + 19) {
+            assert_eq!(
+                follower.look_ahead::<Event>(20, record.time, &clock).unwrap(),
+                Err(record.time)
+            );
+            assert_eq!(follower.look_ahead::<Event>(20, end, &clock).unwrap(), Ok(record.time));
+            let add_record = |time, event| actual.push(Record { time, event });
+            follower.read_before(record.time, &clock, add_record).unwrap();
+        }
+        assert_eq!(follower.look_ahead::<Event>(20, end, &clock).unwrap(), Err(expected[99].time));
+        follower
+            .read_before(end, &clock, |time, event| actual.push(Record { time, event }))
+            .unwrap();
+        assert!(actual == expected);
+    }
 }

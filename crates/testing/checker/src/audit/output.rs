@@ -277,20 +277,28 @@ impl OutputAudit {
         self.disk.iter_mut().for_each(DiskAudit::discard_log);
     }
 
-    pub fn apply_entry(&mut self, time: Timestamp, position: LogPosition, findings: &mut Findings) {
+    /// The process applies the entries from `first` to `last`, which have one term.
+    pub fn apply_entries(
+        &mut self,
+        time: Timestamp,
+        first: LogPosition,
+        last: LogPosition,
+        findings: &mut Findings,
+    ) {
         let adopted = self.process.configuration.position;
-        if adopted.lsn == position.lsn && adopted != position {
+        if (first.lsn..=last.lsn).contains(&adopted.lsn) && adopted.term != first.term {
+            let position = LogPosition { term: first.term, ..adopted };
             let step = self.build_step(time, format!("applies {position}"));
             let reason = format!("but keeps the configuration of the overwritten entry {adopted}");
             findings.report_step(Rule::WrongMembership, self.replica.shard, step, &reason, []);
         }
-        self.process.applied = position.lsn;
-        self.process.counts_excluded_members &= position.term != self.process.led_term;
-        if position.term != self.process.term_start.term {
-            self.process.term_start = position;
+        self.process.applied = last.lsn;
+        self.process.counts_excluded_members &= first.term != self.process.led_term;
+        if first.term != self.process.term_start.term {
+            self.process.term_start = first;
         }
-        self.advance_frontier(position.lsn);
-        self.check_saved(time, "applies", position.lsn, findings);
+        self.advance_frontier(last.lsn);
+        self.check_saved(time, "applies", last.lsn, findings);
     }
 
     pub fn adopt_configuration(

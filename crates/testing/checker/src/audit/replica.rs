@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use flushline_history::{DiskEvent, EntryLabel, ReplyClass, Sent, ServerEvent};
 use flushline_protocol::{
-    ClientId, ConsensusClaim, InodeId, LogPosition, Lsn, Received, RecordKey, ReplicaId, ShardId,
-    Term, Timestamp, TransactionId,
+    AppliedRange, ClientId, ConsensusClaim, InodeId, LogPosition, Lsn, Received, RecordKey,
+    ReplicaId, ShardId, Term, Timestamp, TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,10 @@ pub(crate) enum ShardEvent {
     Applied {
         position: LogPosition,
         label: EntryLabel,
+        is_leading: bool,
+    },
+    AppliedRange {
+        range: AppliedRange,
         is_leading: bool,
     },
     ProvisionalSent {
@@ -205,9 +209,16 @@ impl ReplicaAudit {
                 output.adopt_configuration(time, (**configuration).clone(), &mut self.findings);
             }
             ServerEvent::Applied { position, entry: label } => {
-                output.apply_entry(time, position, &mut self.findings);
+                output.apply_entries(time, position, position, &mut self.findings);
                 let is_leading = output.process.is_leading;
                 return emit_to_shard(ShardEvent::Applied { position, label, is_leading });
+            }
+            ServerEvent::AppliedRange(range) => {
+                let Some(last) = range.find_last_position() else { return };
+                self.record_count += last.lsn.0 - range.first.lsn.0;
+                output.apply_entries(time, range.first, last, &mut self.findings);
+                let is_leading = output.process.is_leading;
+                return emit_to_shard(ShardEvent::AppliedRange { range, is_leading });
             }
             ServerEvent::FactsSent { position, facts } => {
                 let send = output.check_message(time, Sent::Facts { position }, &mut self.findings);

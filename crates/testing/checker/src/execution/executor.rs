@@ -34,6 +34,7 @@ use crate::model::{Effect, Footprint, ShardState, evaluate_call};
 use crate::partition::END_OF_TIME;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};
 use crate::spill::SpillTimer;
+use crate::workers::Workers;
 
 /// How long a committed entry waits for the replies to its mutation and to the reads before it.
 const MAX_ENTRY_DELAY: Duration = Duration::from_millis(100);
@@ -196,7 +197,7 @@ impl Executor {
     }
 
     /// Executes until an entry has to wait for records or for another shard.
-    pub(super) fn execute_entries(&mut self) {
+    pub(super) fn execute_entries(&mut self, workers: &Workers) {
         let mut footprint = std::mem::take(&mut self.scratch_footprint);
         self.log.start_pass();
         while !self.verdicts.is_stopped {
@@ -220,7 +221,11 @@ impl Executor {
         self.scratch_footprint = footprint;
         self.verdicts.is_stopped |= self.spill_timer.context.has_error();
         if !self.verdicts.is_stopped {
-            self.notices.check_observations(self.get_resolved_lsn(), &mut self.verdicts.findings);
+            self.notices.check_observations(
+                self.get_resolved_lsn(),
+                &mut self.verdicts.findings,
+                workers,
+            );
         }
     }
 
@@ -454,7 +459,11 @@ impl Executor {
             self.verdicts.report_unsaved_read(&request);
         }
         self.notices.settle_changes(Lsn(u64::MAX), Lsn(u64::MAX));
-        self.notices.check_observations(Lsn(u64::MAX), &mut self.verdicts.findings);
+        self.notices.check_observations(
+            Lsn(u64::MAX),
+            &mut self.verdicts.findings,
+            &Workers::default(),
+        );
     }
 
     /// Ends re-execution, and discards what was queued for it.
@@ -470,7 +479,7 @@ impl Executor {
 }
 
 /// Moves the items above `end` there.
-pub(super) fn move_items<T>(items: &mut BTreeMap<Lsn, Vec<T>>, end: Lsn) {
+fn move_items<T>(items: &mut BTreeMap<Lsn, Vec<T>>, end: Lsn) {
     let moved = items.split_off(&Lsn(end.0 + 1)).into_values().flatten();
     items.entry(end).or_default().extend(moved);
 }

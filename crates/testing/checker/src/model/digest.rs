@@ -1,10 +1,18 @@
 //! Sums over the changes of a state, which follow each effect. Comparing them takes constant time, so
-//! the nodes of a check exchange and visit the changed records only if a sum is wrong.
+//! a check exchanges and compares the changed records only if a sum is wrong.
 
 use std::num::Wrapping;
+use std::ops::Add;
 
-use flushline_protocol::{FileKind, Inode, InodeId, NamespaceRecord, codec};
+use flushline_protocol::{FileKind, Inode, InodeId, NamespaceRecord, RecordKey, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::ShardState;
+use crate::workers::Workers;
+
+/// The keys that one task hashes, and the tasks whose keys are in memory at once.
+const TASK_KEY_COUNT: usize = 512;
+const MAX_TASK_COUNT: usize = 128;
 
 /// Returns the entries and the subdirectories that the attributes of a directory claim.
 pub(crate) fn count_contents(Inode { attributes, .. }: &Inode) -> (i64, i64) {
@@ -67,7 +75,7 @@ fn compute_balance(record: &NamespaceRecord) -> Wrapping<u64> {
 }
 
 /// The default is that of the initial namespace.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, derive_more::Add)]
 pub(crate) struct StateDigest {
     /// Equal for equal records.
     pub records: Wrapping<u64>,
@@ -83,5 +91,29 @@ impl StateDigest {
                 self.balance += sign * compute_balance(&record);
             }
         }
+    }
+}
+
+impl ShardState {
+    /// Computes `digest` from the changed records, unless it is present.
+    pub fn start_digest(&mut self, workers: &Workers) {
+        if self.digest.is_some() {
+            return;
+        }
+        let (initial, mut all_keys) = (self.build_initial_state(), self.iterate_written_keys());
+        let digest_keys = |keys: &mut &[RecordKey]| {
+            let mut digest = StateDigest::default();
+            for key in *keys {
+                digest.replace_record(initial.get_record(key), self.get_record(key));
+            }
+            digest
+        };
+        let sums = std::iter::from_fn(move || {
+            let keys = Vec::from_iter(all_keys.by_ref().take(TASK_KEY_COUNT * MAX_TASK_COUNT));
+            let digests =
+                workers.map_items(&mut Vec::from_iter(keys.chunks(TASK_KEY_COUNT)), digest_keys);
+            digests.into_iter().reduce(Add::add)
+        });
+        self.digest = Some(sums.fold(StateDigest::default(), Add::add));
     }
 }

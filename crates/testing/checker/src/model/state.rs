@@ -70,7 +70,7 @@ pub(crate) struct ShardState {
     pub handles: FxHashSet<(InodeId, RequestId)>,
     pub inode_count: u64,
     pub next_number: u64,
-    /// Present on the nodes of a distributed check. Elsewhere it would cost more than it saves.
+    /// Present from the start on the nodes of a distributed check, which have no idle cores to compute it.
     pub digest: Option<StateDigest>,
 }
 
@@ -167,11 +167,15 @@ impl ShardState {
         is_relevant: impl Fn(&RecordKey) -> bool,
     ) -> impl Iterator<Item = RecordKey> {
         let initial = self.build_initial_state();
+        self.iterate_written_keys()
+            .filter(move |key| is_relevant(key) && self.get_record(key) != initial.get_record(key))
+    }
+
+    pub(super) fn iterate_written_keys(&self) -> impl Iterator<Item = RecordKey> {
         self.iterate_written_entries()
             .map(|(parent, name, _)| RecordKey::Entry(parent, name))
             .chain(self.iterate_written_inodes().map(RecordKey::Inode))
             .chain(self.iterate_written_parents().map(RecordKey::Parent))
-            .filter(move |key| is_relevant(key) && self.get_record(key) != initial.get_record(key))
     }
 
     pub fn build_initial_state(&self) -> Self {

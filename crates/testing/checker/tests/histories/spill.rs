@@ -146,3 +146,27 @@ fn accesses_since_an_old_prepare_need_a_file() {
         assert_eq!(gaps.iter().any(|gap| gap.contains("temporary file")), needs_file, "{gaps:?}");
     }
 }
+
+/// CRASH-4: the results that a pending read might return stayed in memory.
+#[test]
+fn versions_for_an_overdue_read_need_a_file() {
+    let directories = vec![get_unusable_directory()];
+    let spill = SpillConfig { directories, ..SpillConfig::new(None) };
+    let (short_age, long_age) = (spill.interval / 10, spill.interval);
+    for (is_pending, age, needs_file) in
+        [(true, short_age, false), (false, long_age, false), (true, long_age, true)]
+    {
+        let mut history = History::new();
+        history.spill = Some(spill.clone());
+        if is_pending {
+            history.invoke_sync(build_lookup(A, "f"));
+        }
+        for (name, new_name) in [("f", "g"), ("g", "f")] {
+            history.run_mutation(build_rename(A, name, A, new_name), MOVED);
+            history.drain_pipeline();
+            history.advance_time(age);
+        }
+        let gaps = history.check_history().gaps;
+        assert_eq!(gaps.iter().any(|gap| gap.contains("temporary file")), needs_file, "{gaps:?}");
+    }
+}

@@ -1,3 +1,6 @@
+//! Reads a stream window by window, also while it is being written.
+
+use std::collections::VecDeque;
 use std::path::PathBuf;
 
 use flushline_protocol::Timestamp;
@@ -5,6 +8,14 @@ use serde::de::DeserializeOwned;
 
 use super::{StreamError, StreamReader};
 use crate::ClockMap;
+
+/// Events with one time that [`StreamFollower::look_ahead`] has copied.
+struct BufferedBatch {
+    time: Timestamp,
+    event_count: usize,
+    byte_count: usize,
+    block_offset: u64,
+}
 
 /// Reads a stream by its times after their conversion with a `clock`. The stream need not exist yet.
 /// The default is an empty, ended stream.
@@ -14,11 +25,16 @@ pub struct StreamFollower {
     path: Option<PathBuf>,
     reader: Option<StreamReader>,
     is_following: bool,
+    /// They precede the position of `reader`.
+    batches: VecDeque<BufferedBatch>,
+    /// The events of `batches`.
+    buffer: Vec<u8>,
+    buffered_count: usize,
 }
 
 impl StreamFollower {
     pub fn new(path: PathBuf) -> Self {
-        Self { path: Some(path), reader: None, is_following: true }
+        Self { path: Some(path), is_following: true, ..Self::default() }
     }
 
     /// Declares that the writer has stopped. A missing file is an error from now on.
@@ -30,17 +46,51 @@ impl StreamFollower {
     /// the end of the stream it is `u64::MAX`.
     #[inline]
     pub fn find_next_time(&mut self, clock: &ClockMap) -> Result<Timestamp, StreamError> {
+        match self.batches.front() {
+            Some(batch) => Ok(batch.time),
+            None => Ok(self.find_unbuffered_time(clock)?.0),
+        }
+    }
+
+    /// Like [`Self::find_next_time`] after `batches`. It also returns whether the record exists.
+    #[inline]
+    fn find_unbuffered_time(&mut self, clock: &ClockMap) -> Result<(Timestamp, bool), StreamError> {
         if let Some(path) = self.path.take_if(|path| !self.is_following || path.exists()) {
             self.reader = Some(StreamReader::open(&path)?);
         }
         let mut bound = Timestamp(0);
         if let Some(reader) = &mut self.reader {
             if let Some(time) = reader.peek_time()? {
-                return Ok(clock.convert_time(time));
+                return Ok((clock.convert_time(time), true));
             }
             bound = clock.convert_time(reader.watermark());
         }
-        Ok(if self.is_following { bound } else { Timestamp(u64::MAX) })
+        Ok((if self.is_following { bound } else { Timestamp(u64::MAX) }, false))
+    }
+
+    /// Finds the time of the `count`th of the next events, if that is written and precedes `end`. Otherwise
+    /// it returns a lower bound on that time as the error. `count` must not be less than the events that
+    /// an earlier call found and that have not been read.
+    pub fn look_ahead<T: DeserializeOwned>(
+        &mut self,
+        count: usize,
+        end: Timestamp,
+        clock: &ClockMap,
+    ) -> Result<Result<Timestamp, Timestamp>, StreamError> {
+        loop {
+            if let Some(last) = self.batches.back().filter(|_| self.buffered_count >= count) {
+                return Ok(if last.time < end { Ok(last.time) } else { Err(last.time) });
+            }
+            let (time, exists) = self.find_unbuffered_time(clock)?;
+            let Some(reader) = self.reader.as_mut().filter(|_| exists && time < end) else {
+                return Ok(Err(time));
+            };
+            let (event_count, bytes, block_offset) = reader.take_batch::<T>()?;
+            let byte_count = bytes.len();
+            self.buffer.extend_from_slice(bytes);
+            self.buffered_count += event_count;
+            self.batches.push_back(BufferedBatch { time, event_count, byte_count, block_offset });
+        }
     }
 
     /// Passes the available events before `end` to `handle_event`. Returns the result of
@@ -49,12 +99,23 @@ impl StreamFollower {
         &mut self,
         end: Timestamp,
         clock: &ClockMap,
-        handle_event: impl FnMut(Timestamp, T),
+        mut handle_event: impl FnMut(Timestamp, T),
     ) -> Result<Timestamp, StreamError> {
+        if let Some(reader) = self.reader.as_ref().filter(|_| !self.batches.is_empty()) {
+            let mut input = &self.buffer[..];
+            while let Some(batch) = self.batches.pop_front_if(|batch| batch.time < end) {
+                let (bytes, remainder) = input.split_at(batch.byte_count);
+                decode_batch(bytes, batch.event_count, |event| handle_event(batch.time, event))
+                    .ok_or_else(|| reader.build_damage_error(batch.block_offset))?;
+                (input, self.buffered_count) = (remainder, self.buffered_count - batch.event_count);
+            }
+            self.buffer.drain(..self.buffer.len() - input.len());
+        }
         self.read_at_most(usize::MAX, end, clock, handle_event)
     }
 
-    /// Like [`Self::read_before`], but stops after `limit` events.
+    /// Like [`Self::read_before`], but stops after `limit` events. It must not follow a
+    /// [`Self::look_ahead`].
     pub fn read_at_most<T: DeserializeOwned>(
         &mut self,
         limit: usize,
@@ -72,10 +133,25 @@ impl StreamFollower {
             if time >= end {
                 return Ok(time);
             }
-            if let Some((_, event, _)) = reader.read_event()? {
-                handle_event(time, event);
-            }
+            reader.visit_event(|event| handle_event(time, event))?;
         }
         self.find_next_time(clock)
     }
+}
+
+/// Returns `None` unless `bytes` holds exactly `event_count` events.
+#[inline]
+fn decode_batch<T: DeserializeOwned>(
+    bytes: &[u8],
+    event_count: usize,
+    mut handle_event: impl FnMut(T),
+) -> Option<()> {
+    let mut deserializer = postcard::Deserializer::from_bytes(bytes);
+    for _ in 0..event_count {
+        match T::deserialize(&mut deserializer) {
+            Ok(event) => handle_event(event),
+            Err(_) => return None,
+        }
+    }
+    deserializer.finalize().ok()?.is_empty().then_some(())
 }

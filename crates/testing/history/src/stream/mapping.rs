@@ -38,7 +38,7 @@ impl Extent {
 
 /// Returns the content of a stream file without records.
 pub fn encode_empty_stream(source: Source) -> Vec<u8> {
-    encode_header(source, Layout::Rows)
+    encode_header(source, Layout::Batches)
 }
 
 fn encode_header(source: Source, layout: Layout) -> Vec<u8> {
@@ -68,8 +68,9 @@ impl Mapping {
         if !header.starts_with(MAGIC) {
             return Err(StreamErrorKind::InvalidHeader);
         }
-        let layout =
-            [Layout::Rows, Layout::Columns].into_iter().find(|&layout| layout as u32 == version);
+        let layout = [Layout::Rows, Layout::Columns, Layout::Batches]
+            .into_iter()
+            .find(|&layout| layout as u32 == version);
         let layout = layout.ok_or(StreamErrorKind::UnsupportedVersion(version))?;
         let source = postcard::from_bytes(&header[SOURCE_RANGE]).ok();
         let source = source.filter(|&source| encode_header(source, layout).starts_with(&header));

@@ -1,16 +1,19 @@
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
-use flushline_protocol::Timestamp;
+use flushline_protocol::{ServerEvent, Timestamp};
 
 use super::{StreamError, StreamErrorKind, StreamReader};
-use crate::{Record, RunDirectory, Source};
+use crate::{Event, Record, RunDirectory, Source};
 
-/// Merges the streams of a run that has ended by time, and records of equal time by source.
+/// Merges the streams of a run that has ended by time, and records of equal time by source. It returns
+/// each entry of an `AppliedRange` as an `Applied` event.
 pub struct HistoryReader {
     readers: Vec<StreamReader>,
     /// The next time of each reader that has one, with its index.
     heap: BinaryHeap<Reverse<(Timestamp, usize)>>,
+    /// The rest of the current range.
+    applied: VecDeque<(Source, Record)>,
 }
 
 impl RunDirectory {
@@ -30,16 +33,30 @@ impl HistoryReader {
     pub fn open(directory: &RunDirectory) -> Result<Self, StreamError> {
         let mut readers = directory.open_streams()?;
         readers.retain(|reader| !matches!(reader.source(), Source::Audit(_)));
-        let mut history = Self { readers, heap: BinaryHeap::new() };
+        let mut history = Self { readers, heap: BinaryHeap::new(), applied: VecDeque::new() };
         (0..history.readers.len()).try_for_each(|index| history.queue_reader(index))?;
         Ok(history)
     }
 
     pub fn read_record(&mut self) -> Result<Option<(Source, Record)>, StreamError> {
-        let Some(Reverse((_, index))) = self.heap.pop() else { return Ok(None) };
-        let record = self.readers[index].read_record()?;
-        self.queue_reader(index)?;
-        Ok(record.map(|record| (self.readers[index].source(), record)))
+        while self.applied.is_empty() {
+            let Some(Reverse((_, index))) = self.heap.pop() else { return Ok(None) };
+            let (record, source) =
+                (self.readers[index].read_record()?, self.readers[index].source());
+            self.queue_reader(index)?;
+            let Some(Record { time, event: Event::Server(ServerEvent::AppliedRange(range)) }) =
+                record
+            else {
+                return Ok(record.map(|record| (source, record)));
+            };
+            self.applied.extend(range.iterate_entries().map(|(position, entry)| {
+                (
+                    source,
+                    Record { time, event: Event::Server(ServerEvent::Applied { position, entry }) },
+                )
+            }));
+        }
+        Ok(self.applied.pop_front())
     }
 
     fn queue_reader(&mut self, index: usize) -> Result<(), StreamError> {

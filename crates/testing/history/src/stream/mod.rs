@@ -1,7 +1,7 @@
 //! Stream files: a header, a staging area, and a sequence of compressed blocks.
 //!
-//! The header and the staging area are a shared mapping. A record is committed by one atomic store
-//! there, so it survives a kill of its writer and costs no system call. When the staging area is
+//! The header and the staging area are a shared mapping. One atomic store there commits any number of
+//! records, so they survive a kill of their writer and cost no system call. When the staging area is
 //! full, its records are sealed into a block. `docs/formats.md` specifies the bytes.
 
 mod columns;
@@ -27,9 +27,12 @@ const MAX_BLOCK_BYTES: usize = 256 << 20;
 /// What the blocks of a stream hold. The discriminant is the format version.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Layout {
+    /// A time and an event for each record.
     Rows = 1,
     /// Only release 0.2.0 wrote it.
     Columns = 2,
+    /// A time, a length and a count for each run of events with one time.
+    Batches = 3,
 }
 
 /// Adds the header to the compressed form of `block_bytes` of records.
@@ -52,7 +55,7 @@ pub enum StreamErrorKind {
     Io(#[from] io::Error),
     #[error("not a history stream, or its header is damaged")]
     InvalidHeader,
-    #[error("history format version {0} is not supported; expected 1 or 2")]
+    #[error("history format version {0} is not supported; expected 1 to 3")]
     UnsupportedVersion(u32),
     #[error("the stream is packed, so no record can be appended")]
     Packed,
@@ -65,5 +68,18 @@ pub enum StreamErrorKind {
 impl StreamErrorKind {
     fn with_path(self, path: &Path) -> StreamError {
         StreamError { path: path.to_owned(), kind: self }
+    }
+}
+
+#[inline(always)]
+fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    let (mut value, mut shift) = (0, 0);
+    loop {
+        let byte = *input.split_off_first()?;
+        value |= u64::from(byte & 0x7f).checked_shl(shift)?;
+        if byte < 0x80 {
+            return Some(value);
+        }
+        shift += 7;
     }
 }

@@ -11,7 +11,9 @@ use zstd::bulk::Decompressor;
 
 use super::columns::decode_columns;
 use super::mapping::{FIRST_BLOCK_OFFSET, Mapping};
-use super::{BLOCK_HEADER_BYTES, Layout, MAX_BLOCK_BYTES, StreamError, StreamErrorKind};
+use super::{
+    BLOCK_HEADER_BYTES, Layout, MAX_BLOCK_BYTES, StreamError, StreamErrorKind, read_varint,
+};
 use crate::{Record, Source};
 
 thread_local! {
@@ -29,11 +31,13 @@ pub struct StreamCursor {
     /// Within the uncompressed block.
     record_offset: usize,
     delta_base: Timestamp,
+    /// The events that remain in the current batch, and the offset after them.
+    batch_remainder: Option<(usize, usize)>,
 }
 
 impl StreamCursor {
     fn at_block(block_offset: u64) -> Self {
-        Self { block_offset, record_offset: 0, delta_base: Timestamp(0) }
+        Self { block_offset, record_offset: 0, delta_base: Timestamp(0), batch_remainder: None }
     }
 }
 
@@ -53,8 +57,7 @@ pub struct StreamReader {
     block: Vec<u8>,
     /// Known once `block` is complete.
     next_block_offset: Option<u64>,
-    /// Where the next event is in `block`, once its time has been decoded into `watermark`.
-    event_offset: Option<usize>,
+
     watermark: Timestamp,
 }
 
@@ -72,7 +75,7 @@ impl StreamReader {
             cursor,
             block: Vec::new(),
             next_block_offset: None,
-            event_offset: None,
+
             watermark: Timestamp(0),
         })
     }
@@ -108,16 +111,37 @@ impl StreamReader {
     /// Returns the time of the next record without consuming it.
     #[inline]
     pub fn peek_time(&mut self) -> Result<Option<Timestamp>, StreamError> {
-        while self.event_offset.is_none() {
-            if self.cursor.record_offset < self.block.len() {
-                let (delta, event_offset) = self.decode_value(self.cursor.record_offset)?;
-                self.watermark = Timestamp(self.cursor.delta_base.0.saturating_add(delta));
-                self.event_offset = Some(event_offset);
-            } else if !self.load_records().map_err(|kind| kind.with_path(&self.path))? {
+        // After `open_at`, the block is empty also within a batch.
+        while self.cursor.record_offset >= self.block.len() {
+            if !self.load_records().map_err(|kind| kind.with_path(&self.path))? {
                 return Ok(None);
             }
         }
+        if self.cursor.batch_remainder.is_none() {
+            self.open_batch().ok_or_else(|| self.build_damage_error(self.cursor.block_offset))?;
+        }
+        self.watermark = self.cursor.delta_base;
         Ok(Some(self.watermark))
+    }
+
+    /// Consumes the header of the next batch. A record of an earlier version is a batch of one event.
+    #[inline]
+    fn open_batch(&mut self) -> Option<()> {
+        let mut input = &self.block[self.cursor.record_offset..];
+        let delta = read_varint(&mut input)?;
+        let (mut length, mut event_count) = (None, 1);
+        if self.mapping.layout == Layout::Batches {
+            let word = read_varint(&mut input)?;
+            event_count = if word % 2 == 0 { 1 } else { read_varint(&mut input)? as usize };
+            length = Some(word as usize / 2);
+        }
+        let start = self.block.len() - input.len();
+        let length = Some(length.unwrap_or(input.len()))
+            .filter(|&it| (1..=it).contains(&event_count) && it <= input.len())?;
+        self.cursor.record_offset = start;
+        self.cursor.delta_base = Timestamp(self.cursor.delta_base.0.saturating_add(delta));
+        self.cursor.batch_remainder = Some((event_count, start + length));
+        Some(())
     }
 
     /// Like [`Self::read_record`], for a stream of `T`. It also returns the encoding of the event.
@@ -125,24 +149,53 @@ impl StreamReader {
     pub fn read_event<T: DeserializeOwned>(
         &mut self,
     ) -> Result<Option<DecodedEvent<'_, T>>, StreamError> {
-        let (Some(time), Some(start)) = (self.peek_time()?, self.event_offset.take()) else {
-            return Ok(None);
-        };
-        let (event, end) = self.decode_value(start)?;
-        (self.cursor.record_offset, self.cursor.delta_base) = (end, time);
-        Ok(Some((time, event, &self.block[start..end])))
+        let Some(time) = self.peek_time()? else { return Ok(None) };
+        let (start, mut event) = (self.cursor.record_offset, None);
+        self.visit_event(|decoded| event = Some(decoded))?;
+        Ok(event.map(|event| (time, event, &self.block[start..self.cursor.record_offset])))
     }
 
-    /// Returns the value at `offset` of the block, and the offset after it.
+    /// Consumes the event that [`Self::peek_time`] has found. Returning it would copy it twice.
     #[inline]
-    fn decode_value<T: DeserializeOwned>(&self, offset: usize) -> Result<(T, usize), StreamError> {
-        match postcard::take_from_bytes(&self.block[offset..]) {
-            Ok((value, remainder)) => Ok((value, self.block.len() - remainder.len())),
-            Err(_) => {
-                let kind = StreamErrorKind::DamagedBlock { offset: self.cursor.block_offset };
-                Err(kind.with_path(&self.path))
-            }
+    pub(super) fn visit_event<T: DeserializeOwned>(
+        &mut self,
+        handle_event: impl FnOnce(T),
+    ) -> Result<(), StreamError> {
+        let (event_count, end) = self.cursor.batch_remainder.expect("`peek_time` opened a batch");
+        let bytes = self.block.get(self.cursor.record_offset..end).unwrap_or_default();
+        let mut deserializer = postcard::Deserializer::from_bytes(bytes);
+        let result = T::deserialize(&mut deserializer);
+        let remaining_bytes = deserializer.finalize().map_or(0, <[u8]>::len);
+        let is_length_wrong =
+            self.mapping.layout == Layout::Batches && (remaining_bytes == 0) != (event_count == 1);
+        match result {
+            Ok(event) if !is_length_wrong => handle_event(event),
+            _ => return Err(self.build_damage_error(self.cursor.block_offset)),
         }
+        self.cursor.record_offset = end - remaining_bytes;
+        self.cursor.batch_remainder = (event_count > 1).then_some((event_count - 1, end));
+        Ok(())
+    }
+
+    /// Consumes the events of the batch that [`Self::peek_time`] has found, without decoding them if the
+    /// format allows that. Returns their number, their encodings and the offset of their block.
+    #[inline]
+    pub(super) fn take_batch<T: DeserializeOwned>(
+        &mut self,
+    ) -> Result<(usize, &[u8], u64), StreamError> {
+        let (start, block_offset) = (self.cursor.record_offset, self.cursor.block_offset);
+        let (event_count, end) = self.cursor.batch_remainder.expect("`peek_time` opened a batch");
+        if self.mapping.layout == Layout::Batches {
+            (self.cursor.record_offset, self.cursor.batch_remainder) = (end, None);
+        } else {
+            self.visit_event::<T>(drop)?;
+        }
+        Ok((event_count, &self.block[start..self.cursor.record_offset], block_offset))
+    }
+
+    #[cold]
+    pub(super) fn build_damage_error(&self, offset: u64) -> StreamError {
+        StreamErrorKind::DamagedBlock { offset }.with_path(&self.path)
     }
 
     /// Returns false if every committed record has been read.
@@ -209,7 +262,7 @@ fn decode_block(compressed: &[u8], layout: Layout, block_bytes: usize) -> Option
             .ok()
     };
     match layout {
-        Layout::Rows => decompress(block_bytes),
+        Layout::Rows | Layout::Batches => decompress(block_bytes),
         Layout::Columns => {
             let column_bytes = zstd::zstd_safe::get_frame_content_size(compressed).ok()??;
             decode_columns(&decompress(MAX_BLOCK_BYTES.min(column_bytes as usize))?, block_bytes)

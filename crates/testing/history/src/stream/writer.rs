@@ -9,16 +9,21 @@ use super::mapping::{Extent, Mapping, STAGING_BYTES, encode_empty_stream};
 use super::{Layout, StreamError, StreamErrorKind, encode_block};
 use crate::{Event, RunDirectory, Source};
 
-const COMPRESSION_LEVEL: i32 = 1;
+/// A negative level has no entropy stage for literals. Level 1 gives 11% smaller files for 70% more time.
+const COMPRESSION_LEVEL: i32 = -1;
 
-/// The only writer of a stream. Dropping it, like killing its process, loses nothing.
+/// The only writer of a stream. Dropping it, like killing its process, loses no committed record.
 pub struct StreamWriter {
     path: PathBuf,
     file: File,
     mapping: Mapping,
     sealed_end: u64,
-    /// A private copy of the staging area.
+    /// A private copy of the staging area, followed by the uncommitted batches.
     block: Vec<u8>,
+    committed_bytes: usize,
+    /// The uncommitted events whose time is `watermark`, and their number.
+    batch: Vec<u8>,
+    batch_event_count: usize,
     /// The time of the last record in `block`, or 0.
     delta_base: Timestamp,
     watermark: Timestamp,
@@ -52,7 +57,7 @@ impl StreamWriter {
         if mapping.source != source {
             return Err(StreamErrorKind::InvalidHeader);
         }
-        if mapping.layout != Layout::Rows {
+        if mapping.layout == Layout::Columns {
             return Err(StreamErrorKind::Packed);
         }
         let extent = mapping.load_extent()?;
@@ -66,6 +71,9 @@ impl StreamWriter {
             mapping,
             sealed_end: extent.sealed_end,
             block,
+            committed_bytes: extent.staged_bytes,
+            batch: Vec::new(),
+            batch_event_count: 0,
             delta_base: Timestamp(0),
             watermark: Timestamp(0),
             compressor: Compressor::new(COMPRESSION_LEVEL)?,
@@ -75,9 +83,10 @@ impl StreamWriter {
         Ok(writer)
     }
 
-    /// Commits a record. A `time` before the watermark or the previous record is raised to it.
+    /// Adds one record and commits it.
     pub fn append(&mut self, time: Timestamp, event: &Event) -> Result<(), StreamError> {
-        self.append_encoded(time, |block| codec::encode_into(event, block))
+        self.add_event(time, event);
+        self.commit_records()
     }
 
     /// Like [`Self::append`], for an event that `encode_event` appends to its argument.
@@ -86,31 +95,76 @@ impl StreamWriter {
         time: Timestamp,
         encode_event: impl FnOnce(&mut Vec<u8>),
     ) -> Result<(), StreamError> {
-        let time = time.max(self.watermark);
-        let offset = self.block.len();
-        codec::encode_into(&(time.0 - self.delta_base.0), &mut self.block);
-        encode_event(&mut self.block);
-        self.delta_base = time;
+        self.add_encoded(time, encode_event);
+        self.commit_records()
+    }
+
+    /// Adds a record, which a kill loses until [`Self::commit_records`]. A `time` before the watermark or
+    /// the previous record is raised to it. Consecutive records with one time share a header.
+    #[inline]
+    pub fn add_event(&mut self, time: Timestamp, event: &Event) {
+        self.add_encoded(time, |batch| codec::encode_into(event, batch));
+    }
+
+    /// Like [`Self::add_event`], for one event that `encode_event` appends to its argument.
+    #[inline]
+    pub fn add_encoded(&mut self, time: Timestamp, encode_event: impl FnOnce(&mut Vec<u8>)) {
+        if time > self.watermark || self.mapping.layout == Layout::Rows {
+            self.close_batch();
+            self.raise_watermark(time);
+        }
+        encode_event(&mut self.batch);
+        self.batch_event_count += 1;
+    }
+
+    /// Commits the added records at once. Call it before any output that one of them describes.
+    pub fn commit_records(&mut self) -> Result<(), StreamError> {
+        self.close_batch();
         if self.block.len() > STAGING_BYTES {
             self.seal_block().map_err(|kind| kind.with_path(&self.path))?;
         } else {
-            self.mapping.write_staged(offset, &self.block[offset..]);
+            self.mapping.write_staged(self.committed_bytes, &self.block[self.committed_bytes..]);
             self.publish_extent();
         }
-        self.advance_watermark(time);
+        self.mapping.store_watermark(self.watermark);
         Ok(())
     }
 
-    /// Declares that no later record has a time before `now`. It is one store to memory. An idle
-    /// writer must call it periodically, or a live merge waits for its next record.
+    /// Declares that no later record has a time before `now`, unless a record is uncommitted. It is one
+    /// store to memory. An idle writer must call it periodically, or a live merge waits for its next record.
     pub fn advance_watermark(&mut self, now: Timestamp) {
+        if self.batch_event_count == 0 && self.committed_bytes == self.block.len() {
+            self.raise_watermark(now);
+            self.mapping.store_watermark(self.watermark);
+        }
+    }
+
+    fn raise_watermark(&mut self, now: Timestamp) {
         // `u64::MAX` marks a sealed stream, so only `finish` may store it.
         self.watermark = self.watermark.max(now).min(Timestamp(u64::MAX - 1));
-        self.mapping.store_watermark(self.watermark);
+    }
+
+    /// Moves `batch` into `block`.
+    fn close_batch(&mut self) {
+        let event_count = std::mem::take(&mut self.batch_event_count);
+        if event_count == 0 {
+            return;
+        }
+        let delta = self.watermark.0 - std::mem::replace(&mut self.delta_base, self.watermark).0;
+        let length = 2 * self.batch.len();
+        match (self.mapping.layout, event_count) {
+            (Layout::Batches, 1) => codec::encode_into(&(delta, length), &mut self.block),
+            (Layout::Batches, _) => {
+                codec::encode_into(&(delta, length + 1, event_count), &mut self.block)
+            }
+            _ => codec::encode_into(&delta, &mut self.block),
+        }
+        self.block.append(&mut self.batch);
     }
 
     /// Puts the last records under a checksum, and declares that none follows.
     pub fn finish(mut self) -> Result<(), StreamError> {
+        self.close_batch();
         self.seal_block().map_err(|kind| kind.with_path(&self.path))?;
         // A write that failed may have left bytes after the last block.
         let truncated = self.file.set_len(self.sealed_end);
@@ -133,6 +187,7 @@ impl StreamWriter {
     }
 
     fn publish_extent(&mut self) {
+        self.committed_bytes = self.block.len();
         let extent = Extent { sealed_end: self.sealed_end, staged_bytes: self.block.len() };
         self.mapping.store_extent(extent);
     }

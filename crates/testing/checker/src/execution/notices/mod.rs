@@ -7,8 +7,9 @@
 //! of their first entries, and a change has no number while an earlier prepare is in doubt.
 
 mod change_log;
-mod lsn_queue;
+
 pub(super) mod subscriptions;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -23,12 +24,13 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::change_log::{Change, ChangeLog};
-use self::lsn_queue::LsnQueue;
 use self::subscriptions::{Coverage, Subscriptions};
+use self::waiting::{Chunk, WaitingItems};
 use crate::describe::{describe_child, describe_entry, describe_inode};
 use crate::request::{HistoryVersion, Request};
 use crate::rule::Findings;
 use crate::spill::SpillContext;
+use crate::workers::Workers;
 use crate::{Actor, Rule, Step};
 
 /// How many of the latest undelivered changes are searched for one that a listing cannot have shown.
@@ -45,6 +47,9 @@ enum Observation {
     Count { request: Box<Request>, directory: InodeId, since: Lsn, notice_count: u64 },
 }
 
+/// Caches the number of changes before each subscription, which may be old and on disk.
+type UncoveredCounts = FxHashMap<(InodeId, Lsn), u64>;
+
 pub(crate) struct NoticeAudit {
     pub subscriptions: Subscriptions,
     clock_uncertainty: Duration,
@@ -54,10 +59,9 @@ pub(crate) struct NoticeAudit {
     unsettled_changes: BTreeMap<Lsn, Vec<(InodeId, Change)>>,
     /// The others, by their first LSN.
     settled_changes: ChangeLog,
-    /// Caches the number of `changes` before each subscription, which may be old and on disk.
-    uncovered_counts: FxHashMap<(InodeId, Lsn), u64>,
+
     /// By the LSN that the model must reach first.
-    observations: LsnQueue<Observation>,
+    observations: WaitingItems<Observation>,
 }
 
 impl NoticeAudit {
@@ -68,8 +72,8 @@ impl NoticeAudit {
             changes: ChangeLog::new(spill.clone(), |change| change.position.lsn),
             unsettled_changes: BTreeMap::new(),
             settled_changes: ChangeLog::new(spill.clone(), |change| change.first_lsn),
-            uncovered_counts: FxHashMap::default(),
-            observations: LsnQueue::new(spill),
+
+            observations: WaitingItems::new(spill),
         }
     }
 
@@ -166,7 +170,6 @@ impl NoticeAudit {
     pub fn spill_changes(&mut self) {
         self.changes.spill_changes();
         self.settled_changes.spill_changes();
-        self.uncovered_counts.clear();
     }
 
     /// Counts the changes up to those of the entry of `change`, as a subscription from `since` orders
@@ -192,51 +195,77 @@ impl NoticeAudit {
     }
 
     /// The model has executed `resolved_lsn`, and has resolved every prepare up to there.
-    pub fn check_observations(&mut self, resolved_lsn: Lsn, findings: &mut Findings) {
-        while let Some((lsn, observations)) = self.observations.pop_items(resolved_lsn) {
-            for observation in observations {
-                match observation {
-                    Observation::Notice(time, notice, coverage) => {
-                        self.check_notice(time, &notice, coverage, findings)
-                    }
-                    Observation::Renewal { time, client, directory, coverage } => {
-                        let changes = self.iterate_settled_changes(directory, lsn);
-                        let Some(reason) = self.find_missed_change(changes, coverage) else {
-                            continue;
-                        };
-                        findings.report_violation(Rule::HiddenGap, time, directory.shard(), || {
-                            let text = format!(
-                                "has renewed its watch of {} twice since LSN {lsn} was saved",
-                                describe_inode(directory)
-                            );
-                            (
-                                format!("c{client} {text}, but {reason}"),
-                                vec![Step::new(time, Actor::Client(client), text)],
-                            )
-                        });
-                    }
-                    Observation::Count { request, directory, since, notice_count } => {
-                        let last = self.iterate_settled_changes(directory, lsn).next();
-                        let uncovered_count = self.changes.count_changes(directory, since);
-                        let expected =
-                            last.map_or(0, |last| last.number.saturating_sub(uncovered_count));
-                        if expected > notice_count && !self.changes.cold.context.has_error() {
-                            report_low_count(&request, notice_count, expected, findings);
-                        }
-                    }
+    pub fn check_observations(
+        &mut self,
+        resolved_lsn: Lsn,
+        findings: &mut Findings,
+        workers: &Workers,
+    ) {
+        let empty = WaitingItems::new(self.changes.cold.context.clone());
+        let mut observations = std::mem::replace(&mut self.observations, empty);
+        let check_chunk = |chunk: &mut Chunk<Observation>| {
+            let (mut findings, mut counts) = Default::default();
+            for (lsn, observation) in chunk.extract_if(.., |item| item.0 <= resolved_lsn) {
+                self.check_observation(lsn, observation, &mut counts, &mut findings);
+            }
+            findings
+        };
+        observations.take_items(resolved_lsn, |chunks| {
+            workers
+                .map_items(chunks, check_chunk)
+                .into_iter()
+                .for_each(|it| findings.merge_findings(it));
+        });
+        self.observations = observations;
+    }
+
+    fn check_observation(
+        &self,
+        lsn: Lsn,
+        observation: Observation,
+        counts: &mut UncoveredCounts,
+        findings: &mut Findings,
+    ) {
+        match observation {
+            Observation::Notice(time, notice, coverage) => {
+                self.check_notice(time, &notice, coverage, counts, findings)
+            }
+            Observation::Renewal { time, client, directory, coverage } => {
+                let changes = self.iterate_settled_changes(directory, lsn);
+                let Some(reason) = self.find_missed_change(changes, coverage) else {
+                    return;
+                };
+                findings.report_violation(Rule::HiddenGap, time, directory.shard(), || {
+                    let text = format!(
+                        "has renewed its watch of {} twice since LSN {lsn} was saved",
+                        describe_inode(directory)
+                    );
+                    (
+                        format!("c{client} {text}, but {reason}"),
+                        vec![Step::new(time, Actor::Client(client), text)],
+                    )
+                });
+            }
+            Observation::Count { request, directory, since, notice_count } => {
+                let last = self.iterate_settled_changes(directory, lsn).next();
+                let uncovered_count = self.changes.count_changes(directory, since);
+                let expected = last.map_or(0, |last| last.number.saturating_sub(uncovered_count));
+                if expected > notice_count && !self.changes.cold.context.has_error() {
+                    report_low_count(&request, notice_count, expected, findings);
                 }
             }
         }
     }
 
     fn check_notice(
-        &mut self,
+        &self,
         time: Timestamp,
         notice: &Notice,
         coverage: Option<Coverage>,
+        counts: &mut UncoveredCounts,
         findings: &mut Findings,
     ) {
-        let result = self.verify_notice(notice);
+        let result = self.verify_notice(notice, counts);
         let check_sequence = |change| {
             let gap =
                 self.find_gap(notice, &change, coverage?).map(|reason| (Rule::HiddenGap, reason));
@@ -304,7 +333,11 @@ impl NoticeAudit {
         Some(format!("neither the change at {} nor a gap was reported", missed.position))
     }
 
-    fn verify_notice(&mut self, notice: &Notice) -> Result<Change, (Rule, String)> {
+    fn verify_notice(
+        &self,
+        notice: &Notice,
+        counts: &mut UncoveredCounts,
+    ) -> Result<Change, (Rule, String)> {
         let (directory, lsn) = (notice.directory, notice.position.lsn);
         if !self.subscriptions.has_watched(notice.client, directory) {
             return Err((Rule::WrongNotice, "it never watched that directory".into()));
@@ -323,8 +356,7 @@ impl NoticeAudit {
         let numbers = notice.number..notice.number.saturating_add(changes.len() as u64);
         let since = notice.since.lsn;
         let count_uncovered = || self.changes.count_changes(directory, since);
-        let uncovered_count =
-            *self.uncovered_counts.entry((directory, since)).or_insert_with(count_uncovered);
+        let uncovered_count = *counts.entry((directory, since)).or_insert_with(count_uncovered);
         let count =
             self.count_numbered_changes(directory, since, &change).saturating_sub(uncovered_count);
         // The order of positions, which stored histories have, skips no change either.

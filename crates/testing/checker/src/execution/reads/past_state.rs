@@ -125,3 +125,80 @@ impl StateView for PastState<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use flushline_dataset::{Dataset, NamespaceConfig};
+    use flushline_history::InitialNamespace;
+    use flushline_protocol::{FileKind, Timestamp};
+    use flushline_random::Random;
+
+    use super::*;
+    use crate::SpillConfig;
+    use crate::model::{Effect, ShardState};
+    use crate::spill::SpillContext;
+    use crate::workers::Workers;
+
+    #[test]
+    fn every_earlier_state_is_restored_from_memory_and_from_the_file() {
+        let initial = Arc::new(Dataset::new(&NamespaceConfig::with_files(1000), 1, 0));
+        let ids = Vec::from_iter((1..30).chain(5000..5010).map(InodeId));
+        let directory =
+            *ids.iter().max_by_key(|&&id| initial.list_entries(id, None, 20).len()).unwrap();
+        let names = initial.list_entries(directory, None, 20).into_iter().map(|entry| entry.name);
+        let names =
+            Vec::from_iter(names.chain((0..40).map(|it| Name::new(format!("{it}")).unwrap())));
+        let config = SpillConfig { interval: Duration::from_nanos(400), ..SpillConfig::new(None) };
+        let mut model = ShardModel::new(ShardState::new(
+            ShardId(0),
+            initial.clone(),
+            SpillContext::new(config),
+        ));
+        let pages = [(None, 1), (None, 7), (Some(&names[2]), 3), (names.last(), 9), (None, 99)];
+        let read_records = |state: &dyn StateView| {
+            let inodes =
+                Vec::from_iter(ids.iter().map(|&id| (state.get_inode(id), state.get_parent(id))));
+            (inodes, Vec::from_iter(names.iter().map(|name| state.get_entry(directory, name))))
+        };
+        let (mut random, mut expected) = (Random::new(1), Vec::new());
+        for lsn in 1..400 {
+            let state = &mut model.state;
+            let listed =
+                pages.map(|(after, limit)| Some(state.list_entries(directory, after, limit)));
+            expected.push((read_records(state), listed, Some(state.inode_count)));
+            // Long runs of creations and of deletions make a page need several listings.
+            let exists = random.sample_below(8) < [7, 1][lsn as usize / 60 % 2];
+            let id = ids[random.sample_index(ids.len())];
+            let name = names[random.sample_index(names.len())].clone();
+            let mut inode = initial.get_inode(InodeId::ROOT).unwrap();
+            inode.attributes.size = lsn;
+            let child = exists.then_some(Child { id, kind: FileKind::File });
+            let effects = [
+                Effect::SetEntry { parent: directory, name, child },
+                Effect::UpdateContents {
+                    directory,
+                    time: Default::default(),
+                    size_change: 1,
+                    link_change: 0,
+                    keeps_mtime: false,
+                },
+                Effect::SetInode { id, inode: exists.then_some(inode) },
+                Effect::SetParent { directory: id, parent: exists.then_some(directory) },
+            ];
+            model.versions.current.add_effects(Lsn(lsn), Timestamp(lsn), &effects, state);
+            effects.into_iter().for_each(|effect| state.apply_effect(effect));
+            if lsn % 21 == 0 {
+                model.versions.seal_window();
+                model.discard_past(Lsn(50), &Workers::default());
+            }
+        }
+        for (lsn, expected) in (0..).zip(expected).skip(50) {
+            let state = PastState::new(&model, Lsn(lsn));
+            let listed = pages.map(|(after, limit)| state.list_entries(directory, after, limit));
+            assert!((read_records(&state), listed, state.count_inodes()) == expected, "LSN {lsn}");
+        }
+    }
+}

@@ -177,7 +177,7 @@ impl Executor {
     pub fn execute_window(&mut self, workers: &Workers) {
         let start = self.log.executed.lsn;
         self.commit_open_prepares();
-        self.execute_entries();
+        self.execute_entries(workers);
         self.check_reads(workers);
         let is_blocked = self.log.executed.lsn == start && self.log.peek_entry().is_some();
         let Lookahead { transactions, voted, changed, blocked_window_count, .. } =

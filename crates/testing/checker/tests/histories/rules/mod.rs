@@ -19,7 +19,9 @@ use flushline_protocol::Timestamp;
 use strum::IntoEnumIterator;
 
 use crate::builder::{History, build_immediate_spill};
-use crate::streams::{LONG_WINDOW, SHORT_WINDOW, check_on_nodes, check_streams};
+use crate::streams::{
+    LONG_WINDOW, SHORT_WINDOW, check_on_nodes, check_streams, merge_applied_entries,
+};
 
 /// Turns each scenario into a test that runs it without and with its fault.
 macro_rules! define_scenarios {
@@ -49,6 +51,9 @@ fn assert_detected(rule: Rule, write_scenario: fn(&mut History, bool)) {
         assert_eq!(list_rules(&long_report), list_rules(&report), "long windows");
         history.spill = Some(build_immediate_spill());
         assert_eq!(history.check_history(), report, "cold records");
+        merge_applied_entries(&mut history);
+        let rules = Vec::from_iter(report.violations.iter().map(|violation| violation.rule));
+        assert_eq!(history.list_broken_rules(), rules, "ranges of applied entries");
         report.violations
     });
     assert_eq!(correct, [], "the correct history must break no rule");

@@ -11,6 +11,7 @@ use crate::namespace::*;
 
 super::define_scenarios! {
     WrongResult: call_entry_unchanged_after_rename_back,
+    WrongResult: call_entry_unchanged_before_a_later_change,
     WrongPath: overlap_step_that_may_have_changed,
     WrongPath: use_step_from_before_the_call,
     WrongPath: return_other_inode,
@@ -38,6 +39,21 @@ fn call_entry_unchanged_after_rename_back(history: &mut History, is_faulty: bool
         history.run_mutation(build_rename(ROOT, name, ROOT, new_name), result);
     }
     history.run_read(build_traverse(ROOT, "a"), build_traversal(ROOT, DIRECTORY, is_faulty));
+}
+
+/// The model has both later changes when it checks the read, which may ignore only those.
+fn call_entry_unchanged_before_a_later_change(history: &mut History, is_faulty: bool) {
+    let rename_back = |history: &mut History| {
+        for (name, new_name) in [("a", "c"), ("c", "a")] {
+            let result = Ok(Success::Renamed { moved: A, replaced: None });
+            history.run_mutation(build_rename(ROOT, name, ROOT, new_name), result);
+        }
+    };
+    if is_faulty {
+        rename_back(history);
+    }
+    history.run_read(build_traverse(ROOT, "a"), build_traversal(ROOT, DIRECTORY, true));
+    rename_back(history);
 }
 
 /// Reads `/a`, starts to resolve `/a/f` and runs both steps in parallel. Returns all three requests.

@@ -2,6 +2,7 @@ use rustc_hash::FxHashMap;
 
 use super::bits::BitReader;
 use super::{Coding, ColumnHeader, DOMAIN_COUNT, TIME_COLUMN, decode_delta, write_varint};
+use crate::stream::read_varint;
 
 struct Column<'a> {
     header: ColumnHeader,
@@ -83,19 +84,6 @@ fn split_columns(input: &[u8]) -> Option<(Vec<Column<'_>>, BitReader<'_>)> {
     };
     let columns = headers.into_iter().map(split_column).collect::<Option<_>>()?;
     Some((columns, BitReader::new(input)))
-}
-
-#[inline(always)]
-fn read_varint(input: &mut &[u8]) -> Option<u64> {
-    let (mut value, mut shift) = (0, 0);
-    loop {
-        let byte = *input.split_off_first()?;
-        value |= u64::from(byte & 0x7f).checked_shl(shift)?;
-        if byte < 0x80 {
-            return Some(value);
-        }
-        shift += 7;
-    }
 }
 
 #[cfg(test)]
