@@ -253,6 +253,10 @@ impl AppliedRange {
         Self { first, labels: bytes.into() }
     }
 
+    pub fn from_entry(position: LogPosition, label: &EntryLabel) -> Self {
+        Self::new(position, [&crate::codec::encode(label)[..]].into_iter())
+    }
+
     /// Returns `None` for an empty range.
     pub fn find_last_position(&self) -> Option<LogPosition> {
         Some(self.iterate_labels().last()?.0)

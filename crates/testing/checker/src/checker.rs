@@ -81,6 +81,8 @@ pub struct Checker {
     queued_windows: Vec<Window>,
     cluster: Stage<Cluster>,
     progress: Progress,
+    /// Whether `cluster` has started a window that `progress` lacks.
+    is_progress_outdated: bool,
     expected_record_count: u64,
     are_streams_unfinished: bool,
     /// The directory of the followed streams.
@@ -133,6 +135,7 @@ impl Checker {
             routing: Stage::new(Routing::new(&config, exchange.clone())),
             cluster: Stage::new(Cluster::new(shards, shard_exchange, config.clock_uncertainty)),
             progress: Progress::default(),
+            is_progress_outdated: false,
             expected_record_count: 0,
             are_streams_unfinished: false,
             followed: None,
@@ -379,6 +382,9 @@ impl Checker {
         }
         self.pass_window_to_shards(MAX_QUEUED_WINDOWS);
         self.start_routing();
+        if self.routing.is_idle() {
+            self.pass_window_to_shards(MAX_QUEUED_WINDOWS);
+        }
     }
 
     fn end_window(&mut self) {
@@ -407,6 +413,7 @@ impl Checker {
         }
         if self.queued_windows.len() > max_queued_count || self.cluster.is_idle() {
             self.update_progress();
+            self.is_progress_outdated = true;
             let (windows, workers) =
                 (std::mem::take(&mut self.queued_windows), self.workers.clone());
             self.cluster.start_task(&self.workers, move |cluster| {
@@ -417,8 +424,10 @@ impl Checker {
 
     /// Makes the progress cover every complete window, since a violation may be the last activity.
     fn drain_pipeline(&mut self) {
-        if self.has_routed_window {
+        if self.has_routed_window || !self.queued_windows.is_empty() {
             self.pass_window_to_shards(0);
+        }
+        if std::mem::take(&mut self.is_progress_outdated) {
             self.update_progress();
         }
     }

@@ -147,7 +147,7 @@ impl Routing {
                     let load_end = self.router.final_statuses.get_load_end().unwrap_or_default();
                     self.router.clients.add_summary(*summary, load_end)
                 }
-                Message::Operation(operation) => self.lanes.update_operation(*operation),
+                Message::Operation(operation) => self.lanes.update_operation(operation),
                 Message::Faults(events) => self.fault_events = events,
                 Message::Horizon(horizon) => self.output.horizon = horizon,
             }

@@ -144,7 +144,9 @@ impl ShardChecker {
             }
             ShardInput::WatchCompleted(request) => self.executor.complete_watch(&request),
             ShardInput::IdAssigned(id, inode) => self.executor.assign_id(id, inode),
-            ShardInput::Notice(notice) => self.executor.notices.add_notice(time, *notice),
+            ShardInput::Notice(notice) => {
+                self.executor.notices.add_notice(time, *notice, self.executor.log.entries.len())
+            }
             ShardInput::Watch(client, directory, transition) => self
                 .executor
                 .notices
@@ -201,10 +203,7 @@ impl ShardChecker {
 
     fn handle_replica_event(&mut self, time: Timestamp, replica: ReplicaId, event: ShardEvent) {
         match event {
-            ShardEvent::Applied { position, label, is_leading } => {
-                self.add_applied_entry(Entry { position, label, replica, time }, is_leading)
-            }
-            ShardEvent::AppliedRange { range, is_leading } => {
+            ShardEvent::Applied { range, is_leading } => {
                 for (position, label) in range.iterate_entries() {
                     self.add_applied_entry(Entry { position, label, replica, time }, is_leading);
                 }

@@ -15,9 +15,9 @@ use crate::progress::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The checker shares the machine with the servers, whose timing it must not disturb.
-const CORES_PER_CHECKER_THREAD: usize = 4;
+const CORES_PER_CHECKER_THREAD: usize = 2;
 /// The rate that one thread in each of the checker's two pools follows. Idle threads cost CPU time.
-const OPS_PER_THREAD_PAIR: f64 = 60_000.0;
+const OPS_PER_THREAD_PAIR: f64 = 100_000.0;
 /// Under CPU pressure the checker pauses for this multiple of the time that a window took. It thus
 /// still follows a small load, and eventually finds an early violation in a large one.
 const PAUSE_FACTOR: u32 = 100;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use flushline_history::{DiskEvent, EntryLabel, ReplyClass, Sent, ServerEvent};
+use flushline_history::{DiskEvent, ReplyClass, Sent, ServerEvent};
 use flushline_protocol::{
     AppliedRange, ClientId, ConsensusClaim, InodeId, LogPosition, Lsn, Received, RecordKey,
     ReplicaId, ShardId, Term, Timestamp, TransactionId,
@@ -28,11 +28,6 @@ pub(crate) enum AuditEvent {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ShardEvent {
     Applied {
-        position: LogPosition,
-        label: EntryLabel,
-        is_leading: bool,
-    },
-    AppliedRange {
         range: AppliedRange,
         is_leading: bool,
     },
@@ -208,17 +203,15 @@ impl ReplicaAudit {
             ServerEvent::ConfigurationAdopted(ref configuration) => {
                 output.adopt_configuration(time, (**configuration).clone(), &mut self.findings);
             }
-            ServerEvent::Applied { position, entry: label } => {
-                output.apply_entries(time, position, position, &mut self.findings);
-                let is_leading = output.process.is_leading;
-                return emit_to_shard(ShardEvent::Applied { position, label, is_leading });
+            ServerEvent::Applied { position, entry } => {
+                return self.apply_range(
+                    time,
+                    AppliedRange::from_entry(position, &entry),
+                    emit_to_shard,
+                );
             }
             ServerEvent::AppliedRange(range) => {
-                let Some(last) = range.find_last_position() else { return };
-                self.record_count += last.lsn.0 - range.first.lsn.0;
-                output.apply_entries(time, range.first, last, &mut self.findings);
-                let is_leading = output.process.is_leading;
-                return emit_to_shard(ShardEvent::AppliedRange { range, is_leading });
+                return self.apply_range(time, range, emit_to_shard);
             }
             ServerEvent::FactsSent { position, facts } => {
                 let send = output.check_message(time, Sent::Facts { position }, &mut self.findings);
@@ -265,6 +258,18 @@ impl ReplicaAudit {
             | ServerEvent::ClockJumped => {}
         }
         emit(AuditEvent::Cluster(ClusterEvent::Server(event)));
+    }
+
+    fn apply_range(
+        &mut self,
+        time: Timestamp,
+        range: AppliedRange,
+        emit_to_shard: impl FnOnce(ShardEvent),
+    ) {
+        let Some(last) = range.find_last_position() else { return };
+        self.record_count += last.lsn.0 - range.first.lsn.0;
+        self.output.apply_entries(time, range.first, last, &mut self.findings);
+        emit_to_shard(ShardEvent::Applied { range, is_leading: self.output.process.is_leading });
     }
 
     #[inline]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use flushline_faults::Promise;
 use flushline_history::{EntryLabel, Sent, ServerEvent};
 use flushline_protocol::{
-    ClientId, InodeId, LogPosition, Lsn, RecordKey, ReplicaId, ShardId, Term, Timestamp,
-    TransactionId,
+    AppliedRange, ClientId, InodeId, LogPosition, Lsn, RecordKey, ReplicaId, ShardId, Term,
+    Timestamp, TransactionId,
 };
 use serde::Deserialize;
 
@@ -130,7 +130,9 @@ impl StoredShardEvent {
     fn into_event(self, time: Timestamp) -> ShardEvent {
         use ShardEvent::*;
         match self {
-            Self::Applied(position, label, is_leading) => Applied { position, label, is_leading },
+            Self::Applied(position, label, is_leading) => {
+                Applied { range: AppliedRange::from_entry(position, &label), is_leading }
+            }
             Self::ProvisionalSent(position, frontier) => ProvisionalSent { position, frontier },
             Self::UnverifiedSent(agent_time, sent, position, frontier, steps) => {
                 let evidence = ClockOffset::new(agent_time, time).convert_steps(steps);

@@ -1,6 +1,6 @@
 //! `durability`: an fsync names exactly the covered operations that are not known to be saved.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use flushline_protocol::{RequestId, Sequence, Timestamp};
 
@@ -26,14 +26,32 @@ struct Unsaved {
 
 /// The returned mutations of one client that are not saved, and that an fsync has yet to name.
 #[derive(Default)]
-pub(super) struct FsyncAudit(BTreeMap<Sequence, Unsaved>);
+pub(super) struct FsyncAudit {
+    /// In the order of their sequences, in which they mostly return and are saved.
+    mutations: VecDeque<(Sequence, Unsaved)>,
+}
 
 impl FsyncAudit {
     pub fn add_unsaved(&mut self, id: RequestId, returned: Moment, is_optional: bool) {
-        self.0.insert(
+        self.insert_mutation(
             id.sequence,
             Unsaved { returned, is_optional, failed: None, is_unknown: false, last_fsync: None },
         );
+    }
+
+    fn find_index(&self, sequence: Sequence) -> Result<usize, usize> {
+        self.mutations.binary_search_by_key(&sequence, |mutation| mutation.0)
+    }
+
+    fn insert_mutation(&mut self, sequence: Sequence, unsaved: Unsaved) {
+        match self.find_index(sequence) {
+            Ok(index) => self.mutations[index].1 = unsaved,
+            Err(index) => self.mutations.insert(index, (sequence, unsaved)),
+        }
+    }
+
+    fn remove_mutation(&mut self, sequence: Sequence) -> Option<Unsaved> {
+        Some(self.mutations.remove(self.find_index(sequence).ok()?)?.1)
     }
 
     pub fn add_outcome(
@@ -44,8 +62,9 @@ impl FsyncAudit {
         version: HistoryVersion,
     ) {
         if let CompletionSummary::Replied(_, None) = completion {
-            self.0.remove(&id.sequence);
-        } else if let Some(unsaved) = self.0.get_mut(&id.sequence) {
+            self.remove_mutation(id.sequence);
+        } else if let Ok(index) = self.find_index(id.sequence) {
+            let unsaved = &mut self.mutations[index].1;
             unsaved.failed = Some(time);
             unsaved.is_unknown = version > HistoryVersion::First
                 && matches!(completion, CompletionSummary::TimedOut | CompletionSummary::Evicted);
@@ -80,7 +99,7 @@ impl FsyncAudit {
         let mut retained = Vec::new();
         for &sequence in named {
             let Some(mut unsaved) =
-                self.0.remove(&sequence).filter(|unsaved| unsaved.failed.is_some())
+                self.remove_mutation(sequence).filter(|unsaved| unsaved.failed.is_some())
             else {
                 report_operation(sequence, None);
                 continue;
@@ -91,11 +110,15 @@ impl FsyncAudit {
                 retained.push((sequence, unsaved));
             }
         }
-        let is_covered =
-            |_: &_, unsaved: &mut Unsaved| !unsaved.is_optional && unsaved.returned < fsync.invoked;
-        for (sequence, unsaved) in self.0.extract_if(.., is_covered) {
-            report_operation(sequence, Some(unsaved));
+        self.mutations.retain(|&(sequence, unsaved)| {
+            let is_covered = !unsaved.is_optional && unsaved.returned < fsync.invoked;
+            if is_covered {
+                report_operation(sequence, Some(unsaved));
+            }
+            !is_covered
+        });
+        for (sequence, unsaved) in retained {
+            self.insert_mutation(sequence, unsaved);
         }
-        self.0.extend(retained);
     }
 }

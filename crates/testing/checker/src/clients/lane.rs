@@ -69,7 +69,7 @@ pub(super) struct Lane {
     /// The rest of the current window.
     inputs: VecDeque<(Timestamp, ClientInput)>,
     /// Includes those operations of `inputs` that the servers' events name.
-    pub pending: FxHashMap<RequestId, PendingOperation>,
+    pub pending: FxHashMap<RequestId, Box<PendingOperation>>,
     sessions: FxHashMap<ClientId, Session>,
     free_ids: FreeIds,
     /// The number of the first of `inputs`. The completion of a refusal takes the next number.
@@ -137,7 +137,7 @@ impl Lane {
             {
                 self.pending.insert(
                     invocation.id,
-                    PendingOperation::new(*invocation, Moment { number, time }),
+                    PendingOperation::new(*invocation, Moment { number, time }).into(),
                 );
             }
         }
@@ -259,7 +259,7 @@ impl Lane {
 
         let pending =
             self.pending.extract_if(|id, operation| id.client == client && operation.invoked < now);
-        let pending: Vec<_> = pending.map(|(_, operation)| operation).collect();
+        let pending: Vec<_> = pending.map(|(_, operation)| *operation).collect();
         if let Some(fault_id) = find_fault_blocking_fsync(&pending, time, faults) {
             self.events.push((time, LaneEvent::WaiterKilled(fault_id)));
         }
@@ -279,7 +279,7 @@ impl Lane {
     fn start_operation(&mut self, now: Moment, invocation: Invocation) -> bool {
         let (Invocation { id, is_mutation, shard, scheduled, .. }, time) = (invocation, now.time);
         let operation =
-            self.pending.entry(id).or_insert_with(|| PendingOperation::new(invocation, now));
+            self.pending.entry(id).or_insert_with(|| PendingOperation::new(invocation, now).into());
         if operation.invoked != now {
             self.report_unmatched(id);
             return false;
@@ -291,7 +291,9 @@ impl Lane {
             self.events.push((time, LaneEvent::Starved(invocation.process_index)));
         }
         let session = self.sessions.entry(id.client).or_default();
-        session.order.add_invocation(operation);
+        if is_mutation {
+            session.order.add_invocation(operation);
+        }
         if session.add_invocation(&invocation)
             && let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0))
         {
@@ -457,7 +459,7 @@ impl Lane {
             }
             let build_event =
                 if is_behind_backlog { LaneEvent::RefusedLate } else { LaneEvent::Expired };
-            self.events.push((now.time, build_event(Box::new(operation))));
+            self.events.push((now.time, build_event(operation.clone())));
         }
         Some(operation.invocation)
     }

@@ -88,7 +88,7 @@ impl Lanes {
         let states = workers.map_items(&mut lanes, |(lane, ids)| {
             lane.start_window(ids);
             Vec::from_iter(ids.iter().filter_map(|&id| {
-                let pending = lane.pending.get(&id).copied().map(OperationState::Pending);
+                let pending = lane.pending.get(&id).map(|it| OperationState::Pending(**it));
                 pending.or_else(|| {
                     lane.faulted_mutations.contains(id).then_some(OperationState::Faulted(id))
                 })
@@ -98,7 +98,7 @@ impl Lanes {
     }
 
     /// Takes back an operation of [`Self::start_window`], with what the servers' events added.
-    pub fn update_operation(&mut self, operation: PendingOperation) {
+    pub fn update_operation(&mut self, operation: Box<PendingOperation>) {
         let id = operation.invocation.id;
         self.lanes[self.lane_indexes[&id.client]].pending.insert(id, operation);
     }
@@ -133,7 +133,8 @@ impl Lanes {
     /// Tells the shards that the pending operations time out at `now`.
     pub fn abandon_operations(&mut self, now: Timestamp) -> Vec<LaneSummary> {
         let summarize_lane = |lane: &mut Lane| {
-            let mut pending: Vec<_> = std::mem::take(&mut lane.pending).into_values().collect();
+            let mut pending: Vec<_> =
+                std::mem::take(&mut lane.pending).into_values().map(|it| *it).collect();
             pending.sort_by_key(|operation| operation.invoked.number);
             for Invocation { id, shard, .. } in pending.iter().map(|operation| operation.invocation)
             {

@@ -25,7 +25,7 @@ struct Outcome {
 #[derive(Default)]
 pub(super) struct OrderAudit {
     /// Provisional replies, and the invocations while any of those was unresolved.
-    events: VecDeque<(Moment, Option<Outcome>)>,
+    events: VecDeque<(Moment, Option<Box<Outcome>>)>,
     replayed_count: usize,
     /// The replayed provisional mutations that can still constrain an invocation.
     predecessors: Vec<Outcome>,
@@ -34,9 +34,9 @@ pub(super) struct OrderAudit {
 }
 
 impl OrderAudit {
-    /// Without an unresolved predecessor, real-time order already implies everything.
+    /// `operation` is a mutation. Without an unresolved predecessor, real-time order already implies everything.
     pub fn add_invocation(&mut self, operation: &mut PendingOperation) {
-        if operation.invocation.is_mutation && !self.events.is_empty() {
+        if !self.events.is_empty() {
             operation.order_indexes[0] = Some(self.add_event(operation.invoked));
         }
     }
@@ -59,19 +59,27 @@ impl OrderAudit {
     ) {
         let (position, is_lost) =
             (completion.get_position(), completion == CompletionSummary::Lost);
+        // A saved operation that follows no unresolved one, and that none has followed, constrains nothing.
+        if let [None, index] = operation.order_indexes
+            && position.is_some()
+            && (index.is_none() || self.events.len() == 1)
+        {
+            if index.is_some() {
+                self.events.clear();
+                self.predecessors.clear();
+            }
+            return;
+        }
+        let outcome = Outcome { operation: *operation, completed, position, is_lost };
         for index in operation.order_indexes.into_iter().flatten() {
-            self.events[index - self.replayed_count].1 =
-                Some(Outcome { operation: *operation, completed, position, is_lost });
+            self.events[index - self.replayed_count].1 = Some(outcome.into());
         }
         if operation.order_indexes[0].is_none() {
-            self.check_loss(
-                &Outcome { operation: *operation, completed, position, is_lost },
-                &[],
-                findings,
-            );
+            self.check_loss(&outcome, &[], findings);
         }
-        while let Some(&(moment, Some(outcome))) = self.events.front() {
-            self.events.pop_front();
+        while let Some((moment, Some(outcome))) =
+            self.events.pop_front_if(|event| event.1.is_some())
+        {
             self.replayed_count += 1;
             self.predecessors.retain(|predecessor| predecessor.completed > moment);
             if moment == outcome.operation.invoked {
@@ -79,7 +87,7 @@ impl OrderAudit {
                 self.check_loss(&outcome, &self.predecessors, findings);
             } else if outcome.position.is_some() || outcome.is_lost {
                 self.predecessors.retain(|predecessor| !outcome.implies(predecessor));
-                self.predecessors.push(outcome);
+                self.predecessors.push(*outcome);
             } else {
                 self.has_unknown_outcome = true;
             }

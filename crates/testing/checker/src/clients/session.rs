@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flushline_protocol::{OperationKind, Sequence, ShardId, Timestamp};
 
+use smallvec::SmallVec;
+
 use super::fsync::FsyncAudit;
 use super::input::{CompletionSummary, Invocation};
 use super::operation::{Moment, PendingOperation};
@@ -32,7 +34,7 @@ pub(super) struct Session {
     /// When a provisional mutation last timed out, which fails the mutations that wait for it.
     pub last_provisional_timeout: Timestamp,
     /// Indexed by shard.
-    reply_windows: Vec<ReplyWindow>,
+    reply_windows: SmallVec<[ReplyWindow; 16]>,
     pub order: OrderAudit,
     pub fsyncs: FsyncAudit,
     /// When the last faulted mutation ended for which later ones may have had to wait.
@@ -63,7 +65,9 @@ impl Session {
 
     fn get_reply_window(&mut self, shard: ShardId) -> &mut ReplyWindow {
         let index = usize::from(shard.0);
-        self.reply_windows.resize(self.reply_windows.len().max(index + 1), ReplyWindow::default());
+        if self.reply_windows.len() <= index {
+            self.reply_windows.resize(index + 1, ReplyWindow::default());
+        }
         &mut self.reply_windows[index]
     }
 
@@ -75,7 +79,9 @@ impl Session {
         findings: &mut Findings,
     ) {
         let Invocation { id, kind, is_mutation, shard, version, .. } = operation.invocation;
-        if !self.pending_fsyncs.remove(&id.sequence) {
+        if kind == OperationKind::Fsync {
+            self.pending_fsyncs.remove(&id.sequence);
+        } else {
             let is_resolved = !is_mutation || completion != CompletionSummary::TimedOut;
             self.get_reply_window(shard).pending_count -= u32::from(is_resolved);
         }

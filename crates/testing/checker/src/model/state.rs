@@ -43,10 +43,16 @@ impl CompactInode {
         }
     }
 
-    fn attributes_mut(&mut self) -> &mut Attributes {
-        match self {
+    /// Applies an `UpdateContents`.
+    pub(super) fn update_contents(&mut self, effect: &Effect) {
+        effect.update_contents(match self {
             Self::Plain(attributes) => attributes,
             Self::Extended(inode) => &mut inode.attributes,
+        });
+        if effect.is_counted_import() {
+            let mut stripe = self.to_inode();
+            super::stripes::increment_import_count(&mut stripe);
+            *self = stripe.into();
         }
     }
 }
@@ -271,12 +277,7 @@ impl ShardState {
                 if let Some(inode) =
                     slot.or_insert_with(|| get_spilled_inode(directory).map(CompactInode::from))
                 {
-                    effect.update_contents(inode.attributes_mut());
-                    if effect.is_counted_import() {
-                        let mut stripe = inode.to_inode();
-                        super::stripes::increment_import_count(&mut stripe);
-                        *inode = stripe.into();
-                    }
+                    inode.update_contents(&effect);
                 }
             }
             Effect::SetParent { directory, parent } => {

@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use flushline_protocol::{Child, DirectoryEntry, Inode, InodeId, Name, RequestId, ShardId};
 use rustc_hash::FxHashMap;
 
-use super::{Effect, Object, ShardState};
+use super::{CompactInode, Effect, Object, ShardState};
 
 pub(crate) trait StateView {
     fn get_shard(&self) -> ShardId;
@@ -75,7 +75,7 @@ impl StateView for ShardState {
 /// Changes that leave the state below them as it is.
 pub(crate) struct Overlay<'a> {
     state: &'a ShardState,
-    inodes: FxHashMap<InodeId, Option<Inode>>,
+    inodes: FxHashMap<InodeId, Option<CompactInode>>,
     entries: FxHashMap<Object, Option<Child>>,
     parents: FxHashMap<InodeId, Option<InodeId>>,
     handles: FxHashMap<(InodeId, RequestId), bool>,
@@ -83,8 +83,11 @@ pub(crate) struct Overlay<'a> {
 }
 
 impl<'a> Overlay<'a> {
-    pub fn new(state: &'a ShardState) -> Self {
-        let (inodes, entries, parents, handles) = Default::default();
+    /// It has room for about `mutation_count` mutations.
+    pub fn new(state: &'a ShardState, mutation_count: usize) -> Self {
+        let inodes = FxHashMap::with_capacity_and_hasher(mutation_count, Default::default());
+        let entries = FxHashMap::with_capacity_and_hasher(mutation_count, Default::default());
+        let (parents, handles) = Default::default();
         Self { state, inodes, entries, parents, handles, next_number: state.next_number }
     }
 
@@ -93,14 +96,14 @@ impl<'a> Overlay<'a> {
             Effect::SetEntry { parent, name, child } => {
                 self.entries.insert(Object::from_entry(parent, &name), child);
             }
-            Effect::SetInode { id, inode } => _ = self.inodes.insert(id, inode),
+            Effect::SetInode { id, inode } => {
+                _ = self.inodes.insert(id, inode.map(CompactInode::from))
+            }
             Effect::UpdateContents { directory, .. } => {
                 let slot = self.inodes.entry(directory);
-                if let Some(inode) = slot.or_insert_with(|| self.state.get_inode(directory)) {
-                    effect.update_contents(&mut inode.attributes);
-                    if effect.is_counted_import() {
-                        super::stripes::increment_import_count(inode);
-                    }
+                if let Some(inode) = slot.or_insert_with(|| self.state.get_compact_inode(directory))
+                {
+                    inode.update_contents(&effect);
                 }
             }
             Effect::SetParent { directory, parent } => _ = self.parents.insert(directory, parent),
@@ -118,7 +121,10 @@ impl StateView for Overlay<'_> {
     }
 
     fn get_inode(&self, id: InodeId) -> Option<Inode> {
-        self.inodes.get(&id).cloned().unwrap_or_else(|| self.state.get_inode(id))
+        match self.inodes.get(&id) {
+            Some(inode) => inode.as_ref().map(CompactInode::to_inode),
+            None => self.state.get_inode(id),
+        }
     }
 
     fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {

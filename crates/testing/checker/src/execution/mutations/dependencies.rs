@@ -1,6 +1,6 @@
 //! `dependency`: a provisional reply depends on no unsaved mutation of another client.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use flushline_protocol::{LogPosition, Lsn};
 
@@ -13,17 +13,21 @@ use crate::model::Footprint;
 use crate::request::Request;
 use crate::{Actor, Rule, Step};
 
-/// The provisional replies whose entries the model has not reached.
+/// The provisional replies whose entries the model has not reached, in the order of their positions.
 #[derive(Default)]
-pub(crate) struct DependencyAudit(BTreeMap<LogPosition, ProvisionalSend>);
+pub(crate) struct DependencyAudit(VecDeque<(LogPosition, ProvisionalSend)>);
 
 impl DependencyAudit {
     pub fn add_provisional_send(&mut self, position: LogPosition, send: ProvisionalSend) {
-        self.0.entry(position).or_insert(send);
+        if self.0.back().is_none_or(|last| last.0 < position) {
+            self.0.push_back((position, send));
+        } else if let Err(index) = self.0.binary_search_by_key(&position, |other| other.0) {
+            self.0.insert(index, (position, send));
+        }
     }
 
     pub(crate) fn get_lowest_frontier(&self) -> Option<Lsn> {
-        Some(self.0.first_key_value()?.1.frontier)
+        Some(self.0.front()?.1.frontier)
     }
 
     /// Judges the provisional reply of the entry at `position`, if one was sent. Returns the last
@@ -36,8 +40,9 @@ impl DependencyAudit {
         footprint: &Footprint,
         verdicts: &mut Verdicts,
     ) -> Access {
-        let send =
-            self.0.extract_if(..=position, |_, _| true).last().filter(|send| send.0 == position);
+        let send = std::iter::from_fn(|| self.0.pop_front_if(|send| send.0 <= position))
+            .last()
+            .filter(|send| send.0 == position);
         let Some((source, object)) = model.accesses.find_dependency(request.id.client, footprint)
         else {
             return Access::default();

@@ -35,6 +35,8 @@ use crate::{Actor, Rule, Step};
 
 /// How many of the latest undelivered changes are searched for one that a listing cannot have shown.
 const EXAMINED_CHANGE_COUNT: usize = 8;
+/// For each entry that waits in memory, so many notices may wait there too.
+const HOT_NOTICES_PER_ENTRY: usize = 4;
 
 fn hash_change(name: &Name, child: Option<Child>) -> u64 {
     xxh3_64_with_seed(name.as_bytes(), FxBuildHasher.hash_one(child))
@@ -109,7 +111,9 @@ impl NoticeAudit {
         );
     }
 
-    pub fn add_notice(&mut self, time: Timestamp, notice: Notice) {
+    /// `entry_count` committed entries wait for their execution.
+    pub fn add_notice(&mut self, time: Timestamp, notice: Notice, entry_count: usize) {
+        self.observations.allowed_count = entry_count * HOT_NOTICES_PER_ENTRY;
         let coverage = self.subscriptions.add_notice(&notice);
         self.add_observation(notice.position.lsn, Observation::Notice(time, notice, coverage));
     }

@@ -9,9 +9,10 @@ use serde::de::DeserializeOwned;
 use crate::spill::{ColdKey, ColdTable, Row, SpillContext};
 
 const CHUNK_SIZE: usize = 256;
-const MAX_HOT_CHUNK_COUNT: usize = 256;
+/// So many chunks may stay in memory besides the owner's `allowed_count` of items.
+const MAX_HOT_CHUNK_COUNT: usize = 32;
 /// So many chunks are spilled, or loaded for a check, at once.
-const GROUP_CHUNK_COUNT: usize = 32;
+const GROUP_CHUNK_COUNT: usize = 16;
 
 /// The unit of work of a thread.
 pub(super) type Chunk<T> = Vec<(Lsn, T)>;
@@ -24,6 +25,7 @@ pub(super) struct WaitingItems<T> {
     /// It keeps the rows of the chunks that have left it until it has no others.
     cold: ColdTable,
     row_count: u64,
+    pub allowed_count: usize,
 }
 
 fn find_min_lsn<T>(chunk: &Chunk<T>) -> Option<Lsn> {
@@ -33,7 +35,7 @@ fn find_min_lsn<T>(chunk: &Chunk<T>) -> Option<Lsn> {
 impl<T: Serialize + DeserializeOwned> WaitingItems<T> {
     pub fn new(spill: SpillContext) -> Self {
         let (hot, cold_rows, row_count) = Default::default();
-        Self { hot, cold_rows, cold: ColdTable::new(spill), row_count }
+        Self { hot, cold_rows, cold: ColdTable::new(spill), row_count, allowed_count: 0 }
     }
 
     pub fn push_item(&mut self, lsn: Lsn, item: T) {
@@ -86,7 +88,7 @@ impl<T: Serialize + DeserializeOwned> WaitingItems<T> {
 
     fn push_chunk(&mut self, chunk: Chunk<T>) {
         let Some(min_lsn) = find_min_lsn(&chunk) else { return };
-        if self.hot.len() >= MAX_HOT_CHUNK_COUNT {
+        if self.hot.len() >= MAX_HOT_CHUNK_COUNT + self.allowed_count / CHUNK_SIZE {
             // The latest chunks wait longest.
             let latest = self.hot.split_off(self.hot.len() - GROUP_CHUNK_COUNT);
             self.spill_chunks(latest);
@@ -122,7 +124,7 @@ mod tests {
     /// CRASH-4
     #[test]
     fn each_item_is_taken_once_at_its_lsn_and_a_backlog_is_spilled() {
-        const COUNT: u64 = 3 * (CHUNK_SIZE * MAX_HOT_CHUNK_COUNT) as u64;
+        const COUNT: u64 = 8 * (CHUNK_SIZE * MAX_HOT_CHUNK_COUNT) as u64;
         let mut items = WaitingItems::new(SpillContext::new(SpillConfig::new(None)));
         // Each chunk spans many LSNs, so it is taken in parts.
         for value in (0..COUNT).map(|index| index * 1009 % COUNT) {

@@ -146,17 +146,23 @@ impl Executor {
         let mut lookahead = std::mem::take(&mut self.lookahead);
         lookahead.has_extended_votes = false;
         let mut previous = std::mem::take(&mut lookahead.voted);
+        let mut ready_count =
+            self.log.entries.partition_point(|entry| entry.position.lsn <= self.log.limit);
+        let is_last_window = self.log.limit == Lsn(u64::MAX);
+        if lookahead.blocked_window_count >= MAX_BLOCKED_WINDOWS && !is_last_window {
+            ready_count = ready_count.min(1);
+        }
         let mut pass = Pass {
             executor: self,
             lookahead: &mut lookahead,
             assumes_votes,
-            overlay: Overlay::new(&self.model.state),
+            overlay: Overlay::new(&self.model.state, ready_count),
             order: Order::default(),
             prepares: FxHashMap::default(),
             footprint: Footprint::default(),
             outbox: Outbox::new(),
         };
-        pass.apply_entries();
+        pass.apply_entries(ready_count);
         let (mut outbox, shard) = (pass.outbox, self.model.state.shard);
         // The model omits the records that it cannot read, and the other nodes lack this error.
         if self.model.state.get_spill_context().has_error() {
@@ -211,7 +217,7 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
-    fn apply_entries(&mut self) {
+    fn apply_entries(&mut self, ready_count: usize) {
         let Executor { log, prepares, reads, .. } = self.executor;
         for (&id, prepare) in prepares {
             self.prepares.insert(id, prepare.get_lsn());
@@ -219,11 +225,7 @@ impl Pass<'_> {
             self.cast_vote(&prepare.entry);
         }
         self.order.latest_invocation = log.latest_invocation.max(log.latest_read_invocation);
-        let mut ready_count = log.entries.partition_point(|entry| entry.position.lsn <= log.limit);
-        let is_last_window = log.limit == Lsn(u64::MAX);
-        if self.lookahead.blocked_window_count >= MAX_BLOCKED_WINDOWS && !is_last_window {
-            ready_count = ready_count.min(1);
-        }
+
         let needs_vote =
             |entry: &Entry| self.lookahead.transactions.contains_key(&entry.position.lsn);
         let Some(last) = log.entries.range(..ready_count).rposition(needs_vote) else { return };
