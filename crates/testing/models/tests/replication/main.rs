@@ -2,5 +2,8 @@
 
 mod eras;
 mod membership;
+mod register;
 mod restart_rule;
 mod resumption;
+mod safety;
+mod witnesses;
