@@ -485,7 +485,7 @@ fn each_condition_of_safety_is_necessary() {
     for kind in [WitnessKind::Position, WitnessKind::Log] {
         let shard = Shard { kind, ..DEFAULT_SHARD };
         for rule in [Rule::CommitsWithTwo, Rule::RestartsWithMajority, Rule::WitnessHidesRestarts] {
-            check_refuted(Shard { rule, ..shard }, SAFETY);
+            check_refuted(Shard { rule, memberships: &[TWO_WITNESSES], ..shard }, SAFETY);
         }
         check_refuted(Shard { rule: Rule::ElectsWithTwo, max_campaign_count: 2, ..shard }, SAFETY);
         check_refuted(Shard { max_restart_count: 2, max_old_disk_count: 2, ..shard }, SAFETY);
