@@ -98,7 +98,8 @@ impl Arguments {
             "{} is not empty",
             directory.display()
         );
-        Ok((ServedDisk::new(DiskModel::new(image, unit), self.seed, &directory)?, lock))
+        let model = DiskModel::new(image, unit).with_destaging_seed(self.seed);
+        Ok((ServedDisk::new(model, self.seed, &directory)?, lock))
     }
 }
 

@@ -22,7 +22,7 @@ const PREAMBLE_BYTES: u64 = 12;
 const CHECKSUM_BYTES: u64 = 4;
 const COMPRESSION_LEVEL: i32 = 1;
 /// A header holds at most the cache's payloads and their descriptions.
-const MAX_FIELD_BYTES: u64 = 2 * crate::MAX_PENDING_BYTES;
+const MAX_FIELD_BYTES: u64 = crate::MAX_PENDING_BYTES + crate::DEFAULT_CACHE_BYTES / 2;
 
 pub type Magic = [u8; 8];
 

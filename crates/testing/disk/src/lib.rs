@@ -26,7 +26,7 @@ pub use flushline_device::{
     IoCompletion, IoError, IoId, IoRequest, MAX_TRANSFER_BYTES,
 };
 pub use image::{BaseChecksum, Image, ImageDigest, SpillFile, WrittenChunks};
-pub use model::{DiskModel, MAX_PENDING_BYTES};
+pub use model::{DEFAULT_CACHE_BYTES, DiskModel, MAX_PENDING_BYTES};
 pub use packing::{CrashGroup, list_crash_groups};
 pub use record::{
     CRASH_MAGIC, CrashChain, CrashWriter, get_crash_path, list_crash_chains, list_crash_files,

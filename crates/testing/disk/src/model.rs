@@ -2,13 +2,14 @@
 //! completes.
 //!
 //! The medium holds exactly the durable versions. Everything newer stays in the cache until a flush
-//! covers it, so a crash state is the medium plus a choice of cached sectors.
+//! covers it or the full cache destages it, so a crash state is the medium plus a choice of cached sectors.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use flushline_random::derive_seed;
 use rangemap::RangeMap;
 
 use crate::tracker::{Tracker, Write};
@@ -17,8 +18,12 @@ use crate::{
     Window,
 };
 
-/// The cache rejects a write that would raise its unflushed payloads above this size.
-pub const MAX_PENDING_BYTES: u64 = 1 << 30;
+/// The size of the pending payloads above which the cache destages completed writes.
+pub const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
+/// A write is rejected above this size, which only writes in flight and failed writes can reach.
+pub const MAX_PENDING_BYTES: u64 = DEFAULT_CACHE_BYTES + DEFAULT_CACHE_BYTES / 2;
+/// One pass over a full cache destages each completed write with a probability of 1 in this number.
+const DESTAGING_DIVISOR: u64 = 16;
 
 #[derive(Clone)]
 pub struct DiskModel {
@@ -28,6 +33,9 @@ pub struct DiskModel {
     /// The newest completed write of each sector, unless that write is durable.
     cached_writes: RangeMap<u64, CommandId>,
     reads_in_flight: BTreeMap<CommandId, Range<u64>>,
+    cache_bytes: u64,
+    /// Selects the writes of the next destaging pass.
+    destaging_seed: u64,
 }
 
 impl DiskModel {
@@ -38,7 +46,19 @@ impl DiskModel {
             tracker: Tracker::default(),
             cached_writes: RangeMap::new(),
             reads_in_flight: BTreeMap::new(),
+            cache_bytes: DEFAULT_CACHE_BYTES,
+            destaging_seed: 0,
         }
+    }
+
+    /// `cache_bytes` is limited to [`DEFAULT_CACHE_BYTES`].
+    pub fn with_cache_bytes(self, cache_bytes: u64) -> Self {
+        Self { cache_bytes: cache_bytes.min(DEFAULT_CACHE_BYTES), ..self }
+    }
+
+    /// `destaging_seed` selects the writes that leave a full cache. The default is 0.
+    pub fn with_destaging_seed(self, destaging_seed: u64) -> Self {
+        Self { destaging_seed, ..self }
     }
 
     pub fn atomic_unit(&self) -> AtomicUnit {
@@ -75,7 +95,9 @@ impl DiskModel {
             IoCommand::Write { offset, data, fua } => {
                 let length = data.len() as u64;
                 if self.tracker.pending_bytes() + length > MAX_PENDING_BYTES {
-                    let message = format!("unflushed writes exceed {MAX_PENDING_BYTES} bytes");
+                    let message = format!(
+                        "writes that are in flight, cached or failed exceed {MAX_PENDING_BYTES} bytes"
+                    );
                     return Err(IoError::Failed(message));
                 }
                 let write = Write { sectors: to_sectors(offset, length), fua, data };
@@ -104,7 +126,7 @@ impl DiskModel {
         if let Some(write) = self.tracker.get_pending_write(id) {
             self.cached_writes.insert(write.sectors.clone(), id);
         }
-        self.tracker.complete(id, |write_id, write, sectors| {
+        let mut persist = |write_id, write: &Write, sectors: Range<u64>| {
             let data = &write.data[locate_bytes(self.unit, &write.sectors, &sectors)];
             self.medium.write_at(sectors.start * self.unit.bytes(), data);
             let cached =
@@ -112,7 +134,17 @@ impl DiskModel {
             for range in cached.map(|(range, _)| range.clone()).collect::<Vec<_>>() {
                 self.cached_writes.remove(range);
             }
-        });
+        };
+        self.tracker.complete(id, &mut persist);
+        // A drive destages in an order of its own, so a write of any age may remain volatile.
+        while self.tracker.pending_bytes() > self.cache_bytes && self.tracker.has_unflushed_writes()
+        {
+            self.destaging_seed = derive_seed(self.destaging_seed, id.0);
+            let is_selected = |write_id: CommandId| {
+                derive_seed(self.destaging_seed, write_id.0).is_multiple_of(DESTAGING_DIVISOR)
+            };
+            self.tracker.destage_writes(is_selected, &mut persist);
+        }
         Ok(Bytes::new())
     }
 

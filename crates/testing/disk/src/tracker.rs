@@ -98,6 +98,26 @@ impl Tracker {
         }
     }
 
+    /// Whether a write has completed that no flush has covered.
+    pub fn has_unflushed_writes(&self) -> bool {
+        !self.unflushed_writes.is_empty()
+    }
+
+    /// Makes the selected ones of those writes durable, and calls `persist` as [`Self::complete`] does.
+    pub fn destage_writes(
+        &mut self,
+        is_selected: impl Fn(CommandId) -> bool,
+        mut persist: impl FnMut(CommandId, &Write, Range<u64>),
+    ) {
+        for (id, first_flush_id) in std::mem::take(&mut self.unflushed_writes) {
+            if is_selected(id) {
+                self.make_durable(id, &mut persist);
+            } else {
+                self.unflushed_writes.push_back((id, first_flush_id));
+            }
+        }
+    }
+
     /// A failed flush covers nothing. A failed write stays a candidate and never becomes durable.
     pub fn fail(&mut self, id: CommandId) {
         if !self.flushes_in_flight.remove(&id) {

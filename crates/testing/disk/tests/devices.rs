@@ -45,6 +45,22 @@ fn execute_random_command(device: &mut impl BlockDevice, expected: &mut [u8], ra
 }
 
 #[test]
+fn full_cache_accepts_writes_and_returns_the_newest() {
+    const CACHE_BYTES: u64 = 16 << 10;
+    let (mut expected, mut random) = (vec![0; CAPACITY_BYTES], Random::new(2));
+    let mut model = DiskModel::new(Image::new(CAPACITY_BYTES as u64), AtomicUnit::Bytes512)
+        .with_cache_bytes(CACHE_BYTES);
+    for _ in 0..3000 {
+        execute_random_command(&mut model, &mut expected, &mut random);
+        assert!(model.pending_bytes() <= CACHE_BYTES);
+    }
+    model.execute_command(IoCommand::Flush).unwrap();
+    let mut content = vec![0; CAPACITY_BYTES];
+    model.durable_image().read_at(0, &mut content).unwrap();
+    assert!(content == expected);
+}
+
+#[test]
 fn snapshots_keep_their_bytes_and_digests_across_writes_and_spills() {
     let directory = TempDir::new().unwrap();
     let (base_path, raw_path) = (directory.path().join("base"), directory.path().join("raw"));

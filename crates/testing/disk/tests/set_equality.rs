@@ -138,10 +138,14 @@ fn explore_cache(events: &[Event]) -> Vec<BTreeSet<Content>> {
     events.iter().map(explore_event).collect()
 }
 
-/// Runs `events` on the model, and reads the bytes of each state that it enumerates.
-fn enumerate_images(events: &[Event], unit: AtomicUnit) -> BTreeSet<Content> {
+fn build_model(unit: AtomicUnit) -> DiskModel {
+    DiskModel::new(Image::new(SECTOR_COUNT as u64 * unit.bytes()), unit)
+}
+
+/// Runs `events` on `model`, and reads the bytes of each state that it enumerates.
+fn enumerate_images(events: &[Event], mut model: DiskModel) -> BTreeSet<Content> {
+    let unit = model.atomic_unit();
     let sector_bytes = unit.bytes() as usize;
-    let mut model = DiskModel::new(Image::new((SECTOR_COUNT * sector_bytes) as u64), unit);
     let mut command_ids = [None; 256];
     for &Event { id, command, phase } in events {
         let command = match command {
@@ -181,7 +185,7 @@ fn find_mismatch(rewrite_trace: impl Fn(&[Event]) -> Vec<Event>) -> Option<Strin
         let unit = if seed % 4 == 0 { AtomicUnit::Bytes4096 } else { AtomicUnit::Bytes512 };
         for (index, expected) in explore_cache(&events).into_iter().enumerate() {
             let prefix = &events[..=index];
-            let actual = enumerate_images(&rewrite_trace(prefix), unit);
+            let actual = enumerate_images(&rewrite_trace(prefix), build_model(unit));
             if actual != expected {
                 return Some(format!("seed {seed}, {prefix:?}: {actual:?}, expected {expected:?}"));
             }
@@ -197,6 +201,36 @@ fn find_mismatch(rewrite_trace: impl Fn(&[Event]) -> Vec<Event>) -> Option<Strin
 #[test]
 fn enumerated_images_equal_the_reachable_set() {
     assert_eq!(find_mismatch(<[Event]>::to_vec), None);
+}
+
+#[test]
+fn full_cache_leaves_only_reachable_images() {
+    let mut narrowed_count = 0;
+    for seed in 0..2000 {
+        let events = generate_trace(seed);
+        let model = build_model(AtomicUnit::Bytes512).with_cache_bytes(512 * (seed % 5));
+        for (index, expected) in explore_cache(&events).into_iter().enumerate() {
+            let actual =
+                enumerate_images(&events[..=index], model.clone().with_destaging_seed(seed));
+            assert!(actual.is_subset(&expected), "seed {seed}, event {index}: {actual:?}");
+            narrowed_count += usize::from(actual != expected);
+        }
+    }
+    assert!(narrowed_count > 1000, "destaging changed only {narrowed_count} crash points");
+}
+
+#[test]
+fn full_cache_can_lose_any_writes_that_fit_into_it() {
+    let events = Vec::from_iter((0..SECTOR_COUNT as u8).flat_map(|start| {
+        let command = Command::Write { start, count: 1, fua: false };
+        [Phase::Submit, Phase::Complete].map(|phase| Event { id: start + 1, command, phase })
+    }));
+    let model = build_model(AtomicUnit::Bytes512).with_cache_bytes(2 * 512);
+    let images =
+        (0..50).flat_map(|seed| enumerate_images(&events, model.clone().with_destaging_seed(seed)));
+    let mut expected = explore_cache(&events).pop().unwrap();
+    assert!(expected.remove(&[0; SECTOR_COUNT]));
+    assert_eq!(BTreeSet::from_iter(images), expected);
 }
 
 /// Makes the model follow a wrong rule: `rewrite_event` receives the trace up to and including one

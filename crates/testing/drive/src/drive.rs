@@ -154,7 +154,7 @@ impl Drive {
             saved_image: image.clone(),
             log_sectors: 0..0,
             crashed_sectors: RangeSet::new(),
-            model: DiskModel::new(image, config.atomic_unit),
+            model: DiskModel::new(image, config.atomic_unit).with_destaging_seed(config.seed),
             is_powered: true,
             faults: ActiveFaults::default(),
             allocated_offset: 0,
@@ -326,7 +326,7 @@ impl Drive {
     /// fault, only the writes that fill a large window are delegated.
     pub(crate) fn select_delegation(&self) -> Delegation {
         let can_delegate = self.config.transfer_latency == Latency::ZERO
-            && self.model.pending_bytes() < flushline_disk::MAX_PENDING_BYTES / 2
+            && self.model.pending_bytes() <= flushline_disk::DEFAULT_CACHE_BYTES
             && self.transfers.len() + self.flushes.len() < MAX_COMMANDS_IN_FLIGHT / 2;
         let distant_threshold = self.model.pending_write_count() as u64 + TRIGGER_MARGIN_WRITES;
         match self.faults {
