@@ -116,7 +116,7 @@ enum Mutation {
         /// Create missing parents, and accept an existing directory
         #[arg(short, long)]
         parents: bool,
-        /// The shard of the new directories [default: by a hash of parent and name]
+        /// The shard of the new directories [default: mostly that of the parent]
         #[arg(long)]
         shard: Option<u16>,
         /// Spread each directory's entries over this many shards, from --shard on. Parents that

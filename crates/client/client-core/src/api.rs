@@ -10,6 +10,7 @@ use flushline_relay::RelayConfig;
 
 /// As the `id` of a create, symlink or mkdir: the core takes a granted id. A file goes to the shard
 /// of its entry, and a directory to a shard chosen by a hash of its parent and name.
+/// A [`DirectoryPlacer`](crate::DirectoryPlacer) keeps subtrees together and avoids unavailable shards.
 pub const AUTOMATIC_ID: InodeId = InodeId(u64::MAX);
 
 /// Returns the `id` for a mkdir that makes the core take a granted id of `shard`.

@@ -3,11 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use flushline_protocol::{
-    InodeId, MAX_GRANT_IDS, Name, Operation, RequestId, STRIPED_ID_ALIGNMENT, ShardId,
-};
-use flushline_random::derive_seed;
+use flushline_protocol::{InodeId, MAX_GRANT_IDS, Operation, RequestId, STRIPED_ID_ALIGNMENT};
 
+use crate::placement::place_by_hash;
 use crate::{is_placeholder, select_shard, select_stripes};
 
 #[derive(Default)]
@@ -70,25 +68,8 @@ pub(crate) fn choose_shard(operation: &mut Operation, shard_count: u16) {
         Operation::Mkdir { parent, name, id, .. }
             if Some(*id) == select_stripes(id.stripe_count()) =>
         {
-            *id = place_directory(*parent, name, id.stripe_count(), shard_count);
+            *id = place_by_hash(*parent, name, id.stripe_count(), shard_count);
         }
         _ => {}
     }
-}
-
-/// Returns the placeholder `id` that puts a new directory on the shards chosen by a hash of `parent`
-/// and `name`.
-pub fn place_directory(
-    parent: InodeId,
-    name: &Name,
-    stripe_count: u16,
-    shard_count: u16,
-) -> InodeId {
-    let bytes = name.as_bytes().iter();
-    let hash = bytes.fold(parent.0, |hash, &byte| derive_seed(hash, byte.into()));
-    // Directories with equal stripe counts take disjoint runs of shards, but for the last run.
-    let run_index = (hash % u64::from(shard_count.div_ceil(stripe_count))) as u16;
-    let first_shard = (run_index * stripe_count).min(shard_count.saturating_sub(stripe_count));
-    let unstriped = select_shard(ShardId(first_shard));
-    unstriped.to_striped(stripe_count).unwrap_or(unstriped)
 }

@@ -12,6 +12,7 @@ mod leader;
 mod link_queue;
 mod mutation_window;
 mod path;
+mod placement;
 mod recent_map;
 mod session;
 mod shared;
@@ -20,8 +21,8 @@ mod transport_selector;
 
 pub use api::*;
 pub use client_core::{ClientCore, CoreHost};
-pub use id_pool::place_directory;
 pub use path::{MissingComponent, PathCache, PathResolver, Progress, Resolution, StepId};
+pub use placement::{DirectoryPlacer, PlacementQuery};
 pub use recent_map::RecentMap;
 pub use session::CallScope;
 pub use transport_selector::{Transport, TransportSelector};

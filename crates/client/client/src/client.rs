@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use flushline_client_core::{Config, PathCache, Response, WatchEvent};
 use flushline_protocol::{
@@ -15,7 +15,8 @@ use tokio::sync::{broadcast, oneshot};
 
 use crate::executor::spawn_inline;
 use crate::fsync_result::UnreportedLosses;
-use crate::io_thread::{Command, IoThread, LazyScope, ResultSender, WatchSession};
+use crate::io_thread::{Command, IoThread, LazyScope, ResultSender, ScopeTimeout, WatchSession};
+use crate::placement::PlacementState;
 use crate::resolution::PathState;
 use crate::{Cluster, ConnectError, Error, Result, generate_client_id};
 
@@ -35,19 +36,25 @@ pub struct Client {
 pub(crate) struct Session {
     id: ClientId,
     io_thread: Arc<IoThread>,
-    path_state: Arc<PathState>,
+    caches: Arc<Caches>,
     unreported_losses: UnreportedLosses,
+}
+
+/// What all sessions of one client share.
+struct Caches {
+    paths: PathState,
+    placement: PlacementState,
 }
 
 impl Session {
     fn open(
         io_thread: Arc<IoThread>,
-        path_state: Arc<PathState>,
+        caches: Arc<Caches>,
         watch: Option<WatchSession>,
     ) -> Arc<Self> {
         let id = generate_client_id();
         io_thread.send_command(id, Command::OpenSession(watch));
-        Arc::new(Self { id, io_thread, path_state, unreported_losses: Arc::default() })
+        Arc::new(Self { id, io_thread, caches, unreported_losses: Arc::default() })
     }
 }
 
@@ -69,9 +76,12 @@ impl Client {
     pub fn new(config: Config, cluster: Cluster) -> io::Result<Self> {
         let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
         let caller = Credentials { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups };
-        let path_state = Arc::new(PathState::new(&config));
+        let caches = Arc::new(Caches {
+            paths: PathState::new(&config),
+            placement: PlacementState::new(&config),
+        });
         let io_thread = IoThread::spawn(Config { is_recording: false, ..config }, cluster)?;
-        let session = Session::open(io_thread, path_state, None);
+        let session = Session::open(io_thread, caches, None);
         Ok(Self { session, caller, durability: Durability::Sync, scope: None })
     }
 
@@ -92,14 +102,14 @@ impl Client {
     ///
     /// Use it to resolve a path and then act on the result.
     pub fn with_call_scope(&self) -> Self {
-        self.enter_scope(true)
+        self.enter_scope(ScopeTimeout::ShortenedBy(Duration::ZERO))
     }
 
     /// Returns a handle of a new session on the same connections, for example after an eviction.
     /// After [`Error::Stopped`], it also starts a new I/O thread.
     pub fn open_session(&self) -> Self {
         let io_thread = self.session.io_thread.restart_if_stopped();
-        let session = Session::open(io_thread, Arc::clone(&self.session.path_state), None);
+        let session = Session::open(io_thread, Arc::clone(&self.session.caches), None);
         Self { session, ..self.leave_scope() }
     }
 
@@ -162,9 +172,9 @@ impl Client {
     }
 
     /// Returns a handle in the scope of `self`, or else in a new one.
-    pub(crate) fn enter_scope(&self, has_deadline: bool) -> Self {
+    pub(crate) fn enter_scope(&self, timeout: ScopeTimeout) -> Self {
         let mut client = self.clone();
-        let create_scope = || Arc::new(LazyScope { has_deadline, scope: OnceLock::new() });
+        let create_scope = || Arc::new(LazyScope { timeout, scope: OnceLock::new() });
         client.scope.get_or_insert_with(create_scope);
         client
     }
@@ -186,12 +196,16 @@ impl Client {
     pub(crate) fn open_watch_session(&self, events: broadcast::Sender<WatchEvent>) -> Self {
         let watch = Some(WatchSession { owner: self.session.id, events });
         let io_thread = Arc::clone(&self.session.io_thread);
-        let path_state = Arc::clone(&self.session.path_state);
-        Self { session: Session::open(io_thread, path_state, watch), ..self.leave_scope() }
+        let caches = Arc::clone(&self.session.caches);
+        Self { session: Session::open(io_thread, caches, watch), ..self.leave_scope() }
     }
 
     pub(crate) fn path_state(&self) -> &PathState {
-        &self.session.path_state
+        &self.session.caches.paths
+    }
+
+    pub(crate) fn placement_state(&self) -> &PlacementState {
+        &self.session.caches.placement
     }
 
     pub(crate) fn get_stop_error(&self) -> Error {

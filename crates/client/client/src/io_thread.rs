@@ -30,8 +30,16 @@ type FsyncSender = (oneshot::Sender<FsyncResult>, UnreportedLosses);
 
 /// The scope of a compound call, which the I/O thread starts with the call's first operation.
 pub(crate) struct LazyScope {
-    pub(crate) has_deadline: bool,
+    pub(crate) timeout: ScopeTimeout,
     pub(crate) scope: OnceLock<CallScope>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum ScopeTimeout {
+    /// Each operation has its own timeout.
+    PerOperation,
+    /// All operations end within the configured timeout, less this duration.
+    ShortenedBy(Duration),
 }
 
 /// The session of one watcher.
@@ -183,10 +191,13 @@ impl Sessions {
             Command::CloseSession => _ = core.submit_fsync(now, client, Context::CloseSession),
             Command::PrefetchIds => core.prefetch_ids(now),
             Command::Submit(call, durability, lazy_scope, sender) => {
-                let scope = lazy_scope.as_deref().map(|LazyScope { has_deadline, scope }| {
+                let scope = lazy_scope.as_deref().map(|LazyScope { timeout, scope }| {
                     scope.get_or_init(|| {
                         let scope = core.start_scope(now, client);
-                        if *has_deadline { scope } else { scope.without_deadline() }
+                        match *timeout {
+                            ScopeTimeout::PerOperation => scope.without_deadline(),
+                            ScopeTimeout::ShortenedBy(duration) => scope.shorten_timeout(duration),
+                        }
                     })
                 });
                 let context = Context::Operation(sender);

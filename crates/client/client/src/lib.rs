@@ -45,6 +45,7 @@ mod handles;
 mod io_thread;
 mod operations;
 mod paths;
+mod placement;
 mod resolution;
 mod stripes;
 

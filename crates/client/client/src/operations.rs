@@ -226,7 +226,7 @@ impl Client {
         self.execute_for_attributes(operation).await
     }
 
-    /// Creates a directory on `shard`, or by default on a shard chosen by a hash.
+    /// Creates a directory on `shard`, or by default on one that the client selects, mostly that of `parent`.
     pub async fn mkdir(
         &self,
         parent: InodeId,

@@ -12,6 +12,7 @@ use flushline_protocol::{
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join, join3, try_join_all};
 
+use crate::io_thread::ScopeTimeout;
 use crate::{ChangedInode, Client, Error, Layout, Listing, Mutation, Result};
 
 /// Whether a resolution follows a symlink in the last component.
@@ -260,7 +261,8 @@ impl Client {
     ///
     /// The timeout applies to each of its operations, because their number has no limit.
     pub async fn remove_tree(&self, path: impl AsRef<Path>) -> Result<()> {
-        let (client, path) = (self.enter_scope(false), path.as_ref().to_owned());
+        let (client, path) =
+            (self.enter_scope(ScopeTimeout::PerOperation), path.as_ref().to_owned());
         client.run_call(|client| async move { client.remove_tree_in_scope(&path).await }).await
     }
 

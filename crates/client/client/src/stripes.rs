@@ -15,7 +15,7 @@ pub struct Layout {
     /// The number of consecutive shards: 1 for an ordinary directory, and at most
     /// [`MAX_STRIPE_COUNT`](crate::MAX_STRIPE_COUNT). [`InodeId::stripe_count`] returns it.
     pub stripe_count: u16,
-    /// By default, a hash of the parent and the name selects it.
+    /// By default, the client selects available shards.
     pub first_shard: Option<ShardId>,
 }
 
@@ -46,6 +46,13 @@ impl Client {
         layout: Layout,
     ) -> Result<Mutation<Attributes>> {
         let mut id = layout.to_placeholder()?;
+        if layout.first_shard.is_none() {
+            let place_and_create = |client: Self| async move {
+                let id = client.place_directory(parent, &name, layout.stripe_count).await;
+                client.execute_mkdir(Operation::Mkdir { parent, name, id, mode }).await
+            };
+            return self.run_call(place_and_create).await;
+        }
         // The placeholder of one shard stands for automatic placement, so that shard needs a granted id.
         if let Some(shard) = layout.first_shard
             && Some(id) == select_stripes(layout.stripe_count)
@@ -56,6 +63,12 @@ impl Client {
             let granted = InodeId(first.0.next_multiple_of(STRIPED_ID_ALIGNMENT));
             id = granted.to_striped(layout.stripe_count).ok_or(Errno::EINVAL)?;
         }
-        self.execute_for_attributes(Operation::Mkdir { parent, name, id, mode }).await
+        self.execute_mkdir(Operation::Mkdir { parent, name, id, mode }).await
+    }
+
+    async fn execute_mkdir(&self, operation: Operation) -> Result<Mutation<Attributes>> {
+        let directory = self.execute_for_attributes(operation).await?;
+        self.placement_state().record_empty_directory(directory.value.id);
+        Ok(directory)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use flushline_protocol::Timestamp;
 
@@ -25,6 +26,14 @@ impl CallScope {
     /// Gives each operation its own timeout, for a call with any number of them.
     pub fn without_deadline(self) -> Self {
         Self { deadline: Timestamp(u64::MAX), ..self }
+    }
+
+    /// Moves the deadline forward, as if the timeout were shorter by `duration`.
+    pub fn shorten_timeout(self, duration: Duration) -> Self {
+        Self {
+            deadline: Timestamp(self.deadline.0.saturating_sub(duration.as_nanos() as u64)),
+            ..self
+        }
     }
 
     pub(super) fn get_dependency_failure(&self) -> Option<Failure> {

@@ -5,6 +5,7 @@ mod fixture;
 mod leases;
 mod members;
 mod paths;
+mod placement;
 mod provisional;
 mod retries;
 mod stripes;

@@ -72,7 +72,9 @@ pub async fn import_tree(
     let destination = Destination::open(client, path, marker, &digests, &first_chunk[0]).await?;
     client.prefetch_ids();
 
-    let mut pipeline = Pipeline::new(client, destination.id, destination.is_resumed, is_tree);
+    let placer = client.create_directory_placer().await;
+    let mut pipeline =
+        Pipeline::new(client, placer, destination.id, destination.is_resumed, is_tree);
     let result =
         send_entries(&destination, &mut pipeline, first_chunk, reader, &mut report_event).await;
     // The correction of a pipe may change all the digests, so nothing else could resume this import.

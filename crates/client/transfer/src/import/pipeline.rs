@@ -10,10 +10,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::time::SystemTime;
 
 use flushline_client::{Client, Error, to_file_time};
-use flushline_client_core::{place_directory, select_shard};
+use flushline_client_core::{DirectoryPlacer, select_shard};
 use flushline_protocol::{
     Child, Errno, FileKind, ImportedEntry, ImportedInode, Inode, InodeId, Name, Operation,
-    OperationKind, Success,
+    OperationKind, ShardId, Success, Timestamp,
 };
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
@@ -73,6 +73,9 @@ enum Completion {
 
 pub(super) struct Pipeline<'a> {
     client: &'a Client,
+    placer: DirectoryPlacer,
+    /// The files that `placer` has counted with their directory, and that are not queued yet.
+    precounted_files: FxHashMap<ShardId, u64>,
     root_id: InodeId,
     /// Every entry is then sent again, and the shards report those that exist.
     is_resumed: bool,
@@ -102,12 +105,15 @@ pub(super) struct Pipeline<'a> {
 impl<'a> Pipeline<'a> {
     pub fn new(
         client: &'a Client,
+        placer: DirectoryPlacer,
         root_id: InodeId,
         is_resumed: bool,
         allows_duplicates: bool,
     ) -> Self {
         Self {
             client,
+            placer,
+            precounted_files: FxHashMap::default(),
             root_id,
             is_resumed,
             allows_duplicates,
@@ -302,7 +308,7 @@ impl<'a> Pipeline<'a> {
         match content {
             EntryContent::Omission(_) => unreachable!("add_chunk routes no omission"),
             EntryContent::Ancestor(mut inode) => {
-                inode.attributes.id = place_directory(parent, &name, 1, self.client.shard_count());
+                inode.attributes.id = self.place_directory(parent, &name, 1, &path);
                 self.batcher.push_item(Item {
                     is_ancestor: true,
                     ..build_item(path, name, ImportedInode::New(inode))
@@ -313,10 +319,14 @@ impl<'a> Pipeline<'a> {
             }
             EntryContent::Inode { mut inode, stripe_count } => {
                 inode.attributes.id = match inode.attributes.kind {
-                    FileKind::Directory => {
-                        place_directory(parent, &name, stripe_count, self.client.shard_count())
+                    FileKind::Directory => self.place_directory(parent, &name, stripe_count, &path),
+                    _ => {
+                        match self.precounted_files.get_mut(&shard) {
+                            Some(count @ 1..) => *count -= 1,
+                            _ => self.placer.record_inodes(shard, 1),
+                        }
+                        select_shard(shard)
                     }
-                    _ => select_shard(shard),
                 };
                 self.batcher.push_item(build_item(path, name, ImportedInode::New(inode)));
             }
@@ -328,6 +338,38 @@ impl<'a> Pipeline<'a> {
                 }));
             }
         }
+    }
+
+    /// Counts the entries that wait for the directory `path` at once, before its siblings are placed.
+    /// A shard that was added during the import gets no directory.
+    fn place_directory(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        stripe_count: u16,
+        path: &[u8],
+    ) -> InodeId {
+        let shard_count = self.client.shard_count();
+        let id = loop {
+            match self.placer.place_directory(Timestamp(0), parent, name, stripe_count, shard_count)
+            {
+                Ok(id) => break id,
+                Err(_) => {
+                    while let Some(query) = self.placer.poll_query() {
+                        self.placer.handle_answer(Timestamp(0), query, None);
+                    }
+                }
+            }
+        };
+        if let Some(Directory::Pending(waiters)) = self.directories.get(path) {
+            let file_count =
+                waiters.iter().filter(|(_, entry)| !entry.is_directory()).count() as u64;
+            if !id.is_striped() && file_count > 0 {
+                self.placer.record_inodes(id.shard(), file_count);
+                *self.precounted_files.entry(id.shard()).or_default() += file_count;
+            }
+        }
+        id
     }
 
     /// Follows no symbolic link, so that no entry can leave the destination.

@@ -101,8 +101,11 @@ pub fn run_read(
 }
 
 fn read_usage(context: &mut ReplicaContext, overlay: &Overlay) -> TaskResult<Success> {
+    let is_low_on_space = context.node.is_low_on_space();
     let store = context.node.store_mut();
     let inode_count = decode_counter(overlay.get(store, &Key::new(Table::InodeCount))?)?;
     let capacity_bytes = context.config.node.store.capacity_bytes;
-    Ok(Success::Usage { inode_count, capacity_bytes, used_bytes: store.used_bytes() })
+    // The reserve is of no use for growth, and the space may be lacking on a follower or on its host.
+    let used_bytes = if is_low_on_space { capacity_bytes } else { store.used_bytes() };
+    Ok(Success::Usage { inode_count, capacity_bytes, used_bytes })
 }
