@@ -92,9 +92,11 @@ pub enum ConsensusMessage {
     HealthReport(Box<HealthReport>),
 }
 
-/// What every member tells every other about ten times a second.
+/// What every member tells every other about ten times a second, and more often on request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HealthReport {
+    /// Counts the sender's reports, so that a gap reveals a lost message.
+    pub number: u64,
     /// On the sender's clock.
     pub sent_time: Timestamp,
     /// The `sent_time` of the receiver's last report, plus the time since that report arrived.
@@ -104,6 +106,34 @@ pub struct HealthReport {
     pub jitter: Duration,
     /// Whether the sender considers itself fit to lead.
     pub is_fit: bool,
+    /// Of the receiver's recent reports.
+    pub inbound_loss: MessageLoss,
+    /// Of both directions of the worst link in the sender's nearest quorum.
+    pub quorum_loss: Option<MessageLoss>,
+    pub cpu: Option<CpuPressure>,
+    /// The sender suspects its links, and needs more samples to compare them with those of its peers.
+    pub requests_frequent_reports: bool,
+    /// The sender suspects its disk, and needs samples from peers that have nothing to read.
+    pub requests_read_probes: bool,
+}
+
+/// Consecutive lost messages count as one gap, so that a short partition is no lossy link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageLoss {
+    pub received_count: u16,
+    pub gap_count: u16,
+}
+
+/// What the operating system says about the CPU time of a server's main thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CpuPressure {
+    /// Equal for processes that compete for the same cores under the same quota.
+    pub domain: u64,
+    /// The share of the time in which the thread was runnable, but did not run.
+    pub wait_percent: u8,
+    /// The idle time of all cores that the thread may use, as a share of one core, up to 100.
+    /// It is measured only while a peer is short of CPU time.
+    pub idle_percent: Option<u8>,
 }
 
 /// Each is `None` without enough recent samples.

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use flushline_device::IoCompletion;
 use flushline_protocol::{
-    ConsensusMessage, Era, IntegrityMessage, Invalidation, LogPosition, LogStatus, Lsn,
-    MembershipChange, Nonce, ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
+    ConsensusMessage, CpuPressure, Era, IntegrityMessage, Invalidation, LogPosition, LogStatus,
+    Lsn, MembershipChange, Nonce, ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
 };
 use flushline_store::{CacheMiss, Store, WriteBatchBuilder};
 
@@ -151,8 +151,14 @@ impl Node {
 
     pub fn handle_io(&mut self, now: Timestamp, completion: IoCompletion) {
         self.context.clock.advance_to(now);
-        self.context.health.record_disk_completion(self.context.clock.driver_time(), completion.id);
-        self.store_mut().handle_completion(completion);
+        let is_probe = self
+            .context
+            .health
+            .disk
+            .record_completion(self.context.clock.driver_time(), completion.id);
+        if !is_probe {
+            self.store_mut().handle_completion(completion);
+        }
         self.drain_store();
     }
 
@@ -348,6 +354,16 @@ impl Node {
     /// Postpones the handover of a slow leader, because requests arrive faster than it executes them.
     pub fn report_saturation(&mut self) {
         self.context.health.record_saturation(self.context.clock.driver_time());
+    }
+
+    /// A leader that waits for a core hands over to a peer that has an idle one. Call it a few times a second.
+    pub fn report_cpu_pressure(&mut self, pressure: CpuPressure) {
+        self.context.health.cpu = Some(pressure);
+    }
+
+    /// Whether the next [`Self::report_cpu_pressure`] should include [`CpuPressure::idle_percent`].
+    pub fn is_idle_time_needed(&self) -> bool {
+        self.context.health.is_idle_time_needed()
     }
 
     /// On success, `MembershipChanged` or `StoppedServing` follows.

@@ -17,6 +17,7 @@ use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_store::StoreConfig;
 use flushline_transport::{ClusterDirectory, FileError, UPGRADE_REQUIRED, read_clock, read_toml};
 
+use crate::cpu_monitor::CpuMonitor;
 use crate::merge_thread::MergeThread;
 use crate::network::{Network, Transfer};
 use crate::search_threads::SearchThreads;
@@ -32,6 +33,7 @@ const NO_CONNECTION: ConnectionId = ConnectionId(0);
 
 pub struct Server {
     core: ServerCore,
+    cpu_monitor: CpuMonitor,
     merge_thread: MergeThread,
     /// Present while the I/O threads run.
     search_threads: SearchThreads,
@@ -106,6 +108,7 @@ impl Server {
         }
         let mut server = Self {
             core: ServerCore::new(replica_config, map.into(), RelayConfig::default(), now),
+            cpu_monitor: CpuMonitor::default(),
             merge_thread: MergeThread::start(network.endpoint.waker())?,
             search_threads: SearchThreads::start(),
             is_offloading_searches: false,
@@ -152,6 +155,11 @@ impl Server {
             self.iteration_count += 1;
             self.max_iteration_time = self.max_iteration_time.max(now - start_time);
             self.log_role_change(now);
+            if let Some(pressure) =
+                self.cpu_monitor.poll_pressure(now, || self.core.is_idle_time_needed())
+            {
+                self.deliver_input(ServerInput::CpuPressure(pressure))?;
+            }
             if now >= self.next_record_time {
                 self.next_record_time = now + RECORD_RETRY_INTERVAL;
                 self.start_record_file.retry_write();

@@ -2,6 +2,7 @@
 //! While that thread is the bottleneck, others take over the clients' sockets.
 
 mod client_input;
+mod cpu_monitor;
 mod datagram_reader;
 mod event_loop;
 mod io_threads;

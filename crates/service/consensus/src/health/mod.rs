@@ -8,23 +8,38 @@
 //! is slow only while it leads may just be busy, and its successor would be as slow. So a replica
 //! that has handed over stays unfit for a *hold-down* time, which doubles with each handover.
 //!
+//! Ten samples a second cannot show a loss of a few percent, and a follower may read nothing. So a leader
+//! that sees a first sign of trouble asks all members for more reports, or for probes of their disks.
+//!
 //! All times here are the driver's, so that pauses count as latency.
 
+mod cpu;
+mod disk;
+mod link;
 mod window;
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_device::{IoCommand, IoId, IoRequest};
 use flushline_protocol::{
-    ConsensusMessage, HealthReport, Latencies, Membership, ReplicaIndex, Timestamp,
+    ConsensusMessage, CpuPressure, HealthReport, Latencies, Membership, MessageLoss, ReplicaIndex,
+    Timestamp,
 };
 
+use self::disk::DiskHealth;
+use self::link::{Link, compare_loss_rates, has_much_more_loss};
 use self::window::LatencyWindow;
+use crate::NodeOutput;
 use crate::clock::Clock;
 use crate::context::Context;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const FREQUENT_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a replica asks for frequent reports after the last sign of a bad link.
+const LINK_SUSPICION_TIME: Duration = Duration::from_millis(1500);
+/// In round trips: the interval of heartbeats while a link loses messages.
+const RETRANSMIT_ROUND_TRIPS: u32 = 4;
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 /// A replica compares its medians with this percentile of its peers, so that noise moves nothing.
 const REPORTED_PERCENTILE: usize = 85;
@@ -41,49 +56,35 @@ const RECOVERY_TIME: Duration = Duration::from_secs(3);
 const MIN_HOLD_DOWN: Duration = Duration::from_secs(60);
 const MAX_HOLD_DOWN: Duration = Duration::from_secs(3600);
 
-/// The reads that a disk file serves at once.
-const CONCURRENT_READ_COUNT: usize = 64;
-/// A longer read counts as several.
-const BYTES_PER_SAMPLE: u32 = 64 << 10;
-
-/// The indexes in `Health::disk_latencies`.
-const FLUSH: usize = 0;
-const READ: usize = 1;
-
 type Estimator = fn(&LatencyWindow) -> Option<Duration>;
 
 #[derive(Default)]
 pub struct Health {
     peers: BTreeMap<ReplicaIndex, PeerHealth>,
     scheduling_delays: LatencyWindow,
-    disk_latencies: [DiskLatency; 2],
+    pub disk: DiskHealth,
+    pub cpu: Option<CpuPressure>,
     /// The medians as of the last report, with the jitter of round trips discounted.
     latencies: Latencies,
+    /// As of the last report.
+    quorum_loss: Option<MessageLoss>,
+    report_count: u64,
+    /// The last time at which any link had lost a report.
+    last_loss_time: Option<Timestamp>,
+    suspects_links_until: Timestamp,
     report_deadline: Timestamp,
     slow_since: Option<Timestamp>,
     unfit_until: Timestamp,
     saturated_until: Timestamp,
+    /// The replica is slow for a reason that no load causes, so a successor would not inherit it.
+    ignores_saturation: bool,
     hold_down: Option<HoldDown>,
 }
 
 struct PeerHealth {
     report: HealthReport,
     arrival_time: Timestamp,
-    round_trips: LatencyWindow,
-}
-
-/// Times one command of a kind at a time.
-#[derive(Default)]
-struct DiskLatency {
-    command: Option<TimedCommand>,
-    window: LatencyWindow,
-}
-
-struct TimedCommand {
-    id: IoId,
-    start_time: Timestamp,
-    /// The service times that a healthy disk needs for this command and those ahead of it.
-    round_count: u32,
+    link: Link,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,55 +111,29 @@ fn has_worse_latency(first: Latencies, second: Latencies) -> bool {
     })
 }
 
-fn is_much_slower(first: Latencies, second: Latencies) -> bool {
-    has_worse_latency(first, second) && !has_worse_latency(second, first)
+/// Returns the worst of the best `links` that complete a quorum.
+fn select_quorum_link<T: Copy>(
+    membership: &Membership,
+    links: impl Iterator<Item = T>,
+    compare: impl FnMut(&T, &T) -> Ordering,
+) -> Option<T> {
+    let mut links = Vec::from_iter(links);
+    links.sort_unstable_by(compare);
+    links.get(membership.quorum_size().saturating_sub(2)).copied()
 }
 
 impl Health {
-    /// The sample of a read is scaled to a small one that waits behind none of the `pending_read_count`
-    /// others. A scrub or a cold cache would otherwise make a healthy disk look slow.
-    pub fn record_disk_request(
-        &mut self,
-        now: Timestamp,
-        request: &IoRequest,
-        pending_read_count: usize,
-    ) {
-        let (kind, round_count) = match request.command {
-            IoCommand::Flush => (FLUSH, 1),
-            IoCommand::Read { length, .. } | IoCommand::DirectRead { length, .. } => {
-                let queue_rounds = pending_read_count.div_ceil(CONCURRENT_READ_COUNT) as u32;
-                (READ, queue_rounds.max(length.div_ceil(BYTES_PER_SAMPLE)).max(1))
-            }
-            _ => return,
-        };
-        let command = TimedCommand { id: request.id, start_time: now, round_count };
-        self.disk_latencies[kind].command.get_or_insert(command);
-    }
-
-    pub fn record_disk_completion(&mut self, now: Timestamp, id: IoId) {
-        for DiskLatency { command, window } in &mut self.disk_latencies {
-            if let Some(timed) = command.take_if(|timed| timed.id == id) {
-                window.add_sample(now, (now - timed.start_time) / timed.round_count);
-            }
-        }
-    }
-
     pub fn handle_report(&mut self, clock: &mut Clock, from: ReplicaIndex, report: HealthReport) {
-        let now = clock.driver_time();
-        let previous = self.peers.get_mut(&from);
-        if previous.as_ref().is_some_and(|peer| peer.report.sent_time >= report.sent_time) {
-            return;
+        let arrival_time = clock.driver_time();
+        let create_peer = || PeerHealth { report, arrival_time, link: Link::default() };
+        let peer = self.peers.entry(from).or_insert_with(create_peer);
+        peer.link.handle_report(clock, &report);
+        if report.number > peer.report.number {
+            if report.inbound_loss.gap_count > peer.report.inbound_loss.gap_count {
+                self.last_loss_time = Some(arrival_time);
+            }
+            (peer.report, peer.arrival_time) = (report, arrival_time);
         }
-        let mut round_trips =
-            previous.map(|peer| std::mem::take(&mut peer.round_trips)).unwrap_or_default();
-        if let Some(echoed_time) = report.echoed_time {
-            let round_trip = now - echoed_time;
-            let median = round_trips.compute_percentile(50).unwrap_or(round_trip);
-            clock.record_jitter(round_trip.saturating_sub(median));
-            round_trips.add_sample(now, round_trip);
-        }
-        let peer = PeerHealth { report, arrival_time: now, round_trips };
-        self.peers.insert(from, peer);
     }
 
     /// The next process of `peer` has another clock.
@@ -171,38 +146,75 @@ impl Health {
         if now < context.health.report_deadline {
             return;
         }
-        // The jitter keeps the samples from locking onto a periodic delay.
-        let interval = REPORT_INTERVAL.mul_f64(0.5 + context.random.sample_fraction());
-        let deadline = std::mem::replace(&mut context.health.report_deadline, now + interval);
-        if deadline > Timestamp(0) {
-            context.health.scheduling_delays.add_sample(now, now - deadline);
-            context.clock.record_jitter(now - deadline);
+        let (health, is_leader) =
+            (&mut context.health, context.raft.leader() == Some(context.config.index));
+        if health.report_deadline > Timestamp(0) {
+            health.scheduling_delays.add_sample(now, now - health.report_deadline);
+            context.clock.record_jitter(now - health.report_deadline);
         }
-        context.health.update_fitness(now, &context.raft.configurations().latest().membership);
+        let membership = &context.raft.configurations().latest().membership;
+        health.update_fitness(now, membership);
+        // An unfit replica keeps measuring, or the lack of samples would make it fit again.
+        let is_measuring = is_leader || !health.is_fit(now);
+        if is_measuring && health.suspects_links(now, membership) {
+            health.suspects_links_until =
+                health.suspects_links_until.max(now + LINK_SUSPICION_TIME);
+        }
+        health.report_count += 1;
         let estimate = |window: &LatencyWindow| window.compute_percentile(REPORTED_PERCENTILE);
-        let latencies = context.health.estimate_latencies(context.membership(), estimate);
-        let (jitter, is_fit) = (context.clock.recent_jitter(), context.health.is_fit(now));
+        let own_report = HealthReport {
+            number: health.report_count,
+            sent_time: now,
+            echoed_time: None,
+            latencies: health.estimate_latencies(membership, estimate, 0),
+            jitter: context.clock.recent_jitter(),
+            is_fit: health.is_fit(now),
+            inbound_loss: MessageLoss::default(),
+            quorum_loss: health.quorum_loss,
+            cpu: health.cpu,
+            requests_frequent_reports: now < health.suspects_links_until,
+            requests_read_probes: is_measuring && health.suspects_reads(now),
+        };
+        let is_requested = |get_request: fn(&HealthReport) -> bool| {
+            get_request(&own_report) || health.peers.values().any(|peer| get_request(&peer.report))
+        };
+        let is_frequent = is_requested(|report| report.requests_frequent_reports);
+        if is_requested(|report| report.requests_read_probes) {
+            context.outputs.extend(health.disk.start_due_probe(now).map(NodeOutput::Disk));
+        }
+        let interval = if is_frequent { FREQUENT_REPORT_INTERVAL } else { REPORT_INTERVAL };
+        // The jitter keeps the samples from locking onto a periodic delay.
+        health.report_deadline = now + interval.mul_f64(0.5 + context.random.sample_fraction());
         for index in context.list_peers() {
-            let peer = context.health.peers.get(&index);
-            let echoed_time = peer.map(|peer| {
-                let held_ns = (now - peer.arrival_time).as_nanos() as u64;
-                Timestamp(peer.report.sent_time.0.saturating_add(held_ns))
-            });
-            let report = HealthReport { sent_time: now, echoed_time, latencies, jitter, is_fit };
+            let link = context.health.peers.get(&index).map(|peer| &peer.link);
+            let report = HealthReport {
+                echoed_time: link.map(|link| link.compute_echoed_time(now)),
+                inbound_loss: link.map(Link::inbound_loss).unwrap_or_default(),
+                ..own_report
+            };
             context.send_message(index, ConsensusMessage::HealthReport(Box::new(report)));
         }
     }
 
     fn update_fitness(&mut self, now: Timestamp, membership: &Membership) {
         self.peers.retain(|_, peer| now - peer.arrival_time < REPORT_LIFETIME);
-        self.disk_latencies.iter_mut().for_each(|disk| disk.window.expire_samples(now));
-        self.latencies =
-            self.estimate_latencies(membership, |window| window.compute_percentile(50));
+        for peer in self.peers.values_mut() {
+            if peer.link.count_new_gaps(now) > 0 {
+                self.last_loss_time = Some(now);
+            }
+        }
+        self.disk.expire_samples(now);
+        self.latencies = self.estimate_latencies(membership, |it| it.compute_percentile(50), 1);
         self.latencies.quorum =
             self.estimate_quorum_latency(membership, LatencyWindow::compute_without_jitter);
-        let mut voters = membership.voters.iter().filter_map(|voter| self.peers.get(voter));
-        let is_slow = voters.any(|peer| is_much_slower(self.latencies, peer.report.latencies));
+        let losses = self.iter_voters(membership).map(|peer| peer.link.sum_losses(&peer.report));
+        self.quorum_loss = select_quorum_link(membership, losses, compare_loss_rates);
+        let is_slow =
+            self.iter_voters(membership).any(|peer| self.is_much_worse(now, &peer.report));
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+        let is_worse =
+            self.iter_voters(membership).any(|peer| self.has_worse_environment(now, &peer.report));
+        self.ignores_saturation = is_worse;
         if self.is_slow(now) {
             self.unfit_until = now + RECOVERY_TIME;
             self.hold_down.take_if(|hold_down| {
@@ -212,22 +224,81 @@ impl Health {
         }
     }
 
+    fn iter_voters(&self, membership: &Membership) -> impl Iterator<Item = &PeerHealth> {
+        membership.voters.iter().filter_map(|voter| self.peers.get(voter))
+    }
+
+    /// Whether clients would get much more from the sender of `peer` in one respect, and much less in none.
+    fn is_much_worse(&self, now: Timestamp, peer: &HealthReport) -> bool {
+        (has_worse_latency(self.latencies, peer.latencies) || self.has_worse_environment(now, peer))
+            && !has_worse_latency(peer.latencies, self.latencies)
+            && !has_much_more_loss(peer.quorum_loss, self.quorum_loss)
+            && !cpu::has_much_less_time(peer.cpu, self.cpu)
+    }
+
+    /// Whether this replica loses many more messages than the sender of `peer`, or gets much less CPU time.
+    fn has_worse_environment(&self, now: Timestamp, peer: &HealthReport) -> bool {
+        self.has_recent_loss(now) && has_much_more_loss(self.quorum_loss, peer.quorum_loss)
+            || cpu::has_much_less_time(self.cpu, peer.cpu)
+    }
+
+    fn has_recent_loss(&self, now: Timestamp) -> bool {
+        self.last_loss_time.is_some_and(|time| now - time < LINK_SUSPICION_TIME)
+    }
+
+    /// A saturated leader has long round trips anyway, and no time for more reports.
+    fn suspects_links(&self, now: Timestamp, membership: &Membership) -> bool {
+        let quorum = self.estimate_quorum_latency(membership, LatencyWindow::get_latest);
+        let latest = Latencies { quorum, ..Latencies::default() };
+        let mut peers = self.iter_voters(membership);
+        self.last_loss_time.is_some_and(|time| now - time < 2 * REPORT_INTERVAL)
+            || now >= self.saturated_until
+                && peers.any(|peer| has_worse_latency(latest, peer.report.latencies))
+    }
+
+    /// The completions of a busy process wait for it, like its timers.
+    fn suspects_reads(&self, now: Timestamp) -> bool {
+        let to_read = |read| Latencies { read, ..Latencies::default() };
+        let timer_delay = self.scheduling_delays.compute_percentile(REPORTED_PERCENTILE);
+        self.disk.has_recent_stall(now)
+            || has_worse_latency(to_read(self.latencies.read), to_read(timer_delay))
+    }
+
     fn estimate_quorum_latency(
         &self,
         membership: &Membership,
         estimate: Estimator,
     ) -> Option<Duration> {
-        let voters = membership.voters.iter().filter_map(|voter| self.peers.get(voter));
-        let mut round_trips: Vec<_> =
-            voters.filter_map(|peer| estimate(&peer.round_trips)).collect();
-        round_trips.sort_unstable();
-        round_trips.get(membership.quorum_size().saturating_sub(2)).copied()
+        let round_trips =
+            self.iter_voters(membership).filter_map(|peer| estimate(&peer.link.round_trips));
+        select_quorum_link(membership, round_trips, Ord::cmp)
     }
 
-    fn estimate_latencies(&self, membership: &Membership, estimate: Estimator) -> Latencies {
-        let quorum = self.estimate_quorum_latency(membership, estimate);
-        let [flush, read] = [FLUSH, READ].map(|kind| estimate(&self.disk_latencies[kind].window));
-        Latencies { quorum, scheduling: estimate(&self.scheduling_delays), flush, read }
+    /// The longest `ignored_stall_count` stalls of reads do not count.
+    fn estimate_latencies(
+        &self,
+        membership: &Membership,
+        estimate: Estimator,
+        ignored_stall_count: usize,
+    ) -> Latencies {
+        Latencies {
+            quorum: self.estimate_quorum_latency(membership, estimate),
+            scheduling: estimate(&self.scheduling_delays),
+            flush: estimate(self.disk.flush_latencies()),
+            read: estimate(self.disk.read_latencies())
+                .max(self.disk.compute_stall_delay(ignored_stall_count)),
+        }
+    }
+
+    /// A heartbeat reveals a lost append and repeats a lost response, so it comes sooner on a lossy link.
+    pub fn get_heartbeat_interval(&self, now: Timestamp, default: Duration) -> Duration {
+        let interval = (RETRANSMIT_ROUND_TRIPS * self.quorum_latency()).max(default / 8);
+        if self.has_recent_loss(now) { interval.min(default) } else { default }
+    }
+
+    /// Whether a peer compares its CPU time with [`CpuPressure::idle_percent`] of this replica.
+    pub fn is_idle_time_needed(&self) -> bool {
+        self.peers.values().any(|peer| cpu::is_starved_elsewhere(peer.report.cpu, self.cpu))
     }
 
     pub fn report_deadline(&self) -> Timestamp {
@@ -243,7 +314,7 @@ impl Health {
     }
 
     pub fn is_slow(&self, now: Timestamp) -> bool {
-        let is_saturated = now < self.saturated_until;
+        let is_saturated = now < self.saturated_until && !self.ignores_saturation;
         let min_time = if is_saturated { MIN_SATURATED_SLOW_TIME } else { MIN_SLOW_TIME };
         self.slow_since.is_some_and(|time| now - time >= min_time)
     }
@@ -265,12 +336,18 @@ impl Health {
     }
 
     /// The latest samples must agree, so that a slowness which has just ended moves nothing.
-    pub fn is_much_slower_than(&self, membership: &Membership, peer: ReplicaIndex) -> bool {
-        let latest = self.estimate_latencies(membership, LatencyWindow::get_latest);
-        self.peers.get(&peer).map(|peer| peer.report.latencies).is_some_and(|other| {
-            other.quorum.is_some()
-                && is_much_slower(self.latencies, other)
-                && has_worse_latency(latest, other)
+    pub fn is_much_slower_than(
+        &self,
+        now: Timestamp,
+        membership: &Membership,
+        peer: ReplicaIndex,
+    ) -> bool {
+        let latest = self.estimate_latencies(membership, LatencyWindow::get_latest, 1);
+        self.peers.get(&peer).is_some_and(|PeerHealth { report, .. }| {
+            report.latencies.quorum.is_some()
+                && self.is_much_worse(now, report)
+                && (has_worse_latency(latest, report.latencies)
+                    || self.has_worse_environment(now, report))
         })
     }
 
@@ -280,26 +357,12 @@ impl Health {
             .filter(|hold_down| now - hold_down.start_time < hold_down.duration + MAX_HOLD_DOWN);
         let duration =
             recent.map_or(MIN_HOLD_DOWN, |previous| (2 * previous.duration).min(MAX_HOLD_DOWN));
-        tracing::warn!(?reason, latencies = ?self.latencies, hold_down = ?duration, "handing over");
+        let Self { latencies, quorum_loss: loss, cpu, .. } = *self;
+        tracing::warn!(?reason, ?latencies, ?loss, ?cpu, hold_down = ?duration, "handing over");
+        // The stalls outlast `RECOVERY_TIME`, and would pass for those of a follower.
+        self.disk.discard_stalls();
         self.hold_down = Some(HoldDown { reason, start_time: now, duration });
         // The successor must know it before it can hand back.
         self.report_deadline = now;
-    }
-}
-
-#[test]
-fn read_latency_depends_on_neither_the_queue_nor_the_length() {
-    let latency = Duration::from_millis(160);
-    for (pending_read_count, length, expected) in [
-        (1, 8 << 10, latency),
-        (64, 64 << 10, latency),
-        (1024, 8 << 10, latency / 16),
-        (1, 2 << 20, latency / 32),
-    ] {
-        let mut health = Health::default();
-        let request = IoRequest { id: IoId(1), command: IoCommand::Read { offset: 0, length } };
-        health.record_disk_request(Timestamp(0), &request, pending_read_count);
-        health.record_disk_completion(Timestamp(0) + latency, request.id);
-        assert_eq!(health.disk_latencies[READ].window.get_latest(), Some(expected));
     }
 }

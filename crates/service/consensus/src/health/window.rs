@@ -6,7 +6,7 @@ use std::time::Duration;
 use flushline_protocol::Timestamp;
 
 const WINDOW: Duration = Duration::from_millis(1500);
-/// Bounds the number of samples.
+/// Bounds the number of samples of [`LatencyWindow::add_sample`].
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// Fewer samples give no estimate. This many outlive the window, because slow events are rare ones.
 const MIN_SAMPLE_COUNT: usize = 3;
@@ -18,9 +18,13 @@ pub struct LatencyWindow(VecDeque<(Timestamp, Duration)>);
 impl LatencyWindow {
     pub fn add_sample(&mut self, now: Timestamp, latency: Duration) {
         if self.0.back().is_none_or(|(time, _)| now - *time >= MIN_SAMPLE_INTERVAL) {
-            self.0.push_back((now, latency));
-            self.expire_samples(now);
+            self.add_every_sample(now, latency);
         }
+    }
+
+    pub fn add_every_sample(&mut self, now: Timestamp, latency: Duration) {
+        self.0.push_back((now, latency));
+        self.expire_samples(now);
     }
 
     pub fn expire_samples(&mut self, now: Timestamp) {
@@ -38,9 +42,9 @@ impl LatencyWindow {
             .then(|| latencies[(latencies.len() - 1) * percent / 100])
     }
 
-    /// Returns the delay that all samples share, or half of the median if that is more.
+    /// Returns the delay that all samples share, or four sevenths of the median if that is more.
     pub fn compute_without_jitter(&self) -> Option<Duration> {
-        Some(self.compute_percentile(0)?.max(self.compute_percentile(50)? / 2))
+        Some(self.compute_percentile(0)?.max(self.compute_percentile(50)? / 7 * 4))
     }
 
     pub fn get_latest(&self) -> Option<Duration> {

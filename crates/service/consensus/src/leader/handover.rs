@@ -68,7 +68,8 @@ impl Leader {
             let is_fit = context.health.is_peer_fit(peer) == Some(true);
             match reason {
                 HandoverReason::Slow => {
-                    is_fit && context.health.is_much_slower_than(context.membership(), peer)
+                    let now = context.clock.driver_time();
+                    is_fit && context.health.is_much_slower_than(now, context.membership(), peer)
                 }
                 HandoverReason::Unreachable => is_fit || accepts_unfit,
             }

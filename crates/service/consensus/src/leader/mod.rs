@@ -304,7 +304,9 @@ impl Leader {
         self.advance_snapshots(context);
         self.retain_log(context);
         if is_heartbeat {
-            self.heartbeat_deadline = context.now() + context.config.timeouts.heartbeat;
+            let (now, default) = (context.clock.driver_time(), context.config.timeouts.heartbeat);
+            self.heartbeat_deadline =
+                context.now() + context.health.get_heartbeat_interval(now, default);
         }
         let (configuration, now) = (context.raft.configurations().latest(), context.now());
         let confirmed = context.read_rounds.start_due_round(configuration, now, is_heartbeat);

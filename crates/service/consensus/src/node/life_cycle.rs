@@ -90,7 +90,7 @@ impl Node {
                 StoreOutput::Io(request) => {
                     let (now, read_count) =
                         (self.context.clock.driver_time(), self.store().count_pending_reads());
-                    self.context.health.record_disk_request(now, &request, read_count);
+                    self.context.health.disk.record_request(now, &request, read_count);
                     self.context.outputs.push_back(NodeOutput::Disk(request))
                 }
                 StoreOutput::CrashPoint(point) => self.context.report_crash_point(point),

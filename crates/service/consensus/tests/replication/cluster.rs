@@ -42,6 +42,8 @@ type Packet = (usize, usize, (ConsensusMessage, ProcessList));
 pub struct Network {
     pub latency: Latency,
     pub loss_probability: f64,
+    /// By replica: the probability of another loss for each message that it sends or receives.
+    pub replica_losses: BTreeMap<usize, f64>,
     pub duplicate_probability: f64,
     /// Returns the delayed message, if any, that arrives on the same link just before its argument.
     pub build_stale_message: fn(&ConsensusMessage) -> Option<ConsensusMessage>,
@@ -98,6 +100,7 @@ impl Cluster {
             network: Network {
                 latency: Latency::from_millis(0.2, 0.2),
                 loss_probability: 0.0,
+                replica_losses: BTreeMap::new(),
                 duplicate_probability: 0.0,
                 build_stale_message: |_| None,
                 is_dropped: |_| false,
@@ -437,7 +440,9 @@ impl Cluster {
             let delay = Latency::from_millis(30.0, 3000.0).sample_duration(&mut self.random);
             network.schedule_arrival(self.now + delay, (from, to, message.clone()));
         }
-        if !self.random.sample_bool(network.loss_probability) {
+        let replica_losses =
+            [from, to].into_iter().filter_map(|index| network.replica_losses.get(&index));
+        if !self.random.sample_bool(network.loss_probability + replica_losses.sum::<f64>()) {
             let delay = network.latency.sample_duration(&mut self.random)
                 + network.send_delays.get(&from).copied().unwrap_or_default();
             network.schedule_arrival(self.now + delay, (from, to, message));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flushline_drive::DriveFault;
+use flushline_protocol::CpuPressure;
 
 use crate::cluster::{Cluster, millis};
 
@@ -120,4 +121,118 @@ fn saturated_leader_hands_over_only_after_thirty_seconds() {
         })
     });
     assert_eq!(counts, [0, 1]);
+}
+
+/// Returns the time until another replica than 0 leads, and requires that to be at most `timeout_s`.
+fn measure_handover(
+    cluster: &mut Cluster,
+    timeout_s: u64,
+    mut step: impl FnMut(&mut Cluster),
+) -> Duration {
+    let start_time = cluster.now;
+    while cluster.find_leader().is_none_or(|leader| leader == 0) {
+        step(cluster);
+        assert!(cluster.now - start_time <= Duration::from_secs(timeout_s), "the leader stays");
+    }
+    cluster.now - start_time
+}
+
+fn run_step(cluster: &mut Cluster) {
+    cluster.run_for(millis(100));
+}
+
+#[test]
+fn lossy_leader_hands_over_and_stays_unfit_while_it_loses_messages() {
+    for (loss_probability, timeout_s) in [(0.01, 30), (0.05, 5), (0.2, 3)] {
+        let mut times =
+            Vec::from_iter((0..8).zip([3, 5].into_iter().cycle()).map(|(seed, replica_count)| {
+                let mut cluster = Cluster::start_serving(seed, replica_count);
+                cluster.run_for(millis(2000));
+                cluster.network.replica_losses.insert(0, loss_probability);
+                let time = measure_handover(&mut cluster, timeout_s, run_step);
+                assert_eq!(run_steps(&mut cluster, 10, run_step), 0);
+                assert!(
+                    loss_probability < 0.05 || cluster.get_node(0).get_status().is_unfit_to_lead
+                );
+                time
+            }));
+        times.sort_unstable();
+        println!("loss {loss_probability}: {times:?}");
+    }
+}
+
+#[test]
+fn leader_stays_if_no_quorum_loses_fewer_messages() {
+    for (seed, loss_probability) in (0..).zip([0.002, 0.01, 0.05]) {
+        for targets in [&[0, 1, 2][..], &[1], &[1, 2]] {
+            let mut cluster = Cluster::start_serving(seed, 3);
+            cluster.network.replica_losses =
+                targets.iter().map(|&index| (index, loss_probability)).collect();
+            assert_eq!(
+                run_steps(&mut cluster, 60, run_step),
+                0,
+                "{loss_probability} on {targets:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn frequent_reports_end_with_the_loss() {
+    let mut cluster = Cluster::start_serving(1, 3);
+    let count_reports = |cluster: &mut Cluster| {
+        run_steps(cluster, 4, run_step);
+        let start_count = cluster.get_sent_count("health-report");
+        run_steps(cluster, 2, run_step);
+        cluster.get_sent_count("health-report") - start_count
+    };
+    cluster.network.loss_probability = 0.05;
+    assert!(count_reports(&mut cluster) > 1000);
+    cluster.network.loss_probability = 0.0;
+    assert!(count_reports(&mut cluster) < 150);
+}
+
+/// Blocks the reads of `targets` for 0.6 s of each second. Only replica 0 has anything to read.
+fn stall_reads(cluster: &mut Cluster, targets: &[usize]) {
+    for (fault, duration) in [(DriveFault::BlockReads, 600), (DriveFault::ResumeReads, 400)] {
+        targets.iter().for_each(|&index| cluster.apply_disk_fault(index, fault));
+        cluster.get_node(0).request_scrub();
+        cluster.run_for(millis(duration));
+    }
+}
+
+#[test]
+fn leader_whose_reads_stall_hands_over_unless_those_of_its_peers_do() {
+    let mut cluster = Cluster::start_serving(1, 3);
+    stall_reads(&mut cluster, &[0]);
+    assert_eq!(run_steps(&mut cluster, 10, run_step), 0, "one stall moves nothing");
+    measure_handover(&mut cluster, 5, |cluster| stall_reads(cluster, &[0]));
+
+    let mut cluster = Cluster::start_serving(1, 3);
+    assert_eq!(run_steps(&mut cluster, 3, |cluster| stall_reads(cluster, &[0, 1, 2])), 0);
+}
+
+#[test]
+fn saturated_leader_hands_over_at_once_only_if_it_waits_for_cores_and_a_peer_has_idle_ones() {
+    for (wait_percent, peer_domain, peer_idle_percent, expected_count) in
+        [(60, 1, 100, 1), (5, 1, 100, 0), (60, 0, 100, 0), (60, 1, 20, 0)]
+    {
+        let mut cluster = Cluster::start_serving(1, 3);
+        let count = run_steps(&mut cluster, 2, |cluster| {
+            let leader = cluster.get_node(0);
+            leader.report_saturation();
+            leader.report_cpu_pressure(CpuPressure { domain: 0, wait_percent, idle_percent: None });
+            for index in [1, 2] {
+                let node = cluster.get_node(index);
+                let idle_percent = node.is_idle_time_needed().then_some(peer_idle_percent);
+                node.report_cpu_pressure(CpuPressure {
+                    domain: peer_domain,
+                    wait_percent: 2,
+                    idle_percent,
+                });
+            }
+            run_step(cluster);
+        });
+        assert_eq!(count, expected_count, "{wait_percent}, {peer_domain}, {peer_idle_percent}");
+    }
 }

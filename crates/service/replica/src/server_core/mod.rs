@@ -66,6 +66,7 @@ pub enum ServerInput {
     },
     /// Whether the driver delays client input to form batches, so that CPU time counts more than latency.
     SetBatching(bool),
+    CpuPressure(flushline_protocol::CpuPressure),
 }
 
 impl From<Input> for ServerInput {
@@ -161,6 +162,9 @@ impl ServerCore {
             ServerInput::SetBatching(is_batching) => {
                 self.replica.context.node.set_batching(is_batching)
             }
+            ServerInput::CpuPressure(pressure) => {
+                self.replica.context.node.report_cpu_pressure(pressure)
+            }
             ServerInput::Advance => {
                 self.relay.advance(now);
                 self.run_relay_actions(now, InputDelay::default());
@@ -203,6 +207,11 @@ impl ServerCore {
             bad_links: self.relay.list_bad_links(),
             ..self.replica.get_status(with_details)
         }
+    }
+
+    /// Whether the next [`ServerInput::CpuPressure`] should include the idle time.
+    pub fn is_idle_time_needed(&self) -> bool {
+        self.replica.context.node.is_idle_time_needed()
     }
 
     pub fn is_frozen(&self) -> bool {

@@ -1,0 +1,100 @@
+//! Measures how long the calling thread waits for a core, and whether its cores are idle.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use flushline_protocol::{CpuPressure, Timestamp};
+use procfs::process::Schedstat;
+use procfs::{CurrentSI, FromRead, KernelStats};
+use rustix::thread::{CpuSet, sched_getaffinity};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(crate) struct CpuMonitor {
+    sample_time: Timestamp,
+    /// Identifies the kernel and the control group.
+    quota_hash: Option<u64>,
+    /// The totals at `sample_time`.
+    wait_time: Option<Duration>,
+    idle_time: Option<(CpuSet, Duration)>,
+}
+
+impl CpuMonitor {
+    /// Returns `None` between two samples, and on a kernel without scheduler statistics. The idle time costs
+    /// a line for each core of the machine, so it is read only on demand.
+    pub(crate) fn poll_pressure(
+        &mut self,
+        now: Timestamp,
+        is_idle_time_needed: impl FnOnce() -> bool,
+    ) -> Option<CpuPressure> {
+        let interval =
+            Some(now - self.sample_time).filter(|interval| *interval >= SAMPLE_INTERVAL)?;
+        self.sample_time = now;
+        let to_percent =
+            |time: Duration| (100.0 * time.div_duration_f64(interval)).min(100.0) as u8;
+        let cores = sched_getaffinity(None).ok()?;
+        let idle_time = is_idle_time_needed().then(|| read_idle_time(&cores)).flatten();
+        let previous = std::mem::replace(&mut self.idle_time, idle_time.map(|time| (cores, time)));
+        let idle_times =
+            previous.filter(|(previous_cores, _)| *previous_cores == cores).zip(idle_time);
+        let statistics = Schedstat::from_file("/proc/thread-self/schedstat").ok();
+        let wait_time = statistics.map(|statistics| Duration::from_nanos(statistics.run_delay));
+        let previous_wait_time = std::mem::replace(&mut self.wait_time, wait_time)?;
+        Some(CpuPressure {
+            domain: compute_hash((*self.quota_hash.get_or_insert_with(read_quota_hash), cores)),
+            wait_percent: to_percent(wait_time?.saturating_sub(previous_wait_time)),
+            idle_percent: idle_times.map(|((_, start), end)| to_percent(end.saturating_sub(start))),
+        })
+    }
+}
+
+fn compute_hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+fn read_quota_hash() -> u64 {
+    compute_hash(
+        ["/proc/sys/kernel/random/boot_id", "/proc/self/cgroup"]
+            .map(|path| std::fs::read(path).ok()),
+    )
+}
+
+fn read_idle_time(cores: &CpuSet) -> Option<Duration> {
+    let times = KernelStats::current().ok()?.cpu_time.into_iter().take(CpuSet::MAX_CPU).enumerate();
+    let usable_times = times.filter(|(core, _)| cores.is_set(*core));
+    Some(
+        usable_times
+            .map(|(_, time)| time.idle_duration() + time.iowait_duration().unwrap_or_default())
+            .sum(),
+    )
+}
+
+#[test]
+fn thread_that_shares_its_core_waits_and_has_no_idle_time() {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    let (mut monitor, is_done) = (CpuMonitor::default(), AtomicBool::new(false));
+    let mut one_core = CpuSet::new();
+    one_core.set(rustix::thread::sched_getcpu());
+    rustix::thread::sched_setaffinity(None, &one_core).unwrap();
+    let pressure = std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    std::hint::spin_loop()
+                }
+            });
+        }
+        let deadline = flushline_transport::read_clock() + Duration::from_secs(60);
+        let times = std::iter::repeat_with(flushline_transport::read_clock)
+            .take_while(|now| *now < deadline);
+        let pressure = times.filter_map(|now| monitor.poll_pressure(now, || true)).next();
+        is_done.store(true, Ordering::Relaxed);
+        pressure
+    });
+    let pressure = pressure.expect("the kernel has scheduler statistics");
+    assert!(pressure.wait_percent >= 30 && pressure.idle_percent.unwrap() < 75, "{pressure:?}");
+}
