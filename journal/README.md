@@ -14,6 +14,8 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Faster failure detection](failure-detection.md)
 - [The restart rule](restart-rule.md). **Partly superseded** by [membership.md](membership.md): a restart does not wait for every peer.
 - [Membership changes and restarts without all voters](membership.md)
+- [Serving from a majority while one disk may be old](availability.md)
+- [Snapshots on long and lossy links, and a drive that destages](snapshot-transfer.md)
 - [Leadership and health](leader-health.md)
 - [Keeping the leaders spread](leader-balance.md)
 - [Fencing abandoned histories](abandoned-histories.md)
@@ -21,6 +23,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 ## Sessions, transactions and the namespace
 
+- [Placing new directories](directory-placement.md)
 - [Reply records and replay](sessions.md)
 - [Cross-shard transactions roll forward only](transactions.md)
 - [Who decides a transaction, and in which order it prepares](transaction-routes.md)

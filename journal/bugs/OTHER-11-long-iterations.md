@@ -12,5 +12,6 @@ held no election.
 
 **Tests.** `offloaded_iteration_grows_only_on_a_fast_cpu`, and `simulation/overload-starts-elections.py`.
 
-**Still open.** Near the threshold, each estimate below it restarts the 0.8 s for which a leader must be slow. With delays of up to 60 ms,
-3 of 8 seeds handed over after more than 3 s. `simulation/slightly-slow-leader-hands-over-late.py` is the expected failure. No fix was tried.
+**A late handover** had the same id. With delays of up to 60 ms, 3 of 8 seeds handed over after more than 3 s, because 15 samples gave a noisy median
+and each estimate below the threshold restarted the 0.8 s. With [more samples](../leader-health.md#loss-stalls-and-cpu-time) all 40 seeds of
+`simulation/slightly-slow-leader-hands-over-late.py` take less than 3 s. The range of delays with a late handover is narrower but not empty: at 50 ms, 5 of 16 seeds are late.

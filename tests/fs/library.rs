@@ -1,9 +1,11 @@
 //! Corner cases of the Rust client.
 
+use std::collections::BTreeSet;
 use std::sync::mpsc;
 
 use flushline_client::{Client, Durability, Errno, Error, Failure, Layout, spawn_detached};
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use rustix::process::Signal;
 
 use super::common::{TestCluster, send_signal};
@@ -62,4 +64,27 @@ fn fsync_names_the_loss_that_a_dropped_fsync_has_received() {
         );
         client.fsync().await.unwrap();
     });
+}
+
+#[test]
+fn new_directories_avoid_a_dead_shard_and_deep_ones_stay_with_their_parents() {
+    let cluster = TestCluster::start("--shards 4 --replicas 1 --disk simulated");
+    cluster.run("fault power-off --shard 3 --replica all");
+    let client = Client::connect(cluster.path()).unwrap();
+    let create_chain = async |index| {
+        let (mut path, mut shards) = (String::new(), BTreeSet::new());
+        for _ in 0..6 {
+            path += &format!("/d{index}");
+            shards.insert(
+                client.create_directory(&path, 0o755, None).await.unwrap().value.id.shard().0,
+            );
+        }
+        shards
+    };
+    let chains =
+        tokio::runtime::Runtime::new().unwrap().block_on(join_all((0..60).map(create_chain)));
+    assert_eq!(BTreeSet::from_iter(chains.iter().flatten().copied()), [0, 1, 2].into());
+    // A hash for each directory would give 2.7 shards for each chain.
+    let shard_count: usize = chains.iter().map(BTreeSet::len).sum();
+    assert!(shard_count < 2 * chains.len(), "{chains:?}");
 }

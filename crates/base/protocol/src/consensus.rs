@@ -77,11 +77,11 @@ pub enum ConsensusMessage {
         is_final: bool,
     },
     SnapshotChunk(SnapshotChunk),
-    /// The sender needs the chunks from `next_index`, or none. It asserts nothing about the disk.
+    /// Without `progress`, the sender needs no more chunks. It asserts nothing about the disk.
     SnapshotResponse {
         term: Term,
         transfer_number: u64,
-        next_index: Option<u64>,
+        progress: Option<SnapshotProgress>,
     },
     /// The era is that of the sender's last applied entry.
     Integrity(Box<IntegrityMessage>, Era),
@@ -220,12 +220,24 @@ pub struct SnapshotChunk {
     /// An estimate of the disk space that the whole snapshot needs.
     pub size_bytes: u64,
     pub index: u64,
+    /// Counts the chunks that the transfer has sent, repeated ones included.
+    pub transmission_number: u64,
     pub data: Bytes,
     pub is_last: bool,
     /// The sender has no good copy of these keys, so the snapshot may lack some of their records.
     pub damaged_ranges: Vec<crate::KeyRange>,
     /// Of the entries up to `position`, which the receiver's log will lack.
     pub samples: Vec<EntrySample>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    /// The store has consumed the chunks below this index.
+    pub next_index: u64,
+    /// The later chunks that have arrived, ascending.
+    pub buffered_indexes: Vec<u64>,
+    /// The highest that has arrived.
+    pub transmission_number: u64,
 }
 
 impl ConsensusMessage {

@@ -3,6 +3,7 @@
 //! [`Node`] is a state machine without I/O, clock or threads. `docs/replication.md` describes the
 //! protocol.
 
+mod chunk_window;
 mod clock;
 mod config;
 mod context;

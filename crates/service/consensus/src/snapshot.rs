@@ -1,4 +1,4 @@
-//! Snapshot transfer: numbered chunks in a sliding window, with cumulative responses.
+//! Snapshot transfer: numbered chunks in a [`ChunkWindow`].
 //!
 //! The transfer proves nothing about the receiver's disk. When it ends, the leader probes with an
 //! ordinary append, which is acknowledged after the flush or rejected if the install was abandoned.
@@ -8,29 +8,24 @@
 //! one transfer, the next one throttles the leader's proposals instead, so that the log lasts until its end.
 //! A part of that log is reserved for priority proposals, which would otherwise wait behind all others.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_faults::{CrashPoint, Limit, LimitName};
 use flushline_protocol::{
     Configuration, ConsensusMessage, EntrySample, LogPosition, ReplicaIndex, SnapshotChunk,
-    Timestamp,
+    SnapshotProgress, Timestamp,
 };
 use flushline_store::{CacheMiss, ReadToken, Snapshot, Store, StoreError};
 
+use crate::chunk_window::{ChunkWindow, MAX_WINDOW_CHUNKS};
 use crate::context::Context;
 use crate::lineage::Lineage;
 use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
 
-/// The number of chunks that are sent but not yet consumed by the receiver's store.
-const WINDOW_CHUNKS: Limit<u64> = Limit::new(LimitName::SnapshotWindowChunks, 8);
 const MAX_CHUNK_BYTES: Limit<usize> = Limit::new(LimitName::SnapshotChunkBytes, 256 << 10);
 /// In election timeouts: how long a transfer without progress may delay a compaction.
 const STALL_TIMEOUT_FACTOR: u32 = 8;
-/// In election timeouts: the longest wait before the window is repeated.
-const MAX_RETRANSMIT_FACTOR: u32 = 8;
-/// Each consumed chunk shortens that wait by this fraction.
-const RETRANSMIT_DECAY_DIVISOR: u32 = 8;
 /// An unanswered transfer starts again once the tree has shrunk by this fraction, because it may fit then.
 const SHRINKAGE_DIVISOR: u64 = 8;
 /// This fraction of a throttled leader's spare log is reserved for priority proposals.
@@ -72,17 +67,10 @@ pub struct SnapshotSender {
     transfer_number: u64,
     /// `None` after the last chunk was read.
     next_index: Option<u64>,
-    window: VecDeque<SnapshotChunk>,
+    window: ChunkWindow,
     awaited_read: Option<ReadToken>,
     pub start_time: Timestamp,
     last_progress_time: Timestamp,
-    last_send_time: Timestamp,
-    last_response_time: Timestamp,
-    has_new_response: bool,
-    /// It applies if it exceeds the election timeout.
-    retransmit_timeout: Duration,
-    /// The chunks below this index were outstanding at the last timeout.
-    recovery_end_index: u64,
     /// Whether the receiver has responded. It does not while it waits to format its disk.
     pub is_accepted: bool,
 }
@@ -93,9 +81,10 @@ impl SnapshotSender {
         configuration: Configuration,
         samples: Vec<EntrySample>,
         transfer_number: u64,
-        start_time: Timestamp,
+        context: &Context,
         may_throttle: bool,
     ) -> Self {
+        let start_time = context.now();
         Self {
             unsent_bytes: snapshot.size_bytes(),
             may_throttle,
@@ -106,15 +95,10 @@ impl SnapshotSender {
             samples,
             transfer_number,
             next_index: Some(0),
-            window: VecDeque::new(),
+            window: ChunkWindow::new(start_time, context.config.timeouts.election),
             awaited_read: None,
             start_time,
             last_progress_time: Timestamp(0),
-            last_send_time: Timestamp(0),
-            last_response_time: start_time,
-            has_new_response: false,
-            retransmit_timeout: Duration::ZERO,
-            recovery_end_index: 0,
             is_accepted: false,
         }
     }
@@ -123,11 +107,16 @@ impl SnapshotSender {
         self.transfer_number
     }
 
-    pub fn release_chunks_below(&mut self, index: u64) {
-        (self.is_accepted, self.has_new_response) = (true, true);
-        while self.window.pop_front_if(|chunk| chunk.index < index).is_some() {
-            self.retransmit_timeout -= self.retransmit_timeout / RETRANSMIT_DECAY_DIVISOR;
+    pub fn handle_progress(&mut self, now: Timestamp, progress: &SnapshotProgress) {
+        self.is_accepted = true;
+        if self.window.handle_progress(now, progress) {
+            self.last_progress_time = now;
         }
+    }
+
+    /// A transfer outlasts a silence of its receiver that is shorter than the work that it would lose.
+    pub fn get_progress_duration(&self) -> Duration {
+        self.last_progress_time - self.start_time
     }
 
     pub fn handle_block_loaded(&mut self, token: ReadToken) {
@@ -144,7 +133,7 @@ impl SnapshotSender {
         self.next_index.is_some()
             && matches!(self.source, Source::Pinned(_))
             && self.awaited_read.is_none()
-            && (self.window.len() as u64) < WINDOW_CHUNKS.get()
+            && self.window.has_space()
     }
 
     /// Whether the leader has used a larger share of its spare log than the transfer has sent of the snapshot.
@@ -179,30 +168,8 @@ impl SnapshotSender {
         let is_stalled =
             !self.window.is_empty() && context.now() - self.last_progress_time >= stall_timeout;
         self.yield_to_compaction(context.raft.store(), is_stalled);
-        self.retransmit_if_due(context, peer);
-    }
-
-    /// On a slow link the window is still in the queue, and copies would delay every other message. So
-    /// each response restarts the timer, and the timeout follows their longest recent interval. A timeout
-    /// repeats the first chunk alone, unless that was already outstanding at the previous one.
-    fn retransmit_if_due(&mut self, context: &mut Context, peer: ReplicaIndex) {
-        let (now, election) = (context.now(), context.config.timeouts.election);
-        let max_timeout = MAX_RETRANSMIT_FACTOR * election;
-        if std::mem::take(&mut self.has_new_response) {
-            let interval = now - std::mem::replace(&mut self.last_response_time, now);
-            self.retransmit_timeout = self.retransmit_timeout.max(2 * interval).min(max_timeout);
-            self.last_send_time = now;
-        }
-        let timeout = self.retransmit_timeout.clamp(election, max_timeout);
-        if let (Some(first), Some(last)) = (self.window.front(), self.window.back())
-            && now - self.last_send_time >= timeout
-        {
-            let is_recovering = first.index < self.recovery_end_index;
-            (self.last_send_time, self.retransmit_timeout) = (now, 2 * timeout);
-            self.recovery_end_index = last.index + 1;
-            for chunk in self.window.iter().take(if is_recovering { usize::MAX } else { 1 }) {
-                context.send_message(peer, ConsensusMessage::SnapshotChunk(chunk.clone()));
-            }
+        while let Some(chunk) = self.window.poll_retransmission(context.now()) {
+            context.send_message(peer, ConsensusMessage::SnapshotChunk(chunk));
         }
     }
 
@@ -269,6 +236,7 @@ impl SnapshotSender {
             configuration: Box::new(self.configuration.clone()),
             size_bytes: snapshot.size_bytes(),
             index,
+            transmission_number: 0,
             data: content.data,
             is_last: content.is_last,
             damaged_ranges: snapshot.list_damaged_ranges(),
@@ -276,8 +244,8 @@ impl SnapshotSender {
         };
         self.unsent_bytes = self.unsent_bytes.saturating_sub(chunk.data.len() as u64);
         self.next_index = (!chunk.is_last).then_some(index + 1);
-        (self.last_progress_time, self.last_send_time) = (context.now(), context.now());
-        self.window.push_back(chunk.clone());
+        self.last_progress_time = context.now();
+        let chunk = self.window.push_chunk(context.now(), chunk);
         context.send_message(peer, ConsensusMessage::SnapshotChunk(chunk));
         context.report_crash_point(CrashPoint::SnapshotChunkSent);
     }
@@ -294,6 +262,8 @@ pub struct SnapshotReceiver {
 struct Install {
     position: LogPosition,
     next_index: u64,
+    /// The highest that has arrived.
+    transmission_number: u64,
     window: BTreeMap<u64, SnapshotChunk>,
 }
 
@@ -326,6 +296,7 @@ impl SnapshotReceiver {
                 self.install = Some(Install {
                     position: chunk.position,
                     next_index: 0,
+                    transmission_number: 0,
                     window: BTreeMap::new(),
                 });
             } else {
@@ -335,11 +306,14 @@ impl SnapshotReceiver {
         }
         if chunk.transfer_number == self.transfer_number {
             self.is_response_due = true;
-            if let Some(install) = &mut self.install
-                && (install.next_index..install.next_index + WINDOW_CHUNKS.get())
+            if let Some(install) = &mut self.install {
+                install.transmission_number =
+                    install.transmission_number.max(chunk.transmission_number);
+                if (install.next_index..install.next_index + MAX_WINDOW_CHUNKS.get())
                     .contains(&chunk.index)
-            {
-                install.window.insert(chunk.index, chunk);
+                {
+                    install.window.insert(chunk.index, chunk);
+                }
             }
         }
         Ok(())
@@ -375,7 +349,11 @@ impl SnapshotReceiver {
             let response = ConsensusMessage::SnapshotResponse {
                 term: context.raft.term(),
                 transfer_number: self.transfer_number,
-                next_index: self.get_next_index(),
+                progress: self.install.as_ref().map(|install| SnapshotProgress {
+                    next_index: install.next_index,
+                    buffered_indexes: install.window.keys().copied().collect(),
+                    transmission_number: install.transmission_number,
+                }),
             };
             context.send_message(leader, response);
         }

@@ -281,6 +281,7 @@ fn replica_that_catches_up_slowly_outlasts_the_recovery_timeout() {
         "cluster.shards = 1
         network.latency_ms = { median = 10, p99 = 10 }
         schedule.recovery_timeout_s = 1
+        limits.snapshot_window_chunks = 8
         set namespace.files=30000
         set load.ops_per_s=100
         faults = [{ kind = 'power-loss', target = 'follower', disk = 'empty' }]",

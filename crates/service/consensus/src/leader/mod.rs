@@ -26,7 +26,8 @@ use crate::snapshot::SnapshotSender;
 const MAX_UNAPPLIED_ENTRIES: Limit<u64> = Limit::new(LimitName::UnappliedEntries, 1 << 16);
 /// In election timeouts: how long a leader continues without responses from a quorum.
 const QUORUM_TIMEOUT_FACTOR: u32 = 2;
-/// In election timeouts: how long a snapshot stays pinned for a follower that does not respond.
+/// In election timeouts: how long a snapshot stays pinned for a follower that does not respond, in
+/// addition to the time that its transfer has taken.
 const SNAPSHOT_TIMEOUT_FACTOR: u32 = 20;
 /// An estimate of the log space that an entry needs besides its payload.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
@@ -255,13 +256,15 @@ impl Leader {
             ConsensusMessage::SnapshotRequest { is_final, .. } => {
                 (peer.has_requested_snapshot, peer.may_match_log) = (true, !is_final)
             }
-            ConsensusMessage::SnapshotResponse { transfer_number, next_index, .. } => {
+            ConsensusMessage::SnapshotResponse { transfer_number, progress, .. } => {
                 let sender = peer.snapshot.as_mut();
                 match (
                     sender.filter(|sender| sender.transfer_number() == transfer_number),
-                    next_index,
+                    progress,
                 ) {
-                    (Some(sender), Some(index)) => sender.release_chunks_below(index),
+                    (Some(sender), Some(progress)) => {
+                        sender.handle_progress(context.now(), &progress)
+                    }
                     (Some(_), None) => {
                         peer.snapshot_end_time.get_or_insert(context.now());
                         peer.end_snapshot(context)
@@ -382,7 +385,10 @@ impl Leader {
             && context.applied_era() < self.term.era();
         let timeout = SNAPSHOT_TIMEOUT_FACTOR * context.config.timeouts.election;
         for peer in &mut self.peers {
-            let is_reachable = peer.has_responded_within(context, timeout);
+            let progress_duration =
+                peer.snapshot.as_ref().map(SnapshotSender::get_progress_duration);
+            let is_reachable =
+                peer.has_responded_within(context, timeout + progress_duration.unwrap_or_default());
             // A follower with data may have to format, which waits until this disk verifies, and so for the
             // checkpoint of a repair. On a full disk, the tables that a transfer pins block that checkpoint.
             let yields_to_repair =
@@ -412,7 +418,7 @@ impl Leader {
                     configuration,
                     samples,
                     self.snapshot_count,
-                    context.now(),
+                    context,
                     peer.was_snapshot_preempted,
                 ));
             }

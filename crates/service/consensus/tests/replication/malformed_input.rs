@@ -70,7 +70,11 @@ impl MessageGenerator<'_> {
             10 => ConsensusMessage::SnapshotResponse {
                 term,
                 transfer_number: number,
-                next_index: flag.then_some(index),
+                progress: flag.then(|| SnapshotProgress {
+                    next_index: index,
+                    buffered_indexes: vec![number, index],
+                    transmission_number: lsn.0,
+                }),
             },
             11 => ConsensusMessage::SnapshotChunk(SnapshotChunk {
                 damaged_ranges: Vec::new(),
@@ -81,6 +85,7 @@ impl MessageGenerator<'_> {
                 configuration,
                 size_bytes: lsn.0,
                 index,
+                transmission_number: lsn.0,
                 data: self.sample_bytes(),
                 is_last: flag,
             }),

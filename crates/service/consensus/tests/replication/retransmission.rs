@@ -1,13 +1,15 @@
-//! The retransmission of snapshot chunks.
+//! The window and the retransmission of snapshot chunks. All durations are virtual time.
+
+use std::time::Duration;
 
 use flushline_drive::{DriveFault, Latency};
+use flushline_faults::LimitName;
 use flushline_protocol::{ConsensusMessage, Role};
 
 use crate::cluster::{Cluster, millis};
 
-/// Returns the number of chunks that a rebuild sends. `inject_fault` gets the receiver every 40 chunks.
-fn count_sent_chunks(inject_fault: fn(&mut Cluster, usize)) -> u64 {
-    let get_count = |cluster: &Cluster| cluster.get_sent_count("snapshot-chunk");
+/// Returns a cluster with round trips of 30 ms, and the follower that it rebuilds.
+fn start_rebuild() -> (Cluster, usize) {
     let mut cluster = Cluster::new(5, 3, 30_000);
     let follower = (cluster.wait_for_leader() + 1) % 3;
     cluster.load_interval = None;
@@ -15,14 +17,35 @@ fn count_sent_chunks(inject_fault: fn(&mut Cluster, usize)) -> u64 {
     cluster.power_off(follower);
     cluster.apply_disk_fault(follower, DriveFault::Erase);
     cluster.start_all();
-    for chunk_count in [40, 80, 120] {
-        cluster.wait_until("the transfer advances", |cluster| get_count(cluster) >= chunk_count);
-        inject_fault(&mut cluster, follower);
-    }
-    cluster.wait_until("the rebuild ends", |cluster| {
+    (cluster, follower)
+}
+
+fn wait_for_chunks(cluster: &mut Cluster, chunk_count: u64) {
+    cluster.wait_until("the transfer advances", |cluster| {
+        cluster.get_sent_count("snapshot-chunk") >= chunk_count
+    });
+}
+
+/// Returns the remaining duration, and the number of chunks that the whole rebuild has sent.
+fn finish_rebuild(cluster: &mut Cluster, follower: usize) -> (Duration, u64) {
+    let duration = cluster.wait_until("the rebuild ends", |cluster| {
         cluster.get_node(follower).get_status().role == Role::Follower
     });
-    get_count(&cluster)
+    (duration, cluster.get_sent_count("snapshot-chunk"))
+}
+
+/// Returns the number of chunks that a rebuild sends in a window of 8. `inject_fault` gets the receiver
+/// every 40 chunks.
+fn count_sent_chunks(inject_fault: fn(&mut Cluster, usize)) -> u64 {
+    let limits = [(LimitName::SnapshotWindowChunks, 8.try_into().unwrap())].into();
+    LimitName::shrink_during(&limits, || {
+        let (mut cluster, follower) = start_rebuild();
+        for chunk_count in [40, 80, 120] {
+            wait_for_chunks(&mut cluster, chunk_count);
+            inject_fault(&mut cluster, follower);
+        }
+        finish_rebuild(&mut cluster, follower).1
+    })
 }
 
 /// HANG-80.
@@ -45,4 +68,57 @@ fn lost_window_is_repeated() {
     });
     let repeated_count = lossy_count - count_sent_chunks(|_, _| {});
     assert!((3 * 8..=3 * 9).contains(&repeated_count), "{repeated_count} chunks were repeated");
+}
+
+#[test]
+fn window_grows_on_a_long_link() {
+    let (mut cluster, follower) = start_rebuild();
+    wait_for_chunks(&mut cluster, 1);
+    let (duration, chunk_count) = finish_rebuild(&mut cluster, follower);
+    println!("{chunk_count} chunks in {duration:?}");
+    assert_eq!(chunk_count, count_sent_chunks(|_, _| {}));
+    assert!(duration < millis(30 * chunk_count / 8) / 2);
+}
+
+#[test]
+fn only_lost_chunks_are_repeated_and_without_timeouts() {
+    let (mut cluster, follower) = start_rebuild();
+    wait_for_chunks(&mut cluster, 1);
+    cluster.network.replica_losses.insert(follower, 0.1);
+    let (duration, chunk_count) = finish_rebuild(&mut cluster, follower);
+    println!("{chunk_count} chunks in {duration:?}");
+    assert!(chunk_count < count_sent_chunks(|_, _| {}) * 12 / 10);
+    // A timeout for each lost chunk would take 250 ms.
+    assert!(duration < millis(250 * chunk_count / 10) / 4);
+}
+
+#[test]
+fn long_transfer_resumes_after_a_long_partition() {
+    let limits = [(LimitName::SnapshotWindowChunks, 1.try_into().unwrap())].into();
+    let chunk_count = LimitName::shrink_during(&limits, || {
+        let (mut cluster, follower) = start_rebuild();
+        wait_for_chunks(&mut cluster, 120);
+        cluster.isolate_replica(follower);
+        cluster.run_for(millis(7000));
+        cluster.network.blocked_links.clear();
+        finish_rebuild(&mut cluster, follower).1
+    });
+    assert!(chunk_count < count_sent_chunks(|_, _| {}) + 10, "{chunk_count} chunks were sent");
+}
+
+#[test]
+fn receiver_flushes_as_chunks_arrive_and_waits_for_a_stalled_flush() {
+    let (mut cluster, follower) = start_rebuild();
+    let get_pending_bytes =
+        |cluster: &Cluster| cluster.replicas[follower].drive.model().pending_bytes();
+    let table_bytes = cluster.replicas[follower].config.store.table_bytes as u64;
+    wait_for_chunks(&mut cluster, 1);
+    cluster.apply_disk_fault(follower, DriveFault::StallFlushes);
+    cluster.run_for(millis(3000));
+    let pending_bytes = get_pending_bytes(&cluster);
+    assert!((1..=50 * table_bytes).contains(&pending_bytes), "{pending_bytes} bytes are pending");
+    cluster.apply_disk_fault(follower, DriveFault::ResumeFlushes);
+    finish_rebuild(&mut cluster, follower);
+    assert!(cluster.get_node(follower).store().used_bytes() > 75 * table_bytes);
+    cluster.check_convergence();
 }

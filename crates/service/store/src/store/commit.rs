@@ -95,7 +95,8 @@ impl Store {
         let covers_manifest = self.committer.commit.as_mut().is_some_and(|commit| {
             commit.unflushed_write.take_if(|id| io.has_completed_writes(*id)).is_some()
         });
-        if log_prefix.is_none() && !covers_manifest {
+        let covers_install = self.install.as_mut().is_some_and(|install| install.start_due_flush());
+        if log_prefix.is_none() && !covers_manifest && !covers_install {
             return;
         }
         self.committer.flush = Some(Flush { log_prefix, covers_manifest });

@@ -20,6 +20,10 @@ use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{CacheMiss, MalformedData, ReadToken, StoreError};
 
+/// An install flushes after this many tables, so that its end does not wait for all of them. It takes no
+/// chunk while twice as many wait for the next flush.
+const TABLES_PER_FLUSH: usize = 16;
+
 /// The tree at one position, and a cursor in it. Its tables stay allocated until it is dropped.
 pub struct Snapshot {
     position: LogPosition,
@@ -72,9 +76,24 @@ pub struct Install {
     builder: TableBuilder,
     run: Run,
     chunk_count: u64,
+    /// The tables that were written when the last flush was submitted for this install.
+    flushed_table_count: usize,
 }
 
 impl Install {
+    fn count_unflushed_tables(&self) -> usize {
+        self.run.tables.len() - self.flushed_table_count
+    }
+
+    /// Returns whether the caller must submit a flush. Durability does not depend on it.
+    pub(super) fn start_due_flush(&mut self) -> bool {
+        let is_due = self.count_unflushed_tables() >= TABLES_PER_FLUSH;
+        if is_due {
+            self.flushed_table_count = self.run.tables.len();
+        }
+        is_due
+    }
+
     fn write_table(&mut self, volume: &mut Volume) -> Result<(), StoreError> {
         if let Some(encoded) = self.builder.encode_table(false) {
             self.run.tables.push(volume.write_table(&mut self.builder, encoded)?);
@@ -224,7 +243,8 @@ impl Store {
             self.compactor = Compactor::default();
         }
         let builder = TableBuilder::new(self.config, &mut self.volume.allocator, true);
-        self.install = Some(Install { builder, run: Run::default(), chunk_count: 0 });
+        self.install =
+            Some(Install { builder, run: Run::default(), chunk_count: 0, flushed_table_count: 0 });
         self.abort_competing_install();
         Ok(())
     }
@@ -240,9 +260,13 @@ impl Store {
         }
     }
 
-    /// False while too many table writes are in flight; check again after a completion.
+    /// False while too many tables are being written or are unflushed; check again after a completion.
     pub fn can_install_chunk(&self) -> bool {
         self.volume.can_write_table()
+            && self
+                .install
+                .as_ref()
+                .is_none_or(|install| install.count_unflushed_tables() < 2 * TABLES_PER_FLUSH)
     }
 
     /// Adds the next chunk. An error aborts the install.

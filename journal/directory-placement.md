@@ -1,0 +1,44 @@
+# Placing new directories
+
+## The problem
+
+A hash of the parent and the name chose each directory's shard. A path of depth 12 then needs about 8 of 16 shards, so one dead shard took half of
+all deep paths. The hash also chose shards that were dead or full, which failed a mkdir whose parent was healthy.
+
+## Options
+
+A script placed six trees of depth 12 on 16 shards, breadth first and depth first, with ten files in each leaf. *Resolving* is the share of paths that survive
+one dead shard other than the root's, averaged over the shards. *Largest* is the most files on one shard, over the mean.
+
+| Rule | Resolving | Largest |
+|---|---|---|
+| A hash for every directory | 48 to 51% | 1.1 to 1.8 |
+| A hash below the root, and the parent's shard otherwise | 83 to 94% | 1.3 to 15.5 |
+| The same, but a hash after 16 subdirectories, or if the parent's shard has 1.5 times the hashed one's inodes | 75 to 93% | 1.1 to 1.5 |
+| The same with a margin of 2 inodes (chosen) | 81 to 93% | 1.2 to 1.5 |
+| The same with a margin of 32 inodes | 85 to 93% | 1.2 to 1.5 |
+| A margin of 2, and a hash after 4 subdirectories | 81 to 93%, and 5 points less for a wide tree | 1.1 to 1.4 |
+
+- **A fixed number of top levels** was not built. A client that calls by id does not know the depth, and a tree below one long prefix would have one shard.
+- **Sizes alone** react too late if a job makes its directories first and fills them afterwards. The number of subdirectories is known in time.
+- **The small margin** spreads the first few directories of a new cluster, which are its top levels. A larger one leaves 16 empty directories on one shard.
+- **Comparing with one hashed shard,** and not with the mean, needs two answers however many shards there are.
+- **The leader could decide,** which would be exact, but a call has no way to say that its shard is only a suggestion, and calls are stored.
+
+The client gets its facts from ordinary reads: `statfs` of a shard, and `getattr` of the parent. So they pass the output gate, and a shard that cannot
+confirm its leadership or flush does not answer. A shard that is low on space now reports no free space, which `df` should have shown anyway.
+An import asks all shards once and then counts its own entries.
+
+## Cost
+
+A process's first mkdir in a directory that it did not create takes one more round trip, and up to 1 s if the hashed shard is down. Most mkdirs
+and rmdirs below the top levels are no longer transactions. Campaigns and `bench` use the core directly and keep their placement, so the nightly is unchanged.
+
+## What remains
+
+- A shard that holds a common ancestor takes every path below it. That is all paths if the root has one subdirectory, and half if it has two.
+- A shard that died or filled up within the last second can still be chosen, and during an import at any time after its start.
+- Processes that all read a parent before any has created its subdirectory each see an empty parent, and stay on its shard.
+- Directories never move, so files that are added later can still unbalance the shards.
+- A directory cannot be listed while a transaction that changes it is in doubt. A transaction changes the entries of at most two, and only
+  those that were prepared when their deciding shard stopped are in doubt. Placement makes them rarer, but does not bound their number.
