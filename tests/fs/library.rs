@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::mpsc;
 
-use flushline_client::{Client, Durability, Errno, Error, Failure, Layout, spawn_detached};
+use flushline_client::{
+    Client, Durability, Errno, Error, Failure, Layout, Operation, ShardId, Success, XattrMode,
+    spawn_detached,
+};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use rustix::process::Signal;
@@ -87,4 +90,44 @@ fn new_directories_avoid_a_dead_shard_and_deep_ones_stay_with_their_parents() {
     // A hash for each directory would give 2.7 shards for each chain.
     let shard_count: usize = chains.iter().map(BTreeSet::len).sum();
     assert!(shard_count < 2 * chains.len(), "{chains:?}");
+}
+
+#[test]
+fn new_directories_avoid_a_full_shard() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1 --disk simulated");
+    cluster.run("fs mkdir --shard 1 /full");
+    cluster.run("fault fill-host --shard 1 --replica all");
+    let client = Client::connect(cluster.path()).unwrap();
+    let is_full = async || match client
+        .execute(Operation::Statfs { shard: ShardId(1) })
+        .await
+        .unwrap()
+        .success
+    {
+        Success::Usage { capacity_bytes, used_bytes, .. } => used_bytes == capacity_bytes,
+        other => panic!("unexpected {other:?}"),
+    };
+    let create_file = async |index: u32| {
+        let id = client.create_file(format!("/full/{index}"), 0o644).await?.value.id;
+        client.setxattr(id, "user.value", vec![index as u8; 15_000], XattrMode::Create).await
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        // A checkpoint or a compaction can end the first refusals.
+        for round in 0..1000 {
+            join_all((round * 100..(round + 1) * 100).map(create_file)).await;
+            if !is_full().await {
+                continue;
+            }
+            let (client, mut shards) = (Client::connect(cluster.path()).unwrap(), BTreeSet::new());
+            for index in 0..20 {
+                let directory =
+                    client.create_directory(format!("/{round}-{index}"), 0o755, None).await;
+                shards.insert(directory.map(|it| it.value.id.shard().0).ok());
+            }
+            if is_full().await {
+                return assert_eq!(shards, [Some(0)].into());
+            }
+        }
+        panic!("shard 1 never stayed full");
+    });
 }

@@ -1,5 +1,4 @@
 # Bug: OTHER-11
-# Expected failure: ^seed \d+: the leader handed over, but only after more than 3 s
 # Seconds: 3
 # Cores: 1
 """A leader whose messages are delayed by up to 60 ms counts as slow, but takes more than 3 s to hand over.
