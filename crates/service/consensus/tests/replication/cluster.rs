@@ -7,7 +7,7 @@ use std::time::Duration;
 use flushline_consensus::{MembershipError, Node, NodeConfig, NodeError, NodeOutput, ReadRound};
 use flushline_disk::{AtomicUnit, Image};
 use flushline_drive::{Drive, DriveConfig, DriveFault, Latency};
-use flushline_faults::CrashPoint;
+use flushline_faults::{CrashPoint, LimitName};
 use flushline_protocol::{
     ConsensusClaim, ConsensusMessage, LogPosition, MembershipChange, ProcessList, ReplicaIndex,
     Term, Timestamp,
@@ -21,6 +21,13 @@ const CAPACITY_BYTES: u64 = 16 << 20;
 
 pub const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
+}
+
+/// Runs `function` with at most `chunk_count` snapshot chunks in flight, so that a transfer lasts long enough
+/// to be disturbed.
+pub fn limit_snapshot_window<T>(chunk_count: u16, function: impl FnOnce() -> T) -> T {
+    let limits = [(LimitName::SnapshotWindowChunks, chunk_count.try_into().unwrap())].into();
+    LimitName::shrink_during(&limits, function)
 }
 
 pub struct Replica {

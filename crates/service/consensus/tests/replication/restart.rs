@@ -6,7 +6,7 @@ use flushline_faults::CrashPoint;
 use flushline_protocol::{ReplicaIndex, Role};
 use flushline_store::StoreError;
 
-use crate::cluster::{Cluster, millis};
+use crate::cluster::{Cluster, limit_snapshot_window, millis};
 
 /// Makes replica 1 forget entries whose only other copy is on the powered-off replica 0.
 fn lose_acknowledged_entries(disk_fault: DriveFault) -> Cluster {
@@ -151,6 +151,10 @@ fn follower_that_formatted_for_space_votes_when_the_leader_loses_its_disk() {
 
 #[test]
 fn followers_without_space_format_their_disks_one_at_a_time() {
+    limit_snapshot_window(8, check_sequential_formats);
+}
+
+fn check_sequential_formats() {
     for (replica_count, is_second_erased) in [(3, true), (5, false)] {
         let mut cluster = Cluster::new(11, replica_count, 130_000);
         let leader = cluster.wait_for_leader();

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use flushline_drive::{DriveFault, Latency};
-use flushline_faults::LimitName;
 use flushline_protocol::{ConsensusMessage, Role};
 
-use crate::cluster::{Cluster, millis};
+use crate::cluster::{Cluster, limit_snapshot_window, millis};
 
 /// Returns a cluster with round trips of 30 ms, and the follower that it rebuilds.
 fn start_rebuild() -> (Cluster, usize) {
@@ -37,8 +36,7 @@ fn finish_rebuild(cluster: &mut Cluster, follower: usize) -> (Duration, u64) {
 /// Returns the number of chunks that a rebuild sends in a window of 8. `inject_fault` gets the receiver
 /// every 40 chunks.
 fn count_sent_chunks(inject_fault: fn(&mut Cluster, usize)) -> u64 {
-    let limits = [(LimitName::SnapshotWindowChunks, 8.try_into().unwrap())].into();
-    LimitName::shrink_during(&limits, || {
+    limit_snapshot_window(8, || {
         let (mut cluster, follower) = start_rebuild();
         for chunk_count in [40, 80, 120] {
             wait_for_chunks(&mut cluster, chunk_count);
@@ -94,8 +92,7 @@ fn only_lost_chunks_are_repeated_and_without_timeouts() {
 
 #[test]
 fn long_transfer_resumes_after_a_long_partition() {
-    let limits = [(LimitName::SnapshotWindowChunks, 1.try_into().unwrap())].into();
-    let chunk_count = LimitName::shrink_during(&limits, || {
+    let chunk_count = limit_snapshot_window(1, || {
         let (mut cluster, follower) = start_rebuild();
         wait_for_chunks(&mut cluster, 120);
         cluster.isolate_replica(follower);

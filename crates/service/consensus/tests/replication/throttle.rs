@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use flushline_consensus::ProposalPriority::High;
 use flushline_drive::{DriveFault, Latency};
-use flushline_faults::LimitName;
 
-use crate::cluster::{Cluster, millis};
+use crate::cluster::{Cluster, limit_snapshot_window, millis};
 
 /// HANG-88. With a larger window the transfer would end before the log is full.
 #[test]
 fn priority_proposals_pass_the_throttle_until_their_reserve_is_used() {
-    let limits = [(LimitName::SnapshotWindowChunks, 8.try_into().unwrap())].into();
-    LimitName::shrink_during(&limits, check_priority_reserve);
+    limit_snapshot_window(8, check_priority_reserve);
 }
 
 fn check_priority_reserve() {
