@@ -118,6 +118,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 ## The quality of the tests
 
+- [Running all tests together](test-scheduling.md)
 - [Promise audit](promise-audit.md)
 - [Seeded bugs](seeded-bugs.md)
 - [Mutation testing](mutation-testing.md)
