@@ -1,9 +1,18 @@
-//! The encoding of messages and records: postcard, versioned by the enclosing connection or file.
+//! The encoding of messages and records: postcard's format, versioned by the enclosing connection or
+//! file.
+
+mod decoder;
+mod encoder;
+#[cfg(test)]
+mod tests;
+mod varint;
 
 use std::ops::RangeInclusive;
 
-use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
+
+use self::decoder::Decoder;
+use self::encoder::Encoder;
 
 /// Exchanged when a connection opens. Postcard has no field tags, so any change to a message other
 /// than a new last variant needs a new version.
@@ -48,36 +57,9 @@ pub enum DecodeError {
 }
 
 /// Appends the encoding of `value` to `buffer`.
+#[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(value, Appender(buffer))
-        .expect("writing to a vector cannot fail");
-}
-
-struct Appender<'a>(&'a mut Vec<u8>);
-
-impl Flavor for Appender<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    /// Most slices are short varints. A copy of constant length needs no call to `memmove`.
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match *bytes {
-            [first] => self.0.push(first),
-            [first, second] => self.0.extend_from_slice(&[first, second]),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
+    value.serialize(Encoder(buffer)).expect("writing to a vector cannot fail");
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -92,18 +74,27 @@ pub fn compute_size<T: Serialize + ?Sized>(value: &T) -> usize {
         .expect("counting bytes cannot fail")
 }
 
+/// Decodes the value at the start of `bytes`, and returns the bytes that follow it.
+#[inline]
+pub fn decode_prefix<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), DecodeError> {
+    let mut decoder = Decoder(bytes);
+    Ok((T::deserialize(&mut decoder)?, decoder.0))
+}
+
 /// Decodes a value that occupies all of `bytes`.
+#[inline]
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    match postcard::take_from_bytes(bytes)? {
-        (value, []) => Ok(value),
-        (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
-    }
+    let mut decoder = Decoder(bytes);
+    let value = T::deserialize(&mut decoder)?;
+    if decoder.0.is_empty() { Ok(value) } else { Err(DecodeError::TrailingBytes(decoder.0.len())) }
 }
 
 /// Decodes a stored value and the extension that follows it, which older records lack.
 pub fn decode_extended<'a, T: Deserialize<'a>, E: Deserialize<'a> + Default>(
     bytes: &'a [u8],
 ) -> Result<(T, E), DecodeError> {
-    let (value, remainder) = postcard::take_from_bytes(bytes)?;
+    let (value, remainder) = decode_prefix(bytes)?;
     Ok((value, if remainder.is_empty() { E::default() } else { decode(remainder)? }))
 }

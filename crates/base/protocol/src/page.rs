@@ -64,7 +64,7 @@ impl PackedEntries {
         (0..self.entry_count).map(move |_| {
             let (name, child);
             ((name, child), bytes) =
-                postcard::take_from_bytes(bytes).expect("`push` has encoded each entry");
+                codec::decode_prefix(bytes).expect("`push` has encoded each entry");
             EntryRef { name: NameRef(name), child }
         })
     }

@@ -56,7 +56,7 @@ impl RequestBatch {
 
     /// Yields the sender of each request, and decodes nothing else.
     pub fn iter_clients(&self) -> impl Iterator<Item = ClientId> {
-        self.iter_encoded().filter_map(|request| postcard::from_bytes(request).ok())
+        self.iter_encoded().filter_map(|request| Some(codec::decode_prefix(request).ok()?.0))
     }
 }
 
