@@ -112,6 +112,7 @@ pub enum Object {
 }
 
 impl Object {
+    #[inline]
     pub fn shard(&self) -> ShardId {
         match self {
             Self::Entry(inode, _)
@@ -242,7 +243,17 @@ pub enum Effect {
 }
 
 impl Effect {
+    /// The shard of the object that the effect changes.
+    #[inline]
+    pub fn shard(&self) -> ShardId {
+        match self {
+            Self::SetEntry { parent, .. } => parent.shard(),
+            _ => self.to_object().shard(),
+        }
+    }
+
     /// Returns the object that the effect changes.
+    #[inline]
     pub fn to_object(&self) -> Object {
         match *self {
             Self::SetEntry { parent, ref name, .. } => Object::Entry(parent, name.clone()),

@@ -28,6 +28,16 @@ pub trait View {
         mode: LockMode,
     ) -> Result<Option<&[u8]>, Self::Interrupt>;
 
+    /// Like [`Self::read_object`] of an [`Object::Entry`], which would share `name`.
+    fn read_entry(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        mode: LockMode,
+    ) -> Result<Option<&[u8]>, Self::Interrupt> {
+        self.read_object(Object::Entry(parent, name.clone()), mode)
+    }
+
     /// Returns up to `limit` entries with names greater than `after`, and whether they are the last.
     fn list_entries(
         &mut self,
@@ -65,6 +75,7 @@ pub struct Context<'a, V> {
 }
 
 impl<V: View> Context<'_, V> {
+    #[inline(always)]
     pub fn read_object(&mut self, object: Object, mode: LockMode) -> StepResult<Option<&[u8]>, V> {
         self.view.read_object(object, mode).map_err(Stop::Interrupted)
     }
@@ -85,6 +96,31 @@ impl<V: View> Context<'_, V> {
         Ok(self.read_stored_inode(id, mode)?.ok_or(Errno::ENOENT)?)
     }
 
+    /// Like [`Self::read_inode`], without the parts that need an allocation.
+    #[inline(always)]
+    pub fn read_attributes(&mut self, id: InodeId) -> StepResult<Attributes, V> {
+        require(id.stripe_index() == 0, Errno::ENOENT)?;
+        self.read_stored_attributes(id)
+    }
+
+    #[inline(always)]
+    fn read_stored_attributes(&mut self, id: InodeId) -> StepResult<Attributes, V> {
+        let value = self.read_object(Object::Inode(id), LockMode::Shared)?;
+        Ok(value::decode_attributes(id, value.ok_or(Errno::ENOENT)?)?)
+    }
+
+    /// Like [`Self::read_whole_inode`], for a getattr.
+    pub fn read_whole_attributes(&mut self, id: InodeId) -> StepResult<Attributes, V> {
+        if id.is_striped() {
+            return Ok(self.read_whole_inode(id, LockMode::Shared)?.inode.attributes);
+        }
+        let attributes = self.read_attributes(id)?;
+        if attributes.kind == FileKind::Directory {
+            self.view.lock_object(Object::Contents(id), LockMode::Shared);
+        }
+        Ok(attributes)
+    }
+
     /// Reads an inode with all its attributes.
     pub fn read_whole_inode(&mut self, id: InodeId, mode: LockMode) -> StepResult<WholeInode, V> {
         let inode = self.read_inode(id, mode)?;
@@ -99,19 +135,21 @@ impl<V: View> Context<'_, V> {
 
     /// Share-locks a live directory on which the caller has the permission `bits`.
     pub fn read_directory(&mut self, id: InodeId, bits: u16) -> StepResult<Attributes, V> {
-        let attributes = self.read_inode(id, LockMode::Shared)?.attributes;
+        let attributes = self.read_attributes(id)?;
         check_directory(self.caller, &attributes, bits)?;
         Ok(attributes)
     }
 
     /// Like [`Self::read_directory`], for any one stripe.
+    #[inline(always)]
     pub fn read_stripe(&mut self, stripe: InodeId, bits: u16) -> StepResult<Attributes, V> {
-        let inode = self.read_stored_inode(stripe, LockMode::Shared)?.ok_or(Errno::ENOENT)?;
-        check_directory(self.caller, &inode.attributes, bits)?;
-        Ok(inode.attributes)
+        let attributes = self.read_stored_attributes(stripe)?;
+        check_directory(self.caller, &attributes, bits)?;
+        Ok(attributes)
     }
 
     /// Like [`Self::read_directory`] for a search, on the stripe of `name` or else on stripe 0.
+    #[inline(always)]
     pub fn read_searchable_stripe(
         &mut self,
         directory: InodeId,
@@ -122,6 +160,7 @@ impl<V: View> Context<'_, V> {
     }
 
     /// Returns the stripe for `name` of the searchable directory `parent`, and its entry `name`.
+    #[inline]
     pub fn search_directory(
         &mut self,
         parent: InodeId,
@@ -129,7 +168,7 @@ impl<V: View> Context<'_, V> {
         mode: LockMode,
     ) -> StepResult<(Attributes, Option<Child>), V> {
         let stripe = self.read_searchable_stripe(parent, Some(name))?;
-        let value = self.read_object(Object::Entry(stripe.id, name.clone()), mode)?;
+        let value = self.view.read_entry(stripe.id, name, mode).map_err(Stop::Interrupted)?;
         Ok((stripe, value.map(|value| value::decode_child(stripe.id, value)).transpose()?))
     }
 
@@ -174,11 +213,17 @@ impl<V: View> Context<'_, V> {
         let mut size_change = i8::from(new.is_some()) - i8::from(old.is_some());
         let mut link_change = count_links(new) - count_links(old);
         // A rename within one stripe updates it once.
-        if let Some(Effect::UpdateContents { size_change: size, link_change: links, .. }) =
-            self.effects.pop_if(|effect| effect.to_object() == Object::Contents(parent))
+        if let Some(&Effect::UpdateContents {
+            directory,
+            size_change: size,
+            link_change: links,
+            ..
+        }) = self.effects.last()
+            && directory == parent
         {
             size_change += size;
             link_change += links;
+            self.effects.pop();
         }
         self.effects.push(Effect::SetEntry { parent, name: name.clone(), child: new });
         let time = self.time;
@@ -196,6 +241,7 @@ impl<V: View> Context<'_, V> {
     }
 }
 
+#[inline]
 pub fn check_directory(caller: Caller, attributes: &Attributes, bits: u16) -> Result<(), Errno> {
     require(attributes.kind == FileKind::Directory, Errno::ENOTDIR)?;
     require(attributes.link_count > 0, Errno::ENOENT)?;

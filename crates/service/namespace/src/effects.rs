@@ -4,7 +4,7 @@ use flushline_protocol::{Effect, codec};
 
 use crate::context::update_contents;
 use crate::import::add_entries;
-use crate::value::{MalformedRecord, decode_inode, encode_child, encode_inode};
+use crate::value::{MalformedRecord, decode_inode, encode_child, encode_inode, rewrite_attributes};
 
 /// Appends the new value of the record that `effect` changes to `buffer`, or returns false if it
 /// deletes the record. It calls `read_value` only if it needs the old value.
@@ -24,9 +24,9 @@ pub fn encode_effect<'a, E: From<MalformedRecord>>(
         Effect::CreateInode(inode) | Effect::UpdateInode(inode) => encode_inode(inode, buffer),
         Effect::UpdateContents { directory, time, size_change, link_change } => {
             let Some(value) = read_value()? else { return Ok(false) };
-            let mut inode = decode_inode(*directory, value)?;
-            update_contents(&mut inode.attributes, *time, *size_change, *link_change);
-            encode_inode(&inode, buffer);
+            rewrite_attributes(*directory, value, buffer, |attributes| {
+                update_contents(attributes, *time, *size_change, *link_change)
+            })?;
         }
         Effect::AddEntries { directory, time, entry_count, subdirectory_count } => {
             let Some(value) = read_value()? else { return Ok(false) };

@@ -16,8 +16,8 @@ impl<V: View> Context<'_, V> {
         let child = self.search_directory(parent, name, Shared)?.1.ok_or(Errno::ENOENT)?;
         let is_local_file = child.kind != FileKind::Directory
             && child.id.shard() == parent.find_stripe(name).shard();
-        let inode = is_local_file.then(|| self.read_inode(child.id, Shared)).transpose()?;
-        Ok(Success::Found { child, attributes: inode.map(|inode| inode.attributes) })
+        let attributes = if is_local_file { Some(self.read_attributes(child.id)?) } else { None };
+        Ok(Success::Found { child, attributes })
     }
 
     pub fn execute_lookup_parent(&mut self, directory: InodeId) -> StepResult<Success, V> {
@@ -182,7 +182,7 @@ impl<V: View> Context<'_, V> {
     pub fn check_removable(&mut self, directory: &Attributes, child: Child) -> StepResult<(), V> {
         self.caller.check_access(directory, WRITE)?;
         if directory.mode & STICKY != 0 && !self.caller.is_owner_or_root(directory) {
-            let attributes = self.read_inode(child.id, Shared)?.attributes;
+            let attributes = self.read_attributes(child.id)?;
             require(self.caller.is_owner_or_root(&attributes), Errno::EPERM)?;
         }
         Ok(())

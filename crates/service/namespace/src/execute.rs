@@ -47,6 +47,7 @@ impl Execution {
 }
 
 /// Executes `call`, the request `id`, as `docs/semantics.md` specifies. It changes nothing.
+#[inline]
 pub fn execute_call<V: View>(
     view: &mut V,
     id: RequestId,
@@ -125,11 +126,11 @@ impl<V: View> Context<'_, V> {
             Operation::Traverse { parent, name, .. } => self.execute_traverse(*parent, Some(name)),
             Operation::TraverseParent { directory, .. } => self.execute_traverse(*directory, None),
             Operation::Getattr { inode } => {
-                Ok(Success::Attributes(self.read_whole_inode(*inode, Shared)?.inode.attributes))
+                Ok(Success::Attributes(self.read_whole_attributes(*inode)?))
             }
-            Operation::GetPermissions { inode } => Ok(Success::Permissions(Permissions::from(
-                self.read_inode(*inode, Shared)?.attributes,
-            ))),
+            Operation::GetPermissions { inode } => {
+                Ok(Success::Permissions(Permissions::from(self.read_attributes(*inode)?)))
+            }
             Operation::Readdir { directory, after, limit } => {
                 self.execute_readdir(*directory, after.as_ref(), *limit)
             }

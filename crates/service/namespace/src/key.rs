@@ -38,19 +38,20 @@ pub struct Key(SmallVec<[u8; INLINE_KEY_BYTES]>);
 const INLINE_KEY_BYTES: usize = 112;
 
 impl Key {
+    #[inline]
     pub fn new(table: Table) -> Self {
-        Self(SmallVec::from_slice(&[table as u8]))
+        Self(SmallVec::from_buf_and_len([table as u8; INLINE_KEY_BYTES], 1))
     }
 
     /// Equals `new`, `with_integer` and `with_bytes`, each of which moves the whole key.
     #[inline(always)]
-    fn from_parts(table: Table, id: InodeId, suffix: &[u8]) -> Self {
+    pub fn from_parts(table: Table, integer: u64, suffix: &[u8]) -> Self {
         let (mut bytes, length) = ([0; INLINE_KEY_BYTES], 9 + suffix.len());
         if length > INLINE_KEY_BYTES {
-            return Self::new(table).with_integer(id.0).with_bytes(suffix);
+            return Self::new(table).with_integer(integer).with_bytes(suffix);
         }
         bytes[0] = table as u8;
-        bytes[1..9].copy_from_slice(&id.0.to_be_bytes());
+        bytes[1..9].copy_from_slice(&integer.to_be_bytes());
         bytes[9..length].copy_from_slice(suffix);
         Self(SmallVec::from_buf_and_len(bytes, length))
     }
@@ -71,21 +72,21 @@ impl Key {
 
     /// The prefix of the entries of `directory`.
     pub fn for_directory(directory: InodeId) -> Self {
-        Self::from_parts(Table::Entry, directory, &[])
+        Self::from_parts(Table::Entry, directory.0, &[])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn for_entry(parent: InodeId, name: &Name) -> Self {
-        Self::from_parts(Table::Entry, parent, name.as_bytes())
+        Self::from_parts(Table::Entry, parent.0, name.as_bytes())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn for_inode(id: InodeId) -> Self {
-        Self::from_parts(Table::Inode, id, &[])
+        Self::from_parts(Table::Inode, id.0, &[])
     }
 
     pub fn for_parent(directory: InodeId) -> Self {
-        Self::from_parts(Table::Parent, directory, &[])
+        Self::from_parts(Table::Parent, directory.0, &[])
     }
 
     pub fn for_record(key: &RecordKey) -> Self {
@@ -99,14 +100,17 @@ impl Key {
     /// Returns the key of the one record that `effect` changes.
     #[inline]
     pub fn for_effect(effect: &Effect) -> Self {
-        match effect.to_object() {
-            Object::Contents(directory) => Self::for_inode(directory),
-            object => Self::for_object(&object).expect("no effect changes a reply"),
+        match effect {
+            Effect::SetEntry { parent, name, .. } => Self::for_entry(*parent, name),
+            Effect::UpdateContents { directory, .. } | Effect::AddEntries { directory, .. } => {
+                Self::for_inode(*directory)
+            }
+            _ => Self::for_object(&effect.to_object()).expect("no effect changes a reply"),
         }
     }
 
     /// Returns `None` for the objects that have no key of their own.
-    #[inline]
+    #[inline(always)]
     pub fn for_object(object: &Object) -> Option<Self> {
         Some(match object {
             Object::Entry(parent, name) => Self::for_entry(*parent, name),

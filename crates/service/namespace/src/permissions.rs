@@ -33,6 +33,7 @@ impl Caller<'_> {
         self.is_root() || self.0.gid == gid || self.0.groups.contains(&gid)
     }
 
+    #[inline]
     pub fn check_access(self, attributes: &Attributes, bits: u16) -> Result<(), Errno> {
         let class_shift = if self.0.uid == attributes.uid {
             6

@@ -1,7 +1,7 @@
 //! Rename, and the cycle check that replaces a global rename lock.
 
 use flushline_faults::Mutant;
-use flushline_protocol::LockMode::{Exclusive, Shared};
+use flushline_protocol::LockMode::Exclusive;
 use flushline_protocol::{Errno, FileKind, InodeId, MAX_DIRECTORY_DEPTH, Name, Success};
 
 use crate::context::{Context, StepResult, View};
@@ -35,7 +35,7 @@ impl<V: View> Context<'_, V> {
             check_kind(target, is_directory)?;
         }
         if is_directory_move {
-            let attributes = self.read_inode(source.id, Shared)?.attributes;
+            let attributes = self.read_attributes(source.id)?;
             self.caller.check_access(&attributes, WRITE)?;
             self.write_parent(source.id, Some(new_parent));
         }

@@ -1,8 +1,5 @@
 //! Store values. A shard holds hundreds of millions of them, so they omit whatever the key implies.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
     Attributes, Child, EntryRef, FileKind, FileTime, Inode, InodeId, MAX_SHARD_COUNT,
@@ -22,7 +19,8 @@ impl From<DecodeError> for MalformedRecord {
     }
 }
 
-/// The fields that every inode stores. [`InodeTail`] follows unless all its fields are empty.
+/// The fields that every inode stores. The *tail* follows unless all its fields are empty: the device
+/// number, the open count, the symlink target and the extended attributes.
 #[derive(Serialize, Deserialize)]
 struct InodeHead {
     kind_and_mode: u16,
@@ -35,9 +33,6 @@ struct InodeHead {
     ctime_after_mtime: i64,
     atime_after_mtime: i64,
 }
-
-/// Device number, open count, symlink target and extended attributes.
-type InodeTail = (u32, u32, Bytes, BTreeMap<Bytes, Bytes>);
 
 const MODE_BITS: u32 = 12;
 
@@ -65,10 +60,14 @@ pub fn encode_inode_head(attributes: &Attributes, buffer: &mut Vec<u8>) {
     codec::encode_into(&head, buffer);
 }
 
-pub fn decode_inode(id: InodeId, value: &[u8]) -> Result<Inode, MalformedRecord> {
-    let (head, tail): (InodeHead, _) = postcard::take_from_bytes(value).or(Err(MalformedRecord))?;
-    let (device, open_count, symlink_target, xattrs) =
-        if tail.is_empty() { InodeTail::default() } else { codec::decode(tail)? };
+/// Returns the attributes, and what follows the device number in the tail.
+#[inline(always)]
+fn split_inode(id: InodeId, value: &[u8]) -> Result<(Attributes, Option<&[u8]>), MalformedRecord> {
+    let (head, tail): (InodeHead, _) = codec::decode_prefix(value)?;
+    let (device, remainder) = match tail {
+        [] => (0, None),
+        _ => codec::decode_prefix(tail).map(|(device, remainder)| (device, Some(remainder)))?,
+    };
     let attributes = Attributes {
         id,
         kind: FileKind::from_repr((head.kind_and_mode >> MODE_BITS) as u8)
@@ -83,7 +82,41 @@ pub fn decode_inode(id: InodeId, value: &[u8]) -> Result<Inode, MalformedRecord>
         mtime: FileTime(head.mtime),
         ctime: FileTime(head.mtime.wrapping_add(head.ctime_after_mtime)),
     };
+    Ok((attributes, remainder))
+}
+
+/// Neither decodes nor validates the symlink target and the extended attributes.
+pub fn decode_attributes(id: InodeId, value: &[u8]) -> Result<Attributes, MalformedRecord> {
+    Ok(split_inode(id, value)?.0)
+}
+
+pub fn decode_inode(id: InodeId, value: &[u8]) -> Result<Inode, MalformedRecord> {
+    let (attributes, remainder) = split_inode(id, value)?;
+    let Some(remainder) = remainder else { return Ok(attributes.into()) };
+    let (open_count, symlink_target, xattrs) = codec::decode(remainder)?;
     Ok(Inode { attributes, open_count, symlink_target, xattrs })
+}
+
+/// Appends the inode `value` to `buffer`, with the attributes that `change` leaves.
+#[inline]
+pub fn rewrite_attributes(
+    id: InodeId,
+    value: &[u8],
+    buffer: &mut Vec<u8>,
+    change: impl FnOnce(&mut Attributes),
+) -> Result<(), MalformedRecord> {
+    let (mut attributes, remainder) = split_inode(id, value)?;
+    change(&mut attributes);
+    match remainder {
+        None if attributes.device == 0 => encode_inode_head(&attributes, buffer),
+        None => encode_inode(&attributes.into(), buffer),
+        Some(remainder) => {
+            encode_inode_head(&attributes, buffer);
+            codec::encode_into(&attributes.device, buffer);
+            buffer.extend_from_slice(remainder);
+        }
+    }
+    Ok(())
 }
 
 const KIND_BITS: u32 = 3;
@@ -96,8 +129,9 @@ pub fn encode_child(parent: InodeId, child: Child, buffer: &mut Vec<u8>) {
     }
 }
 
+#[inline]
 pub fn decode_child(parent: InodeId, value: &[u8]) -> Result<Child, MalformedRecord> {
-    let (packed, tail): (u64, _) = postcard::take_from_bytes(value).or(Err(MalformedRecord))?;
+    let (packed, tail): (u64, _) = codec::decode_prefix(value)?;
     let shard: ShardId = if tail.is_empty() { parent.shard() } else { codec::decode(tail)? };
     let number = packed >> KIND_BITS;
     if shard.0 >= MAX_SHARD_COUNT || number >> InodeId::NUMBER_BITS != 0 {

@@ -9,7 +9,6 @@ use flushline_namespace::{can_grow_shard, needs_space};
 use flushline_protocol::{ClusterMap, LeaderHint, Lsn, Operation, ServerEvent, ShardId, Timestamp};
 
 use crate::gate::{CrashScope, Dependency, Gate, Message};
-use crate::leader::DraftBuffers;
 
 /// How much of the store's reserve the calls that add only a few bytes may use.
 const MAX_GROWTH_RESERVE_PERCENT: u64 = 10;
@@ -41,7 +40,6 @@ pub struct ReplicaContext {
     pub first_service_time: Option<Timestamp>,
     /// The first labeled entry of a running leader that this process applied after its last forced start.
     pub resumption_lsn: Option<Lsn>,
-    pub draft_buffers: DraftBuffers,
     /// Until then the leader appends nothing, so that a backup can cut all shards at one instant.
     pub pause_deadline: Option<Timestamp>,
 }

@@ -87,7 +87,6 @@ impl Replica {
                 cluster_map: ClusterMap::without_addresses(cluster).into(),
                 first_service_time: None,
                 resumption_lsn: None,
-                draft_buffers: Default::default(),
                 pause_deadline: None,
             },
             leader: None,

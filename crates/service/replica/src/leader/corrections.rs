@@ -15,6 +15,7 @@ use super::scheduler::tasks::TaskResult;
 use super::state::ExecutedState;
 use crate::context::ReplicaContext;
 use crate::gate::Message;
+use crate::leader::executed_records::read_value;
 
 impl ExecutedState {
     /// Appends one entry for each correction, and removes that from `batch`. The reply also confirms
@@ -60,7 +61,7 @@ impl ExecutedState {
         time: FileTime,
     ) -> TaskResult<Option<Vec<Effect>>> {
         let (id, store) = (correction.owner(), context.node.store_mut());
-        let stored = self.overlay.get(store, &Key::for_inode(id))?;
+        let stored = read_value(store, &Key::for_inode(id))?;
         let stored = stored.map(|value| decode_inode(id, value)).transpose()?;
         let update_inode = |mut inode: Inode, edit: &dyn Fn(&mut Attributes)| {
             edit(&mut inode.attributes);
@@ -94,7 +95,7 @@ impl ExecutedState {
                 update_inode(inode, &|attributes| attributes.size = size)
             }
             (&Correction::SetEntry { ref name, child, .. }, Some(_)) => {
-                let old = self.overlay.get(store, &Key::for_entry(id, name))?;
+                let old = read_value(store, &Key::for_entry(id, name))?;
                 let old = old.map(|value| decode_child(id, value)).transpose()?;
                 let count_links = |child: Option<Child>| {
                     i8::from(child.is_some_and(|child| child.kind == FileKind::Directory))

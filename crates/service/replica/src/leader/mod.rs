@@ -5,6 +5,7 @@
 mod backup;
 mod corrections;
 mod exchanges;
+mod executed_records;
 mod fetch_window;
 mod peers;
 mod reads;
@@ -36,8 +37,7 @@ use self::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use self::session::eviction::Evictor;
 use self::session::release::{SweepSchedule, release_sessions};
 use self::state::ExecutedState;
-pub use self::state::entry::DraftBuffers;
-pub use self::state::overlay::IndependenceProof;
+pub use self::state::unsaved_entries::IndependenceProof;
 use self::stripes::run_stripe_step;
 use self::transaction::participant::Participant;
 use self::transaction::records::Transactions;
@@ -105,7 +105,7 @@ impl Leader {
     }
 
     pub fn advance_frontier(&mut self, frontier: SavedPosition) {
-        self.state.overlay.advance_frontier(frontier.lsn);
+        self.state.unsaved_entries.advance_frontier(frontier.lsn);
         self.state.rollback_detector.advance_frontier(frontier.lsn);
     }
 

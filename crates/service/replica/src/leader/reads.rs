@@ -10,12 +10,13 @@ use super::scheduler::Scheduler;
 use super::scheduler::locks::LockDuration::Instant;
 use super::scheduler::locks::LockSet;
 use super::scheduler::tasks::{TaskId, TaskResult};
-use super::state::overlay::Overlay;
-use super::state::{Evaluation, ExecutedState};
+use super::state::{Evaluation, ExecutedState, evaluate_attempt};
 use super::stripes::list_directory_locks;
 use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Reply};
+use crate::leader::executed_records::read_value;
+use crate::leader::state::unsaved_entries::find_read_position;
 
 pub fn run_read(
     context: &mut ReplicaContext,
@@ -33,29 +34,26 @@ pub fn run_read(
         let set = LockSet { locks: &locks, range: Some(&range) };
         scheduler.acquire_locks(context, task_id, id, set, Instant)?;
     }
-    // Without locks and unsaved entries, a read can neither conflict nor depend on anything.
-    let needs_locks =
-        context.node.store().has_unsaved_versions() || scheduler.locks.object_count() > 0;
     let Evaluation { locks, range, execution } =
-        state.evaluate_call(context, id, call, &[], needs_locks)?;
+        evaluate_attempt(context, &scheduler.locks, task_id, &attempt.request)?;
     let Ok(execution) = execution else {
         if scheduler.is_congested() {
             return refuse_request(context, attempt, Refusal::Overloaded);
         }
         return state.stripes.wait_for_snapshot(context, task_id, attempt);
     };
-    let set = LockSet { locks: &locks, range: range.as_ref() };
+    let set = LockSet { locks: &locks, range: range.as_deref() };
     scheduler.acquire_locks(context, task_id, id, set, Instant)?;
     let mut result = execution.result;
-    let mut position = state.overlay.find_read_position(&context.node, &locks);
+    let mut position = find_read_position(&context.node, &locks);
     if let Ok(Success::Traversed(traversal)) = &mut result {
         // The last change that the traverse observed created its result. If any observed change is
         // lost, that directory never exists, so no call can act on a wrong one.
         if matches!(attempt.request.mode, ReplyMode::Provisional { .. })
             && let Some(child) = traversal.child
-            && state.overlay.is_created_by(child.id, position.lsn)
+            && state.unsaved_entries.is_created_by(child.id, position.lsn)
             && let Some(proof) =
-                state.overlay.prove_independence(context.node.store(), id.client, &locks)
+                state.unsaved_entries.prove_independence(context.node.store(), id.client, &locks)
         {
             let (round, success) =
                 (context.node.request_read_round(), Success::Traversed(traversal.clone()));
@@ -73,7 +71,7 @@ pub fn run_read(
         _ if result.is_err() => {}
         Operation::Statfs { .. } => {
             position = *context.node.executed_position();
-            result = Ok(read_usage(context, &state.overlay)?);
+            result = Ok(read_usage(context)?);
         }
         Operation::Unwatch { directory } => state.watches.unsubscribe(directory, id.client),
         Operation::Watch { directory } => {
@@ -100,10 +98,10 @@ pub fn run_read(
     Ok(())
 }
 
-fn read_usage(context: &mut ReplicaContext, overlay: &Overlay) -> TaskResult<Success> {
+fn read_usage(context: &mut ReplicaContext) -> TaskResult<Success> {
     let is_low_on_space = context.node.is_low_on_space();
     let store = context.node.store_mut();
-    let inode_count = decode_counter(overlay.get(store, &Key::new(Table::InodeCount))?)?;
+    let inode_count = decode_counter(read_value(store, &Key::new(Table::InodeCount))?)?;
     let capacity_bytes = context.config.node.store.capacity_bytes;
     // The reserve is of no use for growth, and the space may be lacking on a follower or on its host.
     let used_bytes = if is_low_on_space { capacity_bytes } else { store.used_bytes() };

@@ -13,7 +13,7 @@ use super::scheduler::Scheduler;
 use super::scheduler::locks::LockDuration::Instant;
 use super::scheduler::locks::LockSet;
 use super::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
-use super::state::ExecutedState;
+use super::state::{ExecutedState, evaluate_attempt, evaluate_call};
 use super::transaction::origin::Prediction;
 use crate::attempt::Attempt;
 use crate::context::{ReplicaContext, get_priority};
@@ -197,10 +197,8 @@ impl RequestExecutor<'_> {
     fn answer_after_loss(&mut self, task_id: TaskId, attempt: &Attempt) -> TaskResult {
         let request = &attempt.request;
         if matches!(request.mode, ReplyMode::Replay { .. })
-            && let Ok(execution) = self
-                .state
-                .evaluate_call(self.context, request.id, &request.call, &[], false)?
-                .execution
+            && let Ok(execution) =
+                evaluate_call(self.context, request.id, &request.call, &[])?.execution
             && has_conflict(request, &execution)
         {
             return self.log_mutation(task_id, attempt, Vec::new(), None);
@@ -217,18 +215,20 @@ impl RequestExecutor<'_> {
         predecessor: Dependency,
         must_succeed: bool,
     ) -> TaskResult {
-        if prediction.as_ref().is_some_and(|it| it.is_awaiting_message()) {
-            return Err(Stop::Wait(Wait::Message));
-        }
-        let (request, facts) =
-            (&attempt.request, prediction.as_ref().map_or(&[][..], |it| it.facts()));
-        let evaluation =
-            self.state.evaluate_call(self.context, request.id, &request.call, facts, true)?;
+        let request = &attempt.request;
+        let evaluation = match prediction {
+            None => evaluate_attempt(self.context, &self.scheduler.locks, task_id, request)?,
+            Some(prediction) if prediction.is_awaiting_message() => {
+                return Err(Stop::Wait(Wait::Message));
+            }
+            Some(prediction) => {
+                evaluate_call(self.context, request.id, &request.call, prediction.facts())?
+            }
+        };
         if must_succeed && evaluation.execution.as_ref().is_ok_and(|it| it.result.is_err()) {
             return refuse_request(self.context, attempt, Refusal::Overloaded);
         }
-        let is_local =
-            evaluation.locks.iter().all(|lock| lock.object.shard() == self.context.config.shard);
+        let is_local = evaluation.is_local(self.context.config.shard);
         let is_lost =
             evaluation.execution.as_ref().is_ok_and(|execution| has_conflict(request, execution));
         if !is_local && !is_lost {
@@ -258,7 +258,9 @@ impl RequestExecutor<'_> {
         mut execution: Option<Execution>,
     ) -> TaskResult {
         let id = attempt.request.id;
-        locks.push(build_reply_lock(&attempt.request));
+        if self.scheduler.locks.object_count() > 0 {
+            locks.push(build_reply_lock(&attempt.request));
+        }
         self.scheduler.acquire_locks(self.context, task_id, id, LockSet::new(&locks), Instant)?;
         let is_out_of_space = self.context.lacks_space(&attempt.request.call.operation)
             && fail_for_space(&attempt.request, &mut execution);
@@ -280,13 +282,17 @@ impl RequestExecutor<'_> {
         if is_out_of_space {
             self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }
-        self.state.sessions.record_reply(self.context, &mut draft, id, outcome.clone());
-
         let is_grant = matches!(outcome, Outcome::Succeeded(Success::Granted { .. }));
+        let mut buffer = std::mem::take(&mut self.state.outcome_buffer);
+        let outcome =
+            self.state.sessions.record_reply(self.context, &mut draft, id, outcome, &mut buffer);
         if let Some(success) = provisional
             && !is_grant
-            && let Some(proof) =
-                self.state.overlay.prove_independence(self.context.node.store(), id.client, &locks)
+            && let Some(proof) = self.state.unsaved_entries.prove_independence(
+                self.context.node.store(),
+                id.client,
+                &locks,
+            )
         {
             draft.replaying_client = Some(id.client);
             self.context.gate.send_provisional(proof, attempt, draft.position, success);
@@ -302,6 +308,7 @@ impl RequestExecutor<'_> {
             dependency,
             Reply { to: attempt, position: *position, outcome: &outcome },
         );
+        self.state.outcome_buffer = buffer;
         if is_grant {
             self.context.reach_crash_point(Dependency::None, CrashPoint::GrantExecuted, scope);
             self.state.rollback_detector.last_grant = Some(position.lsn);

@@ -32,6 +32,7 @@ use super::state::entry::DraftEntry;
 use super::transaction::participant::Participant;
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
+use crate::leader::executed_records::{read_record, read_value, scan_prefix};
 
 /// A shard whose history is current waits this long for the checks. Those reveal the rollback of a
 /// whole filesystem, which includes the start records.
@@ -196,7 +197,9 @@ impl RollbackDetector {
     }
 
     pub fn write_peer_lsns(&mut self, draft: &mut DraftEntry) {
-        while let Some(peer) = self.unwritten_peers.pop_first() {
+        while !self.unwritten_peers.is_empty()
+            && let Some(peer) = self.unwritten_peers.pop_first()
+        {
             draft.put(&build_key(Table::PeerLsn, peer), &self.peer_lsns[&peer]);
         }
     }
@@ -304,8 +307,7 @@ impl ExecutedState {
     /// Returns the current era, unless a leader has served in it.
     fn find_new_era(&self, context: &mut ReplicaContext) -> TaskResult<Option<Era>> {
         let (era, key) = (context.node.term().era(), Key::new(Table::GrantEra));
-        let is_new =
-            era > Era(0) && self.overlay.read_record(context.node.store_mut(), &key)? != Some(era);
+        let is_new = era > Era(0) && read_record(context.node.store_mut(), &key)? != Some(era);
         Ok(is_new.then_some(era))
     }
 
@@ -329,9 +331,7 @@ impl ExecutedState {
     }
 
     fn read_next_number(&self, context: &mut ReplicaContext) -> TaskResult<u64> {
-        Ok(decode_counter(
-            self.overlay.get(context.node.store_mut(), &Key::new(Table::NextNumber))?,
-        )?)
+        Ok(decode_counter(read_value(context.node.store_mut(), &Key::new(Table::NextNumber))?)?)
     }
 }
 
@@ -411,15 +411,10 @@ impl Participant<'_> {
         table: Table,
     ) -> TaskResult<BTreeMap<ShardId, T>> {
         let (prefix, mut records) = (Key::new(table), BTreeMap::new());
-        self.state.overlay.scan(
-            self.context.node.store_mut(),
-            &prefix,
-            &prefix,
-            |key, value| {
-                records.insert(ShardId(decode_integer(key, 0)? as u16), codec::decode(value)?);
-                Ok(ControlFlow::Continue(()))
-            },
-        )?;
+        scan_prefix(self.context.node.store_mut(), &prefix, &prefix, |key, value| {
+            records.insert(ShardId(decode_integer(key, 0)? as u16), codec::decode(value)?);
+            Ok(ControlFlow::Continue(()))
+        })?;
         Ok(records)
     }
 

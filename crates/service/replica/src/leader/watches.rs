@@ -125,7 +125,7 @@ impl Watches {
         &mut self,
         entry: Dependency,
         first_lsn: Lsn,
-        changes: Vec<(InodeId, EntryChange)>,
+        changes: impl IntoIterator<Item = (InodeId, EntryChange)>,
     ) {
         for (index, (directory, change)) in changes.into_iter().enumerate() {
             if self.delayed_changes.len() >= MAX_DELAYED_CHANGES.get()

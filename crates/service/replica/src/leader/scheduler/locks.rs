@@ -228,6 +228,7 @@ impl LockTable {
         self.owners.get(&task).is_some_and(|owner| owner.state == OwnerState::Holding)
     }
 
+    #[inline]
     pub fn get_blocker(&self, task: TaskId) -> Option<&Blocker> {
         self.owners.get(&task)?.blocker.as_ref()
     }
@@ -264,6 +265,12 @@ impl LockTable {
     pub fn set_decision_delay(&mut self, task: TaskId, decision_delay: DecisionDelay) -> bool {
         let owner = self.owners.get_mut(&task).expect("a prepared transaction holds locks");
         std::mem::replace(&mut owner.decision_delay, decision_delay) != decision_delay
+    }
+
+    /// Whether `object` is held or waited for.
+    #[inline]
+    pub fn has_object(&self, object: &Object) -> bool {
+        self.queues.contains_key(object)
     }
 
     /// The number of objects that are held or waited for.

@@ -260,6 +260,7 @@ impl Scheduler {
     }
 
     /// Succeeds if the task may use `locks` now, and otherwise queues it.
+    #[inline]
     pub fn acquire_locks(
         &mut self,
         context: &mut ReplicaContext,
@@ -268,7 +269,10 @@ impl Scheduler {
         locks: LockSet,
         duration: LockDuration,
     ) -> TaskResult {
-        let Some(blocker) = self.locks.find_blocker(task_id, locks, duration) else {
+        let has_locks = self.locks.object_count() > 0;
+        let Some(blocker) =
+            has_locks.then(|| self.locks.find_blocker(task_id, locks, duration)).flatten()
+        else {
             return Ok(());
         };
         let is_starving = duration == LockDuration::Instant

@@ -12,11 +12,12 @@ use flushline_protocol::{
 use super::replies::read_eviction_count;
 use crate::context::ReplicaContext;
 use crate::gate::Message;
+use crate::leader::executed_records::scan_prefix;
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::locks::LockDuration::Instant;
 use crate::leader::scheduler::locks::LockSet;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
-use crate::leader::state::ExecutedState;
+use crate::leader::state::{ExecutedState, evaluate_call};
 
 /// The most handles or live clients that one run of the reclaiming task visits.
 const MAX_RECLAIM_STEPS: Limit<usize> = Limit::new(LimitName::ReclaimSteps, 256);
@@ -44,7 +45,7 @@ impl ExecutedState {
         };
         let eviction_number = match cause {
             Cause::Operator => None,
-            Cause::Timeout => Some(read_eviction_count(context, &self.overlay)? + 1),
+            Cause::Timeout => Some(read_eviction_count(context)? + 1),
         };
         let mut draft = self.draft_entry(context, &[])?;
         self.sessions.record_eviction(&mut draft, client, eviction_number);
@@ -87,7 +88,7 @@ impl Evictor<'_> {
         let prefix = Key::new(Table::Handle);
         for _ in 0..MAX_RECLAIM_STEPS.get() {
             let mut next_handle = None;
-            self.state.overlay.scan(self.context.node.store_mut(), &prefix, cursor, |key, _| {
+            scan_prefix(self.context.node.store_mut(), &prefix, cursor, |key, _| {
                 next_handle = Some(decode_handle(key)?);
                 Ok(ControlFlow::Break(()))
             })?;
@@ -122,7 +123,7 @@ impl Evictor<'_> {
             time: FileTime::default(),
             operation: Operation::Close { inode, handle },
         };
-        let evaluation = self.state.evaluate_call(self.context, opener, &call, &[], true)?;
+        let evaluation = evaluate_call(self.context, opener, &call, &[])?;
         let locks = LockSet::new(&evaluation.locks);
         self.scheduler.acquire_locks(self.context, task_id, opener, locks, Instant)?;
         let execution = evaluation.execution.ok().filter(|execution| execution.result.is_ok());

@@ -7,6 +7,7 @@ use flushline_protocol::{ClientId, ConnectionId, EvictionPage};
 
 use super::eviction::Evictor;
 use crate::gate::Message;
+use crate::leader::executed_records::scan_prefix;
 use crate::leader::scheduler::tasks::TaskResult;
 
 /// The most sessions, evicted or not, that one page covers.
@@ -19,18 +20,13 @@ impl Evictor<'_> {
         for _ in 0..MAX_PAGE_SESSIONS {
             let Some(start) = page.next_start.take() else { break };
             let cursor = prefix.clone().with_integer(start.0);
-            self.state.overlay.scan(
-                self.context.node.store_mut(),
-                &prefix,
-                &cursor,
-                |key, value| {
-                    let client = ClientId(decode_integer(key, 0)?);
-                    // Only the record of a permanent eviction is empty, and it is a session's first.
-                    page.clients.extend(value.is_empty().then_some(client));
-                    page.next_start = client.0.checked_add(1).map(ClientId);
-                    Ok(ControlFlow::Break(()))
-                },
-            )?;
+            scan_prefix(self.context.node.store_mut(), &prefix, &cursor, |key, value| {
+                let client = ClientId(decode_integer(key, 0)?);
+                // Only the record of a permanent eviction is empty, and it is a session's first.
+                page.clients.extend(value.is_empty().then_some(client));
+                page.next_start = client.0.checked_add(1).map(ClientId);
+                Ok(ControlFlow::Break(()))
+            })?;
         }
         let (round, entry) =
             (self.context.node.request_read_round(), self.context.node.executed_position());

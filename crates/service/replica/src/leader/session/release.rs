@@ -17,6 +17,7 @@ use flushline_protocol::{
 use super::eviction::Cause;
 use super::replies::{MAX_SLOTS_PER_ENTRY, Session, read_eviction_count, read_release_watermark};
 use crate::context::ReplicaContext;
+use crate::leader::executed_records::scan_prefix;
 use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
 
@@ -50,14 +51,14 @@ pub fn release_sessions(
     let prefix = Key::new(Table::Session);
     for _ in 0..MAX_RELEASE_STEPS.get() {
         let mut next_client = None;
-        state.overlay.scan(context.node.store_mut(), &prefix, cursor, |key, _| {
+        scan_prefix(context.node.store_mut(), &prefix, cursor, |key, _| {
             next_client = Some(ClientId(decode_integer(key, 0)?));
             Ok(ControlFlow::Break(()))
         })?;
         let Some(client) = next_client else { return Ok(()) };
         if !state.sessions.is_cached(client) {
-            let (mut session, last_lsn) = Session::read(context, &mut state.overlay, client)?;
-            let eviction_count = read_eviction_count(context, &state.overlay)?;
+            let (mut session, last_lsn) = Session::read(context, client)?;
+            let eviction_count = read_eviction_count(context)?;
             // A transaction that was in doubt can add a reply record to a permanent eviction.
             let is_retained = session.is_evicted
                 && (session.eviction_number)
@@ -67,7 +68,7 @@ pub fn release_sessions(
                 // A release must be one entry, or the remaining records would hide its watermark.
                 state.evict_client(context, client, Cause::Timeout)?;
             } else if let Some(last_lsn) = last_lsn.filter(|_| !is_retained) {
-                let watermark = read_release_watermark(context, &state.overlay)?.max(last_lsn);
+                let watermark = read_release_watermark(context)?.max(last_lsn);
                 let mut draft = state.draft_entry(context, &[])?;
                 session.delete_all_records(&mut draft, client);
                 draft.put(&Key::new(Table::ReleaseWatermark), &watermark);

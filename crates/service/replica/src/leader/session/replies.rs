@@ -12,16 +12,17 @@ use std::ops::ControlFlow;
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{
-    ClientId, LogPosition, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, ReplyMode, Request,
-    RequestId, SESSION_RELEASE_TIMEOUT, SelectiveAcknowledgement, Sequence, Timestamp, codec,
+    ClientId, EncodeOutcome, EncodedOutcome, LogPosition, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS,
+    Outcome, ReplyMode, Request, RequestId, SESSION_RELEASE_TIMEOUT, SelectiveAcknowledgement,
+    Sequence, Timestamp, codec,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::context::ReplicaContext;
+use crate::leader::executed_records::{read_record, scan_prefix};
 use crate::leader::scheduler::tasks::TaskResult;
 use crate::leader::state::entry::DraftEntry;
-use crate::leader::state::overlay::Overlay;
 
 /// Above this many cached sessions, the next cleanup drops all that own no handles.
 const MAX_CACHED_SESSIONS: Limit<usize> = Limit::new(LimitName::CachedSessions, 1 << 17);
@@ -38,11 +39,11 @@ const MAX_SLOT_RESERVE_PERCENT: u64 = 70;
 const RESERVE_BYTES_PER_SESSION: u64 = 256;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ReplyRecord {
+pub struct ReplyRecord<O = Outcome> {
     sequence: Sequence,
     acknowledged_below: Sequence,
     pub position: LogPosition,
-    pub outcome: Outcome,
+    pub outcome: O,
 }
 
 #[derive(Default)]
@@ -66,13 +67,9 @@ pub struct Session {
 
 impl Session {
     /// Returns the stored session of `client`, and the LSN of its last record that can be released.
-    pub fn read(
-        context: &mut ReplicaContext,
-        overlay: &mut Overlay,
-        client: ClientId,
-    ) -> TaskResult<(Self, Option<Lsn>)> {
-        let mut load = SessionLoad::start(context, overlay, client)?;
-        load.read_records(context, overlay, client)?;
+    pub fn read(context: &mut ReplicaContext, client: ClientId) -> TaskResult<(Self, Option<Lsn>)> {
+        let mut load = SessionLoad::start(context, client)?;
+        load.read_records(context, client)?;
         Ok((load.session, load.last_lsn))
     }
 
@@ -106,9 +103,11 @@ impl Session {
         self.replies.binary_search_by_key(&sequence, |(_, record)| record.sequence)
     }
 
+    #[inline]
     fn insert_reply(&mut self, slot: u64, record: ReplyRecord) {
         match self.find_reply_index(record.sequence) {
             Ok(index) => self.replies[index] = (slot, record),
+            Err(index) if index == self.replies.len() => self.replies.push_back((slot, record)),
             Err(index) => self.replies.insert(index, (slot, record)),
         }
     }
@@ -192,7 +191,7 @@ impl Session {
         let slot_count = self.count_slots() as u64;
         let kept_count = slot_count.saturating_sub(MAX_SLOTS_PER_ENTRY as u64);
         for slot in kept_count..slot_count {
-            draft.delete(&build_session_key(client).with_integer(slot));
+            draft.delete(&build_slot_key(client, slot));
         }
         (self.replies, self.free_slots) = (VecDeque::new(), (0..kept_count).collect());
     }
@@ -206,7 +205,7 @@ impl Session {
         let last_slots = surplus_slots.iter().zip(slots).take_while(|(free, last)| *free == last);
         let deleted_count = last_slots.take(MAX_DELETED_SLOTS_PER_ENTRY.get()).count();
         for slot in self.free_slots.drain(..deleted_count) {
-            draft.delete(&build_session_key(client).with_integer(slot));
+            draft.delete(&build_slot_key(client, slot));
         }
     }
 }
@@ -221,25 +220,16 @@ struct SessionLoad {
 }
 
 impl SessionLoad {
-    fn start(
-        context: &mut ReplicaContext,
-        overlay: &Overlay,
-        client: ClientId,
-    ) -> TaskResult<Self> {
-        let release_watermark = read_release_watermark(context, overlay)?;
+    fn start(context: &mut ReplicaContext, client: ClientId) -> TaskResult<Self> {
+        let release_watermark = read_release_watermark(context)?;
         let session = Session { active_at: context.now, release_watermark, ..Session::default() };
         Ok(Self { session, cursor: build_session_key(client), last_lsn: None, next_slot: 0 })
     }
 
-    fn read_records(
-        &mut self,
-        context: &mut ReplicaContext,
-        overlay: &mut Overlay,
-        client: ClientId,
-    ) -> TaskResult {
+    fn read_records(&mut self, context: &mut ReplicaContext, client: ClientId) -> TaskResult {
         let (Self { session, cursor, last_lsn, next_slot }, prefix) =
             (self, build_session_key(client));
-        overlay.scan(context.node.store_mut(), &prefix, &cursor.clone(), |key, value| {
+        scan_prefix(context.node.store_mut(), &prefix, &cursor.clone(), |key, value| {
             if key == &*prefix {
                 session.is_evicted = true;
                 if !value.is_empty() {
@@ -262,8 +252,7 @@ impl SessionLoad {
         })?;
         // A discard may have removed the record of any mutation that was sent before it.
         let key = Key::new(Table::DiscardWatermark);
-        let discard_watermark =
-            overlay.read_record(context.node.store_mut(), &key)?.unwrap_or_default();
+        let discard_watermark = read_record(context.node.store_mut(), &key)?.unwrap_or_default();
         session.release_watermark = session.release_watermark.max(discard_watermark);
         Ok(())
     }
@@ -288,21 +277,24 @@ fn build_session_key(client: ClientId) -> Key {
     Key::new(Table::Session).with_integer(client.0)
 }
 
-pub fn read_release_watermark(context: &mut ReplicaContext, overlay: &Overlay) -> TaskResult<Lsn> {
-    Ok(overlay
-        .read_record(context.node.store_mut(), &Key::new(Table::ReleaseWatermark))?
+#[inline]
+fn build_slot_key(client: ClientId, slot: u64) -> Key {
+    Key::from_parts(Table::Session, client.0, &slot.to_be_bytes())
+}
+
+pub fn read_release_watermark(context: &mut ReplicaContext) -> TaskResult<Lsn> {
+    Ok(read_record(context.node.store_mut(), &Key::new(Table::ReleaseWatermark))?
         .unwrap_or_default())
 }
 
-pub fn read_eviction_count(context: &mut ReplicaContext, overlay: &Overlay) -> TaskResult<u64> {
-    Ok(overlay.read_record(context.node.store_mut(), &Key::new(Table::EvictionCount))?.unwrap_or(0))
+pub fn read_eviction_count(context: &mut ReplicaContext) -> TaskResult<u64> {
+    Ok(read_record(context.node.store_mut(), &Key::new(Table::EvictionCount))?.unwrap_or(0))
 }
 
 impl Sessions {
     pub fn load(
         &mut self,
         context: &mut ReplicaContext,
-        overlay: &mut Overlay,
         client: ClientId,
     ) -> TaskResult<&mut Session> {
         let vacant_entry = match self.loaded.entry(client) {
@@ -311,11 +303,9 @@ impl Sessions {
         };
         let mut load = match self.loading.entry(client) {
             Entry::Occupied(entry) => entry,
-            Entry::Vacant(entry) => {
-                entry.insert_entry(SessionLoad::start(context, overlay, client)?)
-            }
+            Entry::Vacant(entry) => entry.insert_entry(SessionLoad::start(context, client)?),
         };
-        load.get_mut().read_records(context, overlay, client)?;
+        load.get_mut().read_records(context, client)?;
         Ok(vacant_entry.insert(Session { active_at: context.now, ..load.remove().session }))
     }
 
@@ -342,33 +332,38 @@ impl Sessions {
         self.loaded.get_mut(&client).expect("the task loaded the session")
     }
 
-    /// Adds the reply record of `id` to `draft`.
-    pub fn record_reply(
+    /// Adds the reply record of `id` to `draft`. Returns the encoding of `outcome`, in `buffer`.
+    pub fn record_reply<'a>(
         &mut self,
         context: &ReplicaContext,
         draft: &mut DraftEntry,
         id: RequestId,
         outcome: Outcome,
-    ) {
+        buffer: &'a mut Vec<u8>,
+    ) -> EncodedOutcome<'a> {
         let session = self.get_loaded(id.client);
         if context.node.is_low_on_space() {
             session.delete_last_slots(draft, id.client);
         }
         let slot = session.free_slots.pop().unwrap_or(session.replies.len() as u64);
-        let record = ReplyRecord {
-            sequence: id.sequence,
-            acknowledged_below: session.acknowledged_below,
-            position: draft.position,
-            outcome,
-        };
+        let (sequence, acknowledged_below, position) =
+            (id.sequence, session.acknowledged_below, draft.position);
+        let encoded = EncodedOutcome::new(&outcome, buffer);
         if !Mutant::ReplyNotPersisted.is_active() {
-            let key = build_session_key(id.client).with_integer(slot);
-            match &session.selective_acknowledgement {
-                None => draft.put(&key, &(&record, session.release_watermark)),
-                selective => draft.put(&key, &(&record, session.release_watermark, selective)),
-            };
+            draft.put_with(&build_slot_key(id.client, slot), |value| {
+                codec::encode_into(
+                    &ReplyRecord { sequence, acknowledged_below, position, outcome: () },
+                    value,
+                );
+                encoded.append_encoding(value);
+                codec::encode_into(&session.release_watermark, value);
+                if session.selective_acknowledgement.is_some() {
+                    codec::encode_into(&session.selective_acknowledgement, value);
+                }
+            });
         }
-        session.insert_reply(slot, record);
+        session.insert_reply(slot, ReplyRecord { sequence, acknowledged_below, position, outcome });
+        encoded
     }
 
     /// Adds to `draft` the rejection of `client` and the first [`Session::delete_slots`].

@@ -11,7 +11,7 @@ use flushline_protocol::{DeletedInode, Effect, Inode, InodeId};
 use flushline_store::Store;
 use rustc_hash::FxHashMap;
 
-use super::overlay::Overlay;
+use crate::leader::executed_records::{read_record, read_value};
 
 const MAX_BYTES: usize = 4 << 20;
 /// An estimate of what the containers and the allocator add to each record.
@@ -24,18 +24,12 @@ pub struct DeletedRecord {
 }
 
 impl DeletedRecord {
-    /// Reads the inode that `effect` is about to delete. A record that is damaged or not in memory
+    /// Reads the inode `id`, which `effects` are about to delete. A record that is damaged or not in memory
     /// gives `None`, so that it never delays the deletion.
-    pub fn read_before(
-        effect: &Effect,
-        effects: &[Effect],
-        overlay: &Overlay,
-        store: &mut Store,
-    ) -> Option<Self> {
-        let &Effect::DeleteInode(id) = effect else { return None };
-        let value = overlay.get(store, &Key::for_inode(id)).ok()??.into();
+    pub fn read_before(id: InodeId, effects: &[Effect], store: &mut Store) -> Option<Self> {
+        let value = read_value(store, &Key::for_inode(id)).ok()??.into();
         let parent = match effects.contains(&Effect::SetParent { directory: id, parent: None }) {
-            true => overlay.read_record(store, &Key::for_parent(id)).ok()?,
+            true => read_record(store, &Key::for_parent(id)).ok()?,
             false => None,
         };
         Some(Self { id, value, parent })

@@ -8,30 +8,23 @@ use flushline_namespace::effects::{count_created_inodes, encode_effect};
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value;
 use flushline_protocol::{
-    ClientId, Effect, EntryChange, EntryLabel, FileKind, Inode, InodeId, LogPosition, Lsn, Object,
-    codec,
+    ClientId, Effect, EntryChange, EntryLabel, FileKind, Inode, InodeId, LogPosition, Lsn, codec,
 };
 use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
-use smallvec::SmallVec;
 
 use super::ExecutedState;
 use super::deleted_inodes::DeletedRecord;
-use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use super::path_versions::changes_version;
+use super::unsaved_entries::ObjectHash;
 use crate::context::ReplicaContext;
+use crate::leader::executed_records::read_value;
 use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
 
 /// The maximum encoded size of a record with one LSN of another shard, or of a `Prepare`.
 pub const BYTES_PER_SHARD: usize = 24;
 
-/// Passed from each entry to the next, so that they stay allocated and in the CPU cache.
 #[derive(Default)]
-pub struct DraftBuffers {
-    batch: WriteBatchBuilder,
-    label: Vec<u8>,
-}
-
 pub struct DraftEntry {
     /// The position that the entry will have.
     pub position: LogPosition,
@@ -39,9 +32,10 @@ pub struct DraftEntry {
     pub first_lsn: Lsn,
     /// The client that gets a provisional reply for the entry.
     pub replaying_client: Option<ClientId>,
-    buffers: DraftBuffers,
-    created_directories: SmallVec<[InodeId; 1]>,
-    versioned_objects: ObjectHashes,
+    batch: WriteBatchBuilder,
+    label: Vec<u8>,
+    created_directories: Vec<InodeId>,
+    versioned_objects: Vec<ObjectHash>,
     watched_changes: Vec<(InodeId, EntryChange)>,
     deleted_records: Vec<DeletedRecord>,
 }
@@ -49,22 +43,23 @@ pub struct DraftEntry {
 impl DraftEntry {
     /// Returns the encoded size of `value`.
     pub fn put(&mut self, key: &Key, value: &impl Serialize) -> usize {
-        self.buffers.batch.put_with(key, |buffer| codec::encode_into(value, buffer))
+        self.put_with(key, |buffer| codec::encode_into(value, buffer))
+    }
+
+    /// Like [`Self::put`], for the value that `encode_value` appends to its argument.
+    #[inline]
+    pub fn put_with(&mut self, key: &Key, encode_value: impl FnOnce(&mut Vec<u8>)) -> usize {
+        self.batch.put_with(key, encode_value)
     }
 
     pub fn delete(&mut self, key: &Key) {
-        self.buffers.batch.delete(key);
+        self.batch.delete(key);
     }
 
-    fn write_effect(
-        &mut self,
-        overlay: &Overlay,
-        store: &mut Store,
-        effect: &Effect,
-    ) -> TaskResult {
+    fn write_effect(&mut self, store: &mut Store, effect: &Effect) -> TaskResult {
         let key = Key::for_effect(effect);
-        self.buffers.batch.push_with(&key, |buffer| {
-            encode_effect::<Stop>(effect, || Ok(overlay.get(store, &key)?), buffer)
+        self.batch.push_with(&key, |buffer| {
+            encode_effect::<Stop>(effect, || Ok(read_value(store, &key)?), buffer)
         })?;
         Ok(())
     }
@@ -76,7 +71,7 @@ impl ExecutedState {
         &self,
         context: &mut ReplicaContext,
         effects: &[Effect],
-    ) -> TaskResult<DraftEntry> {
+    ) -> TaskResult<Box<DraftEntry>> {
         self.draft_entry_with(context, effects, ProposalPriority::Normal)
     }
 
@@ -85,25 +80,17 @@ impl ExecutedState {
         context: &mut ReplicaContext,
         effects: &[Effect],
         priority: ProposalPriority,
-    ) -> TaskResult<DraftEntry> {
+    ) -> TaskResult<Box<DraftEntry>> {
         if !context.can_append_with(priority) {
             return Err(Stop::Wait(Wait::LogSpace));
         }
-        let mut draft = DraftEntry {
-            position: context.node.next_position(),
-            first_lsn: context.node.next_position().lsn,
-            replaying_client: None,
-            buffers: std::mem::take(&mut context.draft_buffers),
-            created_directories: SmallVec::new(),
-            versioned_objects: ObjectHashes::new(),
-            watched_changes: Vec::new(),
-            deleted_records: Vec::new(),
-        };
+        let mut draft = self.spare_draft.take().unwrap_or_default();
+        draft.position = context.node.next_position();
+        (draft.first_lsn, draft.replaying_client) = (draft.position.lsn, None);
         let (shard, store) = (context.config.shard, context.node.store_mut());
         let mut inode_count_change = 0;
         for effect in effects {
-            let object = effect.to_object();
-            if object.shard() != shard {
+            if effect.shard() != shard {
                 continue;
             }
             if let Effect::SetEntry { parent, name, child } = effect
@@ -112,19 +99,16 @@ impl ExecutedState {
                 let (position, name) = (draft.position, name.clone());
                 draft.watched_changes.push((*parent, EntryChange { position, name, child: *child }))
             }
-            draft.deleted_records.extend(DeletedRecord::read_before(
-                effect,
-                effects,
-                &self.overlay,
-                store,
-            ));
-            draft.write_effect(&self.overlay, store, effect)?;
-            inode_count_change += count_created_inodes(effect);
-            if changes_version(effect, &self.overlay, store)? {
-                draft.versioned_objects.push(ObjectHash::new(&object));
+            if let Effect::DeleteInode(id) = *effect {
+                draft.deleted_records.extend(DeletedRecord::read_before(id, effects, store));
             }
-            if matches!(object, Object::Contents(_)) {
-                draft.buffers.batch.mark_update();
+            draft.write_effect(store, effect)?;
+            inode_count_change += count_created_inodes(effect);
+            if changes_version(effect, store)? {
+                draft.versioned_objects.push(ObjectHash::new(&effect.to_object()));
+            }
+            if matches!(effect, Effect::UpdateContents { .. } | Effect::AddEntries { .. }) {
+                draft.batch.mark_update();
             }
             if let Effect::CreateInode(Inode { attributes, .. }) = effect
                 && attributes.kind == FileKind::Directory
@@ -134,7 +118,7 @@ impl ExecutedState {
         }
         if inode_count_change != 0 {
             let key = Key::new(Table::InodeCount);
-            let inode_count = value::decode_counter(self.overlay.get(store, &key)?)?;
+            let inode_count = value::decode_counter(read_value(store, &key)?)?;
             draft.put(&key, &inode_count.saturating_add_signed(inode_count_change));
         }
         Ok(draft)
@@ -145,20 +129,19 @@ impl ExecutedState {
         &mut self,
         context: &mut ReplicaContext,
         label: &EntryLabel,
-        mut draft: DraftEntry,
+        mut draft: Box<DraftEntry>,
     ) -> ExecutedPosition {
+        draft.label.clear();
+        codec::encode_into(label, &mut draft.label);
         // Otherwise the LSNs wait for the next entry. That takes the decision of thousands of participants.
-        let entry_bytes = codec::compute_size(label) + draft.buffers.batch.as_bytes().len();
+        let entry_bytes = draft.label.len() + draft.batch.as_bytes().len();
         if entry_bytes + usize::from(context.config.shard_count) * BYTES_PER_SHARD
             <= MAX_PROPOSAL_BYTES
         {
             self.rollback_detector.write_peer_lsns(&mut draft);
         }
-        draft.buffers.label.clear();
-        codec::encode_into(label, &mut draft.buffers.label);
-        let position = context.node.propose(&draft.buffers.label, &draft.buffers.batch);
-        draft.buffers.batch.clear();
-        context.draft_buffers = draft.buffers;
+        let position = context.node.propose(&draft.label, &draft.batch);
+        draft.batch.clear();
         assert_eq!(*position, draft.position, "another entry was appended after the draft");
         if let EntryLabel::Executed(_)
         | EntryLabel::Decided { is_executed: true, .. }
@@ -166,18 +149,22 @@ impl ExecutedState {
         {
             self.first_mutation.get_or_insert(position.lsn);
         }
-        for record in draft.deleted_records {
+        for record in draft.deleted_records.drain(..) {
             self.deleted_inodes.insert_record(record);
         }
-        self.path_versions.record_changes(position.lsn, draft.versioned_objects);
-        for directory in draft.created_directories {
-            self.overlay.record_created_directory(position.lsn, directory);
+        self.path_versions.record_changes(position.lsn, draft.versioned_objects.drain(..));
+        for directory in draft.created_directories.drain(..) {
+            self.unsaved_entries.record_created_directory(position.lsn, directory);
         }
         if let Some(client) = draft.replaying_client {
-            self.overlay.record_provisional_entry(position.lsn, client);
+            self.unsaved_entries.record_provisional_entry(position.lsn, client);
         }
-
-        self.watches.report_changes(position.into(), draft.first_lsn, draft.watched_changes);
+        self.watches.report_changes(
+            position.into(),
+            draft.first_lsn,
+            draft.watched_changes.drain(..),
+        );
+        self.spare_draft.set(Some(draft));
         position
     }
 }

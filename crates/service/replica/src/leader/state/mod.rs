@@ -1,49 +1,39 @@
-//! The executed state of a shard, and the evaluation of a call on it and on facts about others.
+//! The executed state of a shard.
 
 pub mod deleted_inodes;
 pub mod entry;
+mod evaluation;
 mod indexed_queue;
-pub mod overlay;
 pub mod path_versions;
+pub mod unsaved_entries;
+
+use std::cell::Cell;
 
 use bytes::Bytes;
 use flushline_namespace::key::Key;
-use flushline_namespace::value::{MalformedRecord, decode_record};
-use flushline_namespace::{Execution, View, execute_call};
-use flushline_protocol::{
-    Call, ClientId, Fact, InodeId, Lock, LockMode, Lsn, Name, Object, PackedEntries, RequestId,
-    ShardId,
-};
-use flushline_store::Store;
+use flushline_namespace::value::decode_record;
+use flushline_protocol::{ClientId, Fact, Lock, Lsn};
 
 use self::deleted_inodes::DeletedInodes;
-use self::overlay::Overlay;
+use self::entry::DraftEntry;
+pub use self::evaluation::{Evaluation, evaluate_attempt, evaluate_call};
 use self::path_versions::PathVersions;
+use self::unsaved_entries::UnsavedEntries;
 use super::rollback::RollbackDetector;
-use super::scheduler::locks::{NameRange, merge_lock};
-use super::scheduler::tasks::{Stop, TaskResult};
+use super::scheduler::tasks::TaskResult;
 use super::session::replies::{Session, Sessions};
 use super::stripes::Stripes;
 use super::transaction::contention::AccessCounts;
 use super::watches::Watches;
 use crate::context::ReplicaContext;
-
-/// An execution that has changed nothing yet.
-pub struct Evaluation {
-    /// Everything that the call observed or would change, on any shard. Requires `needs_locks`.
-    pub locks: Vec<Lock>,
-    /// The part of a directory's contents that the call listed.
-    pub range: Option<NameRange>,
-    /// An error names an object of another shard for which there was no fact.
-    pub execution: Result<Execution, Object>,
-}
+use crate::leader::executed_records::read_value;
 
 /// The store as it will be once every appended entry is saved.
 #[derive(Default)]
 pub struct ExecutedState {
     pub access_counts: AccessCounts,
     pub deleted_inodes: DeletedInodes,
-    pub overlay: Overlay,
+    pub unsaved_entries: UnsavedEntries,
     pub path_versions: PathVersions,
     pub sessions: Sessions,
     pub stripes: Stripes,
@@ -56,6 +46,10 @@ pub struct ExecutedState {
     pub last_aborted_prepare: Lsn,
     /// The last executed entry at each of the last two cleanups, oldest first.
     pub cleanup_lsns: [Lsn; 2],
+    /// Passed from each entry to the next, so that its buffers stay allocated and in the CPU cache.
+    spare_draft: Cell<Option<Box<DraftEntry>>>,
+    /// A reused buffer.
+    pub outcome_buffer: Vec<u8>,
 }
 
 impl ExecutedState {
@@ -70,38 +64,7 @@ impl ExecutedState {
         context: &mut ReplicaContext,
         client: ClientId,
     ) -> TaskResult<&mut Session> {
-        self.sessions.load(context, &mut self.overlay, client)
-    }
-
-    pub fn evaluate_call(
-        &mut self,
-        context: &mut ReplicaContext,
-        id: RequestId,
-        call: &Call,
-        facts: &[Fact],
-        needs_locks: bool,
-    ) -> TaskResult<Evaluation> {
-        let (shard, store) = (context.config.shard, context.node.store_mut());
-        let mut view = ShardView {
-            shard,
-            overlay: &mut self.overlay,
-            store,
-            facts,
-            locks: needs_locks.then(|| Vec::with_capacity(8)),
-            range: None,
-        };
-        let execution = match execute_call(&mut view, id, call) {
-            Ok(execution) => Ok(execution),
-            Err(Interrupt::MissingFact(object)) => Err(object),
-            Err(Interrupt::Stop(stop)) => return Err(stop),
-        };
-        let mut locks = view.locks.unwrap_or_default();
-        // A call without effects only reads, so failures on one object do not wait for each other.
-        if execution.as_ref().is_ok_and(|execution| execution.effects.is_empty()) {
-            let exclusive = locks.iter_mut().filter(|lock| lock.mode == LockMode::Exclusive);
-            exclusive.for_each(|lock| lock.mode = LockMode::Shared);
-        }
-        Ok(Evaluation { locks, range: view.range, execution })
+        self.sessions.load(context, client)
     }
 
     /// Returns the values of those objects of `locks` that are stored under a key.
@@ -114,71 +77,11 @@ impl ExecutedState {
             .iter()
             .filter_map(|lock| Some((lock.object.clone(), Key::for_object(&lock.object)?)));
         keys.map(|(object, key)| {
-            let value = self.overlay.get(context.node.store_mut(), &key)?;
+            let value = read_value(context.node.store_mut(), &key)?;
             // Only this shard can repair the record if it is malformed.
             value.map(|value| decode_record(&key, value)).transpose()?;
             Ok(Fact { object, value: value.map(Bytes::copy_from_slice) })
         })
         .collect()
-    }
-}
-
-enum Interrupt {
-    MissingFact(Object),
-    Stop(Stop),
-}
-
-impl From<MalformedRecord> for Interrupt {
-    fn from(error: MalformedRecord) -> Self {
-        Self::Stop(error.into())
-    }
-}
-
-struct ShardView<'a> {
-    shard: ShardId,
-    overlay: &'a mut Overlay,
-    store: &'a mut Store,
-    facts: &'a [Fact],
-    locks: Option<Vec<Lock>>,
-    range: Option<NameRange>,
-}
-
-impl View for ShardView<'_> {
-    type Interrupt = Interrupt;
-
-    fn lock_object(&mut self, object: Object, mode: LockMode) {
-        if let Some(locks) = &mut self.locks {
-            merge_lock(locks, Lock { object, mode });
-        }
-    }
-
-    fn read_object(&mut self, object: Object, mode: LockMode) -> Result<Option<&[u8]>, Interrupt> {
-        let value = if object.shard() == self.shard {
-            let key = Key::for_object(&object).expect("calls read only stored objects");
-            self.overlay.get(self.store, &key).map_err(|miss| Interrupt::Stop(miss.into()))
-        } else {
-            let fact = self.facts.iter().find(|fact| fact.object == object);
-            fact.map(|fact| fact.value.as_deref())
-                .ok_or_else(|| Interrupt::MissingFact(object.clone()))
-        };
-        if let Some(locks) = &mut self.locks {
-            merge_lock(locks, Lock { object, mode });
-        }
-        value
-    }
-
-    fn list_entries(
-        &mut self,
-        directory: InodeId,
-        after: Option<&Name>,
-        limit: usize,
-    ) -> Result<(PackedEntries, bool), Interrupt> {
-        let (entries, last) = self
-            .overlay
-            .list_entries(self.store, directory, after, limit)
-            .map_err(Interrupt::Stop)?;
-        let is_last = last.is_none();
-        self.range = Some(NameRange { directory, after: after.cloned(), last });
-        Ok((entries, is_last))
     }
 }

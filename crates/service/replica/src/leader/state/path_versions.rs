@@ -6,14 +6,15 @@
 
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::Key;
-use flushline_namespace::value::decode_inode;
+use flushline_namespace::value::decode_attributes;
 use flushline_protocol::{
     Effect, FileKind, LogPosition, Lsn, Object, Operation, Permissions, Traversal,
 };
 use flushline_store::Store;
 
 use super::indexed_queue::IndexedQueue;
-use super::overlay::{ObjectHash, ObjectHashes, Overlay};
+use super::unsaved_entries::ObjectHash;
+use crate::leader::executed_records::read_value;
 use crate::leader::scheduler::tasks::TaskResult;
 
 const MAX_RETAINED_CHANGES: Limit<u64> = Limit::new(LimitName::PathChanges, 1 << 16);
@@ -32,7 +33,7 @@ pub struct PathVersions {
 }
 
 impl PathVersions {
-    pub fn record_changes(&mut self, lsn: Lsn, objects: ObjectHashes) {
+    pub fn record_changes(&mut self, lsn: Lsn, objects: impl IntoIterator<Item = ObjectHash>) {
         for object in objects {
             self.change_count += 1;
             self.changes.push_back(object.0, Change { number: self.change_count, lsn }, |_| true);
@@ -79,15 +80,16 @@ impl PathVersions {
 
 /// Whether `effect` gives its object a new version. A removal needs none: a missing name is never
 /// reported as unchanged, and whatever sets the name again has one.
-pub fn changes_version(effect: &Effect, overlay: &Overlay, store: &mut Store) -> TaskResult<bool> {
+#[inline]
+pub fn changes_version(effect: &Effect, store: &mut Store) -> TaskResult<bool> {
     Ok(match effect {
         Effect::SetEntry { child: Some(child), .. } => has_versions(child.kind),
         Effect::SetParent { parent, .. } => parent.is_some(),
         Effect::UpdateInode(inode) if inode.attributes.kind == FileKind::Directory => {
             let id = inode.attributes.id;
-            let stored = overlay.get(store, &Key::for_inode(id))?;
-            let previous = stored.map(|value| decode_inode(id, value)).transpose()?;
-            let previous = previous.map(|inode| Permissions::from(inode.attributes));
+            let stored = read_value(store, &Key::for_inode(id))?;
+            let previous = stored.map(|value| decode_attributes(id, value)).transpose()?;
+            let previous = previous.map(Permissions::from);
             previous != Some(inode.attributes.into()) && !Mutant::ChmodKeepsPathVersion.is_active()
         }
         _ => false,
@@ -120,7 +122,7 @@ mod tests {
         };
         for object in [Object::Entry(stripe, name.clone()), Object::Inode(stripe)] {
             let mut versions = PathVersions::default();
-            versions.record_changes(Lsn(5), ObjectHashes::from_iter([ObjectHash::new(&object)]));
+            versions.record_changes(Lsn(5), [ObjectHash::new(&object)]);
             let is_unchanged = |since_lsn| {
                 let [since, position] =
                     [since_lsn, 9].map(|lsn| LogPosition { term: Term(1), lsn: Lsn(lsn) });
@@ -146,7 +148,7 @@ mod tests {
             let operation = Operation::TraverseParent { directory: id, since };
             versions.is_unchanged(&operation, &traversal, position)
         };
-        let hash_parent = |id| ObjectHashes::from_iter([ObjectHash::new(&Object::Parent(id))]);
+        let hash_parent = |id| [ObjectHash::new(&Object::Parent(id))];
         let mut versions = PathVersions::default();
         versions.record_changes(Lsn(5), hash_parent(id));
         assert_eq!([4, 5].map(|lsn| is_unchanged(&versions, lsn)), [false, true]);

@@ -17,12 +17,13 @@ use flushline_protocol::{
 use super::readers::MAX_STRIPE_ENTRIES;
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
+use crate::leader::executed_records::{list_entries, read_value};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::locks::LockDuration::{Instant, UntilResolved};
 use crate::leader::scheduler::locks::LockSet;
 use crate::leader::scheduler::tasks::{TaskId, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
-use crate::leader::state::overlay::Overlay;
+use crate::leader::state::unsaved_entries::find_read_position;
 
 /// How long a lock lasts while its read waits for the disk and completes no page.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -167,8 +168,7 @@ pub fn run_stripe_step(
                     lock.deadline = context.now + READ_TIMEOUT;
                 }
                 let page_count = task.pages.len();
-                let contents =
-                    read_contents(context, &mut state.overlay, stripe, queries, &mut task.pages);
+                let contents = read_contents(context, stripe, queries, &mut task.pages);
                 if task.pages.len() > page_count {
                     lock.deadline = context.now + READ_TIMEOUT;
                 }
@@ -190,14 +190,13 @@ pub fn run_stripe_step(
 
 fn read_contents(
     context: &mut ReplicaContext,
-    overlay: &mut Overlay,
     stripe: InodeId,
     queries: &[PageQuery],
     pages: &mut Vec<PackedEntries>,
 ) -> TaskResult<StripeContents> {
-    let position = overlay.find_read_position(&context.node, &list_directory_locks(stripe));
+    let position = find_read_position(&context.node, &list_directory_locks(stripe));
     let store = context.node.store_mut();
-    let value = overlay.get(store, &Key::for_inode(stripe))?;
+    let value = read_value(store, &Key::for_inode(stripe))?;
     let inode = value.map(|value| decode_inode(stripe, value)).transpose()?;
     let mut entry_count = 0;
     for PageQuery { after, limit } in &queries[pages.len()..] {
@@ -206,7 +205,7 @@ fn read_contents(
             return Err(store.request_next_round().into());
         }
         let limit = (*limit).clamp(1, MAX_PAGE_ENTRIES + 1);
-        pages.push(overlay.list_entries(store, stripe, after.as_ref(), limit as usize)?.0);
+        pages.push(list_entries(store, stripe, after.as_ref(), limit as usize)?.0);
         entry_count += limit;
     }
     let pages = std::mem::take(pages);

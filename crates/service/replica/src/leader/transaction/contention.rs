@@ -2,7 +2,7 @@
 
 use flushline_protocol::{Object, Operation};
 
-use crate::leader::state::overlay::ObjectHash;
+use crate::leader::state::unsaved_entries::ObjectHash;
 
 const COUNTER_COUNT: usize = 4096;
 
@@ -17,14 +17,14 @@ impl Default for AccessCounts {
     }
 }
 
-fn get_counter_index(object: &Object) -> usize {
-    ObjectHash::new(object).0 as usize % COUNTER_COUNT
+fn get_counter_index(hash: ObjectHash) -> usize {
+    hash.0 as usize % COUNTER_COUNT
 }
 
 impl AccessCounts {
     /// Covers the frequent operations that a transaction on their entry or inode would block.
     pub fn record_operation(&mut self, operation: &Operation) {
-        self.record_access(&match *operation {
+        self.record_hash(match *operation {
             Operation::Lookup { parent, ref name }
             | Operation::Traverse { parent, ref name, .. }
             | Operation::Create { parent, ref name, .. }
@@ -35,19 +35,23 @@ impl AccessCounts {
             | Operation::RmdirExpected { parent, ref name, .. }
             | Operation::ReplaceExpected { parent, ref name, .. }
             | Operation::Rename { parent, ref name, .. } => {
-                Object::Entry(parent.find_stripe(name), name.clone())
+                ObjectHash::for_entry(parent.find_stripe(name), name)
             }
             Operation::Getattr { inode }
             | Operation::Setattr { inode, .. }
             | Operation::Ftruncate { inode, .. }
             | Operation::RemoveCapability { inode, .. }
-            | Operation::Readdir { directory: inode, .. } => Object::Inode(inode),
+            | Operation::Readdir { directory: inode, .. } => ObjectHash::new(&Object::Inode(inode)),
             _ => return,
         });
     }
 
     pub fn record_access(&mut self, object: &Object) {
-        self.counters[get_counter_index(object)] += 1;
+        self.record_hash(ObjectHash::new(object));
+    }
+
+    fn record_hash(&mut self, hash: ObjectHash) {
+        self.counters[get_counter_index(hash)] += 1;
         self.total += 1;
     }
 
@@ -61,7 +65,7 @@ impl AccessCounts {
         let noise = self.total / COUNTER_COUNT as u32 * 2;
         let counts = objects.into_iter().map(|object| match object {
             Object::Entry(..) | Object::Inode(_) => {
-                self.counters[get_counter_index(object)].saturating_sub(noise)
+                self.counters[get_counter_index(ObjectHash::new(object))].saturating_sub(noise)
             }
             _ => 0,
         });

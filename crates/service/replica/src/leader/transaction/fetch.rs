@@ -8,7 +8,9 @@ use flushline_protocol::{
 
 use super::participant::Participant;
 use crate::gate::{Dependency, Message};
+use crate::leader::executed_records::read_record;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
+use crate::leader::state::unsaved_entries::find_read_position;
 
 impl Participant<'_> {
     pub fn run_fetch(
@@ -47,7 +49,7 @@ impl Participant<'_> {
         let entries = objects.iter().filter(|object| matches!(object, Object::Entry(..)));
         entries.for_each(|entry| counts.record_access(entry));
         let access_count = counts.sum_counts(objects);
-        let position = self.state.overlay.find_read_position(&self.context.node, &reads);
+        let position = find_read_position(&self.context.node, &reads);
         let answer =
             Box::new(TransactionMessage::Fetched { request, facts, position, access_count });
         // While an overdue entry is unsaved, the transaction would hold its locks on earlier shards until
@@ -64,7 +66,7 @@ impl Participant<'_> {
         let (mut pointers, store) = (Vec::new(), self.context.node.store_mut());
         while pointers.len() < MAX_DIRECTORY_DEPTH
             && let Some(key) = Key::for_object(pointers.last().unwrap_or(pointer))
-            && let Some(parent) = self.state.overlay.read_record::<InodeId>(store, &key)?
+            && let Some(parent) = read_record::<InodeId>(store, &key)?
             && parent != InodeId::ROOT
             && parent.shard() == self.context.config.shard
         {

@@ -20,6 +20,7 @@ use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock, ha
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use crate::leader::state::Evaluation;
+use crate::leader::state::unsaved_entries::find_read_position;
 use crate::leader::stripes::find_time_change;
 
 /// Of this many attempts at a time change, the last one fetches the stripes. It thus waits for overdue
@@ -93,7 +94,7 @@ impl RequestExecutor<'_> {
         let is_contended =
             self.scheduler.rename_targets.add_task(task_id, &task.request.call.operation);
         let Evaluation { mut locks, execution, .. } = evaluation;
-        let position = self.state.overlay.find_read_position(&self.context.node, &locks);
+        let position = find_read_position(&self.context.node, &locks);
         let dependency =
             Dependency::Entry(position.lsn.max(self.state.get_overdue_lsn())).max(predecessor);
         let request = &task.request;

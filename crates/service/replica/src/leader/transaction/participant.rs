@@ -41,7 +41,7 @@ use crate::leader::scheduler::locks::LockDuration::{
 use crate::leader::scheduler::locks::{is_covered, merge_lock};
 use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use crate::leader::session::replies::Session;
-use crate::leader::state::ExecutedState;
+use crate::leader::state::{ExecutedState, evaluate_call};
 use crate::leader::stripes::{DELAYED_AGE_MS, changes_all_stripes};
 
 /// A shard that is low on space starts no transaction while it has this many prepares with the same
@@ -120,8 +120,7 @@ impl Participant<'_> {
                 // saves an abort, unless the correction concerns an earlier or a new shard.
                 let later_shards = list_later_shards(proposal);
                 let (call, facts) = (&request.call, &proposal.facts);
-                let locks =
-                    self.state.evaluate_call(self.context, request.id, call, facts, true)?.locks;
+                let locks = evaluate_call(self.context, request.id, call, facts)?.locks;
                 // Of concurrent mkdirs of one name, only the first needs to visit all stripes.
                 if id.is_none()
                     && is_origin(self.context, proposal)
@@ -279,8 +278,7 @@ impl Participant<'_> {
             return Ok(());
         }
         self.wait_for_peer_checks(proposal)?;
-        let mut evaluation =
-            self.state.evaluate_call(self.context, request.id, &request.call, facts, true)?;
+        let mut evaluation = evaluate_call(self.context, request.id, &request.call, facts)?;
         evaluation.locks.push(build_reply_lock(request));
         let shard = self.context.config.shard;
         let (local_locks, remote_locks): (Vec<_>, Vec<_>) =
@@ -331,7 +329,13 @@ impl Participant<'_> {
         if let Some(outcome) =
             decision.outcome.as_ref().filter(|_| is_origin(self.context, proposal))
         {
-            self.state.sessions.record_reply(self.context, &mut draft, request.id, outcome.clone());
+            self.state.sessions.record_reply(
+                self.context,
+                &mut draft,
+                request.id,
+                outcome.clone(),
+                &mut Vec::new(),
+            );
         }
         self.transactions.record_decision(&mut draft, decision.clone(), self.context.now);
         let is_executed = decision.outcome.is_some();
@@ -424,7 +428,13 @@ impl Participant<'_> {
             self.state.draft_entry_with(self.context, effects, ProposalPriority::High)?;
         if let Some(outcome) = outcome.filter(|_| is_origin) {
             load_requester(self.context, self.state, proposal)?;
-            self.state.sessions.record_reply(self.context, &mut draft, request, outcome.clone());
+            self.state.sessions.record_reply(
+                self.context,
+                &mut draft,
+                request,
+                outcome.clone(),
+                &mut Vec::new(),
+            );
         }
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
         let prepare = prepared.own_prepare().position.lsn;

@@ -20,6 +20,7 @@ use super::route::list_participants;
 use crate::gate::Dependency;
 use crate::leader::scheduler::locks::merge_lock;
 use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+use crate::leader::state::evaluate_call;
 use crate::leader::stripes::changes_all_stripes;
 
 /// The cross-shard renames of this origin, by the entry that they may replace.
@@ -108,8 +109,7 @@ impl Participant<'_> {
         checks: &mut AvailabilityChecks,
     ) -> TaskResult {
         let Proposal { request, facts, .. } = proposal;
-        let evaluation =
-            self.state.evaluate_call(self.context, request.id, &request.call, facts, true)?;
+        let evaluation = evaluate_call(self.context, request.id, &request.call, facts)?;
         let (mut vote, predicted) = (proposal.clone(), find_predicted_inode(proposal));
         vote.locks.retain(|lock| {
             !matches!(lock.object, Object::Inode(id) | Object::Contents(id) | Object::Parent(id)
