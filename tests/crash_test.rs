@@ -276,3 +276,25 @@ fn interrupted_reduction_keeps_the_failure() {
         run_command(replay.current_dir(path).env("OUTSIDE", path), 1);
     }
 }
+
+/// VERDICT-48: each write completed before the next command, so a flush covered writes that it had not
+/// waited for.
+#[test]
+fn flush_does_not_cover_asynchronous_writes_that_are_in_flight() {
+    let cases = [("raw", "aio"), ("raw", "io_uring"), ("ext4", "aio"), ("ext4", "io_uring")];
+    for (filesystem, interface) in cases.into_iter().filter(|_| has_prerequisites()) {
+        let text = format!(
+            r#"
+            filesystem = "{filesystem}"
+            size_mib = {size_mib}
+            setup = "head -c 300000 /dev/zero > disk"
+            workload = "python3 -BS {script} write"
+            check = "python3 -BS {script} check"
+        "#,
+            size_mib = if filesystem == "raw" { 1 } else { 32 },
+            script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/concurrent_writes.py")
+        );
+        run_test(&text, &[("INTERFACE", interface), ("ORDER", "wait-first")], 0);
+        run_test(&text, &[("INTERFACE", interface), ("ORDER", "flush-first")], 1);
+    }
+}

@@ -70,4 +70,5 @@ def check_slots(table_path, log_path):
     sys.exit(f"slots without a record: {slots}" if slots else 0)
 
 
-{"write": write_slots, "check": check_slots}[sys.argv[1]](*sys.argv[2:])
+if __name__ == "__main__":
+    {"write": write_slots, "check": check_slots}[sys.argv[1]](*sys.argv[2:])

@@ -1,13 +1,12 @@
 # Bug: VERDICT-48
-# Expected failure: crash-test: exit code 0
 # Seconds: 10
 # Cores: 1
-"""`crash-test` passes programs that do not wait for an AIO write, and says that it checked all states.
+"""`crash-test` passed programs that do not wait for an AIO write, and said that it checked all states.
 
 Default: one io_submit has a record and its commit mark under O_DSYNC, so a drive can persist the mark alone.
 With --fsync: the program calls fdatasync and acknowledges before io_getevents, so the flush need not cover the record.
-The disk completes each command before it accepts the next. Expected: `violation` or `inconclusive`.
-With --control the same two writes are pending without O_DSYNC, and the same check fails. --ext4 uses a file, and misses only --fsync.
+The disk completed each command before it accepted the next. Expected: `violation` or `inconclusive`.
+With --control the same two writes are pending without O_DSYNC, and the same check fails. --ext4 uses a file.
 """
 
 import ctypes

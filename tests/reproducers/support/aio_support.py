@@ -8,7 +8,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 IO_SETUP, IO_DESTROY, IO_GETEVENTS, IO_SUBMIT, IOCB_CMD_PWRITE = 206, 207, 208, 209, 1
 
 
-def write_batch(descriptor, writes, interval_s=0):
+def write_batch(descriptor, writes, interval_s=0, before_wait=None):
     """Submits each (memory view, disk offset) of `writes` in one io_submit, or one per `interval_s`, and waits for all."""
     context, count = ctypes.c_ulong(0), ctypes.c_long(len(writes))
     assert LIBC.syscall(IO_SETUP, len(writes), ctypes.byref(context)) == 0
@@ -21,6 +21,8 @@ def write_batch(descriptor, writes, interval_s=0):
         pointers = (ctypes.c_void_p * len(group))(*map(ctypes.addressof, group))
         assert LIBC.syscall(IO_SUBMIT, context, ctypes.c_long(len(group)), pointers) == len(group)
         time.sleep(interval_s)
+    if before_wait:
+        before_wait()
     events = ctypes.create_string_buffer(32 * len(writes))
     assert LIBC.syscall(IO_GETEVENTS, context, count, count, events, None) == len(writes)
     assert sum(event[2] for event in struct.iter_unpack("QQqq", events.raw)) == sum(len(view) for view, _ in writes)

@@ -8,7 +8,7 @@ use flushline_checker::crash::{Trace, Verifier};
 use flushline_disk::{BlockDevice, CommandId, DiskModel, Image, IoCommand, State, Window};
 
 use crate::TestConfig;
-use crate::recording::{Event, Recording};
+use crate::recording::{Event, Recording, Step};
 
 pub struct CrashedDisk {
     pub model: DiskModel,
@@ -50,9 +50,11 @@ impl CrashPoint<'_> {
                     length: unit_bytes as u32,
                 })
             };
-            if later_window.dirty_sectors().binary_search(sector).is_err()
-                && read_sector(&images[*index])? != read_sector(model.durable_image())?
-            {
+            // A write in flight keeps a sector dirty although an earlier version has become durable.
+            let durable_data = read_sector(model.durable_image())?;
+            let is_unaffected = later_window.dirty_sectors().binary_search(sector).is_ok()
+                && durable_data == read_sector(self.disks[*index].model.durable_image())?;
+            if !is_unaffected && read_sector(&images[*index])? != durable_data {
                 return Ok(false);
             }
         }
@@ -65,6 +67,8 @@ pub struct Replayer<'a> {
     recording: &'a Recording,
     events: std::slice::Iter<'a, Event>,
     disks: Vec<(DiskModel, Trace)>,
+    /// For each disk.
+    writes_in_flight: Vec<Vec<CommandId>>,
     next_index: usize,
 }
 
@@ -73,7 +77,8 @@ impl<'a> Replayer<'a> {
         let disks = recording.initial_images.iter().map(|image| {
             (DiskModel::new(image.clone(), config.atomic_write_bytes), Trace::default())
         });
-        Self { recording, events: recording.events.iter(), disks: disks.collect(), next_index: 0 }
+        let (events, writes_in_flight) = (recording.events.iter(), vec![Vec::new(); disks.len()]);
+        Self { recording, events, disks: disks.collect(), writes_in_flight, next_index: 0 }
     }
 
     pub fn count_points(recording: &Recording) -> usize {
@@ -90,13 +95,23 @@ impl<'a> Replayer<'a> {
     /// `index` must exceed that of the previous call.
     pub fn advance_to_point(&mut self, index: usize) -> anyhow::Result<CrashPoint<'a>> {
         while let Some(event) = self.events.next() {
-            let id = self.submit_command(event)?;
+            let completed_ids = match &event.step {
+                Step::Execute(command) => vec![self.submit_command(event.disk, command)?],
+                Step::Submit(write) => {
+                    let id = self.submit_command(event.disk, write)?;
+                    self.writes_in_flight[event.disk].push(id);
+                    Vec::new()
+                }
+                Step::CompleteWrites => std::mem::take(&mut self.writes_in_flight[event.disk]),
+            };
             let is_selected = event.is_crash_point && self.next_index == index;
             let point = is_selected.then(|| self.build_point(event.output_length));
             self.next_index += usize::from(event.is_crash_point);
             let (model, trace) = &mut self.disks[event.disk];
-            model.complete(id)?;
-            trace.complete_command(id.0, true)?;
+            for id in completed_ids {
+                model.complete(id)?;
+                trace.complete_command(id.0, true)?;
+            }
             if let Some(point) = point {
                 return Ok(CrashPoint { successor: Some((event.disk, model.clone())), ..point });
             }
@@ -105,10 +120,10 @@ impl<'a> Replayer<'a> {
         Ok(self.build_point(self.recording.output.len()))
     }
 
-    fn submit_command(&mut self, event: &Event) -> anyhow::Result<CommandId> {
-        let (model, trace) = &mut self.disks[event.disk];
-        let (id, unit_bytes) = (model.submit(event.command.clone())?, model.atomic_unit().bytes());
-        match &event.command {
+    fn submit_command(&mut self, disk: usize, command: &IoCommand) -> anyhow::Result<CommandId> {
+        let (model, trace) = &mut self.disks[disk];
+        let (id, unit_bytes) = (model.submit(command.clone())?, model.atomic_unit().bytes());
+        match command {
             IoCommand::Write { offset, data, fua } => trace.submit_write(
                 id.0,
                 offset / unit_bytes,

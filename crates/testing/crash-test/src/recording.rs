@@ -2,15 +2,21 @@
 //!
 //! The workload's output is drained before each flush or FUA write completes. So a line that was
 //! printed before that completion precedes it in the trace, and a line that depends on it follows.
+//!
+//! Asynchronous writes stay in flight for a while. The kernel then does not tell whether two of them that
+//! meet inside a sector are one call, so such a workload is recorded again with one command at a time.
 
 use std::fs::{self, File};
 use std::io::Read;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use flushline_disk::{BlockDevice, DiskModel, Image, IoCommand};
-use flushline_disk_fuse::{Continuation, ServedDisk, mount_disk};
+use flushline_disk_fuse::{
+    Continuation, DiskSession, ServedDisk, WriteHolder, WriteProgress, mount_disk,
+};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -21,11 +27,32 @@ use crate::{Filesystem, InvalidTest, TestConfig};
 /// Limits the writes and the output of a workload together, since both stay in memory.
 const MAX_RECORDED_BYTES: usize = 4 << 30;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a raw disk holds its first asynchronous writes. Behind a loop device every write is
+/// asynchronous, so those get only the least delay.
+const FIRST_RAW_WRITE_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// A write or a flush that completes before the next event.
+    Execute(IoCommand),
+    /// A write that stays in flight.
+    Submit(IoCommand),
+    /// All writes that are in flight on the disk complete.
+    CompleteWrites,
+}
+
+impl Step {
+    pub fn get_write(&self) -> Option<&IoCommand> {
+        match self {
+            Self::Execute(write @ IoCommand::Write { .. }) | Self::Submit(write) => Some(write),
+            _ => None,
+        }
+    }
+}
 
 pub struct Event {
     pub disk: usize,
-    /// A write or a flush. It completes before the next event.
-    pub command: IoCommand,
+    pub step: Step,
     /// The length of the output before the completion.
     pub output_length: usize,
     /// Whether the power may fail just before the completion. That suffices for a command that makes
@@ -98,7 +125,7 @@ impl Recorder {
         self.drain_output();
         self.events.push(Event {
             disk,
-            command: command.clone(),
+            step: Step::Execute(command.clone()),
             output_length: self.output.len(),
             is_crash_point: !matches!(command, IoCommand::Write { fua: false, .. }),
         });
@@ -107,15 +134,35 @@ impl Recorder {
         }
     }
 
+    fn record_progress(&mut self, disk: usize, progress: WriteProgress) {
+        let mut events = self.events.iter_mut().rev().filter(|event| event.disk == disk);
+        if progress == WriteProgress::Held {
+            if let Some(event) = events.next()
+                && let Some(write) = event.step.get_write()
+            {
+                (event.step, event.is_crash_point) = (Step::Submit(write.clone()), false);
+            }
+            return;
+        }
+        let is_crash_point = events
+            .take_while(|event| event.step != Step::CompleteWrites)
+            .any(|event| matches!(event.step, Step::Submit(IoCommand::Write { fua: true, .. })));
+        self.drain_output();
+        let (step, output_length) = (Step::CompleteWrites, self.output.len());
+        self.events.push(Event { disk, step, output_length, is_crash_point });
+    }
+
     /// Removes the sector in which the last event begins from the previous write of its disk. So
     /// the sector is written whole, and none of its bytes earlier than the program wrote it.
     fn remove_partial_sector(&mut self, continuation: Continuation) {
         let (last, earlier) = self.events.split_last_mut().expect("the event has been recorded");
-        let Some(index) = earlier.iter().rposition(|event| event.disk == last.disk) else { return };
+        let is_command =
+            |event: &Event| event.disk == last.disk && event.step != Step::CompleteWrites;
+        let Some(index) = earlier.iter().rposition(is_command) else { return };
         let (
-            IoCommand::Write { offset, data, fua },
-            IoCommand::Write { offset: sector_offset, .. },
-        ) = (&mut earlier[index].command, &last.command)
+            Step::Execute(IoCommand::Write { offset, data, fua }),
+            Step::Execute(IoCommand::Write { offset: sector_offset, .. }),
+        ) = (&mut earlier[index].step, &last.step)
         else {
             return;
         };
@@ -135,36 +182,41 @@ impl Recorder {
     }
 }
 
-pub fn record_workload(config: &TestConfig, sandbox: &Sandbox) -> anyhow::Result<Recording> {
+pub fn record_workload(
+    config: &TestConfig,
+    sandbox: &Sandbox,
+    report_progress: fn(&str),
+) -> anyhow::Result<Recording> {
     let initial_images =
         sandbox.prepare_images(config.setup.as_deref(), config.workload_timeout_s)?;
+    let recording = record_run(config, sandbox, initial_images.clone(), true)?;
+    if recording.ambiguous_write_count == 0 {
+        return Ok(recording);
+    }
+    drop(recording);
+    report_progress("two writes met inside a sector; recording again, with one command at a time");
+    record_run(config, sandbox, initial_images, false)
+}
+
+fn record_run(
+    config: &TestConfig,
+    sandbox: &Sandbox,
+    initial_images: Vec<Image>,
+    is_concurrent: bool,
+) -> anyhow::Result<Recording> {
     let (terminal, stdout) = open_terminal().context("cannot open a pseudo-terminal")?;
     let polled_terminal = terminal.try_clone()?;
     let recorder = Arc::new(Mutex::new(Recorder::new(terminal)));
     let (directory, mut sessions, mut disk_paths) =
         (sandbox.create_directory()?, Vec::new(), Vec::new());
     for (index, image) in initial_images.iter().enumerate() {
-        let (mountpoint, recorder) = (directory.path().join(index.to_string()), recorder.clone());
-        fs::create_dir(&mountpoint)?;
-        let mut disk = ServedDisk::new(
-            DiskModel::new(image.clone(), config.atomic_write_bytes),
-            0,
-            directory.path(),
-        )?;
-        if config.filesystem != Filesystem::Raw {
-            disk.assume_loop_device();
-        }
-        disk.set_observer(move |command, continuation| {
-            recorder.lock().record_command(index, command, continuation)
-        });
+        let mountpoint = directory.path().join(index.to_string());
         sessions.push(
-            mount_disk(disk, &mountpoint)
-                .context("cannot mount the simulated disk with FUSE")?
-                .spawn()?,
+            serve_disk(config, (index, image), &recorder, is_concurrent, &mountpoint)?.spawn()?,
         );
         disk_paths.push(mountpoint.join("disk"));
     }
-    let script = build_workload_script(config)?;
+    let script = build_workload_script(config, is_concurrent)?;
     let mut command = sandbox.start_command(&script, &disk_paths, b"", Some(stdout))?;
     let mut mount_event_count = 0;
     let (outcome, event_count, output) = std::thread::scope(|scope| {
@@ -195,11 +247,13 @@ pub fn record_workload(config: &TestConfig, sandbox: &Sandbox) -> anyhow::Result
     let (mut events, mut final_images) =
         (std::mem::take(&mut recorder.events), initial_images.clone());
     for event in &events {
-        final_images[event.disk].execute_command(event.command.clone())?;
+        if let Some(write) = event.step.get_write() {
+            final_images[event.disk].execute_command(write.clone())?;
+        }
     }
     events.truncate(event_count);
     let has_workload_writes =
-        events.iter().skip(mount_event_count).any(|event| event.command != IoCommand::Flush);
+        events.iter().skip(mount_event_count).any(|event| event.step.get_write().is_some());
     let ambiguous_write_count = recorder.ambiguous_write_count;
     Ok(Recording {
         initial_images,
@@ -211,16 +265,49 @@ pub fn record_workload(config: &TestConfig, sandbox: &Sandbox) -> anyhow::Result
     })
 }
 
+/// Mounts disk `index` on the new directory `mountpoint`.
+fn serve_disk(
+    config: &TestConfig,
+    (index, image): (usize, &Image),
+    recorder: &Arc<Mutex<Recorder>>,
+    is_concurrent: bool,
+    mountpoint: &Path,
+) -> anyhow::Result<DiskSession> {
+    fs::create_dir(mountpoint)?;
+    let model = DiskModel::new(image.clone(), config.atomic_write_bytes);
+    let (mut disk, mut first_delay) =
+        (ServedDisk::new(model, 0, mountpoint)?, FIRST_RAW_WRITE_DELAY);
+    if config.filesystem != Filesystem::Raw {
+        disk.assume_loop_device();
+        first_delay = Duration::ZERO;
+    }
+    let (command_recorder, progress_recorder) = (recorder.clone(), recorder.clone());
+    disk.set_observer(move |command, continuation| {
+        command_recorder.lock().record_command(index, command, continuation)
+    });
+    let record_progress = move |progress| progress_recorder.lock().record_progress(index, progress);
+    let holder =
+        is_concurrent.then(|| WriteHolder::start(first_delay, record_progress)).transpose()?;
+    mount_disk(disk, holder, mountpoint).context("cannot mount the simulated disk with FUSE")
+}
+
 /// Follows the workload with the writeback that the kernel would do within the next minute, because
 /// a power loss can interrupt that too. The order is the kernel's: an `fsync` of the root directory
 /// commits the journal, and only then `syncfs` writes the dirty pages.
-fn build_workload_script(config: &TestConfig) -> anyhow::Result<String> {
+fn build_workload_script(config: &TestConfig, is_concurrent: bool) -> anyhow::Result<String> {
     if config.filesystem == Filesystem::Raw {
         return Ok(config.workload.clone());
     }
     let workload = shlex::try_quote(&config.workload)?;
     let roots = if config.disks == 1 { "." } else { "disk*" };
-    Ok(format!("sh -c {workload} || exit; sync {roots}; sync -f {roots}"))
+    // Only with direct I/O does a loop device submit a command before the previous one has completed.
+    let preparation = match is_concurrent {
+        true => format!(
+            "for root in {roots}; do losetup --direct-io=on $(findmnt -no SOURCE $root) || exit; done; "
+        ),
+        false => String::new(),
+    };
+    Ok(format!("{preparation}sh -c {workload} || exit; sync {roots}; sync -f {roots}"))
 }
 
 #[cfg(test)]
@@ -249,8 +336,8 @@ mod tests {
         }
         let expected = [(0, "x..."), (0, "abcd"), (4, "ef..")];
         assert_eq!(
-            Vec::from_iter(recorder.events.into_iter().map(|event| event.command)),
-            expected.map(|(offset, data)| build_write(offset, data, false))
+            Vec::from_iter(recorder.events.into_iter().map(|event| event.step)),
+            expected.map(|(offset, data)| Step::Execute(build_write(offset, data, false)))
         );
         assert_eq!(recorder.ambiguous_write_count, 0);
     }
@@ -269,14 +356,12 @@ mod tests {
             recorder.record_command(0, &build_write(0, "abcde...", fua), None);
             recorder.record_command(1, &IoCommand::Flush, None);
             recorder.record_command(0, &build_write(4, "ef..", fua), Some(continuation));
-            let (commands, points): (Vec<_>, Vec<_>) = recorder
-                .events
-                .into_iter()
-                .map(|event| (event.command, event.is_crash_point))
-                .unzip();
+            let (commands, points): (Vec<_>, Vec<_>) =
+                recorder.events.into_iter().map(|event| (event.step, event.is_crash_point)).unzip();
             assert_eq!(
                 commands,
                 [build_write(0, "abcd", fua), IoCommand::Flush, build_write(4, "ef..", fua)]
+                    .map(Step::Execute)
             );
             assert_eq!(points, expected_points);
             assert_eq!(

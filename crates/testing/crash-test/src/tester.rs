@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use flushline_campaign::Verdict;
-use flushline_disk::{CrashWriter, IoCommand, Strategy, get_crash_path};
+use flushline_disk::{CrashWriter, Strategy, get_crash_path};
 use flushline_history::RunDirectory;
 use parking_lot::Mutex;
 
@@ -49,7 +49,7 @@ pub fn run_test(
     let (start_time, sandbox) =
         (Instant::now(), Sandbox::new(config.to_disk_layout(), options.is_interrupted)?);
     (options.report_progress)("recording the workload");
-    let recording = record_workload(config, &sandbox)?;
+    let recording = record_workload(config, &sandbox, options.report_progress)?;
     let acknowledged = recording.get_acknowledgements(recording.output.len());
     if let Err(error) = str::from_utf8(acknowledged) {
         return Err(InvalidTest(format!("workload: its output must be UTF-8 text: {error}")).into());
@@ -63,7 +63,7 @@ pub fn run_test(
         write_count: recording
             .events
             .iter()
-            .filter(|event| event.command != IoCommand::Flush)
+            .filter(|event| event.step.get_write().is_some())
             .count(),
         window_count: Replayer::count_points(&recording),
         acknowledgement_count: acknowledged.iter().filter(|byte| **byte == b'\n').count(),

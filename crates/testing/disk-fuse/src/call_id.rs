@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 /// FUSE after 256. So a write that begins with a shorter request has no other one.
 pub const MIN_SPLIT_LOOP_REQUEST_BYTES: usize = 128 * 512;
 /// A thread that has sent a request soon sleeps, and only then shows its system call.
-const SLEEP_TIMEOUT: Duration = Duration::from_secs(1);
+pub const SLEEP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// From Linux 6.15 on, FUSE adds each call to the thread's `write_bytes` before its first request,
 /// and a loop device makes one call for a whole command instead of one for each page.
@@ -40,6 +40,8 @@ pub struct CallId {
     pub is_kernel_thread: bool,
     /// Whether the call is known to have no other request.
     pub is_single_request: bool,
+    /// The thread does not wait for the request, so its counters may be those of a later call.
+    pub is_asynchronous: bool,
 }
 
 impl CallId {
@@ -55,8 +57,8 @@ fn read_thread_file(thread_id: u32, name: &str) -> Option<String> {
 }
 
 /// Returns the number and the third argument of the system call in which `thread_id` waits.
-fn read_system_call(thread_id: u32) -> Option<(libc::c_long, usize)> {
-    let deadline = Instant::now() + SLEEP_TIMEOUT;
+fn read_system_call(thread_id: u32, timeout: Duration) -> Option<(libc::c_long, usize)> {
+    let deadline = Instant::now() + timeout;
     loop {
         let text = read_thread_file(thread_id, "syscall")?;
         if !text.starts_with("running") || Instant::now() > deadline {
@@ -70,8 +72,14 @@ fn read_system_call(thread_id: u32) -> Option<(libc::c_long, usize)> {
 
 /// Returns the length of the call of `thread_id`, if that is a `write` or a `pwrite`.
 pub fn read_write_length(thread_id: u32) -> Option<usize> {
-    let (number, length) = read_system_call(thread_id)?;
+    let (number, length) = read_system_call(thread_id, SLEEP_TIMEOUT)?;
     [libc::SYS_write, libc::SYS_pwrite64].contains(&number).then_some(length)
+}
+
+/// Returns false if the thread is still running after `timeout`.
+pub fn is_in_synchronous_write(thread_id: u32, timeout: Duration) -> bool {
+    read_system_call(thread_id, timeout)
+        .is_some_and(|(number, _)| SYNCHRONOUS_WRITE_CALLS.contains(&number))
 }
 
 /// `thread_id` must be waiting for the reply to a write request. It is 0 for a thread outside our
@@ -84,9 +92,7 @@ pub fn identify_call(thread_id: u32) -> CallId {
         counters.lines().find_map(|line| line.strip_prefix(prefix)?.parse().ok()).unwrap_or(0)
     };
     let submitted_bytes = if *HAS_CALL_ACCOUNTING { get_counter("write_bytes: ") } else { 0 };
-    let is_unique = submitted_bytes > 0
-        || read_system_call(thread_id)
-            .is_some_and(|(number, _)| SYNCHRONOUS_WRITE_CALLS.contains(&number));
+    let is_unique = submitted_bytes > 0 || is_in_synchronous_write(thread_id, SLEEP_TIMEOUT);
     CallId {
         thread_id,
         finished_write_count: get_counter("syscw: "),
@@ -95,6 +101,7 @@ pub fn identify_call(thread_id: u32) -> CallId {
         is_kernel_thread: read_thread_file(thread_id, "stat")
             .is_some_and(|text| has_kernel_flag(&text)),
         is_single_request: false,
+        is_asynchronous: false,
     }
 }
 

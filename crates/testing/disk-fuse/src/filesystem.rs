@@ -20,7 +20,11 @@ use fuser::{
     ReplyOpen, ReplyWrite, ReplyXattr, Request, Session, SetAttr, WriteFlags,
 };
 
-use crate::call_id::{CallId, identify_call, read_write_length};
+use crate::WriteHolder;
+use crate::call_id::{
+    CallId, MIN_SPLIT_LOOP_REQUEST_BYTES, SLEEP_TIMEOUT, identify_call, is_in_synchronous_write,
+    read_write_length,
+};
 use crate::served_disk::{POWER_LOST, PowerCycle, ServedDisk};
 
 const DISK_INODE: INodeNo = INodeNo(2);
@@ -29,8 +33,17 @@ const ENTRIES: [(&str, INodeNo); 4] =
     [(".", INodeNo::ROOT), ("..", INodeNo::ROOT), ("control", CONTROL_INODE), ("disk", DISK_INODE)];
 /// Names and attributes never change.
 const ATTRIBUTE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The kernel blocks a program that has more asynchronous requests in flight.
+const MAX_ASYNCHRONOUS_REQUESTS: u16 = 1024;
+/// A writer that runs for longer than this after its request counts as not waiting for it. A mistake
+/// only delays the reply, unless the request ends inside a sector.
+const RUNNING_WRITER_TIMEOUT: Duration = Duration::from_millis(1);
+
+pub type DiskSession = Session<DiskFilesystem>;
 
 pub struct DiskFilesystem {
+    /// Without it, the kernel sends one request at a time.
+    holder: Option<WriteHolder>,
     disk: Arc<Mutex<ServedDisk>>,
     disk_path: PathBuf,
     mount_time: SystemTime,
@@ -40,21 +53,37 @@ pub struct DiskFilesystem {
 }
 
 /// Mounts `disk` on the directory `mountpoint`. [`Session::run`] serves it until it is unmounted.
-pub fn mount_disk(disk: ServedDisk, mountpoint: &Path) -> io::Result<Session<DiskFilesystem>> {
-    mount_shared_disk(Arc::new(Mutex::new(disk)), mountpoint)
+///
+/// With `holder`, asynchronous writes stay in flight for a while. Only observers learn of that, so the
+/// control file must not cut the power.
+pub fn mount_disk(
+    disk: ServedDisk,
+    holder: Option<WriteHolder>,
+    mountpoint: &Path,
+) -> io::Result<DiskSession> {
+    create_session(Arc::new(Mutex::new(disk)), holder, mountpoint)
 }
 
 /// Like [`mount_disk`], for a caller that keeps access to `disk`.
 pub fn mount_shared_disk(
     disk: Arc<Mutex<ServedDisk>>,
     mountpoint: &Path,
-) -> io::Result<Session<DiskFilesystem>> {
+) -> io::Result<DiskSession> {
+    create_session(disk, None, mountpoint)
+}
+
+fn create_session(
+    disk: Arc<Mutex<ServedDisk>>,
+    holder: Option<WriteHolder>,
+    mountpoint: &Path,
+) -> io::Result<DiskSession> {
     let mut config = fuser::Config::default();
     config.mount_options.push(MountOption::FSName("flushline-disk".into()));
     let disk_path = mountpoint.canonicalize()?.join("disk");
     let mount_time = SystemTime::now();
     let (statuses, next_control_handle) = Default::default();
-    let filesystem = DiskFilesystem { disk, disk_path, mount_time, statuses, next_control_handle };
+    let filesystem =
+        DiskFilesystem { holder, disk, disk_path, mount_time, statuses, next_control_handle };
     Session::new(filesystem, mountpoint, &config)
 }
 
@@ -98,6 +127,41 @@ impl DiskFilesystem {
         }
     }
 
+    /// Holds the reply unless the writer waits for it, or the request may be a part of a sector's write.
+    fn write_concurrently(
+        &self,
+        holder: &WriteHolder,
+        thread_id: u32,
+        (cycle, offset, data): (PowerCycle, u64, &[u8]),
+        flags: OpenFlags,
+        reply: ReplyWrite,
+    ) {
+        let mut disk = self.lock_disk();
+        let (sectors, _) = disk.align_range(offset, data.len() as u64).unwrap_or_default();
+        // A real device takes only segments of whole 512-byte blocks, so a short call is never split.
+        let is_single_request = !disk.has_loop_device()
+            && flags.0 & libc::O_DIRECT != 0
+            && data.len().is_multiple_of(512)
+            && data.len() < MIN_SPLIT_LOOP_REQUEST_BYTES;
+        let needs_call_id = !is_single_request && sectors.end - sectors.start != data.len() as u64;
+        let timeout = if needs_call_id { SLEEP_TIMEOUT } else { RUNNING_WRITER_TIMEOUT };
+        let is_asynchronous =
+            disk.has_loop_device() || !is_in_synchronous_write(thread_id, timeout);
+        let get_call_id = || match is_asynchronous {
+            true => CallId { is_asynchronous, is_single_request, ..CallId::default() },
+            false => identify_call(thread_id),
+        };
+        let (held, may_be_continuation) =
+            (holder.release_overlapping(&sectors), disk.has_partial_sector());
+        match disk.write_bytes(cycle, offset, data, flags.0 & libc::O_DSYNC != 0, get_call_id) {
+            Ok(length) if is_asynchronous && !may_be_continuation && !disk.has_partial_sector() => {
+                holder.hold_write(held, sectors, reply, length as u32)
+            }
+            Ok(length) => reply.written(length as u32),
+            Err(error) => reply.error(report_error(error)),
+        }
+    }
+
     fn write_control(&self, data: &[u8]) -> Result<usize, IoError> {
         let request = String::from_utf8_lossy(data).parse().map_err(IoError::InvalidCommand)?;
         self.lock_disk().handle_request(request).map(|()| data.len())
@@ -133,9 +197,12 @@ fn report_error(error: IoError) -> Errno {
 
 impl Filesystem for DiskFilesystem {
     /// With `FUSE_ASYNC_DIO`, an AIO or io_uring call releases the inode lock and its thread before
-    /// its requests are served, so neither would tell which call a request belongs to.
+    /// its requests are served, so neither tells which call a request belongs to.
     fn init(&mut self, _: &Request, config: &mut fuser::KernelConfig) -> io::Result<()> {
-        config.remove_capabilities(fuser::InitFlags::FUSE_ASYNC_DIO);
+        match self.holder {
+            Some(_) => _ = config.set_max_background(MAX_ASYNCHRONOUS_REQUESTS),
+            None => config.remove_capabilities(fuser::InitFlags::FUSE_ASYNC_DIO),
+        }
         Ok(())
     }
 
@@ -231,6 +298,10 @@ impl Filesystem for DiskFilesystem {
             let remainder = status.as_bytes().get(offset as usize..).unwrap_or_default();
             return reply.data(&remainder[..remainder.len().min(size as usize)]);
         }
+        if let Some(holder) = &self.holder {
+            // A program that has read a write may conclude that the next flush covers it.
+            drop(holder.release_overlapping(&(offset..offset.saturating_add(size.into()))));
+        }
         match self.lock_disk().read_bytes(PowerCycle(handle.0), offset, size) {
             Ok(data) => reply.data(&data),
             Err(error) => reply.error(report_error(error)),
@@ -251,6 +322,9 @@ impl Filesystem for DiskFilesystem {
     ) {
         let result = if ino == CONTROL_INODE {
             self.write_control(data)
+        } else if let Some(holder) = &self.holder {
+            let write = (PowerCycle(handle.0), offset, data);
+            return self.write_concurrently(holder, request.pid(), write, flags, reply);
         } else {
             let fua = flags.0 & libc::O_DSYNC != 0;
             let mut disk = self.lock_disk();

@@ -5,9 +5,11 @@ mod backend;
 mod call_id;
 mod control;
 mod filesystem;
+mod held_writes;
 mod served_disk;
 
 pub use backend::Backend;
 pub use control::ControlRequest;
-pub use filesystem::{DiskFilesystem, mount_disk, mount_shared_disk};
+pub use filesystem::{DiskFilesystem, DiskSession, mount_disk, mount_shared_disk};
+pub use held_writes::{WriteHolder, WriteProgress};
 pub use served_disk::{Continuation, PowerCycle, ServedDisk};

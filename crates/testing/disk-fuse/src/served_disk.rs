@@ -110,6 +110,15 @@ impl ServedDisk {
         self.has_loop_device = *HAS_CALL_ACCOUNTING;
     }
 
+    pub fn has_loop_device(&self) -> bool {
+        self.has_loop_device
+    }
+
+    /// Returns whether the next write request may continue the latest one inside a sector.
+    pub(crate) fn has_partial_sector(&self) -> bool {
+        self.partial_sector.is_some()
+    }
+
     pub fn is_powered(&self) -> bool {
         self.is_powered
     }
@@ -200,7 +209,10 @@ impl ServedDisk {
         let call = LazyCell::new(identify_call);
         let is_continued = |sector: &PartialSector| {
             (sector.request_end, sector.fua) == (offset, fua)
-                && (self.has_loop_device || sector.call.has_same_counters(&call))
+                && (self.has_loop_device
+                    || sector.call.is_asynchronous
+                    || call.is_asynchronous
+                    || sector.call.has_same_counters(&call))
         };
         let continuation = (self.partial_sector.as_ref())
             .filter(|sector| cycle == self.power_cycle() && is_continued(sector))
@@ -330,7 +342,11 @@ impl ServedDisk {
 
     /// Clips a byte range to the disk. Returns the enclosing aligned range and the position of the
     /// bytes within it, or `None` if no byte remains.
-    fn align_range(&self, offset: u64, length: u64) -> Option<(Range<u64>, Range<usize>)> {
+    pub(crate) fn align_range(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Option<(Range<u64>, Range<usize>)> {
         let unit_bytes = self.backend.atomic_unit().bytes();
         let start = offset - offset % unit_bytes;
         let end = offset.saturating_add(length).min(self.capacity_bytes());

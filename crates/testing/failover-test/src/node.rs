@@ -60,7 +60,7 @@ impl Node<'_> {
             (self.disk.attach_machine(), FuseMount(sandbox.create_directory()?));
         let mut served_disk = ServedDisk::from(attachment.clone());
         served_disk.assume_loop_device();
-        let session = mount_disk(served_disk, fuse_mount.0.path())
+        let session = mount_disk(served_disk, None, fuse_mount.0.path())
             .context("cannot mount the simulated disk with FUSE")?;
         std::thread::Builder::new().name("disk".into()).spawn(move || session.run())?;
         let mut machine = Machine::start(switch, self.index, &self.variables, &self.log_path)?;
