@@ -4,8 +4,8 @@ use flushline_consensus::ExecutedPosition;
 use flushline_protocol::{EntryLabel, ShardId};
 
 use super::Leader;
-use super::transaction::route::find_highest_shard;
 use crate::context::ReplicaContext;
+use crate::leader::rules::route::find_highest_shard;
 
 impl Leader {
     /// Returns `None` if the log is full.

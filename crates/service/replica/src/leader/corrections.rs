@@ -11,11 +11,11 @@ use flushline_protocol::{
     FileTime, Inode, InodeId,
 };
 
-use super::scheduler::tasks::TaskResult;
-use super::state::ExecutedState;
 use crate::context::ReplicaContext;
 use crate::gate::Message;
 use crate::leader::executed_records::read_value;
+use crate::leader::state::ExecutedState;
+use crate::leader::wait::TaskResult;
 
 impl ExecutedState {
     /// Appends one entry for each correction, and removes that from `batch`. The reply also confirms

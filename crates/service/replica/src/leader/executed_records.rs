@@ -8,7 +8,7 @@ use flushline_protocol::{InodeId, Name, PackedEntries, codec};
 use flushline_store::{CacheMiss, Store};
 use serde::de::DeserializeOwned;
 
-use crate::leader::scheduler::tasks::TaskResult;
+use crate::leader::wait::TaskResult;
 
 #[inline]
 pub fn read_value<'a>(store: &'a mut Store, key: &[u8]) -> Result<Option<&'a [u8]>, CacheMiss> {

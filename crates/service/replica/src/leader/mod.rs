@@ -1,22 +1,43 @@
 //! The state of a serving leader, and the loop that runs its tasks.
 //!
 //! Everything here is either unsaved or a cache of the store, and is dropped with the leadership.
+//!
+//! Each module imports only from those above it. A test below checks that.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `wait` | The ids of tasks, and why one stops |
+//! | `locks` | The lock table |
+//! | `executed_records` | Reads of the store |
+//! | `unsaved_entries` | The entries that a result depends on |
+//! | `rules` | Functions of a request or a proposal |
+//! | `exchanges` | Messages that are repeated until they are answered |
+//! | `scheduler` | Parked tasks. Every call passes `Scheduler::acquire_locks` before it takes effect. |
+//! | `stripes` | Snapshots of striped directories |
+//! | `state` | Sessions, watches and the other caches. Every entry passes `ExecutedState::draft_entry`. |
+//! | `session` | Eviction and release |
+//! | `corrections` | The repairs of `fsck` |
+//! | `transaction` | The participants of cross-shard calls |
+//! | `requests` | Client requests on their origin |
+//!
+//! `backup`, `peers` and `striped_reads` are further methods of [`Leader`].
 
 mod backup;
 mod corrections;
 mod exchanges;
 mod executed_records;
-mod fetch_window;
+mod locks;
 mod peers;
-mod reads;
 mod requests;
-mod rollback;
+mod rules;
 mod scheduler;
 mod session;
 mod state;
+mod striped_reads;
 mod stripes;
 mod transaction;
-mod watches;
+mod unsaved_entries;
+mod wait;
 
 use std::time::Duration;
 
@@ -30,21 +51,24 @@ use flushline_protocol::{
 use flushline_store::ReadToken;
 
 use self::exchanges::{Exchange, Exchanges};
-use self::requests::{RequestExecutor, RequestTask, is_for_other_term, refuse_request};
+use self::requests::RequestExecutor;
+use self::rules::requests::{is_for_other_term, refuse_request};
+use self::rules::route::find_deciding_shard;
 use self::scheduler::Scheduler;
-use self::scheduler::tasks::Wait::{Block, LockRelease, LogSpace, Pong};
-use self::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+use self::scheduler::tasks::{RequestTask, Task};
 use self::session::eviction::Evictor;
 use self::session::release::{SweepSchedule, release_sessions};
 use self::state::ExecutedState;
-pub use self::state::unsaved_entries::IndependenceProof;
-use self::stripes::run_stripe_step;
+use self::state::rollback::checks::PeerChecker;
+use self::stripes::locks::run_stripe_step;
 use self::transaction::participant::Participant;
 use self::transaction::records::Transactions;
-use self::transaction::route::find_deciding_shard;
+pub use self::unsaved_entries::IndependenceProof;
+use self::wait::{Stop, TaskId, TaskResult, Wait};
 use crate::attempt::{Attempt, Requester};
 use crate::context::ReplicaContext;
 use crate::gate::{Gate, Message};
+use crate::leader::wait::Wait::{Block, LockRelease, LogSpace, Pong};
 use crate::{MAX_WAITERS, WAITER_TIMEOUT};
 
 /// The resolution of retransmission timers.
@@ -368,6 +392,11 @@ impl Leader {
         Participant { context, state, scheduler, exchanges, transactions }
     }
 
+    fn as_peer_checker<'a>(&'a mut self, context: &'a mut ReplicaContext) -> PeerChecker<'a> {
+        let Self { state, scheduler, exchanges, .. } = self;
+        PeerChecker { context, state, scheduler, exchanges }
+    }
+
     fn as_executor<'a>(&'a mut self, context: &'a mut ReplicaContext) -> RequestExecutor<'a> {
         let Self { state, scheduler, exchanges, .. } = self;
         RequestExecutor { context, state, scheduler, exchanges }
@@ -410,20 +439,19 @@ impl Leader {
                 release_sessions(context, state, cursor, *max_lsn)
             }
             Task::LoadTransactions { cursor } => {
-                let mut participant = self.as_participant(context);
-                let result = participant.start_peer_checks();
+                let mut checker = self.as_peer_checker(context);
+                let result = checker.start_peer_checks().and_then(|()| checker.skip_ids_or_defer());
                 result
-                    .and_then(|()| participant.skip_ids_or_defer())
-                    .and_then(|()| participant.load_transactions(cursor))
+                    .and_then(|()| self.as_participant(context).load_transactions(cursor))
                     .map(|()| self.is_loaded = true)
             }
             Task::SkipAbandonedIds => state.skip_abandoned_ids(context),
-            Task::StorePeerLsn(from) => self.as_participant(context).store_peer_lsn(*from),
+            Task::StorePeerLsn(from) => self.as_peer_checker(context).store_peer_lsn(*from),
             Task::FinishPeerCheck(peer, lsn) => {
-                self.as_participant(context).finish_peer_check(*peer, *lsn)
+                self.as_peer_checker(context).finish_peer_check(*peer, *lsn)
             }
             Task::AcceptRollback(connection) => {
-                self.as_participant(context).accept_rollback().map(|()| {
+                self.as_peer_checker(context).accept_rollback().map(|()| {
                     if let Some(connection) = *connection {
                         context.send_when_all_saved(Message::AdminDone(connection));
                     }
@@ -438,7 +466,10 @@ impl Leader {
             Task::Participate(proposal, checks) => {
                 self.as_participant(context).run_participant(task_id, proposal, checks)
             }
-            Task::Stripe(task) => run_stripe_step(context, state, scheduler, task_id, task),
+            Task::Stripe(_) if state.rollback_detector.find_rollback().is_some() => Ok(()),
+            Task::Stripe(task) => {
+                run_stripe_step(context, &mut state.stripes, scheduler, task_id, task)
+            }
             Task::Resolve(id, decision) => {
                 self.as_participant(context).resolve_transaction(*id, decision.as_ref())
             }
@@ -559,5 +590,32 @@ fn interrupt_task(gate: &mut Gate, task: &Task) {
         | Task::Correct(connection, _)
         | Task::AcceptRollback(Some(connection)) => gate.interrupt_admin_request(*connection),
         _ => {}
+    }
+}
+
+#[test]
+#[expect(
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "the test reads the source"
+)]
+fn modules_import_only_from_earlier_rows_of_the_table() {
+    let rows = include_str!("mod.rs").lines().filter_map(|line| line.strip_prefix("//! | `"));
+    let modules = Vec::from_iter(rows.filter_map(|row| row.split('`').next()));
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("src/leader");
+    for (index, module) in modules.iter().enumerate() {
+        let mut paths = vec![root.join(module), root.join(format!("{module}.rs"))];
+        let mut source = String::new();
+        while let Some(path) = paths.pop() {
+            paths.extend(
+                std::fs::read_dir(&path).into_iter().flatten().map(|it| it.unwrap().path()),
+            );
+            source += &std::fs::read_to_string(path).unwrap_or_default();
+        }
+        assert!(!source.is_empty(), "{module} does not exist");
+        for path in source.split("use crate::leader::").skip(1) {
+            let imported = path.split([':', ';']).next().unwrap();
+            assert!(modules[..=index].contains(&imported), "{module} imports {imported}");
+        }
     }
 }

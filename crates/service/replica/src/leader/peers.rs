@@ -9,17 +9,17 @@ use flushline_protocol::{
 };
 
 use super::Leader;
-use super::exchanges::Exchange;
-use super::requests::build_reply_lock;
-use super::scheduler::locks::DecisionDelay;
-use super::scheduler::tasks::{Task, Wait};
-use super::stripes::StripeTask;
-use super::transaction::origin::{handle_fetched, handle_outdated};
-use super::transaction::participant::Participant;
-use super::transaction::records::get_transaction_id;
-use super::transaction::route::{find_deciding_shard, follows_route, list_next_shards};
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
+use crate::leader::exchanges::Exchange;
+use crate::leader::locks::DecisionDelay;
+use crate::leader::rules::proposals::get_transaction_id;
+use crate::leader::rules::requests::build_reply_lock;
+use crate::leader::rules::route::{find_deciding_shard, follows_route, list_next_shards};
+use crate::leader::scheduler::tasks::{StripeTask, Task};
+use crate::leader::transaction::answers::{handle_fetched, handle_outdated};
+use crate::leader::transaction::participant::Participant;
+use crate::leader::wait::Wait;
 
 /// A prepare without a decision after this long probably waits for a shard that is down.
 const DECISION_OVERDUE_AGE: Duration = Duration::from_millis(100);

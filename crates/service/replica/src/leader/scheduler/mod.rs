@@ -1,6 +1,6 @@
 //! The queues in which tasks wait, and the indexes that keep a repeated message from adding one.
 
-pub mod locks;
+pub mod prediction;
 pub mod tasks;
 
 use std::collections::VecDeque;
@@ -13,13 +13,13 @@ use flushline_protocol::{
 use flushline_store::ReadToken;
 use rustc_hash::FxHashMap;
 
-use self::locks::{Blocker, LockDuration, LockSet, LockTable};
-use self::tasks::{NANOS_PER_MILLI, Stop, Task, TaskId, TaskResult, Wait};
-use super::requests::RequestTask;
-use super::stripes::DELAYED_AGE_MS;
-use super::transaction::records::{ProposalKey, get_transaction_id};
-use super::transaction::rename_targets::RenameTargets;
+use self::tasks::{RequestTask, Task};
 use crate::context::ReplicaContext;
+use crate::leader::locks::{Blocker, LockDuration, LockSet, LockTable};
+use crate::leader::rules::proposals::{ProposalKey, get_transaction_id};
+use crate::leader::rules::rename_targets::RenameTargets;
+use crate::leader::rules::striped_calls::DELAYED_AGE_MS;
+use crate::leader::wait::{NANOS_PER_MILLI, Stop, TaskId, TaskResult, Wait};
 use crate::{Attempt, MAX_WAITERS};
 
 /// An origin repeats its begin at least once a second, for as long as its client waits.

@@ -1,38 +1,15 @@
-//! Parked work. A task that cannot finish changes nothing, parks, and later runs from the start.
+//! The kinds of parked work, and what each one keeps between its runs.
+
+use std::time::Duration;
 
 use flushline_namespace::key::Key;
-use flushline_namespace::value::MalformedRecord;
-use flushline_protocol::codec::DecodeError;
 use flushline_protocol::{
-    ClientId, ConnectionId, Decision, InodeId, Lock, Lsn, Object, Proposal, ReplicaId, RequestId,
-    ShardId, Timestamp, TransactionId,
+    ClientId, ConnectionId, Decision, Lock, Lsn, Object, PackedEntries, Proposal, ReplicaId,
+    RequestId, ShardId, StripeRequest, StripeStep, Term, Timestamp, TransactionId,
 };
-use flushline_store::{CacheMiss, ReadToken};
 
-use crate::leader::requests::RequestTask;
-use crate::leader::stripes::StripeTask;
-use crate::leader::transaction::availability::AvailabilityChecks;
-
-pub const NANOS_PER_MILLI: u64 = 1_000_000;
-
-/// Orders tasks in the lock queues: by the invocation of their call, in nanoseconds of the local
-/// clock, then by arrival.
-///
-/// A call keeps its age on every participant, after an abort and under a new leader, so it waits
-/// only for older calls. By arrival alone it would wait for a whole queue each time, meanwhile
-/// holding locks on earlier shards. The call's wall-clock time would starve a client whose clock is
-/// ahead.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TaskId(pub i64, pub u64);
-
-impl TaskId {
-    pub const MIN: Self = Self(i64::MIN, 0);
-    pub const MAX: Self = Self(i64::MAX, u64::MAX);
-
-    pub fn compute_age_ms(self, now: Timestamp) -> u64 {
-        (now.0 as i64).abs_diff(self.0) / NANOS_PER_MILLI
-    }
-}
+use super::prediction::Prediction;
+use crate::attempt::Attempt;
 
 pub enum Task {
     /// Reads the stored transactions, from `cursor` on, before a new leader serves.
@@ -74,51 +51,52 @@ pub enum Task {
     Stripe(StripeTask),
 }
 
-/// What a parked task waits for. Waking a task early is always harmless.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Wait {
-    Block(ReadToken),
-    /// The given task leaves the lock queues, or its transaction is resolved.
-    LockRelease(TaskId),
-    Completion(TaskId),
-    LogSpace,
-    /// A transaction message, whose handler wakes the task by its id.
-    Message,
-    /// The next timer tick, so that a long task does not delay the others.
-    Tick,
-    /// Another shard confirms that this one has lost no entries.
-    PeerCheck,
-    /// Any message of the given shard, or the next timer tick.
-    Pong(ShardId),
-    /// A snapshot no longer fences the given striped directory.
-    FenceRelease(InodeId),
+/// A request that waits.
+#[derive(derive_more::Deref, derive_more::DerefMut)]
+pub struct RequestTask {
+    #[deref]
+    #[deref_mut]
+    pub attempt: Attempt,
+    pub deadline: Timestamp,
+    /// Present once the request has turned out to need another shard.
+    pub prediction: Option<Box<Prediction>>,
 }
 
-/// Why a task did not finish.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stop {
-    Wait(Wait),
-    /// The last record that the task read has a valid checksum but no meaning. The task runs again
-    /// after a repair of that record, and is interrupted if it is still malformed then.
-    Malformed,
+pub struct StripeTask {
+    /// `None` if this replica is the coordinator.
+    pub from: Option<ReplicaId>,
+    pub request: StripeRequest,
+    pub arrival_time: Timestamp,
+    pub has_run: bool,
+    /// What a read has scanned in its earlier runs, all under one lock.
+    pub pages: Vec<PackedEntries>,
 }
 
-pub type TaskResult<T = ()> = Result<T, Stop>;
+impl StripeTask {
+    pub fn new(from: Option<ReplicaId>, request: StripeRequest, now: Timestamp) -> Self {
+        Self { from, request, arrival_time: now, has_run: false, pages: Vec::new() }
+    }
 
-impl From<CacheMiss> for Stop {
-    fn from(CacheMiss(token): CacheMiss) -> Self {
-        Self::Wait(Wait::Block(token))
+    /// A drain queues behind the delayed transactions that its fence admits.
+    pub fn is_drain(&self) -> bool {
+        matches!(self.request.step, StripeStep::Drain { .. })
     }
 }
 
-impl From<MalformedRecord> for Stop {
-    fn from(_: MalformedRecord) -> Self {
-        Self::Malformed
-    }
+/// A shard that has not answered a check of this age is probably down rather than busy.
+const CHECK_OVERDUE_AGE: Duration = Duration::from_millis(500);
+
+/// The checks that one proposal has made on this shard.
+#[derive(Default)]
+pub struct AvailabilityChecks {
+    pub count: u8,
+    pub last_start: Option<Timestamp>,
+    /// Those of the later participants, if the proposal changes all stripes of a directory.
+    pub terms: Vec<Term>,
 }
 
-impl From<DecodeError> for Stop {
-    fn from(_: DecodeError) -> Self {
-        Self::Malformed
+impl AvailabilityChecks {
+    pub fn is_overdue(&self, now: Timestamp) -> bool {
+        self.last_start.is_some_and(|start| now - start >= CHECK_OVERDUE_AGE)
     }
 }

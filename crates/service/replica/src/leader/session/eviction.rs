@@ -9,15 +9,16 @@ use flushline_protocol::{
     Object, Operation, RequestId, SESSION_TIMEOUT,
 };
 
-use super::replies::read_eviction_count;
 use crate::context::ReplicaContext;
 use crate::gate::Message;
 use crate::leader::executed_records::scan_prefix;
+use crate::leader::locks::LockDuration::Instant;
+use crate::leader::locks::LockSet;
 use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::locks::LockDuration::Instant;
-use crate::leader::scheduler::locks::LockSet;
-use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
-use crate::leader::state::{ExecutedState, evaluate_call};
+use crate::leader::state::ExecutedState;
+use crate::leader::state::evaluation::evaluate_call;
+use crate::leader::state::sessions::read_eviction_count;
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// The most handles or live clients that one run of the reclaiming task visits.
 const MAX_RECLAIM_STEPS: Limit<usize> = Limit::new(LimitName::ReclaimSteps, 256);

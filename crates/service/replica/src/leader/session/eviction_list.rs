@@ -8,7 +8,7 @@ use flushline_protocol::{ClientId, ConnectionId, EvictionPage};
 use super::eviction::Evictor;
 use crate::gate::Message;
 use crate::leader::executed_records::scan_prefix;
-use crate::leader::scheduler::tasks::TaskResult;
+use crate::leader::wait::TaskResult;
 
 /// The most sessions, evicted or not, that one page covers.
 const MAX_PAGE_SESSIONS: usize = 256;

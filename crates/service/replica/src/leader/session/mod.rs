@@ -1,6 +1,5 @@
-//! Client sessions: their reply records, and how they end.
+//! How client sessions end.
 
 pub mod eviction;
 mod eviction_list;
 pub mod release;
-pub mod replies;

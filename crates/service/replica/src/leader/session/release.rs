@@ -15,11 +15,13 @@ use flushline_protocol::{
 };
 
 use super::eviction::Cause;
-use super::replies::{MAX_SLOTS_PER_ENTRY, Session, read_eviction_count, read_release_watermark};
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::scan_prefix;
-use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
+use crate::leader::state::sessions::{
+    MAX_SLOTS_PER_ENTRY, Session, read_eviction_count, read_release_watermark,
+};
+use crate::leader::wait::{Stop, TaskResult, Wait};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// The most sessions that one run of the releasing task visits.

@@ -4,66 +4,20 @@
 //! first drafts its entry, which may have to wait, and only then changes the leader's memory.
 
 use flushline_consensus::{ExecutedPosition, MAX_PROPOSAL_BYTES, ProposalPriority};
-use flushline_namespace::effects::{count_created_inodes, encode_effect};
+use flushline_namespace::effects::count_created_inodes;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value;
-use flushline_protocol::{
-    ClientId, Effect, EntryChange, EntryLabel, FileKind, Inode, InodeId, LogPosition, Lsn, codec,
-};
-use flushline_store::{Store, WriteBatchBuilder};
-use serde::Serialize;
+use flushline_protocol::{Effect, EntryChange, EntryLabel, FileKind, Inode, codec};
 
 use super::ExecutedState;
 use super::deleted_inodes::DeletedRecord;
+use super::draft::DraftEntry;
 use super::path_versions::changes_version;
-use super::unsaved_entries::ObjectHash;
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::read_value;
-use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
-
-/// The maximum encoded size of a record with one LSN of another shard, or of a `Prepare`.
-pub const BYTES_PER_SHARD: usize = 24;
-
-#[derive(Default)]
-pub struct DraftEntry {
-    /// The position that the entry will have.
-    pub position: LogPosition,
-    /// The first entry of its call on this shard, which orders the notices.
-    pub first_lsn: Lsn,
-    /// The client that gets a provisional reply for the entry.
-    pub replaying_client: Option<ClientId>,
-    batch: WriteBatchBuilder,
-    label: Vec<u8>,
-    created_directories: Vec<InodeId>,
-    versioned_objects: Vec<ObjectHash>,
-    watched_changes: Vec<(InodeId, EntryChange)>,
-    deleted_records: Vec<DeletedRecord>,
-}
-
-impl DraftEntry {
-    /// Returns the encoded size of `value`.
-    pub fn put(&mut self, key: &Key, value: &impl Serialize) -> usize {
-        self.put_with(key, |buffer| codec::encode_into(value, buffer))
-    }
-
-    /// Like [`Self::put`], for the value that `encode_value` appends to its argument.
-    #[inline]
-    pub fn put_with(&mut self, key: &Key, encode_value: impl FnOnce(&mut Vec<u8>)) -> usize {
-        self.batch.put_with(key, encode_value)
-    }
-
-    pub fn delete(&mut self, key: &Key) {
-        self.batch.delete(key);
-    }
-
-    fn write_effect(&mut self, store: &mut Store, effect: &Effect) -> TaskResult {
-        let key = Key::for_effect(effect);
-        self.batch.push_with(&key, |buffer| {
-            encode_effect::<Stop>(effect, || Ok(read_value(store, &key)?), buffer)
-        })?;
-        Ok(())
-    }
-}
+use crate::leader::rules::prepare_size::BYTES_PER_SHARD;
+use crate::leader::unsaved_entries::ObjectHash;
+use crate::leader::wait::{Stop, TaskResult, Wait};
 
 impl ExecutedState {
     /// Drafts an entry with those of `effects` that belong to this shard.

@@ -15,8 +15,8 @@ use flushline_store::Store;
 
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::list_entries;
-use crate::leader::scheduler::locks::{LockDuration, LockSet, LockTable, NameRange, merge_lock};
-use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult};
+use crate::leader::locks::{LockDuration, LockSet, LockTable, NameRange, merge_lock};
+use crate::leader::wait::{Stop, TaskId, TaskResult};
 
 /// An execution that has changed nothing yet.
 pub struct Evaluation {

@@ -1,11 +1,15 @@
 //! The executed state of a shard.
 
-pub mod deleted_inodes;
-pub mod entry;
-mod evaluation;
+mod access_counts;
+mod deleted_inodes;
+pub mod draft;
+mod entry;
+pub mod evaluation;
 mod indexed_queue;
-pub mod path_versions;
-pub mod unsaved_entries;
+mod path_versions;
+pub mod rollback;
+pub mod sessions;
+mod watches;
 
 use std::cell::Cell;
 
@@ -14,19 +18,18 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::decode_record;
 use flushline_protocol::{ClientId, Fact, Lock, Lsn};
 
+use self::access_counts::AccessCounts;
 use self::deleted_inodes::DeletedInodes;
-use self::entry::DraftEntry;
-pub use self::evaluation::{Evaluation, evaluate_attempt, evaluate_call};
+use self::draft::DraftEntry;
 use self::path_versions::PathVersions;
-use self::unsaved_entries::UnsavedEntries;
-use super::rollback::RollbackDetector;
-use super::scheduler::tasks::TaskResult;
-use super::session::replies::{Session, Sessions};
-use super::stripes::Stripes;
-use super::transaction::contention::AccessCounts;
-use super::watches::Watches;
+use self::rollback::RollbackDetector;
+use self::sessions::{Session, Sessions};
+use self::watches::Watches;
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::read_value;
+use crate::leader::stripes::Stripes;
+use crate::leader::unsaved_entries::UnsavedEntries;
+use crate::leader::wait::TaskResult;
 
 /// The store as it will be once every appended entry is saved.
 #[derive(Default)]

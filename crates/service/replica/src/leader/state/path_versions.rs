@@ -13,9 +13,9 @@ use flushline_protocol::{
 use flushline_store::Store;
 
 use super::indexed_queue::IndexedQueue;
-use super::unsaved_entries::ObjectHash;
 use crate::leader::executed_records::read_value;
-use crate::leader::scheduler::tasks::TaskResult;
+use crate::leader::unsaved_entries::ObjectHash;
+use crate::leader::wait::TaskResult;
 
 const MAX_RETAINED_CHANGES: Limit<u64> = Limit::new(LimitName::PathChanges, 1 << 16);
 

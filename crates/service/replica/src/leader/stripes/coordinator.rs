@@ -7,13 +7,13 @@ use flushline_protocol::{
     StripeResult, StripeStep, Term, Timestamp, TransactionMessage,
 };
 
-use super::StripeTask;
 use super::readers::{Answer, Batch, MAX_LIMIT_FACTOR, Reader, Readers};
 use crate::context::ReplicaContext;
 use crate::gate::Dependency;
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::tasks::{Task, TaskId};
+use crate::leader::scheduler::tasks::{StripeTask, Task};
+use crate::leader::wait::TaskId;
 
 /// The initial timeout of locking: how long an outage of one stripe blocks the creates on the others.
 const MIN_LOCK_TIMEOUT: Duration = Duration::from_millis(50);

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use flushline_protocol::{InodeId, Object, Proposal, SnapshotId, Timestamp};
 
-use super::{changes_all_stripes, find_time_change};
+use crate::leader::rules::striped_calls::{changes_all_stripes, find_time_change};
 use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// Fences admit delayed transactions for this long after a read. So readers cannot starve, and after an
 /// outage they go first.

@@ -9,45 +9,26 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_namespace::value::decode_inode;
 use flushline_protocol::{
-    InodeId, Lock, LockMode, MAX_PAGE_ENTRIES, Object, PackedEntries, PageQuery, ReplicaId,
-    ServerEvent, SnapshotId, StripeContents, StripeLockId, StripeRequest, StripeResponse,
-    StripeResult, StripeStep, Timestamp, TransactionMessage,
+    InodeId, MAX_PAGE_ENTRIES, PackedEntries, PageQuery, ReplicaId, ServerEvent, SnapshotId,
+    StripeContents, StripeLockId, StripeRequest, StripeResponse, StripeResult, StripeStep,
+    Timestamp, TransactionMessage,
 };
 
+use super::Stripes;
 use super::readers::MAX_STRIPE_ENTRIES;
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
 use crate::leader::executed_records::{list_entries, read_value};
+use crate::leader::locks::LockDuration::{Instant, UntilResolved};
+use crate::leader::locks::LockSet;
+use crate::leader::rules::striped_calls::list_directory_locks;
 use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::locks::LockDuration::{Instant, UntilResolved};
-use crate::leader::scheduler::locks::LockSet;
-use crate::leader::scheduler::tasks::{TaskId, TaskResult, Wait};
-use crate::leader::state::ExecutedState;
-use crate::leader::state::unsaved_entries::find_read_position;
+use crate::leader::scheduler::tasks::StripeTask;
+use crate::leader::unsaved_entries::find_read_position;
+use crate::leader::wait::{TaskId, TaskResult, Wait};
 
 /// How long a lock lasts while its read waits for the disk and completes no page.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub struct StripeTask {
-    /// `None` if this replica is the coordinator.
-    from: Option<ReplicaId>,
-    pub request: StripeRequest,
-    pub arrival_time: Timestamp,
-    has_run: bool,
-    /// What a read has scanned in its earlier runs, all under one lock.
-    pages: Vec<PackedEntries>,
-}
-
-impl StripeTask {
-    pub fn new(from: Option<ReplicaId>, request: StripeRequest, now: Timestamp) -> Self {
-        Self { from, request, arrival_time: now, has_run: false, pages: Vec::new() }
-    }
-
-    /// A drain queues behind the delayed transactions that its fence admits.
-    pub fn is_drain(&self) -> bool {
-        matches!(self.request.step, StripeStep::Drain { .. })
-    }
-}
 
 /// A lock that is held or waited for.
 struct StripeLock {
@@ -96,29 +77,23 @@ impl StripeLocks {
     }
 }
 
-/// The locks of a read of all attributes and entries of `directory`, or of one stripe.
-pub fn list_directory_locks(directory: InodeId) -> [Lock; 2] {
-    [Object::Inode(directory), Object::Contents(directory)]
-        .map(|object| Lock { object, mode: LockMode::Shared })
-}
-
 pub fn run_stripe_step(
     context: &mut ReplicaContext,
-    state: &mut ExecutedState,
+    stripes: &mut Stripes,
     scheduler: &mut Scheduler,
     task_id: TaskId,
     task: &mut StripeTask,
 ) -> TaskResult {
     let StripeRequest { stripe, snapshot, reader, ref step, .. } = task.request;
-    if stripe.shard() != context.config.shard || state.rollback_detector.find_rollback().is_some() {
+    if stripe.shard() != context.config.shard {
         return Ok(());
     }
-    let (stripe_locks, locks) = (&mut state.stripes.locks, list_directory_locks(stripe));
+    let (stripe_locks, locks) = (&mut stripes.locks, list_directory_locks(stripe));
     let (set, has_run) = (LockSet::new(&locks), std::mem::replace(&mut task.has_run, true));
     stripe_locks.release_if(scheduler, stripe, |other| other < snapshot);
     let compute_deadline =
         |timeout_ms: u32| task.arrival_time + Duration::from_millis(timeout_ms.into());
-    let (fences, directory) = (&mut state.stripes.fences, stripe.to_directory());
+    let (fences, directory) = (&mut stripes.fences, stripe.to_directory());
     match *step {
         StripeStep::Drain { timeout_ms } if !has_run => {
             fences.add_fence(directory, snapshot, task_id, compute_deadline(timeout_ms))
@@ -183,7 +158,7 @@ pub fn run_stripe_step(
     let response = StripeResponse { stripe, snapshot, result };
     match task.from {
         Some(coordinator) => send_response(context, coordinator, response),
-        None => state.stripes.local_responses.push_back(response),
+        None => stripes.local_responses.push_back(response),
     }
     Ok(())
 }

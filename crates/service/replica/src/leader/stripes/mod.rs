@@ -6,50 +6,25 @@
 
 mod coordinator;
 mod fences;
-mod locks;
+pub mod locks;
 mod readers;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use flushline_protocol::{
-    InodeId, Lock, LockMode, Object, Operation, Refusal, Request, SnapshotId, StripeResponse,
-    Timestamp,
-};
+use flushline_protocol::{InodeId, Refusal, SnapshotId, StripeResponse, Timestamp};
 
 use self::coordinator::{Coordinator, Messenger};
 use self::fences::Fences;
 use self::locks::StripeLocks;
-pub use self::locks::{StripeTask, list_directory_locks, run_stripe_step};
-use self::readers::Reader;
-use super::Leader;
-use super::requests::refuse_request;
-use super::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+use self::readers::{Answer, Reader};
 use crate::MAX_WAITERS;
 use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
-use crate::gate::{Dependency, Reply};
-
-/// A call on all stripes counts as delayed from this age on. It is then probably part of the backlog of
-/// an outage.
-pub const DELAYED_AGE_MS: u64 = 250;
-
-/// Whether `locks` are those of a transaction that creates, changes or removes a striped directory.
-pub fn changes_all_stripes(locks: &[Lock]) -> bool {
-    locks.iter().any(|lock| {
-        matches!(
-            (&lock.object, lock.mode),
-            (Object::Inode(id), LockMode::Exclusive) | (Object::Contents(id), LockMode::Shared)
-                if id.stripe_index() > 0
-        )
-    })
-}
-
-/// Returns the striped directory of which `request` sets only the times. Such calls share their locks on
-/// the hidden stripes, so they run concurrently if stripe 0 decides them.
-pub fn find_time_change(request: &Request) -> Option<InodeId> {
-    let Operation::Setattr { inode, ref changes } = request.call.operation else { return None };
-    (inode.is_striped() && changes.sets_only_times()).then_some(inode)
-}
+use crate::leader::exchanges::Exchanges;
+use crate::leader::rules::requests::refuse_request;
+use crate::leader::rules::striped_calls::DELAYED_AGE_MS;
+use crate::leader::scheduler::Scheduler;
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 #[derive(Default)]
 pub struct Stripes {
@@ -94,51 +69,36 @@ impl Stripes {
         let others = [self.locks.next_deadline(), self.fences.next_deadline(), response_time];
         deadlines.chain(others.into_iter().flatten()).min().map(|deadline| deadline.max(now))
     }
-}
 
-impl Leader {
-    pub(super) fn advance_stripes(&mut self, context: &mut ReplicaContext) {
-        let Self { state, scheduler, exchanges, .. } = self;
-        let Stripes { coordinators, last_snapshot, locks, fences, .. } = &mut state.stripes;
+    /// Ends the locks and fences that have expired, and runs the timers of the coordinators.
+    pub fn advance(
+        &mut self,
+        context: &mut ReplicaContext,
+        scheduler: &mut Scheduler,
+        exchanges: &mut Exchanges,
+    ) {
+        let Self { coordinators, last_snapshot, locks, fences, .. } = self;
         locks.release_expired(scheduler, context.now);
         fences.release_expired(scheduler, context.now);
         let messenger = &mut Messenger { context, scheduler, exchanges, last_snapshot };
         coordinators.retain(|_, coordinator| coordinator.advance(messenger));
-        self.run_spawned_tasks(context);
-        while let Some(response) = self.state.stripes.local_responses.pop_front() {
-            self.handle_stripe_response(context, response);
-            self.run_spawned_tasks(context);
-        }
     }
 
-    pub(super) fn handle_stripe_response(
+    pub fn pop_local_response(&mut self) -> Option<StripeResponse> {
+        self.local_responses.pop_front()
+    }
+
+    /// Returns the answers of the readers whose snapshot `response` completes.
+    pub fn handle_response(
         &mut self,
         context: &mut ReplicaContext,
+        scheduler: &mut Scheduler,
+        exchanges: &mut Exchanges,
         response: StripeResponse,
-    ) {
-        let Self { state, scheduler, exchanges, .. } = self;
-        let Stripes { coordinators, last_snapshot, .. } = &mut state.stripes;
-        let Some(coordinator) = coordinators.get_mut(&response.stripe.to_directory()) else {
-            return;
-        };
+    ) -> Vec<Answer> {
+        let Self { coordinators, last_snapshot, .. } = self;
         let messenger = &mut Messenger { context, scheduler, exchanges, last_snapshot };
-        for (task_id, position, outcome) in coordinator.handle_response(messenger, response) {
-            let Some(ref task @ Task::Request(ref read)) = self.scheduler.take_parked(task_id)
-            else {
-                continue;
-            };
-            // The other stripes have passed their own gates.
-            let (round, reply) = (
-                context.node.request_read_round(),
-                Reply { to: read, position, outcome: &outcome },
-            );
-            context.gate.reply_when_confirmed_and_saved(
-                round,
-                Dependency::Entry(position.lsn),
-                reply,
-            );
-            self.scheduler.leave_lock_queues(context, task_id);
-            self.finish_task(context, task_id, task);
-        }
+        let coordinator = coordinators.get_mut(&response.stripe.to_directory());
+        coordinator.map_or_else(Vec::new, |it| it.handle_response(messenger, response))
     }
 }

@@ -9,7 +9,7 @@ use flushline_protocol::{
     StripeContents, StripedRead, Success, Timestamp,
 };
 
-use crate::leader::scheduler::tasks::TaskId;
+use crate::leader::wait::TaskId;
 
 /// A batch is full once it asks each stripe for this many entries, which it scans while locked.
 pub const MAX_STRIPE_ENTRIES: u32 = 1024;

@@ -6,35 +6,18 @@
 
 use std::time::Duration;
 
-use flushline_protocol::{Proposal, Term, Timestamp};
+use flushline_protocol::{Proposal, Timestamp};
 
 use super::participant::Participant;
-use super::route::list_later_shards;
-use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
-use crate::leader::stripes::{changes_all_stripes, find_time_change};
+use crate::leader::rules::route::list_later_shards;
+use crate::leader::rules::striped_calls::{changes_all_stripes, find_time_change};
+use crate::leader::scheduler::tasks::AvailabilityChecks;
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// A shard that sent a message this recently counts as available.
 const MAX_SILENCE: Duration = Duration::from_millis(50);
 /// Each check can cost a task its queue position, so a slow network would otherwise starve it.
 const MAX_CHECK_COUNT: u8 = 4;
-/// A shard that has not answered a check of this age is probably down rather than busy.
-const CHECK_OVERDUE_AGE: Duration = Duration::from_millis(500);
-
-/// The checks that one proposal has made on this shard.
-#[derive(Default)]
-pub struct AvailabilityChecks {
-    count: u8,
-    last_start: Option<Timestamp>,
-    /// Those of the later participants, if the proposal changes all stripes of a directory.
-    terms: Vec<Term>,
-}
-
-impl AvailabilityChecks {
-    pub fn is_overdue(&self, now: Timestamp) -> bool {
-        self.last_start.is_some_and(|start| now - start >= CHECK_OVERDUE_AGE)
-    }
-}
-
 impl Participant<'_> {
     /// Succeeds once every later participant of `proposal` has recently sent a message.
     pub fn wait_for_later_participants(

@@ -9,8 +9,8 @@ use flushline_protocol::{
 use super::participant::Participant;
 use crate::gate::{Dependency, Message};
 use crate::leader::executed_records::read_record;
-use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
-use crate::leader::state::unsaved_entries::find_read_position;
+use crate::leader::unsaved_entries::find_read_position;
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 impl Participant<'_> {
     pub fn run_fetch(

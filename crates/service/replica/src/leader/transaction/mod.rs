@@ -1,13 +1,10 @@
 //! Mutations that span shards.
 
-pub mod availability;
-pub mod contention;
+pub mod answers;
+mod availability;
 mod fetch;
-pub mod origin;
 pub mod participant;
-mod prepare_size;
 pub mod records;
-pub mod rename_targets;
-pub mod route;
+mod rename_targets;
 mod votes;
 mod wounds;

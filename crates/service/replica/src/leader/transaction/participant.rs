@@ -15,34 +15,37 @@ use flushline_faults::CrashPoint::{
     TransactionDecisionSaved, TransactionDecisionSent, TransactionPrepareExecuted,
     TransactionPrepareSaved, TransactionVoteSent,
 };
-use flushline_faults::Mutant;
-use flushline_faults::{Limit, LimitName};
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::Execution;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    Decision, EntryLabel, Fact, Lock, Object, Outcome, Prepare, Proposal, RequestId, ServerEvent,
+    Decision, EntryLabel, Fact, Object, Outcome, Prepare, Proposal, RequestId, ServerEvent,
     ShardId, TransactionId, TransactionMessage,
 };
 
-use super::availability::AvailabilityChecks;
-use super::origin::resume_request;
-use super::prepare_size::is_vote_oversized;
-use super::records::{ProposalKey, Transactions, get_transaction_id};
-use super::route::{find_deciding_shard, list_later_shards, list_next_shards, list_participants};
+use super::answers::resume_request;
+use super::records::Transactions;
 use super::wounds::{begins_delayed_time_change, prioritize_time_change};
 use crate::context::{ReplicaContext, get_priority};
 use crate::gate::Dependency;
 use crate::leader::exchanges::{Exchange, Exchanges};
-use crate::leader::requests::{build_reply_lock, fail_for_space, has_conflict, is_for_other_term};
-use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::locks::LockDuration::{
-    Instant, UntilResolved, UntilResolvedWithPriority,
+use crate::leader::locks::LockDuration::{Instant, UntilResolved, UntilResolvedWithPriority};
+use crate::leader::locks::{is_covered, merge_lock};
+use crate::leader::rules::prepare_size::is_vote_oversized;
+use crate::leader::rules::proposals::{ProposalKey, get_transaction_id, list_local_locks};
+use crate::leader::rules::requests::{
+    build_reply_lock, fail_for_space, has_conflict, is_for_other_term,
 };
-use crate::leader::scheduler::locks::{is_covered, merge_lock};
-use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
-use crate::leader::session::replies::Session;
-use crate::leader::state::{ExecutedState, evaluate_call};
-use crate::leader::stripes::{DELAYED_AGE_MS, changes_all_stripes};
+use crate::leader::rules::route::{
+    find_deciding_shard, list_later_shards, list_next_shards, list_participants,
+};
+use crate::leader::rules::striped_calls::{DELAYED_AGE_MS, changes_all_stripes};
+use crate::leader::scheduler::Scheduler;
+use crate::leader::scheduler::tasks::{AvailabilityChecks, Task};
+use crate::leader::state::ExecutedState;
+use crate::leader::state::evaluation::evaluate_call;
+use crate::leader::state::sessions::Session;
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// A shard that is low on space starts no transaction while it has this many prepares with the same
 /// deciding shard. They and their decisions take space even if the call fails.
@@ -56,10 +59,6 @@ const MIN_PREPARES_ON_FULL_SHARD: usize = 2;
 
 /// A younger call may use only half of each of those limits, so that it cannot starve the waiting ones.
 const MIN_PRIORITY_AGE_MS: u64 = 100;
-
-pub fn list_local_locks(context: &ReplicaContext, locks: &[Lock]) -> Vec<Lock> {
-    locks.iter().filter(|lock| lock.object.shard() == context.config.shard).cloned().collect()
-}
 
 fn is_origin(context: &ReplicaContext, proposal: &Proposal) -> bool {
     proposal.request.call.operation.origin_shard() == context.config.shard

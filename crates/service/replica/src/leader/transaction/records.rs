@@ -8,34 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{
-    Decision, Lsn, Prepare, Proposal, RequestId, ShardId, Timestamp, TransactionId, codec,
+    Decision, Lsn, Prepare, Proposal, ShardId, Timestamp, TransactionId, codec,
 };
 
-use super::route::find_deciding_shard;
-use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult};
-use crate::leader::state::entry::DraftEntry;
-
-/// Returns `None` until the first participant has prepared.
-pub fn get_transaction_id(proposal: &Proposal) -> Option<TransactionId> {
-    proposal
-        .prepares
-        .first()
-        .map(|first| TransactionId { shard: first.shard, lsn: first.position.lsn })
-}
-
-/// Equal for a begin or vote and its repetitions, before and after `shard` prepares it.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct ProposalKey(RequestId, u32, Option<TransactionId>);
-
-impl ProposalKey {
-    pub fn new(proposal: &Proposal, shard: ShardId) -> Self {
-        Self(
-            proposal.request.id,
-            proposal.attempt,
-            get_transaction_id(proposal).filter(|id| id.shard != shard),
-        )
-    }
-}
+use crate::leader::rules::proposals::get_transaction_id;
+use crate::leader::rules::route::find_deciding_shard;
+use crate::leader::state::draft::DraftEntry;
+use crate::leader::wait::{Stop, TaskId, TaskResult};
 
 pub struct PreparedTransaction {
     /// As this shard voted it.

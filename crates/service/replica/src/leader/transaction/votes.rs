@@ -6,8 +6,8 @@ use flushline_faults::Mutant;
 use flushline_protocol::{Object, Proposal};
 
 use super::participant::Participant;
-use super::records::get_transaction_id;
-use super::route::{find_deciding_shard, list_participants};
+use crate::leader::rules::proposals::get_transaction_id;
+use crate::leader::rules::route::{find_deciding_shard, list_participants};
 
 impl Participant<'_> {
     pub fn handle_proposal(&mut self, proposal: Proposal) {

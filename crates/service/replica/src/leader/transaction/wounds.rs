@@ -10,17 +10,18 @@ use flushline_protocol::{
     Decision, Lock, Proposal, RequestId, Route, ShardId, TransactionId, TransactionMessage,
 };
 
-use super::origin::resume_request;
+use super::answers::resume_request;
 use super::participant::Participant;
 use super::records::PreparedTransaction;
-use super::route::{
-    count_remaining_stages, find_deciding_shard, list_next_shards, list_participants,
-};
 use crate::gate::Dependency;
 use crate::leader::exchanges::Exchange;
-use crate::leader::scheduler::locks::{LockDuration, LockSet, have_conflict};
-use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
-use crate::leader::stripes::{DELAYED_AGE_MS, find_time_change};
+use crate::leader::locks::{LockDuration, LockSet, have_conflict};
+use crate::leader::rules::route::{
+    count_remaining_stages, find_deciding_shard, list_next_shards, list_participants,
+};
+use crate::leader::rules::striped_calls::{DELAYED_AGE_MS, find_time_change};
+use crate::leader::scheduler::tasks::Task;
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// How long a prepare may block others for each remaining stage. Each further attempt gets that much
 /// more, so that a transaction on slow disks or links finishes.

@@ -1,12 +1,12 @@
 //! The order in which a proposal visits its participants.
 //!
-//! Ascending order cannot deadlock. Any other route can, until a [wound](super::wounds) aborts it.
+//! Ascending order cannot deadlock. Any other route can, until a wound aborts it.
 
 use std::collections::BTreeMap;
 
 use flushline_protocol::{Lock, Object, Proposal, Route, ShardId};
 
-use crate::leader::stripes::find_time_change;
+use super::striped_calls::find_time_change;
 
 /// Objects with fewer recent accesses rarely meet a lock.
 const MIN_CONTENDED_COUNT: u32 = 4;

@@ -7,8 +7,9 @@ use flushline_consensus::MAX_PROPOSAL_BYTES;
 use flushline_protocol::{Proposal, codec};
 
 use crate::context::ReplicaContext;
-use crate::leader::state::entry::BYTES_PER_SHARD;
 
+/// The maximum encoded size of a record with one LSN of another shard, or of a `Prepare`.
+pub const BYTES_PER_SHARD: usize = 24;
 /// The label of the entry and the key of the record.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// Covers the values that a prediction omits: those of objects that the call locks without reading.

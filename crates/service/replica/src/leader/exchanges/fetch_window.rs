@@ -10,7 +10,7 @@ use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{RequestId, ShardId};
 use rustc_hash::FxHashMap;
 
-use super::scheduler::tasks::TaskId;
+use crate::leader::wait::TaskId;
 
 /// All other shards together may have this many unanswered fetches to one shard.
 const MAX_FETCHES_PER_RECEIVER: usize = 1024;

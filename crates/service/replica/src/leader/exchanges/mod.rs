@@ -1,5 +1,7 @@
 //! Finds the leaders of other shards, and repeats messages until they are answered.
 
+mod fetch_window;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -9,10 +11,10 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use super::fetch_window::FetchWindows;
-use super::scheduler::tasks::TaskId;
+use self::fetch_window::FetchWindows;
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
+use crate::leader::wait::TaskId;
 
 /// After this long without an answer, ask every replica of the shard who leads.
 const PROBE_DELAY: Duration = Duration::from_millis(40);

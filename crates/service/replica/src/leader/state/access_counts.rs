@@ -2,7 +2,7 @@
 
 use flushline_protocol::{Object, Operation};
 
-use crate::leader::state::unsaved_entries::ObjectHash;
+use crate::leader::unsaved_entries::ObjectHash;
 
 const COUNTER_COUNT: usize = 4096;
 

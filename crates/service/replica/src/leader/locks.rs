@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use flushline_protocol::{InodeId, Lock, LockMode, LockWait, Name, Object, RequestId};
 use rustc_hash::FxHashMap;
 
-use super::tasks::TaskId;
+use crate::leader::wait::TaskId;
 
 /// How long a task needs its locks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,18 +5,19 @@ use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{Errno, Operation, Outcome, Refusal, ReplyMode, Request, Success};
 
-use super::requests::refuse_request;
-use super::scheduler::Scheduler;
-use super::scheduler::locks::LockDuration::Instant;
-use super::scheduler::locks::LockSet;
-use super::scheduler::tasks::{TaskId, TaskResult};
-use super::state::{Evaluation, ExecutedState, evaluate_attempt};
-use super::stripes::list_directory_locks;
 use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Reply};
 use crate::leader::executed_records::read_value;
-use crate::leader::state::unsaved_entries::find_read_position;
+use crate::leader::locks::LockDuration::Instant;
+use crate::leader::locks::LockSet;
+use crate::leader::rules::requests::refuse_request;
+use crate::leader::rules::striped_calls::list_directory_locks;
+use crate::leader::scheduler::Scheduler;
+use crate::leader::state::ExecutedState;
+use crate::leader::state::evaluation::{Evaluation, evaluate_attempt};
+use crate::leader::unsaved_entries::find_read_position;
+use crate::leader::wait::{TaskId, TaskResult};
 
 pub fn run_read(
     context: &mut ReplicaContext,

@@ -1,56 +1,30 @@
 //! Client requests, from admission to the reply.
 
+mod origin;
+mod reads;
+
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_namespace::Execution;
 use flushline_protocol::{
-    ClientId, EntryLabel, Lock, LockMode, Object, Operation, Outcome, Refusal, ReplyMode, Request,
-    RequestId, ServerEvent, Success, Timestamp,
+    ClientId, EntryLabel, Lock, Operation, Outcome, Refusal, ReplyMode, Request, RequestId,
+    ServerEvent, Success,
 };
 
-use super::exchanges::Exchanges;
-use super::reads::run_read;
-use super::scheduler::Scheduler;
-use super::scheduler::locks::LockDuration::Instant;
-use super::scheduler::locks::LockSet;
-use super::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
-use super::state::{ExecutedState, evaluate_attempt, evaluate_call};
-use super::transaction::origin::Prediction;
+use self::reads::run_read;
 use crate::attempt::Attempt;
 use crate::context::{ReplicaContext, get_priority};
 use crate::gate::{CrashScope, Dependency, Message, Reply};
-
-/// A request that waits.
-#[derive(derive_more::Deref, derive_more::DerefMut)]
-pub struct RequestTask {
-    #[deref]
-    #[deref_mut]
-    pub attempt: Attempt,
-    pub deadline: Timestamp,
-    /// Present once the request has turned out to need another shard.
-    pub prediction: Option<Box<Prediction>>,
-}
-
-pub fn refuse_request(
-    context: &mut ReplicaContext,
-    attempt: &Attempt,
-    reason: Refusal,
-) -> TaskResult {
-    context.gate.send_refusal(attempt.requester(), reason);
-    Ok(())
-}
-
-/// The lock that keeps two attempts of the mutation `request` from executing together.
-pub fn build_reply_lock(request: &Request) -> Lock {
-    Lock {
-        object: Object::Reply(request.call.operation.origin_shard(), request.id),
-        mode: LockMode::Exclusive,
-    }
-}
-
-/// Whether `request` is valid only for the leader of another term.
-pub fn is_for_other_term(context: &ReplicaContext, request: &Request) -> bool {
-    matches!(request.mode, ReplyMode::Provisional { term } if term != context.node.term())
-}
+use crate::leader::exchanges::Exchanges;
+use crate::leader::locks::LockDuration::Instant;
+use crate::leader::locks::LockSet;
+use crate::leader::rules::requests::{
+    build_reply_lock, fail_for_space, has_conflict, refuse_request,
+};
+use crate::leader::scheduler::Scheduler;
+use crate::leader::scheduler::prediction::Prediction;
+use crate::leader::state::ExecutedState;
+use crate::leader::state::evaluation::{evaluate_attempt, evaluate_call};
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// Returns the clients besides its sender to which the result of `request` goes.
 fn list_owners(request: &Request) -> &[ClientId] {
@@ -58,19 +32,6 @@ fn list_owners(request: &Request) -> &[ClientId] {
         ReplyMode::OnBehalfOf(owners) => owners,
         _ => &[],
     }
-}
-
-/// Whether `request` is a replay whose provisional reply `execution` contradicts.
-pub fn has_conflict(request: &Request, execution: &Execution) -> bool {
-    matches!(&request.mode, ReplyMode::Replay { expected }
-        if execution.to_provisional(&request.call.operation).as_ref() != Some(expected))
-}
-
-/// Turns a success into `ENOSPC`, and returns whether it did. An earlier leader admitted a replayed
-/// mutation, and an error would now lose it.
-pub fn fail_for_space(request: &Request, execution: &mut Option<Execution>) -> bool {
-    !matches!(request.mode, ReplyMode::Replay { .. })
-        && execution.as_mut().is_some_and(Execution::fail_for_space)
 }
 
 /// A shard's role for the requests that clients send to it.
@@ -250,7 +211,7 @@ impl RequestExecutor<'_> {
     }
 
     /// Appends a single-shard mutation with its reply record. Without `execution` it is lost.
-    pub(super) fn log_mutation(
+    fn log_mutation(
         &mut self,
         task_id: TaskId,
         attempt: &Attempt,

@@ -1,84 +1,27 @@
 //! The origin shard's part in a transaction: predict the lock set, begin, and begin again after an
 //! abort. None of this is stored. If it is lost, the client's retry starts it anew.
 
-use std::collections::BTreeMap;
-
 use flushline_namespace::{Execution, list_named_objects};
-use flushline_protocol::{
-    Errno, Fact, InodeId, Lock, Object, Proposal, Refusal, ReplyMode, Request, RequestId, Route,
-    ShardId, TransactionMessage,
-};
+use flushline_protocol::{Errno, Proposal, Refusal, ReplyMode, Request, Route, TransactionMessage};
 
-use super::participant::list_local_locks;
-use super::prepare_size::is_prediction_oversized;
-use super::rename_targets::choose_target_route;
-use super::route::{choose_route, list_participants};
+use super::RequestExecutor;
 use crate::attempt::Attempt;
 use crate::gate::Dependency;
-use crate::leader::exchanges::{Exchange, Exchanges};
-use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock, has_conflict};
-use crate::leader::scheduler::Scheduler;
-use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
-use crate::leader::state::Evaluation;
-use crate::leader::state::unsaved_entries::find_read_position;
-use crate::leader::stripes::find_time_change;
+use crate::leader::exchanges::Exchange;
+use crate::leader::rules::prepare_size::is_prediction_oversized;
+use crate::leader::rules::proposals::list_local_locks;
+use crate::leader::rules::rename_targets::choose_target_route;
+use crate::leader::rules::requests::{build_reply_lock, has_conflict};
+use crate::leader::rules::route::{choose_route, list_participants};
+use crate::leader::rules::striped_calls::find_time_change;
+use crate::leader::scheduler::prediction::{Phase, Prediction};
+use crate::leader::state::evaluation::Evaluation;
+use crate::leader::unsaved_entries::find_read_position;
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// Of this many attempts at a time change, the last one fetches the stripes. It thus waits for overdue
 /// locks without holding any, and predicts exclusive locks if a ctime is far ahead.
 const FETCHING_ATTEMPT_INTERVAL: u32 = 3;
-
-#[derive(Default)]
-pub struct Prediction {
-    /// Unlocked values from other shards.
-    facts: Vec<Fact>,
-    access_counts: BTreeMap<ShardId, u32>,
-    phase: Phase,
-    attempt: u32,
-    /// Those of the latest proposal, which may belong to an earlier attempt.
-    locks: Vec<Lock>,
-    /// The shard of a rename's target has no space, so this attempt fails and outdates no other.
-    is_target_full: bool,
-}
-
-#[derive(Default, PartialEq, Eq)]
-enum Phase {
-    #[default]
-    Evaluating,
-    Fetching(Object),
-    Proposed,
-}
-
-impl Prediction {
-    pub fn facts(&self) -> &[Fact] {
-        &self.facts
-    }
-
-    pub fn is_awaiting_message(&self) -> bool {
-        self.phase != Phase::Evaluating
-    }
-
-    pub fn is_proposed(&self) -> bool {
-        self.phase == Phase::Proposed
-    }
-
-    /// Returns the locks of the previous proposal on `objects`, including all parts of an inode.
-    fn list_retried_locks(&self, objects: &[Object]) -> Vec<Lock> {
-        let is_fetched = |lock: &&Lock| match lock.object {
-            Object::Contents(id) | Object::Parent(id) if objects.contains(&Object::Inode(id)) => {
-                true
-            }
-            ref object => objects.contains(object),
-        };
-        self.locks.iter().filter(is_fetched).cloned().collect()
-    }
-
-    /// Saves one round trip for each hidden stripe of `directory`. A time change locks all of them, and
-    /// executes on the values that their shards read under those locks.
-    fn assume_absent_stripes(&mut self, directory: InodeId) {
-        let stripes = directory.iter_stripes().skip(1);
-        self.facts.extend(stripes.map(|id| Fact { object: Object::Inode(id), value: None }));
-    }
-}
 
 impl RequestExecutor<'_> {
     /// Fetches the fact that `evaluation` lacks, or else proposes the transaction. `predecessor` is
@@ -194,58 +137,5 @@ impl RequestExecutor<'_> {
         }
         prediction.phase = Phase::Proposed;
         Err(Stop::Wait(Wait::Message))
-    }
-}
-
-pub fn handle_fetched(
-    scheduler: &mut Scheduler,
-    exchanges: &mut Exchanges,
-    request: RequestId,
-    facts: Vec<Fact>,
-    access_count: u32,
-) {
-    if let Some((task_id, RequestTask { prediction: Some(prediction), .. })) =
-        scheduler.find_parked_request(request)
-        && let Phase::Fetching(missing) = &prediction.phase
-        && facts.iter().any(|fact| fact.object == *missing)
-    {
-        let count = prediction.access_counts.entry(missing.shard()).or_default();
-        *count = count.saturating_add(access_count);
-        prediction.facts.extend(facts);
-        prediction.phase = Phase::Evaluating;
-        exchanges.end_exchange(Exchange::Request(request));
-        scheduler.wake_task(task_id);
-    }
-}
-
-/// Runs `request` again, now that a transaction for it has ended on this shard. It finds its
-/// reply record, or predicts a new lock set.
-pub fn resume_request(scheduler: &mut Scheduler, exchanges: &mut Exchanges, request: RequestId) {
-    if let Some((task_id, task)) = scheduler.find_parked_request(request) {
-        let prediction = task.prediction.get_or_insert_default();
-        let (attempt, locks) = (prediction.attempt + 1, std::mem::take(&mut prediction.locks));
-        **prediction = Prediction { attempt, locks, ..Prediction::default() };
-        exchanges.end_exchange(Exchange::Request(request));
-        scheduler.wake_task(task_id);
-    }
-}
-
-/// Predicts `request` again, now that the first participant has rejected its `attempt`. Nothing was
-/// prepared, so that counts as no abort.
-pub fn handle_outdated(
-    scheduler: &mut Scheduler,
-    exchanges: &mut Exchanges,
-    request: RequestId,
-    attempt: u32,
-    is_target_full: bool,
-) {
-    if let Some((task_id, RequestTask { prediction: Some(prediction), .. })) =
-        scheduler.find_parked_request(request)
-        && prediction.is_proposed()
-        && prediction.attempt == attempt
-    {
-        **prediction = Prediction { attempt, is_target_full, ..Prediction::default() };
-        exchanges.end_exchange(Exchange::Request(request));
-        scheduler.wake_task(task_id);
     }
 }

@@ -19,10 +19,10 @@ use flushline_protocol::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::draft::DraftEntry;
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::{read_record, scan_prefix};
-use crate::leader::scheduler::tasks::TaskResult;
-use crate::leader::state::entry::DraftEntry;
+use crate::leader::wait::TaskResult;
 
 /// Above this many cached sessions, the next cleanup drops all that own no handles.
 const MAX_CACHED_SESSIONS: Limit<usize> = Limit::new(LimitName::CachedSessions, 1 << 17);

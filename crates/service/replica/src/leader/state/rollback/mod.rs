@@ -11,28 +11,27 @@
 //! passed, and then begins an era. An operator ends that wait by beginning the era earlier. Its own answers are
 //! tentative until no peer's answer has shown a rollback, and another such shard waits for a final one.
 
+pub mod checks;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 use std::time::Duration;
 
-use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{
-    Effect, EntryLabel, Era, InodeId, Lsn, MAX_GRANT_IDS, ReplicaId, Rollback, ShardId, Timestamp,
-    TransactionMessage, codec,
+    Effect, EntryLabel, Era, InodeId, Lsn, ReplicaId, Rollback, ShardId, Timestamp,
+    TransactionMessage,
 };
 use flushline_random::derive_seed;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::exchanges::{Exchange, Exchanges};
-use super::scheduler::tasks::{Stop, Task, TaskResult, Wait};
-use super::state::ExecutedState;
-use super::state::entry::DraftEntry;
-use super::transaction::participant::Participant;
+use super::ExecutedState;
+use super::draft::DraftEntry;
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
-use crate::leader::executed_records::{read_record, read_value, scan_prefix};
+use crate::leader::exchanges::{Exchange, Exchanges};
+use crate::leader::executed_records::{read_record, read_value};
+use crate::leader::wait::{Stop, TaskResult, Wait};
 
 /// A shard whose history is current waits this long for the checks. Those reveal the rollback of a
 /// whole filesystem, which includes the start records.
@@ -45,7 +44,6 @@ const MIN_SKIPPED_IDS: u64 = 1 << 38;
 const MAX_NUMBER_TO_SKIP: u64 = InodeId::GRANTED_NUMBER_LIMIT / 2;
 /// An accepted rollback skips the ids that this many entries could grant, beyond the known ones.
 const MAX_UNKNOWN_GRANTS: u64 = 1 << 24;
-const MAX_EMPTY_ENTRIES_PER_RUN: usize = 8192;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum PeerCheck {
@@ -332,156 +330,5 @@ impl ExecutedState {
 
     fn read_next_number(&self, context: &mut ReplicaContext) -> TaskResult<u64> {
         Ok(decode_counter(read_value(context.node.store_mut(), &Key::new(Table::NextNumber))?)?)
-    }
-}
-
-impl Participant<'_> {
-    /// Loads the stored checks, adds one for each peer after a restart of the shard or in a new era, and asks.
-    pub fn start_peer_checks(&mut self) -> TaskResult {
-        if self.state.rollback_detector.grant_time.is_some() {
-            return Ok(());
-        }
-        let peer_lsns = self.read_table(Table::PeerLsn)?;
-        let mut checks = self.read_table(Table::PeerCheck)?;
-        let (shard, shard_count) = (self.context.config.shard, self.context.config.shard_count);
-        let is_new_era = self.state.find_new_era(self.context)?.is_some();
-        let needs_era = !self.context.node.is_history_current();
-        let service_time = self.context.first_service_time.filter(|_| !is_new_era && !needs_era);
-        if service_time.is_none() && shard_count > 1 {
-            let mut draft = self.state.draft_entry(self.context, &[])?;
-            let pending = PeerCheck::Pending(self.context.node.executed_position().lsn);
-            for peer in (0..shard_count).map(ShardId).filter(|peer| *peer != shard) {
-                let check = checks.entry(peer).or_insert(pending);
-                match check.get_restart_lsn() {
-                    Some(lsn) if needs_era => *check = PeerCheck::Required(lsn),
-                    Some(lsn) if is_new_era => *check = PeerCheck::Pending(lsn),
-                    _ => {}
-                }
-                draft.put(&build_key(Table::PeerCheck, peer), check);
-            }
-            self.state.append_entry(self.context, &EntryLabel::Internal, draft);
-        }
-        for (&peer, _) in checks.iter().filter(|(_, check)| check.get_restart_lsn().is_some()) {
-            let (exchange, query) = (Exchange::PeerCheck(peer), TransactionMessage::QueryKnownLsn);
-            self.exchanges.send_until_answered(
-                self.context,
-                exchange,
-                peer,
-                Dependency::None,
-                query,
-            );
-        }
-        // A later leader waits only for the remainder of the first one's timeout.
-        let check_deadline = Some(service_time.unwrap_or(self.context.now) + CHECK_TIMEOUT)
-            .filter(|deadline| self.context.now < *deadline);
-        let grant_time = Some(self.context.now + GRANT_TIMEOUT);
-        self.state.rollback_detector = RollbackDetector {
-            peer_lsns,
-            checks,
-            grant_time,
-            check_deadline,
-            needs_era,
-            ..Default::default()
-        };
-        self.state.rollback_detector.report_rollback();
-        Ok(())
-    }
-
-    /// Like [`ExecutedState::skip_abandoned_ids`], but if the counter is damaged, only the grants wait
-    /// for the skip. No peer may be able to repair it.
-    pub fn skip_ids_or_defer(&mut self) -> TaskResult {
-        if self.state.rollback_detector.has_deferred_skip {
-            return Ok(());
-        }
-        let result = self.state.skip_abandoned_ids(self.context);
-        if !matches!(result, Err(Stop::Wait(Wait::Block(_)))) {
-            return result;
-        }
-        let damaged_ranges = self.context.node.store().list_damaged_ranges();
-        if !damaged_ranges.iter().any(|keys| keys.contains(&Key::new(Table::NextNumber))) {
-            return result;
-        }
-        self.state.rollback_detector.has_deferred_skip = true;
-        self.scheduler.spawn_task(Task::SkipAbandonedIds);
-        Ok(())
-    }
-
-    fn read_table<T: DeserializeOwned>(
-        &mut self,
-        table: Table,
-    ) -> TaskResult<BTreeMap<ShardId, T>> {
-        let (prefix, mut records) = (Key::new(table), BTreeMap::new());
-        scan_prefix(self.context.node.store_mut(), &prefix, &prefix, |key, value| {
-            records.insert(ShardId(decode_integer(key, 0)? as u16), codec::decode(value)?);
-            Ok(ControlFlow::Continue(()))
-        })?;
-        Ok(records)
-    }
-
-    pub fn store_peer_lsn(&mut self, from: ReplicaId) -> TaskResult {
-        if !self.state.rollback_detector.unwritten_peers.is_empty() {
-            let draft = self.state.draft_entry(self.context, &[])?;
-            self.state.append_entry(self.context, &EntryLabel::Internal, draft);
-        }
-        let answer =
-            TransactionMessage::KnownLsn(self.state.rollback_detector.get_peer_lsn(from.shard));
-        self.context.send_when_all_saved(Message::Transaction(from, answer.into()));
-        Ok(())
-    }
-
-    /// `known_lsn` is the last LSN of this shard that `peer` has seen.
-    pub fn finish_peer_check(&mut self, peer: ShardId, known_lsn: Lsn) -> TaskResult {
-        let check = self.state.rollback_detector.checks.get(&peer);
-        let Some(restart_lsn) = check.and_then(|check| check.get_restart_lsn()) else {
-            return Ok(());
-        };
-        let mut draft = self.state.draft_entry(self.context, &[])?;
-        let (key, checks) =
-            (build_key(Table::PeerCheck, peer), &mut self.state.rollback_detector.checks);
-        if known_lsn < restart_lsn {
-            draft.delete(&key);
-            checks.remove(&peer);
-        } else {
-            let rollback = Rollback { peer, known_lsn, restart_lsn };
-            draft.put(&key, &PeerCheck::Failed(rollback));
-            checks.insert(peer, PeerCheck::Failed(rollback));
-        }
-        self.state.rollback_detector.last_check_lsn =
-            self.state.append_entry(self.context, &EntryLabel::Internal, draft).lsn;
-        self.exchanges.end_exchange(Exchange::PeerCheck(peer));
-        self.state.rollback_detector.report_last_grant(self.context, self.exchanges);
-        self.scheduler.wake_waiters(Wait::PeerCheck);
-        Ok(())
-    }
-
-    /// Resumes service without using the LSNs or the inode ids of the lost entries again. Transaction
-    /// ids are LSNs, so peers would mistake a new transaction for a retired one.
-    pub fn accept_rollback(&mut self) -> TaskResult {
-        let Some(rollback) = self.state.rollback_detector.find_rollback() else { return Ok(()) };
-        for _ in 0..MAX_EMPTY_ENTRIES_PER_RUN {
-            if self.context.node.executed_position().lsn >= rollback.known_lsn {
-                return self.skip_lost_ids(rollback);
-            }
-            let draft = self.state.draft_entry(self.context, &[])?;
-            self.state.append_entry(self.context, &EntryLabel::Internal, draft);
-        }
-        Err(Stop::Wait(Wait::Tick))
-    }
-
-    fn skip_lost_ids(&mut self, rollback: Rollback) -> TaskResult {
-        let grant_count = rollback.known_lsn.0 - rollback.restart_lsn.0 + MAX_UNKNOWN_GRANTS;
-        let number =
-            self.state.read_next_number(self.context)? + grant_count * u64::from(MAX_GRANT_IDS);
-        let effect = Effect::SetNextNumber { shard: self.context.config.shard, number };
-        let mut draft = self.state.draft_entry(self.context, &[effect])?;
-        let checks = &mut self.state.rollback_detector.checks;
-        for (peer, _) in checks.extract_if(.., |_, check| matches!(check, PeerCheck::Failed(_))) {
-            draft.delete(&build_key(Table::PeerCheck, peer));
-        }
-        self.state.append_entry(self.context, &EntryLabel::Internal, draft);
-        self.scheduler.wake_waiters(Wait::PeerCheck);
-        self.state.rollback_detector.saved_rollback = None;
-        tracing::warn!("accepted the loss of saved entries");
-        Ok(())
     }
 }

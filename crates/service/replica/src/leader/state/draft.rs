@@ -1,0 +1,53 @@
+//! A log entry that is not appended yet. Dropping it has no effect.
+
+use flushline_namespace::effects::encode_effect;
+use flushline_namespace::key::Key;
+use flushline_protocol::{ClientId, Effect, EntryChange, InodeId, LogPosition, Lsn, codec};
+use flushline_store::{Store, WriteBatchBuilder};
+use serde::Serialize;
+
+use super::deleted_inodes::DeletedRecord;
+use crate::leader::executed_records::read_value;
+use crate::leader::unsaved_entries::ObjectHash;
+use crate::leader::wait::{Stop, TaskResult};
+
+#[derive(Default)]
+pub struct DraftEntry {
+    /// The position that the entry will have.
+    pub position: LogPosition,
+    /// The first entry of its call on this shard, which orders the notices.
+    pub first_lsn: Lsn,
+    /// The client that gets a provisional reply for the entry.
+    pub replaying_client: Option<ClientId>,
+    pub(super) batch: WriteBatchBuilder,
+    pub(super) label: Vec<u8>,
+    pub(super) created_directories: Vec<InodeId>,
+    pub(super) versioned_objects: Vec<ObjectHash>,
+    pub(super) watched_changes: Vec<(InodeId, EntryChange)>,
+    pub(super) deleted_records: Vec<DeletedRecord>,
+}
+
+impl DraftEntry {
+    /// Returns the encoded size of `value`.
+    pub fn put(&mut self, key: &Key, value: &impl Serialize) -> usize {
+        self.put_with(key, |buffer| codec::encode_into(value, buffer))
+    }
+
+    /// Like [`Self::put`], for the value that `encode_value` appends to its argument.
+    #[inline]
+    pub fn put_with(&mut self, key: &Key, encode_value: impl FnOnce(&mut Vec<u8>)) -> usize {
+        self.batch.put_with(key, encode_value)
+    }
+
+    pub fn delete(&mut self, key: &Key) {
+        self.batch.delete(key);
+    }
+
+    pub(super) fn write_effect(&mut self, store: &mut Store, effect: &Effect) -> TaskResult {
+        let key = Key::for_effect(effect);
+        self.batch.push_with(&key, |buffer| {
+            encode_effect::<Stop>(effect, || Ok(read_value(store, &key)?), buffer)
+        })?;
+        Ok(())
+    }
+}
