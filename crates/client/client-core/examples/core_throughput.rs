@@ -1,4 +1,4 @@
-//! Measures the core alone, against a server that answers in the same thread and encodes nothing.
+//! Measures the core alone, against a server that answers in the same thread and encodes no reply.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a benchmark does I/O")]
 
@@ -47,33 +47,32 @@ fn run_mutations(session_count: u64, durability: Durability) {
         core.advance(now);
         while let Some(output) = core.poll_output() {
             match output {
-                Output::Send { route, message: ClientMessage::FindLeader } => {
+                Output::Send { route, message } if *message == ClientMessage::FindLeader => {
                     let hint = LeaderHint { term: Term(1), leader: Some(ReplicaIndex(0)) };
                     messages.push_back((route, ServerMessage::Leader(hint)));
-                }
-                Output::Send { route, message: ClientMessage::Request(request) } => {
-                    let position = LogPosition { term: Term(1), lsn: Lsn(now.0) };
-                    let provisional = (durability == Durability::Async)
-                        .then_some(Outcome::Provisional(Success::Done));
-                    for outcome in
-                        provisional.into_iter().chain([Outcome::Succeeded(Success::Done)])
-                    {
-                        messages.push_back((
-                            route,
-                            ServerMessage::Reply(Reply {
-                                id: request.id,
-                                position,
-                                outcome,
-                                grant: Default::default(),
-                            }),
-                        ));
-                    }
                 }
                 Output::Returned { result, .. } => {
                     saved_count += u64::from(result.unwrap().is_saved)
                 }
                 Output::Settled { result: Ok(_), .. } => saved_count += 1,
                 output => panic!("unexpected {output:?}"),
+            }
+        }
+        for (route, message) in core.take_messages() {
+            let ClientMessage::Request(request) = message else { panic!("unexpected {message:?}") };
+            let position = LogPosition { term: Term(1), lsn: Lsn(now.0) };
+            let provisional =
+                (durability == Durability::Async).then_some(Outcome::Provisional(Success::Done));
+            for outcome in provisional.into_iter().chain([Outcome::Succeeded(Success::Done)]) {
+                messages.push_back((
+                    route,
+                    ServerMessage::Reply(Reply {
+                        id: request.id,
+                        position,
+                        outcome,
+                        grant: Default::default(),
+                    }),
+                ));
             }
         }
     }

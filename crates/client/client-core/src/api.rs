@@ -56,7 +56,7 @@ pub struct Config {
     /// The number of inode ids per grant, unless more operations wait for one. The next grant is
     /// requested when half are left.
     pub ids_per_grant: u32,
-    /// Whether to emit [`Output::Record`] and [`Output::ErrorPosition`].
+    /// Whether to emit [`Output::Record`], [`Output::ErrorPosition`], [`Output::IdSent`] and [`Output::SentLate`].
     pub is_recording: bool,
 }
 
@@ -84,7 +84,7 @@ impl Config {
 pub struct ConnectionGroup(pub u32);
 
 /// One connection. The driver opens it at the first message, and again after it breaks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Route {
     pub group: ConnectionGroup,
     pub replica: ReplicaId,
@@ -93,15 +93,23 @@ pub struct Route {
 /// `T` is the context that the caller attaches to each operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output<T> {
+    /// A message other than a request. Requests leave in [batches](crate::ClientCore::take_batch).
     Send {
         route: Route,
-        message: ClientMessage,
+        message: Box<ClientMessage>,
     },
     /// To be recorded before any later output takes effect. The core emits it only for the requests
     /// that it issues by itself.
     Record(ClientEvent),
     /// The position of the reply whose [`Failure::Errno`] is returned next.
     ErrorPosition(LogPosition),
+    /// The first attempt of `id`, which is about to leave, has `inode` instead of a placeholder.
+    IdSent {
+        id: RequestId,
+        inode: InodeId,
+    },
+    /// The first attempt of an operation without a result that leaves at an age of one second or more.
+    SentLate(RequestId),
     /// An operation returns to the application, exactly once.
     Returned {
         id: RequestId,

@@ -2,25 +2,23 @@
 
 mod growth;
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{
     Call, ClientId, ClientMessage, ClusterConfig, ClusterMap, Credentials, Durability, LeaderHint,
-    MemberRecord, Operation, Outcome, Refusal, ReplicaId, RequestId, ServerMessage, ShardId,
-    Success, Timestamp,
+    MemberRecord, Operation, Outcome, Refusal, RelayPath, RelayPayload, ReplicaId, Reply,
+    RequestId, ServerMessage, ShardId, Success, Timestamp, codec,
 };
 use flushline_random::derive_seed;
-use flushline_relay::{ClientRelay, ClientRelayAction};
-use rustc_hash::FxHashMap;
+use flushline_relay::{ClientRelay, ClientRelayAction, build_envelope};
 
 pub(crate) use self::growth::MapQueries;
 use crate::leader::Confirmation;
-use crate::session::Session;
+use crate::session::{Session, SessionTable};
 use crate::shared::{GrantEvent, Shared, Timer};
-use crate::{CallScope, Config, ConnectionGroup, Output, Route};
+use crate::{CallScope, Config, ConnectionGroup, Output, RequestBatch, Route};
 
 const ALL_GROUPS: RangeInclusive<ConnectionGroup> = ConnectionGroup(0)..=ConnectionGroup(u32::MAX);
 
@@ -30,16 +28,15 @@ const MIN_KEEPALIVE_PAUSE: Duration = Duration::from_secs(5);
 /// Hosts any number of sessions, which share leader discovery and granted inode ids.
 ///
 /// The driver calls the `submit` and `handle_*` methods, calls [`advance`](Self::advance) at
-/// [`next_deadline`](Self::next_deadline), and drains [`poll_output`](Self::poll_output) after any
-/// of them. `now` must never decrease. Operations of one session that overlap in time are
+/// [`next_deadline`](Self::next_deadline), and after any number of them drains [`poll_output`](Self::poll_output)
+/// and then [`take_batch`](Self::take_batch). `now` must never decrease. Operations of one session that overlap in time are
 /// concurrent: they may execute in any order.
 ///
 /// `T` is a context that comes back with the result of an operation.
 pub struct ClientCore<T> {
     shared: Shared<T>,
     relay: ClientRelay,
-    sessions: FxHashMap<ClientId, Session<T>>,
-    group_members: BTreeSet<(ConnectionGroup, ClientId)>,
+    sessions: SessionTable<T>,
     /// The sum of the pauses of this process when the sessions were last told of one.
     handled_pause_duration: Duration,
 }
@@ -74,8 +71,7 @@ impl<T> ClientCore<T> {
         let mut core = Self {
             relay: ClientRelay::new(Arc::clone(&map), config.relay, grant_client),
             shared: Shared::new(config, map),
-            sessions: FxHashMap::default(),
-            group_members: BTreeSet::new(),
+            sessions: SessionTable::new(),
             handled_pause_duration: Duration::ZERO,
         };
         core.open_session(grant_client, ConnectionGroup::default());
@@ -84,9 +80,7 @@ impl<T> ClientCore<T> {
 
     /// `client` must never have been used in this cluster.
     pub fn open_session(&mut self, client: ClientId, group: ConnectionGroup) {
-        let previous = self.sessions.insert(client, Session::new(client, group));
-        assert!(previous.is_none(), "session {client} is already open");
-        self.group_members.insert((group, client));
+        self.sessions.open_session(client, group, None);
     }
 
     /// Opens a session that only reads, and that ends when a shard has evicted `owner`.
@@ -96,14 +90,12 @@ impl<T> ClientCore<T> {
         group: ConnectionGroup,
         owner: ClientId,
     ) {
-        self.open_session(client, group);
-        self.sessions.get_mut(&client).expect("the session was just opened").owner = Some(owner);
+        self.sessions.open_session(client, group, Some(owner));
     }
 
     /// Drops the session and its operations without output.
     pub fn abandon_session(&mut self, client: ClientId) {
-        if let Some(session) = self.sessions.remove(&client) {
-            self.group_members.remove(&(session.group(), client));
+        if let Some(mut session) = self.sessions.remove_session(client) {
             session.abandon_operations(&mut self.shared);
         }
     }
@@ -111,7 +103,7 @@ impl<T> ClientCore<T> {
     /// Lets subscriptions and open handles expire, so that [`Self::pending_count`] reaches zero
     /// even if a shard never answers.
     pub fn stop_renewals(&mut self) {
-        self.shared.renews_leases = false;
+        self.shared.is_renewing = false;
     }
 
     /// Requests inode ids of every shard, so that no first create waits for a grant.
@@ -133,6 +125,7 @@ impl<T> ClientCore<T> {
     ///
     /// # Panics
     /// If the session `client` is not open.
+    #[inline]
     pub fn submit(
         &mut self,
         now: Timestamp,
@@ -150,10 +143,11 @@ impl<T> ClientCore<T> {
     /// If the session `client` is not open.
     pub fn start_scope(&mut self, now: Timestamp, client: ClientId) -> CallScope {
         self.shared.advance_clock(now);
-        self.sessions.get_mut(&client).expect("the session must be open").start_scope(&self.shared)
+        self.sessions.activate_session(client).start_scope(&self.shared)
     }
 
     /// Like [`Self::submit`], with the deadline and the dependencies of a `scope` of the same `client`.
+    #[inline]
     pub fn submit_in_scope(
         &mut self,
         now: Timestamp,
@@ -164,7 +158,7 @@ impl<T> ClientCore<T> {
         context: T,
     ) -> RequestId {
         self.shared.advance_clock(now);
-        let session = self.sessions.get_mut(&client).expect("the session must be open");
+        let session = self.sessions.activate_session(client);
         let id = session.submit_call(&mut self.shared, call, durability, scope, Some(context));
         self.run_shared_work();
         id
@@ -172,7 +166,7 @@ impl<T> ClientCore<T> {
 
     /// Whether the session `client` is open and has ended with [`Evicted`](crate::Failure::Evicted).
     pub fn is_evicted(&self, client: ClientId) -> bool {
-        self.sessions.get(&client).is_some_and(Session::is_evicted)
+        self.sessions.get_active(client).is_some_and(Session::is_evicted)
     }
 
     /// If [`Self::submit`] would fail at once with [`QueueFull`](crate::Failure::QueueFull), this returns
@@ -187,7 +181,7 @@ impl<T> ClientCore<T> {
         operation: &Operation,
     ) -> Option<RequestId> {
         self.shared.advance_clock(now);
-        let session = self.sessions.get_mut(&client).expect("the session must be open");
+        let session = self.sessions.activate_session(client);
         session.refuse_if_full(&mut self.shared, operation)
     }
 
@@ -197,44 +191,60 @@ impl<T> ClientCore<T> {
     /// If the session `client` is not open.
     pub fn submit_fsync(&mut self, now: Timestamp, client: ClientId, context: T) -> RequestId {
         self.shared.advance_clock(now);
-        let session = self.sessions.get_mut(&client).expect("the session must be open");
+        let session = self.sessions.activate_session(client);
         session.submit_fsync(&mut self.shared, context)
     }
 
+    #[inline]
     pub fn handle_message(&mut self, now: Timestamp, route: Route, message: ServerMessage) {
         self.shared.advance_clock(now);
+        if let ServerMessage::Reply(reply) = message {
+            self.relay.record_direct_answer(self.shared.now, route.replica);
+            self.handle_reply(route.replica.shard, reply);
+            self.run_shared_work();
+        } else {
+            self.handle_other_message(route, message);
+        }
+    }
+
+    #[inline]
+    fn handle_reply(&mut self, shard: ShardId, reply: Reply) {
+        let (client, now) = (reply.id.client, self.shared.now);
+        // A leader without a quorum still sends provisional replies.
+        if !matches!(reply.outcome, Outcome::Provisional(_)) {
+            self.shared.leader_mut(shard).count_result(now, reply.grant);
+        }
+        // An fsync is never pending, so its replies are no duplicates.
+        let may_be_fsync = matches!(reply.outcome, Outcome::Succeeded(Success::Done));
+        if let Some(session) = self.sessions.get_active_mut(client)
+            && session.handle_reply(&mut self.shared, reply)
+        {
+            if session.is_idle() {
+                self.sessions.release_session(client);
+            }
+        } else if !may_be_fsync && self.sessions.is_open(client) {
+            self.shared.leader_mut(shard).link_queue.record_duplicate(now);
+        }
+    }
+
+    fn handle_other_message(&mut self, route: Route, message: ServerMessage) {
         let now = self.shared.now;
         let Some((sender, message)) = self.relay.unwrap_message(now, route.replica, message) else {
             return self.run_relay_actions();
         };
         match message {
-            ServerMessage::Reply(reply) => {
-                let client = reply.id.client;
-                // A leader without a quorum still sends provisional replies.
-                if !matches!(reply.outcome, Outcome::Provisional(_)) {
-                    self.shared.leader_mut(sender.shard).count_result(now, reply.grant);
-                }
-                if let Some(session) = self.sessions.get_mut(&client) {
-                    // An fsync is never pending, so its replies are no duplicates.
-                    if !session.is_pending(reply.id.sequence)
-                        && !matches!(reply.outcome, Outcome::Succeeded(Success::Done))
-                    {
-                        self.shared.leader_mut(sender.shard).link_queue.record_duplicate(now);
-                    }
-                    session.handle_reply(&mut self.shared, reply);
-                }
-            }
+            ServerMessage::Reply(reply) => self.handle_reply(sender.shard, reply),
             ServerMessage::Refusal { id, reason: Refusal::NotLeader(hint), .. } => {
                 self.handle_not_leader(sender, id.client, hint);
             }
             ServerMessage::Refusal { id, reason, grant } => {
-                if let Some(session) = self.sessions.get_mut(&id.client) {
+                if let Some(session) = self.sessions.get_active_mut(id.client) {
                     session.handle_refusal(&mut self.shared, id.sequence, reason, grant);
                 }
             }
             ServerMessage::Notices(batch) => {
                 if self.shared.leader_mut(sender.shard).is_latest_leader(sender.index)
-                    && let Some(session) = self.sessions.get_mut(&batch.client)
+                    && let Some(session) = self.sessions.get_active_mut(batch.client)
                 {
                     batch
                         .into_notices()
@@ -319,11 +329,8 @@ impl<T> ClientCore<T> {
             return;
         }
         self.shared.leader_mut(shard).suspect_leader(index);
-        let members = (*groups.start(), ClientId(0))..=(*groups.end(), ClientId(u64::MAX));
-        for (_, client) in self.group_members.range(members) {
-            let session = self.sessions.get_mut(client).expect("group members are open");
-            session.handle_interruption(&mut self.shared, shard);
-        }
+        self.sessions
+            .visit_active(groups, |session| session.handle_interruption(&mut self.shared, shard));
         self.shared.schedule_probe(shard);
     }
 
@@ -334,7 +341,8 @@ impl<T> ClientCore<T> {
         let pause_duration = self.shared.clock.driver_time() - now;
         if pause_duration >= self.handled_pause_duration + MIN_KEEPALIVE_PAUSE {
             self.handled_pause_duration = pause_duration;
-            self.sessions.values_mut().for_each(|session| session.handle_pause(&mut self.shared));
+            self.sessions
+                .visit_active(ALL_GROUPS, |session| session.handle_pause(&mut self.shared));
         }
         self.relay.advance(now);
         self.run_relay_actions();
@@ -343,13 +351,24 @@ impl<T> ClientCore<T> {
                 Timer::Probe(shard) => self.shared.handle_probe_timer(shard),
                 Timer::Backlog(shard) => self.shared.sendable_shards.push(shard),
                 Timer::MapQuery => self.handle_map_query_timer(),
+                Timer::Expiry(id) => {
+                    if let Some(session) = self.sessions.get_active_mut(id.client) {
+                        session.expire_operation(&mut self.shared, id.sequence);
+                    }
+                    // The credit must not go to an operation whose deadline has passed too.
+                    if matches!(self.shared.timers.first(), Some(&(time, Timer::Expiry(_))) if time <= now)
+                    {
+                        continue;
+                    }
+                }
+                Timer::Scan => self.scan_sessions(),
                 Timer::Session(client) => {
-                    if let Some(session) = self.sessions.get_mut(&client) {
+                    if let Some(session) = self.sessions.get_active_mut(client) {
                         session.handle_timer(&mut self.shared);
                     }
                 }
                 Timer::Retry(id) => {
-                    if let Some(session) = self.sessions.get_mut(&id.client) {
+                    if let Some(session) = self.sessions.get_active_mut(id.client) {
                         session.retry_if_due(&mut self.shared, id.sequence);
                     }
                 }
@@ -361,23 +380,67 @@ impl<T> ClientCore<T> {
         }
     }
 
+    fn scan_sessions(&mut self) {
+        self.shared.is_scan_scheduled = false;
+        self.sessions.visit_active(ALL_GROUPS, |session| session.scan_operations(&mut self.shared));
+        self.sessions.release_idle_sessions();
+        if self.shared.pending_count > 0 {
+            self.shared.schedule_scan();
+        }
+    }
+
     pub fn next_deadline(&self) -> Option<Timestamp> {
         let deadline =
             self.relay.next_deadline().map(|time| self.shared.clock.to_driver_time(time));
         deadline.into_iter().chain(self.shared.next_deadline()).min()
     }
 
+    #[inline]
     pub fn poll_output(&mut self) -> Option<Output<T>> {
-        let mut output = self.shared.outputs.pop_front()?;
-        // All sessions share one connection to a relay.
-        if let Output::Send { route, message } = &mut output
-            && let backoff = self.shared.leader_mut(route.replica.shard).get_probe_backoff()
-            && let Some((replica, envelope)) =
-                self.relay.wrap_message(self.shared.now, route.replica, message, backoff)
-        {
-            (*route, *message) = (Route { group: ConnectionGroup::default(), replica }, envelope);
+        self.shared.outputs.pop_front().or_else(|| self.poll_query())
+    }
+
+    /// Returns the outputs that [`Self::poll_output`] has yet to return, other than messages, from `index` on.
+    pub fn peek_outputs(&self, index: usize) -> impl Iterator<Item = &Output<T>> {
+        self.shared.outputs.range(index..)
+    }
+
+    fn poll_query(&mut self) -> Option<Output<T>> {
+        let (server, message) = self.shared.queries.pop_front()?;
+        let backoff = self.shared.leader_mut(server.shard).get_probe_backoff();
+        let envelope = self.relay.wrap_message(self.shared.now, server, &message, backoff);
+        let (replica, message) = envelope.unwrap_or((server, message));
+        let route = Route { group: ConnectionGroup::default(), replica };
+        Some(Output::Send { route, message: Box::new(message) })
+    }
+
+    /// Replaces `batch` by the requests that have accumulated for one route, and reuses its buffers. Returns
+    /// false if there are none. The requests of a recording core must not leave before its outputs are recorded.
+    pub fn take_batch(&mut self, batch: &mut RequestBatch) -> bool {
+        if !self.shared.outbox.take_batch(batch) {
+            return false;
         }
-        Some(output)
+        let server = batch.route.replica;
+        let path = self.relay.select_request_path(self.shared.now, server);
+        if path != RelayPath::Direct {
+            // All sessions share one connection to a relay.
+            let replica = path.iter_relays().next().unwrap_or(server);
+            batch.wrap_messages(Route { group: ConnectionGroup::default(), replica }, |payload| {
+                build_envelope(server, path, RelayPayload::Message(payload.to_vec().into())).1
+            });
+        }
+        true
+    }
+
+    /// Takes and decodes all batches, for a driver that does not send bytes.
+    pub fn take_messages(&mut self) -> Vec<(Route, ClientMessage)> {
+        let (mut batch, mut messages) = (RequestBatch::default(), Vec::new());
+        while self.take_batch(&mut batch) {
+            let decode =
+                |payload| codec::decode(payload).expect("the core has encoded the payload");
+            messages.extend(batch.iter_payloads().map(|payload| (batch.route, decode(payload))));
+        }
+        messages
     }
 
     /// Unresolved operations, provisional and internal ones included.
@@ -387,7 +450,7 @@ impl<T> ClientCore<T> {
 
     /// Whether an application waits for a result or a notice. It takes time for each session.
     pub fn has_waiting_caller(&self) -> bool {
-        self.sessions.values().any(Session::has_waiting_caller)
+        self.sessions.iter_active().any(Session::has_waiting_caller)
     }
 
     fn run_relay_actions(&mut self) {
@@ -425,14 +488,13 @@ impl<T> ClientCore<T> {
             Confirmation::NewTerm => {
                 self.shared.start_term(sender.shard);
                 self.relay.end_shard_searches(sender.shard);
-                for (_, client) in &self.group_members {
-                    let session = self.sessions.get_mut(client).expect("group members are open");
-                    session.handle_interruption(&mut self.shared, sender.shard);
-                }
+                self.sessions.visit_active(ALL_GROUPS, |session| {
+                    session.handle_interruption(&mut self.shared, sender.shard)
+                });
             }
             Confirmation::SameTerm => {
                 for client in deferred_sessions {
-                    if let Some(session) = self.sessions.get_mut(&client) {
+                    if let Some(session) = self.sessions.get_active_mut(client) {
                         session.resend_requests(&mut self.shared, sender.shard);
                     }
                 }
@@ -442,15 +504,22 @@ impl<T> ClientCore<T> {
     }
 
     /// Runs the work that one session has caused for others.
+    #[inline]
     fn run_shared_work(&mut self) {
-        self.process_grant_events();
+        if !self.shared.grant_events.is_empty() || !self.shared.sendable_shards.is_empty() {
+            self.process_grant_events();
+            self.send_queued_requests();
+        }
+    }
+
+    fn send_queued_requests(&mut self) {
         let now = self.shared.now;
         while let Some(shard) = self.shared.sendable_shards.pop() {
             while self.shared.leader_mut(shard).is_confirmed()
                 && let Some((id, credit)) = self.shared.leader_mut(shard).credits.pop_request(now)
             {
                 let session =
-                    self.sessions.get_mut(&id.client).expect("a queued request is pending");
+                    self.sessions.get_active_mut(id.client).expect("a queued request is pending");
                 session.handle_credit(&mut self.shared, id.sequence, credit);
             }
         }
@@ -464,7 +533,7 @@ impl<T> ClientCore<T> {
                     let pool = self.shared.id_pool_mut(shard);
                     pool.is_grant_pending = false;
                     for id in std::mem::take(&mut pool.waiters) {
-                        if let Some(session) = self.sessions.get_mut(&id.client) {
+                        if let Some(session) = self.sessions.get_active_mut(id.client) {
                             session.handle_grant(&mut self.shared, id.sequence, result);
                         }
                     }
@@ -475,7 +544,7 @@ impl<T> ClientCore<T> {
 
     fn request_grant(&mut self, shard: ShardId) {
         let mut client = self.shared.config.grant_client;
-        if self.sessions.get(&client).is_none_or(Session::is_evicted) {
+        if !self.sessions.is_open(client) || self.is_evicted(client) {
             client = ClientId(derive_seed(client.0, 0));
             self.shared.config.grant_client = client;
             self.open_session(client, ConnectionGroup::default());
@@ -484,7 +553,7 @@ impl<T> ClientCore<T> {
         let pending_count = self.shared.leader_mut(shard).pending_count();
         let count = self.shared.id_pool_mut(shard).choose_grant_size(ids_per_grant, pending_count);
         let operation = Operation::GrantIds { shard, count };
-        let session = self.sessions.get_mut(&client).expect("the grant session is open");
+        let session = self.sessions.activate_session(client);
         session.submit_internal(&mut self.shared, Credentials::default(), operation);
     }
 }

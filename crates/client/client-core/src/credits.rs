@@ -86,6 +86,7 @@ impl Credits {
     }
 
     /// Returns whether the request has a credit. Otherwise it is queued.
+    #[inline]
     pub(crate) fn acquire_credit(
         &mut self,
         now: Timestamp,
@@ -95,7 +96,9 @@ impl Credits {
         if *state != CreditState::None {
             return *state != CreditState::Queued;
         }
-        if self.has_free_credit(now, entry) && self.find_sendable_request(now).is_none() {
+        if self.has_free_credit(now, entry)
+            && (!self.has_queued_request() || self.find_sendable_request(now).is_none())
+        {
             *state = self.take_credit(entry);
         } else {
             self.queue_request(state, entry);
@@ -114,6 +117,7 @@ impl Credits {
     }
 
     /// Also removes the request from the queue.
+    #[inline]
     pub(crate) fn release_credit(&mut self, state: &mut CreditState, entry: QueueEntry) {
         match std::mem::replace(state, CreditState::None) {
             CreditState::None => {}
@@ -134,8 +138,16 @@ impl Credits {
         }
     }
 
+    #[inline]
+    pub(crate) fn has_queued_request(&self) -> bool {
+        !self.queues.iter().all(BTreeSet::is_empty)
+    }
+
     /// Returns the oldest queued request for which a credit is free.
-    pub(crate) fn find_sendable_request(&self, now: Timestamp) -> Option<QueueEntry> {
+    fn find_sendable_request(&self, now: Timestamp) -> Option<QueueEntry> {
+        if f64::from(self.used_count + 1) > self.granted_count {
+            return None;
+        }
         let oldest = self.queues.iter().filter_map(|queue| {
             let first = *queue.first()?;
             if first.scheduled_time >= self.backlog.end || self.backlog.has_room(now) {
@@ -158,6 +170,7 @@ impl Credits {
     }
 
     /// Each round trip adds one credit to the grants, so that competing clients converge on equal shares.
+    #[inline]
     pub(crate) fn apply_grant(&mut self, grant: CreditGrant) {
         let change = f64::from(grant.change_percent) / 100.0 + 1.0 / self.granted_count;
         if change < 0.0 || self.granted_count < MAX_UNUSED_FACTOR * f64::from(self.used_count) {
@@ -187,6 +200,7 @@ impl Credits {
         !is_late
     }
 
+    #[inline]
     pub(crate) fn count_result(&mut self, now: Timestamp, grant: CreditGrant) {
         self.leader_queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
         self.end_silence(now);
@@ -197,10 +211,13 @@ impl Credits {
         }
     }
 
+    #[inline]
     pub(crate) fn end_silence(&mut self, now: Timestamp) {
         let silence = now - std::mem::replace(&mut self.silence_start, now);
-        self.recent_result_count /= 1.0 + silence.div_duration_f64(STANDING_QUEUE_TIME);
-        if self.queues.iter().all(BTreeSet::is_empty) {
+        if !silence.is_zero() {
+            self.recent_result_count /= 1.0 + silence.div_duration_f64(STANDING_QUEUE_TIME);
+        }
+        if !self.has_queued_request() {
             (self.queue_start, self.longest_silence) = (now, Duration::ZERO);
             self.total_outage_time = Duration::ZERO;
             self.burst_end = now + MAX_BURST_TIME;
@@ -217,13 +234,14 @@ impl Credits {
 
     /// Returns false if operations keep arriving faster than an available shard serves them. Neither a
     /// burst, nor the backlog of an outage, nor a fixed number of callers makes `pending_count` grow so.
+    #[inline]
     pub(crate) fn admit_operation(
         &mut self,
         now: Timestamp,
         pending_count: usize,
         is_mutation: bool,
     ) -> bool {
-        let is_burst = self.queues.iter().all(BTreeSet::is_empty)
+        let is_burst = !self.has_queued_request()
             || now < self.burst_end
             || self.is_outage(now - self.silence_start);
         // Otherwise each election during an overload would raise the limit.

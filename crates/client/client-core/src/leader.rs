@@ -51,7 +51,7 @@ pub(crate) struct LeaderTracker {
     earlier_silence_start: Option<Timestamp>,
     pub(crate) credits: Credits,
     /// The smoothed time from a request to its first answer.
-    latency: Duration,
+    latency_ns: u64,
     pub(crate) link_queue: LinkQueue,
     pub(crate) relay_delay: Duration,
     /// A saved LSN, and a time at which the frontier was not above it. The time is the driver's,
@@ -168,12 +168,13 @@ impl LeaderTracker {
     }
 
     pub(crate) fn record_latency(&mut self, latency: Duration) {
-        self.latency = (3 * self.latency + latency.min(MAX_LATENCY_SAMPLE)) / 4;
+        self.latency_ns =
+            (3 * self.latency_ns + latency.min(MAX_LATENCY_SAMPLE).as_nanos() as u64) / 4;
     }
 
     /// Returns how long an answer may take without any fault. Every timeout adds it.
     pub(crate) fn get_answer_delay(&self) -> Duration {
-        self.relay_delay.max(2 * self.latency)
+        self.relay_delay.max(Duration::from_nanos(2 * self.latency_ns))
     }
 
     /// Returns how much longer repeated probes and path searches wait. They need no credit, so those

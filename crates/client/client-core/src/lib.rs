@@ -11,6 +11,7 @@ mod id_pool;
 mod leader;
 mod link_queue;
 mod mutation_window;
+mod outbox;
 mod path;
 mod placement;
 mod recent_map;
@@ -21,6 +22,7 @@ mod transport_selector;
 
 pub use api::*;
 pub use client_core::{ClientCore, CoreHost};
+pub use outbox::{BatchSummary, RequestBatch};
 pub use path::{MissingComponent, PathCache, PathResolver, Progress, Resolution, StepId};
 pub use placement::{DirectoryPlacer, PlacementQuery};
 pub use recent_map::RecentMap;

@@ -38,16 +38,25 @@ struct Entry {
 }
 
 impl MutationWindow {
+    /// Makes a window without entries equal to a new one, but for the capacity of its buffers.
+    pub(crate) fn reset(&mut self) {
+        (self.dropped_below, self.needs_resend) = (Sequence::default(), false);
+        self.stripe_readers.clear();
+    }
+
     pub(crate) fn first_sequence(&self) -> Option<Sequence> {
         self.entries.front().map(|entry| entry.sequence)
     }
 
     /// Returns `None` if no entry was dropped behind the first one.
     pub(crate) fn build_selective_acknowledgement(&self) -> Option<Box<SelectiveAcknowledgement>> {
+        if self.first_sequence()? >= self.dropped_below {
+            return None;
+        }
         let (below, sequences) =
             (self.dropped_below, self.entries.iter().map(|entry| entry.sequence));
         let exceptions = Vec::from_iter(sequences.take_while(|&sequence| sequence < below));
-        (!exceptions.is_empty()).then(|| Box::new(SelectiveAcknowledgement { below, exceptions }))
+        Some(Box::new(SelectiveAcknowledgement { below, exceptions }))
     }
 
     /// Appends a mutation, pinned by itself.

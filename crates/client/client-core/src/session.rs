@@ -16,47 +16,45 @@
 mod call_scope;
 mod fsync;
 mod handles;
-mod leases;
+mod operation;
 mod operation_table;
 mod resolve;
+mod subscriptions;
+mod table;
+mod timeouts;
 mod transmit;
+mod windows;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, Child, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Lsn,
+    Call, Child, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition,
     MAX_SHARD_COUNT, Operation, OperationResult, Outcome, Permissions, Reply, RequestId, Sequence,
-    ShardId, StripedRead, Success, Term, Timestamp, Traversal,
+    ShardId, StripedRead, Success, Timestamp, Traversal,
 };
-use rustc_hash::FxHashMap;
 
 pub use self::call_scope::CallScope;
 use self::call_scope::DependentScopes;
 use self::fsync::Fsyncs;
 use self::handles::Handles;
-use self::leases::Leases;
+use self::operation::{CallParameters, CallState, PendingOperation, ProvisionalReply, Stage};
 use self::operation_table::OperationTable;
-use self::transmit::RETRANSMIT_CHECK_INTERVAL;
-use crate::credits::CreditState;
+use self::subscriptions::Subscriptions;
+use self::table::SessionRecord;
+pub(crate) use self::table::SessionTable;
+use self::windows::Windows;
 use crate::id_pool::choose_shard;
-use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
-use crate::{ConnectionGroup, Failure, Output, Response, is_placeholder};
+use crate::{Failure, Output, Response, is_placeholder};
 
+/// An active session. Whatever it stores beyond its `record` must keep [`Self::is_idle`] false.
 pub(crate) struct Session<T> {
     client: ClientId,
-    group: ConnectionGroup,
-    /// The session on whose behalf this one reads.
-    pub(crate) owner: Option<ClientId>,
-    next_sequence: Sequence,
+    record: SessionRecord,
     operations: OperationTable<PendingOperation<T>>,
-    /// Has each operation with a `retry_time`, for that time or an earlier one, and outdated entries.
-    retransmissions: Vec<(Timestamp, Sequence)>,
-    windows: FxHashMap<ShardId, MutationWindow>,
-    /// Numbers the mutations that have returned provisionally or with an unknown outcome.
-    next_ordinal: u64,
+    windows: Windows,
     /// The provisional mutations without a final result.
     unsaved_ordinals: BTreeSet<u64>,
     /// Those of `unsaved_ordinals` whose timeout has not been reported.
@@ -68,74 +66,12 @@ pub(crate) struct Session<T> {
     /// No unsent mutation has a higher `dependency_limit`. It saves a scan for each lost mutation.
     max_unsent_limit: u64,
     is_evicted: bool,
-    leases: Leases,
+    subscriptions: Subscriptions,
     handles: Handles,
+    /// The time of the session's entry in the timer queue.
     timer: Option<Timestamp>,
-    /// No operation before this sequence has a `deadline`.
-    first_unexpired: Sequence,
-    /// The operations whose deadline comes from a scope, and so may precede that of an older one.
-    early_deadlines: BTreeSet<(Timestamp, Sequence)>,
-    /// The latest time for the next scan for due retries.
-    next_retry_scan: Timestamp,
-}
-
-struct PendingOperation<T> {
-    call: Call,
-    shard: ShardId,
-    durability: Durability,
-    /// `None` for the core's own operations, and after a provisional return.
-    context: Option<T>,
-    /// The submission time less the schedule delay.
-    scheduled_time: Timestamp,
-    /// `None` once the timeout was reported.
-    deadline: Option<Timestamp>,
-    stage: Stage,
-    /// The submission time on the driver's clock.
-    submission_time: Timestamp,
-    sent_after: Option<Lsn>,
-    /// A mutation depends on the provisional mutations with a lower ordinal, a read on none.
-    dependency_limit: u64,
-    /// For a read of all stripes, the hidden ones whose shard has an earlier provisional mutation.
-    awaited_stripe_count: u16,
-    is_cancelled: bool,
-    /// Set once the call has returned a timeout, if fsync covers it.
-    timeout_ordinal: Option<u64>,
-    /// The predecessor that the latest attempt named.
-    after: Option<Sequence>,
-    /// The entries of the shard's [`MutationWindow`] that this operation pins besides its own.
-    pinned_predecessors: Vec<Sequence>,
-    /// Attempts in the current term.
-    attempt_count: u32,
-    retry_time: Timestamp,
-    credit: CreditState,
-    /// It needs all stripes and was pending at a failover, so it goes ahead of the backlog. The stripes
-    /// may be available together for less time than that takes to drain.
-    has_priority: bool,
-    /// The time of the only attempt, until that is answered or repeated.
-    send_time: Option<Timestamp>,
-    /// The time of the first attempt of this term since the last answer.
-    unanswered_time: Option<Timestamp>,
-    /// The time of the latest attempt, unless that was refused.
-    attempt_time: Option<Timestamp>,
-    provisional: Option<Box<ProvisionalReply>>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    /// The call may lack its inode id.
-    Incomplete,
-    AwaitingOtherShards,
-    /// Waits only for a leader, or for room in the window.
-    Ready,
-    /// The latest attempt went to the leader of this term.
-    Sent(Term),
-}
-
-#[derive(Clone)]
-struct ProvisionalReply {
-    ordinal: u64,
-    position: LogPosition,
-    success: Success,
+    /// An earlier scan would find no operation due.
+    scan_time: Timestamp,
 }
 
 enum Resolution {
@@ -146,69 +82,13 @@ enum Resolution {
     Failed(Failure),
 }
 
-/// Whether the arguments of `operation` show that it needs all stripes of a directory at one instant.
-fn needs_all_stripes(operation: &Operation) -> bool {
-    match *operation {
-        Operation::Getattr { inode }
-        | Operation::Readdir { directory: inode, .. }
-        | Operation::Setattr { inode, .. }
-        | Operation::Setxattr { inode, .. }
-        | Operation::Removexattr { inode, .. }
-        | Operation::Mkdir { id: inode, .. } => inode.is_striped(),
-        _ => false,
-    }
-}
-
-fn allocate_ordinal(next_ordinal: &mut u64) -> u64 {
-    std::mem::replace(next_ordinal, *next_ordinal + 1)
-}
-
-impl<T> PendingOperation<T> {
-    fn is_sent(&self) -> bool {
-        matches!(self.stage, Stage::Sent(_))
-    }
-
-    /// Whether its call has not returned, and would change the namespace.
-    fn is_pending_change(&self) -> bool {
-        self.context.is_some() && self.call.operation.kind().changes_namespace()
-    }
-
-    /// An application learns the number of open shards from the first statfs that fails.
-    fn needs_open_shard(&self) -> bool {
-        matches!(self.call.operation, Operation::Statfs { .. }) && !self.is_internal()
-    }
-
-    /// Whether the core issued it by itself.
-    fn is_internal(&self) -> bool {
-        self.context.is_none() && self.provisional.is_none()
-    }
-
-    fn record_invocation(&self, shared: &mut Shared<T>, id: RequestId) {
-        if !self.is_internal() {
-            return;
-        }
-        let (durability, schedule_delay) = (self.durability, shared.now - self.scheduled_time);
-        let call = &self.call;
-        shared.record_event(|| ClientEvent::Invoked {
-            id,
-            call: call.clone(),
-            durability,
-            schedule_delay,
-        });
-    }
-}
-
 impl<T> Session<T> {
-    pub(crate) fn new(client: ClientId, group: ConnectionGroup) -> Self {
+    fn new() -> Self {
         Self {
-            client,
-            group,
-            owner: None,
-            next_sequence: Sequence(1),
+            client: ClientId::default(),
+            record: SessionRecord::default(),
             operations: OperationTable::new(),
-            retransmissions: Vec::new(),
-            windows: FxHashMap::default(),
-            next_ordinal: 0,
+            windows: Windows::default(),
             unsaved_ordinals: BTreeSet::new(),
             unsettled_ordinals: BTreeSet::new(),
             dependent_scopes: DependentScopes::default(),
@@ -216,17 +96,30 @@ impl<T> Session<T> {
             fsyncs: Fsyncs::new(),
             max_unsent_limit: 0,
             is_evicted: false,
-            leases: Leases::default(),
+            subscriptions: Subscriptions::default(),
             handles: Handles::default(),
             timer: None,
-            first_unexpired: Sequence(1),
-            early_deadlines: BTreeSet::new(),
-            next_retry_scan: Timestamp::default(),
+            scan_time: Timestamp(u64::MAX),
         }
     }
 
-    pub(crate) fn group(&self) -> ConnectionGroup {
-        self.group
+    /// Gives an idle session to `client`.
+    fn assign_client(&mut self, client: ClientId, record: SessionRecord) {
+        (self.client, self.record, self.scan_time) = (client, record, Timestamp(u64::MAX));
+        self.dependent_scopes.clear();
+        self.order_waiters.clear();
+    }
+
+    /// Whether the record holds all of the session's state, and its buffers are small enough to reuse.
+    #[inline]
+    pub(crate) fn is_idle(&self) -> bool {
+        self.operations.is_empty()
+            && self.operations.is_small()
+            && self.fsyncs.is_empty()
+            && !self.is_evicted
+            && !self.subscriptions.has_subscription()
+            && self.handles.is_empty()
+            && self.timer.is_none()
     }
 
     pub(crate) fn is_evicted(&self) -> bool {
@@ -235,8 +128,11 @@ impl<T> Session<T> {
 
     pub(crate) fn has_waiting_caller(&self) -> bool {
         self.fsyncs.pending_count() > 0
-            || self.leases.has_subscription()
-            || !self.find_operations(|pending| pending.context.is_some()).is_empty()
+            || self.subscriptions.has_subscription()
+            || self
+                .operations
+                .iter()
+                .any(|(_, pending)| matches!(pending.state, CallState::Waiting(_)))
     }
 
     pub(crate) fn submit_call(
@@ -252,9 +148,10 @@ impl<T> Session<T> {
         let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
         let own_deadline = shared.now + shared.config.operation_timeout;
         let deadline = scope.map_or(own_deadline, |scope| scope.deadline.min(own_deadline));
-        let dependency_limit = scope.map_or(self.next_ordinal, |scope| scope.dependency_limit);
+        let dependency_limit =
+            scope.map_or(self.record.next_ordinal, |scope| scope.dependency_limit);
         let rejection =
-            self.find_rejection(shared, &call.operation, context.is_some())
+            self.find_rejection(shared, &call.operation, (shard, is_mutation), context.is_some())
                 .or_else(|| scope.filter(|_| is_mutation)?.get_dependency_failure())
                 .or((deadline < own_deadline && deadline <= shared.now)
                     .then_some(Failure::Unavailable));
@@ -265,45 +162,28 @@ impl<T> Session<T> {
             _ if Mutant::SyncDowngraded.is_active() => Durability::Async,
             _ => durability,
         };
-        let operation = PendingOperation {
-            call,
+        let parameters = CallParameters {
             shard,
+            is_mutation,
             durability,
-            context,
             scheduled_time: Timestamp(shared.now.0.saturating_sub(delay.as_nanos() as u64)),
-            deadline: Some(deadline),
-            stage: Stage::Incomplete,
             submission_time: shared.clock.driver_time(),
-            sent_after: None,
+            deadline,
             dependency_limit: if is_mutation { dependency_limit } else { 0 },
-            awaited_stripe_count: 0,
-            is_cancelled: false,
-            timeout_ordinal: None,
-            after: None,
-            pinned_predecessors: Vec::new(),
-            attempt_count: 0,
-            retry_time: Timestamp(u64::MAX),
-            credit: CreditState::None,
-            has_priority: false,
-            send_time: None,
-            unanswered_time: None,
-            attempt_time: None,
-            provisional: None,
         };
+        let state = context.map_or(CallState::Internal, CallState::Waiting);
         if let Some(failure) = rejection {
+            let operation = PendingOperation::new(call, parameters, state);
             self.report_result(shared, id, operation, Resolution::Failed(failure));
             return id;
         }
         if is_mutation {
-            self.windows.entry(shard).or_default().push_mutation(id.sequence);
-            self.max_unsent_limit = self.next_ordinal;
+            self.windows.get_or_insert(shard).push_mutation(id.sequence);
+            self.max_unsent_limit = self.record.next_ordinal;
         }
-        if deadline < own_deadline {
-            self.early_deadlines.insert((deadline, id.sequence));
-        }
-        self.schedule_timer(shared, deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
-        self.leases.handle_submission(&operation.call);
-        self.operations.insert(id.sequence, shard, operation);
+        self.schedule_expiry(shared, id.sequence, deadline);
+        self.update_subscriptions_at_submission(shared, &call);
+        self.operations.insert(id.sequence, PendingOperation::new(call, parameters, state));
         shared.add_operation(shard);
         self.start_operation(shared, id.sequence);
         if Mutant::PathTrustsOwnMkdir.is_active() {
@@ -317,7 +197,12 @@ impl<T> Session<T> {
         shared: &mut Shared<T>,
         operation: &Operation,
     ) -> Option<RequestId> {
-        let rejection = self.find_rejection(shared, operation, true);
+        let rejection = self.find_rejection(
+            shared,
+            operation,
+            (operation.origin_shard(), operation.is_mutation()),
+            true,
+        );
         (rejection == Some(Failure::QueueFull)).then(|| self.allocate_id())
     }
 
@@ -353,8 +238,8 @@ impl<T> Session<T> {
         sequence: Sequence,
         shard: ShardId,
     ) {
-        let Some(operation) = self.operations.get(&sequence) else { return };
-        let needs_open_shard = operation.shard != shard || operation.needs_open_shard();
+        let Some(operation) = self.operations.get(sequence) else { return };
+        let needs_open_shard = operation.parameters.shard != shard || operation.needs_open_shard();
         if shared.is_open(shard) || shared.has_shard(shard) && !needs_open_shard {
             self.start_operation(shared, sequence);
         } else {
@@ -363,35 +248,32 @@ impl<T> Session<T> {
     }
 
     pub(crate) fn is_pending(&self, sequence: Sequence) -> bool {
-        self.operations.contains_key(&sequence)
+        self.operations.get(sequence).is_some()
     }
 
-    pub(crate) fn handle_reply(&mut self, shared: &mut Shared<T>, reply: Reply) {
+    /// Returns false if the operation is not pending.
+    pub(crate) fn handle_reply(&mut self, shared: &mut Shared<T>, reply: Reply) -> bool {
         let Reply { id, position, outcome, grant } = reply;
-        if let Some(operation) = self.operations.get_mut(&id.sequence) {
-            operation.handle_answer(shared, grant);
-        }
+        let Some(operation) = self.operations.get_mut(id.sequence) else { return false };
+        operation.handle_answer(shared, grant, true);
         let resolution = match outcome {
             Outcome::Provisional(success) => {
-                return self.handle_provisional_reply(shared, id, position, success);
+                self.handle_provisional_reply(shared, id, position, success);
+                return true;
             }
             Outcome::Succeeded(success) => Resolution::Finished(position, Ok(success)),
             Outcome::Failed(errno) => Resolution::Finished(position, Err(errno)),
             Outcome::Lost => Resolution::Failed(Failure::Lost),
             Outcome::StripedRead(read) => {
                 let StripedRead { success, positions } = *read;
-                if self.operations.contains_key(&id.sequence) {
-                    shared.record_event(|| ClientEvent::StripesRead { id, positions });
-                }
+                shared.record_event(|| ClientEvent::StripesRead { id, positions });
                 Resolution::Finished(position, Ok(success))
             }
         };
-        if let Some(operation) = self.operations.get(&id.sequence) {
-            shared
-                .leader_mut(operation.shard)
-                .record_saved_lsn(position.lsn, operation.submission_time);
-        }
+        let CallParameters { shard, submission_time, .. } = operation.parameters;
+        shared.leader_mut(shard).record_saved_lsn(position.lsn, submission_time);
         self.resolve_operation(shared, id.sequence, resolution);
+        true
     }
 
     /// The connection to the leader of `shard` broke, or the shard has a new term.
@@ -402,53 +284,35 @@ impl<T> Session<T> {
 
     pub(crate) fn handle_timer(&mut self, shared: &mut Shared<T>) {
         self.timer = None;
-        let (now, end) = (shared.now, self.next_sequence);
-        while let Some((deadline, sequence)) = self.find_first_deadline()
-            && deadline <= now
-            && sequence < end
-        {
-            self.early_deadlines.remove(&(deadline, sequence));
-            self.expire_operation(shared, sequence);
-        }
-        let windows = self.windows.iter_mut();
-        let shards = windows.filter_map(|(shard, window)| {
-            std::mem::take(&mut window.needs_resend).then_some(*shard)
-        });
-        for shard in Vec::from_iter(shards) {
+        for shard in self.windows.take_shards_to_resend() {
             self.resend_requests(shared, shard);
         }
-        self.retry_due_operations(shared);
-        self.complete_fsyncs(shared);
-        self.renew_leases(shared);
+        self.renew_subscriptions(shared);
         self.renew_handles(shared);
-        if self.operations.is_empty() {
-            self.retransmissions = Vec::new();
-            self.operations.release_memory();
-        } else {
-            let deadline = self.find_first_deadline().map(|(deadline, _)| deadline);
-            self.schedule_timer(shared, deadline.into_iter().fold(self.next_retry_scan, Ord::min));
-        }
     }
 
-    pub(crate) fn abandon_operations(mut self, shared: &mut Shared<T>) {
-        for sequence in self.find_operations(|_| true) {
+    pub(crate) fn abandon_operations(&mut self, shared: &mut Shared<T>) {
+        for sequence in self.operations.find_sequences(|_| true) {
             self.remove_operation(shared, sequence);
         }
         shared.pending_count -= self.fsyncs.pending_count();
     }
 
+    #[inline]
     fn remove_operation(
         &mut self,
         shared: &mut Shared<T>,
         sequence: Sequence,
-    ) -> Option<Box<PendingOperation<T>>> {
-        let mut operation = self.operations.remove(&sequence)?;
+    ) -> Option<PendingOperation<T>> {
+        let operation = self.operations.get_mut(sequence)?;
         operation.release_credit(shared, RequestId { client: self.client, sequence });
-        shared.remove_operation(operation.shard);
-        if let Some(deadline) = operation.deadline {
-            self.early_deadlines.remove(&(deadline, sequence));
-        }
-        Some(operation)
+        shared.remove_operation(operation.parameters.shard);
+        self.operations.remove(sequence)
+    }
+
+    fn allocate_ordinal(&mut self) -> u64 {
+        self.record.next_ordinal += 1;
+        self.record.next_ordinal - 1
     }
 
     fn is_settled_below(&self, ordinal_limit: u64) -> bool {
@@ -456,8 +320,8 @@ impl<T> Session<T> {
     }
 
     fn allocate_id(&mut self) -> RequestId {
-        let sequence = self.next_sequence;
-        self.next_sequence.0 += 1;
+        let sequence = self.record.next_sequence;
+        self.record.next_sequence.0 += 1;
         RequestId { client: self.client, sequence }
     }
 
@@ -465,63 +329,42 @@ impl<T> Session<T> {
         self.timer = Some(shared.schedule_timer(Timer::Session(self.client), self.timer, time));
     }
 
-    /// Returns the operation that expires next. That is the oldest one, to which it advances
-    /// `first_unexpired`, or the first of `early_deadlines`.
-    fn find_first_deadline(&mut self) -> Option<(Timestamp, Sequence)> {
-        while self.first_unexpired < self.next_sequence {
-            match self.operations.get(&self.first_unexpired).and_then(|pending| pending.deadline) {
-                None => self.first_unexpired.0 += 1,
-                Some(deadline) => {
-                    let oldest = (deadline, self.first_unexpired);
-                    return Some(
-                        self.early_deadlines.first().map_or(oldest, |&early| early.min(oldest)),
-                    );
-                }
-            }
-        }
-        None
-    }
-
-    fn find_operations(&self, predicate: impl Fn(&PendingOperation<T>) -> bool) -> Vec<Sequence> {
-        self.operations.find_sequences(|_, operation| predicate(operation))
-    }
-
     fn find_rejection(
         &self,
         shared: &mut Shared<T>,
         operation: &Operation,
+        (shard, is_mutation): (ShardId, bool),
         is_from_application: bool,
     ) -> Option<Failure> {
         // One shard's eviction must not release the handles on the others.
         let maintains_handle = || {
             (!is_from_application || matches!(operation, Operation::Close { .. }))
                 && matches!(operation, Operation::Close { .. } | Operation::Statfs { .. })
-                && self.handles.has_shard(operation.origin_shard())
+                && self.handles.has_shard(shard)
         };
         if self.is_evicted && !maintains_handle() {
             Some(Failure::Evicted)
-        } else if operation.origin_shard().0 >= MAX_SHARD_COUNT {
+        } else if shard.0 >= MAX_SHARD_COUNT {
             Some(Failure::NoSuchShard)
         } else {
-            shared.track_shard(operation.origin_shard());
-            let is_full =
-                !shared.admit_operation(operation.origin_shard(), operation.is_mutation());
+            shared.track_shard(shard);
+            let is_full = !shared.admit_operation(shard, is_mutation);
             (is_full && is_from_application).then_some(Failure::QueueFull)
         }
     }
 
     /// Completes the call with an inode id, records its invocation, and sends or queues it.
     fn start_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
-        let Some(operation) = self.operations.get_mut(&sequence) else { return };
+        let Some(operation) = self.operations.get_mut(sequence) else { return };
         let id = RequestId { client: self.client, sequence };
-        if !shared.has_shard(operation.shard)
-            || operation.needs_open_shard() && !shared.is_open(operation.shard)
-        {
-            return shared.wait_for_shard(id, operation.shard);
+        let CallParameters { shard, is_mutation, .. } = operation.parameters;
+        if !shared.has_shard(shard) || operation.needs_open_shard() && !shared.is_open(shard) {
+            return shared.wait_for_shard(id, shard);
         }
-        for inode in operation.call.operation.iter_new_ids_mut().filter(|id| is_placeholder(**id)) {
+        let new_ids = is_mutation.then(|| operation.call.operation.iter_new_ids_mut());
+        for inode in new_ids.into_iter().flatten().filter(|id| is_placeholder(**id)) {
             let last_shard = inode.last_stripe().shard();
-            if !shared.is_open(last_shard) && last_shard != operation.shard {
+            if !shared.is_open(last_shard) && last_shard != shard {
                 return shared.wait_for_shard(id, last_shard);
             }
             let Some(granted) = shared.take_id(*inode) else {
@@ -529,37 +372,39 @@ impl<T> Session<T> {
                 return;
             };
             *inode = granted;
+            if shared.config.is_recording {
+                operation.unsent_ids.push(granted);
+            }
         }
         operation.record_invocation(shared, id);
         if let Operation::Watch { directory } | Operation::Unwatch { directory } =
             operation.call.operation
             && directory.is_striped()
-            && !operation.is_internal()
+            && !operation.state.is_internal()
         {
             return self.extend_to_stripes(shared, sequence, directory);
         }
+        let mut stripe_count = 0;
         if let Operation::Getattr { inode } | Operation::Readdir { directory: inode, .. } =
             operation.call.operation
+            && inode.is_striped()
         {
             for stripe in inode.iter_stripes().skip(1) {
-                if let Some(window) = self.windows.get_mut(&stripe.shard())
+                if let Some(window) = self.windows.get_mut(stripe.shard())
                     && let Some(&last) = window.replay_order.last()
                 {
                     window.stripe_readers.push_back((last, sequence));
-                    operation.awaited_stripe_count += 1;
+                    stripe_count += 1;
                 }
             }
         }
         let count_own_shard =
-            || self.windows.get(&operation.shard).map_or(0, |window| window.replay_order.len());
-        if operation.awaited_stripe_count > 0 {
-            operation.stage = Stage::AwaitingOtherShards;
-        } else if !self.unsaved_ordinals.is_empty()
-            && operation.call.operation.is_mutation()
-            && self.unsaved_ordinals.len() > count_own_shard()
-        {
-            operation.stage = Stage::AwaitingOtherShards;
-            self.order_waiters.push_back((self.next_ordinal, sequence));
+            || self.windows.get(shard).map_or(0, |window| window.replay_order.len());
+        if stripe_count > 0 {
+            operation.stage = Stage::AwaitingOtherShards { stripe_count };
+        } else if is_mutation && self.unsaved_ordinals.len() > count_own_shard() {
+            operation.stage = Stage::AwaitingOtherShards { stripe_count };
+            self.order_waiters.push_back((self.record.next_ordinal, sequence));
         } else {
             operation.stage = Stage::Ready;
             self.send_request(shared, sequence);
@@ -568,12 +413,13 @@ impl<T> Session<T> {
 
     /// The mutant [`Mutant::PathTrustsOwnMkdir`].
     fn answer_from_own_mkdir(&mut self, shared: &mut Shared<T>, id: RequestId) {
-        let traverse = self.operations.get(&id.sequence).map(|pending| &pending.call.operation);
+        let traverse = self.operations.get(id.sequence).map(|pending| &pending.call.operation);
         let Some(Operation::Traverse { parent, name, .. }) = traverse else { return };
         let entry = (parent, name);
-        let reply = self.find_operations(|_| true).iter().find_map(|sequence| {
-            let pending = self.operations.get(sequence)?;
-            let ProvisionalReply { position, success, .. } = pending.provisional.as_deref()?;
+        let reply = self.operations.find_sequences(|_| true).iter().find_map(|sequence| {
+            let pending = self.operations.get(*sequence)?;
+            let ProvisionalReply { position, success, .. } =
+                pending.state.get_provisional_reply()?;
             let (Operation::Mkdir { parent, name, .. }, &Success::Attributes(directory)) =
                 (&pending.call.operation, success)
             else {
@@ -599,28 +445,32 @@ impl<T> Session<T> {
         position: LogPosition,
         success: Success,
     ) {
-        let Some(operation) = self.operations.get_mut(&id.sequence) else { return };
+        let Some(operation) = self.operations.get_mut(id.sequence) else { return };
         // An attempt in a later term executes without validation, so it may give another result.
         // Even before that attempt, later mutations may have executed in the later term without it.
-        if operation.stage != Stage::Sent(position.term)
-            || position.term < shared.leader_mut(operation.shard).term()
-            || operation.durability == Durability::Sync
+        if !operation.stage.is_sent_in(position.term)
+            || position.term < shared.leader_mut(operation.parameters.shard).term()
+            || operation.parameters.durability == Durability::Sync
         {
             return;
         }
-        if !operation.call.operation.is_mutation() {
+        if !operation.parameters.is_mutation {
             let resolution = Resolution::ProvisionalRead(position, success);
             return self.resolve_operation(shared, id.sequence, resolution);
         }
-        let Some(context) = operation.context.take() else { return };
+        if !matches!(operation.state, CallState::Waiting(_)) {
+            return;
+        }
         operation.release_credit(shared, id);
-        let ordinal = allocate_ordinal(&mut self.next_ordinal);
+        let ordinal = self.allocate_ordinal();
+        let operation = self.operations.get_mut(id.sequence).expect("it was just found");
         self.unsaved_ordinals.insert(ordinal);
         self.unsettled_ordinals.insert(ordinal);
-        let window = self.windows.get_mut(&operation.shard).expect("a mutation pins its window");
+        let window = self.windows.get_pinned(operation.parameters.shard);
         window.replay_order.insert((position, id.sequence));
         let reply = ProvisionalReply { ordinal, position, success: success.clone() };
-        operation.provisional = Some(Box::new(reply));
+        let state = std::mem::replace(&mut operation.state, CallState::Provisional(reply));
+        let CallState::Waiting(context) = state else { unreachable!("the call was waiting") };
         if let (&Operation::Open { inode, .. }, &Success::Opened { handle }) =
             (&operation.call.operation, &success)
         {

@@ -15,13 +15,22 @@ use crate::client_core::MapQueries;
 use crate::credits::Credits;
 use crate::id_pool::IdPool;
 use crate::leader::LeaderTracker;
-use crate::{Config, ConnectionGroup, Failure, Output, Route};
+use crate::outbox::Outbox;
+use crate::{Config, Failure, Output};
 
+/// How often the active sessions are scanned while any operation is pending.
+pub(crate) const SCAN_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Timers of the same instant fire in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Timer {
     Probe(ShardId),
-    /// Timeouts, retransmissions, watch renewals and keepalives.
+    /// The deadline of an operation, if the next scan would be too late for it.
+    Expiry(RequestId),
+    /// Replays after a loss, watch renewals and keepalives.
     Session(ClientId),
+    /// Retransmissions, and the approach of deadlines.
+    Scan,
     /// The backoff after a refusal.
     Retry(RequestId),
     MapQuery,
@@ -42,9 +51,14 @@ pub(crate) struct Shared<T> {
     /// The running time of `clock`, in which all timers are expressed.
     pub(crate) now: Timestamp,
     pub(crate) pending_count: usize,
-    pub(crate) renews_leases: bool,
+    /// Whether subscriptions and open handles are kept alive.
+    pub(crate) is_renewing: bool,
     pub(crate) schedule_delay: Duration,
     pub(crate) timers: BTreeSet<(Timestamp, Timer)>,
+    pub(crate) is_scan_scheduled: bool,
+    /// The messages other than requests.
+    pub(crate) queries: VecDeque<(ReplicaId, ClientMessage)>,
+    pub(crate) outbox: Outbox,
     pub(crate) outputs: OutputQueue<Output<T>>,
     pub(crate) grant_events: VecDeque<GrantEvent>,
     /// The core sends their queued requests before it returns to the driver.
@@ -62,10 +76,13 @@ impl<T> Shared<T> {
             clock: RunningClock::default(),
             now: Timestamp::default(),
             pending_count: 0,
-            renews_leases: true,
+            is_renewing: true,
             schedule_delay: Duration::ZERO,
             timers: BTreeSet::new(),
             map_queries: MapQueries::default(),
+            is_scan_scheduled: false,
+            queries: VecDeque::new(),
+            outbox: Outbox::default(),
             outputs: OutputQueue::default(),
             grant_events: VecDeque::new(),
             sendable_shards: Vec::new(),
@@ -76,9 +93,13 @@ impl<T> Shared<T> {
         }
     }
 
+    #[inline]
     pub(crate) fn advance_clock(&mut self, driver_time: Timestamp) {
-        self.clock = self.clock.advance_to(driver_time, || self.next_deadline());
-        self.now = self.clock.running_time();
+        // The inputs of a batch have the same time.
+        if driver_time != self.clock.driver_time() {
+            self.clock = self.clock.advance_to(driver_time, || self.next_deadline());
+            self.now = self.clock.running_time();
+        }
     }
 
     /// On the driver's clock.
@@ -142,13 +163,12 @@ impl<T> Shared<T> {
             && self.leader_mut(shard).admit_operation(now, is_mutation)
     }
 
-    /// Applies `change`, and notes `shard` if one of its queued requests can then be sent.
+    /// Applies `change`, and notes `shard` if it has queued requests, which may then be sendable.
+    #[inline]
     pub(crate) fn update_credits(&mut self, shard: ShardId, change: impl FnOnce(&mut Credits)) {
         let credits = &mut self.leaders[usize::from(shard.0)].credits;
         change(credits);
-        if credits.find_sendable_request(self.now).is_some()
-            && self.sendable_shards.last() != Some(&shard)
-        {
+        if credits.has_queued_request() && self.sendable_shards.last() != Some(&shard) {
             self.sendable_shards.push(shard);
         }
     }
@@ -164,8 +184,20 @@ impl<T> Shared<T> {
     pub(crate) fn add_operation(&mut self, shard: ShardId) {
         let now = self.now;
         self.pending_count += 1;
-        self.leader_mut(shard).add_operation(now);
-        self.schedule_probe(shard);
+        let leader = self.leader_mut(shard);
+        leader.add_operation(now);
+        // A further operation does not change when a probe is due.
+        if leader.pending_count() == 1 || leader.timer.is_none() {
+            self.schedule_probe(shard);
+        }
+        self.schedule_scan();
+    }
+
+    #[inline]
+    pub(crate) fn schedule_scan(&mut self) {
+        if !std::mem::replace(&mut self.is_scan_scheduled, true) {
+            self.timers.insert((self.now + SCAN_INTERVAL, Timer::Scan));
+        }
     }
 
     pub(crate) fn remove_operation(&mut self, shard: ShardId) {
@@ -223,8 +255,7 @@ impl<T> Shared<T> {
     }
 
     pub(crate) fn send_query(&mut self, replica: ReplicaId, message: ClientMessage) {
-        let route = Route { group: ConnectionGroup::default(), replica };
-        self.outputs.push_back(Output::Send { route, message });
+        self.queries.push_back((replica, message));
     }
 
     pub(crate) fn take_id(&mut self, placeholder: InodeId) -> Option<InodeId> {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use flushline_faults::Mutant;
-use flushline_protocol::{Operation, Request, Timestamp};
+use flushline_protocol::Timestamp;
+
+use crate::BatchSummary;
 
 /// Datagrams have no congestion control, so a route with more requests per interval uses TCP.
 const MAX_REQUESTS_PER_INTERVAL: u32 = 32;
@@ -23,14 +25,11 @@ pub enum Transport {
     SharedConnection,
 }
 
-/// The driver passes each request of a batch to [`Self::queue_request`], and then calls
-/// [`Self::select_transport`]. A batch takes one transport, because a replay needs its order.
 #[derive(Default)]
 pub struct TransportSelector {
     interval_start: Timestamp,
     /// The requests of this interval and of the one before it.
     request_counts: [u32; 2],
-    has_overdue_request: bool,
     /// When the first datagram after the last received one was sent.
     unanswered_since: Option<Timestamp>,
     next_ping_time: Timestamp,
@@ -38,11 +37,15 @@ pub struct TransportSelector {
 }
 
 impl TransportSelector {
-    /// Returns false if `request` does not join the batch, because it needs the route's connection.
-    pub fn queue_request(&mut self, now: Timestamp, request: &Request) -> bool {
-        // Notices take the path of their subscription, and nothing limits their rate.
-        if matches!(request.call.operation, Operation::Watch { .. } | Operation::Unwatch { .. }) {
-            return false;
+    /// `is_confirmed` says that some group has received a datagram from the server.
+    pub fn select_transport(
+        &mut self,
+        now: Timestamp,
+        batch: BatchSummary,
+        is_confirmed: bool,
+    ) -> Transport {
+        if batch.needs_connection {
+            return Transport::OwnConnection;
         }
         let elapsed = now - self.interval_start;
         if elapsed >= RATE_INTERVAL {
@@ -50,17 +53,10 @@ impl TransportSelector {
                 if elapsed < 2 * RATE_INTERVAL { self.request_counts[0] } else { 0 };
             (self.interval_start, self.request_counts) = (now, [0, previous_count]);
         }
-        self.request_counts[0] += 1;
+        self.request_counts[0] += batch.request_count;
         // Other answers prove nothing about this request: a path may lose only large datagrams.
-        self.has_overdue_request |= Duration::from_millis(request.age_ms) > REQUEST_TIMEOUT
+        let has_overdue_request = Duration::from_millis(batch.max_age_ms) > REQUEST_TIMEOUT
             && !Mutant::LostDatagramNeverUsesTcp.is_active();
-        // This count was final before the first request of the batch.
-        self.request_counts[1] <= MAX_REQUESTS_PER_INTERVAL
-    }
-
-    /// Ends the batch. `is_confirmed` says that some group has received a datagram from the server.
-    pub fn select_transport(&mut self, now: Timestamp, is_confirmed: bool) -> Transport {
-        let has_overdue_request = std::mem::take(&mut self.has_overdue_request);
         if self.request_counts.iter().any(|&count| count > MAX_REQUESTS_PER_INTERVAL) {
             return Transport::OwnConnection;
         }

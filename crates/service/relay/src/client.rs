@@ -56,6 +56,23 @@ impl ClientRelay {
             .then(|| build_envelope(server, path, RelayPayload::encode_message(message)))
     }
 
+    /// Returns the path for requests that leave now. Unless it is direct, each needs [`build_envelope`].
+    pub fn select_request_path(&mut self, now: Timestamp, server: ReplicaId) -> RelayPath {
+        self.selector.monitor_relay(now, server);
+        self.selector.select_path(now, server)
+    }
+
+    /// Does what [`Self::unwrap_message`] would for a reply without an envelope.
+    #[inline]
+    pub fn record_direct_answer(&mut self, now: Timestamp, server: ReplicaId) {
+        self.record_answer(now, server, RelayPath::Direct);
+    }
+
+    fn record_answer(&mut self, now: Timestamp, server: ReplicaId, path: RelayPath) {
+        self.selector.record_answer(server, path);
+        self.selector.confirm_if_current(now, server, path);
+    }
+
     /// Takes a message from the connection to `first_hop`. Returns its sender and its content,
     /// unless it is only for this layer.
     pub fn unwrap_message(
@@ -80,8 +97,7 @@ impl ClientRelay {
         };
         // A notice is no answer, and a late answer on an abandoned path must not restore that path.
         if !matches!(message, ServerMessage::Notices(_)) {
-            self.selector.record_answer(server, path);
-            self.selector.confirm_if_current(now, server, path);
+            self.record_answer(now, server, path);
         }
         if matches!(message, ServerMessage::Leader(hint) if hint.leader == Some(server.index)) {
             self.selector.handle_leader(now, server);
@@ -136,7 +152,8 @@ impl ClientRelay {
     }
 }
 
-fn build_envelope(
+/// Returns the first hop of `path`, and the message for it.
+pub fn build_envelope(
     server: ReplicaId,
     path: RelayPath,
     payload: RelayPayload,

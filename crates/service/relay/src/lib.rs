@@ -22,7 +22,7 @@ mod selector;
 mod server;
 mod virtual_connections;
 
-pub use client::{ClientRelay, ClientRelayAction};
+pub use client::{ClientRelay, ClientRelayAction, build_envelope};
 pub use layout::RelayConfig;
 pub use pacer::Pacer;
 pub use server::{RelayAction, ServerRelay};

@@ -35,6 +35,10 @@ impl<T> Fsyncs<T> {
         Self { pending: VecDeque::new(), unsaved: BTreeMap::new() }
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.pending.is_empty() && self.unsaved.is_empty()
+    }
+
     pub(super) fn pending_count(&self) -> usize {
         self.pending.len()
     }
@@ -71,22 +75,23 @@ impl<T> Fsyncs<T> {
 
 impl<T> Session<T> {
     pub(crate) fn submit_fsync(&mut self, shared: &mut Shared<T>, context: T) -> RequestId {
-        let (id, ordinal_limit) = (self.allocate_id(), self.next_ordinal);
+        let (id, ordinal_limit) = (self.allocate_id(), self.record.next_ordinal);
         let mut fsync =
             PendingFsync { sequence: id.sequence, context, ordinal_limit, deadline: shared.now };
         if self.fsyncs.has_timeout_below(ordinal_limit) {
-            // The mutation is still replayed, so the session's timer keeps firing.
+            // The mutation is still replayed, so the scan of the sessions keeps running.
             fsync.deadline = shared.now + shared.config.operation_timeout;
         }
         self.fsyncs.pending.push_back(fsync);
         shared.pending_count += 1;
-        for &shard in self.windows.keys() {
+        for shard in self.windows.iter_shards() {
             self.send_fsync(shared, shard);
         }
         self.complete_fsyncs(shared);
         id
     }
 
+    #[inline]
     pub(super) fn complete_fsyncs(&mut self, shared: &mut Shared<T>) {
         while let Some(&PendingFsync { ordinal_limit, deadline, .. }) = self.fsyncs.pending.front()
             && self.is_settled_below(ordinal_limit)

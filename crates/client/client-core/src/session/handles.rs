@@ -38,6 +38,10 @@ pub(super) struct Handles {
 }
 
 impl Handles {
+    pub(super) fn is_empty(&self) -> bool {
+        self.shards.is_empty()
+    }
+
     pub(super) fn has_shard(&self, shard: ShardId) -> bool {
         self.shards.contains_key(&shard)
     }
@@ -84,14 +88,13 @@ impl<T> Session<T> {
         pending: &PendingOperation<T>,
         result: &Result<Response, Failure>,
     ) {
-        let shard = pending.shard;
+        let shard = pending.parameters.shard;
         match (&pending.call.operation, result.as_ref().map(|response| &response.success)) {
             // The provisional reply added the handle, which may be closed by now.
-            (Operation::Open { .. }, Ok(_)) if pending.provisional.is_some() => {}
+            (Operation::Open { .. }, Ok(_)) if pending.state.get_provisional_reply().is_some() => {}
             (&Operation::Open { inode, .. }, Ok(&Success::Opened { handle })) => {
                 self.add_handle(shared, (inode, handle));
-                // The call has returned a timeout.
-                if pending.deadline.is_none() {
+                if pending.state.is_timed_out() {
                     self.handles.abandon_handle((inode, handle));
                 }
             }
@@ -121,7 +124,7 @@ impl<T> Session<T> {
 
     /// Submits the closes and keepalives that are due.
     pub(super) fn renew_handles(&mut self, shared: &mut Shared<T>) {
-        if !shared.renews_leases || self.handles.shards.is_empty() {
+        if !shared.is_renewing || self.handles.shards.is_empty() {
             return;
         }
         let mut operations = Vec::new();

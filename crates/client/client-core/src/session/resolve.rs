@@ -5,8 +5,7 @@ use flushline_protocol::{
     ClientEvent, Completion, Operation, RequestId, Sequence, ShardId, Success,
 };
 
-use super::{PendingOperation, Resolution, Session, Stage, allocate_ordinal};
-use crate::mutation_window::MutationWindow;
+use super::{CallState, PendingOperation, Resolution, Session, Stage};
 use crate::shared::{GrantEvent, Shared};
 use crate::{Failure, Output, Response, UnsavedOperation};
 
@@ -17,7 +16,7 @@ impl<T> PendingOperation<T> {
             Resolution::ProvisionalRead(..) => unreachable!("the core's own calls are sync"),
             Resolution::Failed(Failure::Lost) => Completion::Lost,
             Resolution::Failed(Failure::TimedOut) => Completion::TimedOut,
-            Resolution::Failed(Failure::Evicted) if self.is_sent() => Completion::Evicted,
+            Resolution::Failed(Failure::Evicted) if self.stage.is_sent() => Completion::Evicted,
             Resolution::Failed(_) => Completion::NotSent,
         }
     }
@@ -63,51 +62,72 @@ impl<T> Session<T> {
         resolution: Resolution,
     ) {
         let Some(mut operation) = self.remove_operation(shared, sequence) else { return };
-        let (shard, predecessors) =
-            (operation.shard, std::mem::take(&mut operation.pinned_predecessors));
-        let own_pin = operation.call.operation.is_mutation().then_some(sequence);
-        if operation.is_cancelled {
-            let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
+        let shard = operation.parameters.shard;
+        let mut pins = (operation.stage.attempts_mut())
+            .map(|attempts| std::mem::take(&mut attempts.pinned_predecessors))
+            .unwrap_or_default();
+        if operation.parameters.is_mutation {
+            pins.push(sequence);
+            self.update_window(shared, sequence, &operation, &resolution);
+        }
+        let was_provisional = operation.state.get_provisional_reply().is_some();
+        if operation.state.is_timed_out() {
+            self.report_late_result(shared, sequence, &operation, resolution);
+        } else {
+            self.settle_operation(shared, sequence, operation, resolution);
+        }
+        if was_provisional {
+            self.release_stripe_readers(shared, shard);
+        }
+        for &pinned in &pins {
+            self.remove_pin(shared, shard, pinned);
+        }
+    }
+
+    /// Removes the mutation `sequence` from the replay of its shard, and cancels what is lost with it.
+    fn update_window(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        operation: &PendingOperation<T>,
+        resolution: &Resolution,
+    ) {
+        let (shard, is_cancelled) = (operation.parameters.shard, operation.stage.is_cancelled());
+        let window = self.windows.get_pinned(shard);
+        if is_cancelled {
             window.cancelled_count -= 1;
             window.needs_resend |= window.cancelled_count == 0;
         }
-        let dependent_failure = resolution.to_dependent_failure();
-        if let Some(provisional) = &operation.provisional {
-            let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
+        let mut needs_resend = window.needs_resend;
+        if let Some(provisional) = operation.state.get_provisional_reply() {
             window.replay_order.remove(&(provisional.position, sequence));
-            if dependent_failure.is_none() {
+            self.unsaved_ordinals.remove(&provisional.ordinal);
+            if let Some(failure) = resolution.to_dependent_failure() {
+                self.dependent_scopes.fail_dependents(provisional.ordinal, failure);
+                // Whatever was sent and depends on a cancelled mutation was cancelled with it.
+                if !is_cancelled {
+                    self.cancel_dependents(shard, provisional.ordinal);
+                    needs_resend = true;
+                }
+            } else {
                 window.mark_saved(sequence);
             }
-            self.unsaved_ordinals.remove(&provisional.ordinal);
-            if let Some(failure) = dependent_failure {
-                self.dependent_scopes.fail_dependents(provisional.ordinal, failure);
-            }
-            // Whatever was sent and depends on a cancelled mutation was cancelled with it.
-            if dependent_failure.is_some() && !operation.is_cancelled {
-                self.cancel_dependents(shard, provisional.ordinal);
-            }
         }
-        if dependent_failure.is_some()
-            && self.windows.get(&shard).is_some_and(|window| window.needs_resend)
-        {
+        if needs_resend {
             self.schedule_timer(shared, shared.now);
         }
-        if operation.deadline.is_some() {
-            self.settle_operation(shared, sequence, *operation, resolution);
-        } else {
-            self.report_late_result(shared, sequence, &operation, resolution);
-        }
-        while let Some(reader) =
-            self.windows.get_mut(&shard).and_then(MutationWindow::pop_stripe_reader)
-        {
-            let Some(read) = self.operations.get_mut(&reader) else { continue };
-            read.awaited_stripe_count -= 1;
-            if read.awaited_stripe_count == 0 {
-                self.release_operation(shared, reader);
+    }
+
+    fn release_stripe_readers(&mut self, shared: &mut Shared<T>, shard: ShardId) {
+        while let Some(reader) = self.windows.get_pinned(shard).pop_stripe_reader() {
+            if let Some(read) = self.operations.get_mut(reader)
+                && let Stage::AwaitingOtherShards { stripe_count } = &mut read.stage
+            {
+                *stripe_count -= 1;
+                if *stripe_count == 0 {
+                    self.release_operation(shared, reader);
+                }
             }
-        }
-        for pinned in predecessors.into_iter().chain(own_pin) {
-            self.remove_pin(shared, shard, pinned);
         }
     }
 
@@ -120,8 +140,9 @@ impl<T> Session<T> {
         resolution: Resolution,
     ) {
         let dependent_failure = resolution.to_dependent_failure();
-        let provisional_ordinal = operation.provisional.as_ref().map(|reply| reply.ordinal);
-        let ordinal = provisional_ordinal.or(operation.timeout_ordinal);
+        let provisional_ordinal =
+            operation.state.get_provisional_reply().map(|reply| reply.ordinal);
+        let ordinal = operation.state.get_ordinal();
         if ordinal.is_some() {
             resolution.report_error_position(shared);
         }
@@ -139,28 +160,39 @@ impl<T> Session<T> {
         self.complete_fsyncs(shared);
     }
 
-    pub(super) fn expire_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
-        let Some(operation) = self.operations.get_mut(&sequence) else { return };
-        let failure = if operation.is_sent() { Failure::TimedOut } else { Failure::Unavailable };
-        let is_ordered =
-            operation.provisional.is_some() || operation.after.is_some() || operation.is_cancelled;
-        let may_open_handle =
-            operation.is_sent() && matches!(operation.call.operation, Operation::Open { .. });
-        if operation.is_sent() && operation.is_pending_change() {
-            operation.timeout_ordinal = Some(allocate_ordinal(&mut self.next_ordinal));
-        } else if !(is_ordered || may_open_handle) || !operation.call.operation.is_mutation() {
-            return self.resolve_operation(shared, sequence, Resolution::Failed(failure));
-        }
-        let expired = PendingOperation {
-            call: operation.call.clone(),
-            context: operation.context.take(),
-            deadline: operation.deadline.take(),
-            provisional: operation.provisional.clone(),
-            pinned_predecessors: Vec::new(),
-            ..*operation
+    /// Reports the timeout of the operation `sequence`, unless it has a result or has timed out before.
+    pub(crate) fn expire_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        let operation = self.operations.get(sequence);
+        let Some(operation) = operation.filter(|pending| !pending.state.is_timed_out()) else {
+            return;
         };
-        let needs_cancellation = expired.provisional.is_none();
-        self.settle_operation(shared, sequence, expired, Resolution::Failed(failure));
+        let Some(attempts) = operation.stage.attempts() else {
+            return self.resolve_operation(
+                shared,
+                sequence,
+                Resolution::Failed(Failure::Unavailable),
+            );
+        };
+        let resolution = Resolution::Failed(Failure::TimedOut);
+        let is_ordered = attempts.after.is_some() || attempts.is_cancelled;
+        let may_open_handle = matches!(operation.call.operation, Operation::Open { .. });
+        let state = if let CallState::Provisional(reply) = &operation.state {
+            CallState::ProvisionalTimedOut(reply.clone())
+        } else if operation.is_pending_change() {
+            CallState::TimedOut { ordinal: Some(self.allocate_ordinal()) }
+        } else if operation.parameters.is_mutation && (is_ordered || may_open_handle) {
+            CallState::TimedOut { ordinal: None }
+        } else {
+            return self.resolve_operation(shared, sequence, resolution);
+        };
+        let needs_cancellation = matches!(state, CallState::TimedOut { .. });
+        let operation = self.operations.get_mut(sequence).expect("it was just found");
+        let state = std::mem::replace(&mut operation.state, state);
+        let expired = PendingOperation {
+            stage: operation.stage.clone(),
+            ..PendingOperation::new(operation.call.clone(), operation.parameters, state)
+        };
+        self.settle_operation(shared, sequence, expired, resolution);
         // The cancellation precedes whatever the caller submits after the timeout.
         if needs_cancellation {
             self.send_request(shared, sequence);
@@ -168,6 +200,7 @@ impl<T> Session<T> {
     }
 
     /// Reports `resolution`, and fails or releases what waited for `operation`.
+    #[inline]
     fn settle_operation(
         &mut self,
         shared: &mut Shared<T>,
@@ -176,7 +209,7 @@ impl<T> Session<T> {
         resolution: Resolution,
     ) {
         let mut successor_failure = None;
-        if let Some(provisional) = &operation.provisional {
+        if let CallState::Provisional(provisional) = &operation.state {
             successor_failure = resolution.to_dependent_failure().zip(Some(provisional.ordinal));
             self.unsettled_ordinals.remove(&provisional.ordinal);
         }
@@ -209,10 +242,10 @@ impl<T> Session<T> {
         pending: PendingOperation<T>,
         resolution: Resolution,
     ) {
-        if pending.stage == Stage::Incomplete {
+        if matches!(pending.stage, Stage::Incomplete) {
             pending.record_invocation(shared, id);
         }
-        if pending.is_internal() {
+        if pending.state.is_internal() {
             let completion = pending.to_completion(&resolution);
             shared.record_event(|| ClientEvent::Completed { id, completion });
         } else {
@@ -222,18 +255,22 @@ impl<T> Session<T> {
         if let Err(failure @ (Failure::TimedOut | Failure::Evicted)) = result
             && pending.is_pending_change()
         {
-            let ordinal =
-                pending.timeout_ordinal.unwrap_or_else(|| allocate_ordinal(&mut self.next_ordinal));
+            // A call that has timed out is still pending, and has its ordinal.
+            let ordinal = self
+                .operations
+                .get(id.sequence)
+                .and_then(|timed_out| timed_out.state.get_ordinal());
+            let ordinal = ordinal.unwrap_or_else(|| self.allocate_ordinal());
             self.record_outcome(ordinal, id.sequence, &pending.call.operation, Some(failure));
         }
-        if !self.is_pending(id.sequence) {
+        if pending.parameters.is_mutation && !self.is_pending(id.sequence) {
             self.update_handles(shared, id.sequence, &pending, &result);
         }
         let operation = pending.call.operation;
-        self.update_leases(shared, &operation, &result);
-        if let Some(context) = pending.context {
+        self.update_subscriptions(shared, &operation, &result);
+        if let CallState::Waiting(context) = pending.state {
             shared.outputs.push_back(Output::Returned { id, context, result });
-        } else if let Some(provisional) = pending.provisional {
+        } else if let CallState::Provisional(provisional) = pending.state {
             let result = result.map(|response| response.position);
             self.record_outcome(provisional.ordinal, id.sequence, &operation, result.err());
             shared.outputs.push_back(Output::Settled { id, operation, result });
@@ -246,14 +283,14 @@ impl<T> Session<T> {
     }
 
     fn cancel_dependents(&mut self, shard: ShardId, ordinal: u64) {
-        let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
+        let window = self.windows.get_pinned(shard);
         window.needs_resend = true;
         for operation in self.operations.values_mut() {
-            if operation.shard == shard
-                && operation.dependency_limit > ordinal
-                && operation.is_sent()
+            if operation.parameters.shard == shard
+                && operation.parameters.dependency_limit > ordinal
+                && let Some(attempts) = operation.stage.attempts_mut()
                 && !Mutant::DependentSurvivesLoss.is_active()
-                && !std::mem::replace(&mut operation.is_cancelled, true)
+                && !std::mem::replace(&mut attempts.is_cancelled, true)
             {
                 window.cancelled_count += 1;
             }
@@ -274,18 +311,18 @@ impl<T> Session<T> {
         min_limit: u64,
         failure: Failure,
     ) {
-        let sequences = self.find_operations(|pending| {
-            !pending.is_sent()
-                && pending.call.operation.is_mutation()
-                && pending.dependency_limit >= min_limit
+        let sequences = self.operations.find_sequences(|pending| {
+            !pending.stage.is_sent()
+                && pending.parameters.is_mutation
+                && pending.parameters.dependency_limit >= min_limit
         });
         // Remove all before the first pin is released, which could send one of the others.
         let mut pins = Vec::new();
         for sequence in sequences {
             let operation = self.remove_operation(shared, sequence).expect("it was just found");
-            pins.push((operation.shard, sequence));
+            pins.push((operation.parameters.shard, sequence));
             let id = RequestId { client: self.client, sequence };
-            self.report_result(shared, id, *operation, Resolution::Failed(failure));
+            self.report_result(shared, id, operation, Resolution::Failed(failure));
         }
         for (shard, sequence) in pins {
             self.remove_pin(shared, shard, sequence);
@@ -294,21 +331,25 @@ impl<T> Session<T> {
 
     /// Each retransmission of `sequence` can name another predecessor, so its pins would accumulate.
     pub(super) fn unpin_saved_predecessors(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
-        let Some(operation) = self.operations.get_mut(&sequence) else { return };
-        let shard = operation.shard;
-        let Some(window) = self.windows.get(&shard) else { return };
-        let saved = operation.pinned_predecessors.extract_if(.., |pinned| window.is_saved(*pinned));
+        let Some(operation) = self.operations.get_mut(sequence) else { return };
+        let shard = operation.parameters.shard;
+        let (Some(window), Some(attempts)) =
+            (self.windows.get(shard), operation.stage.attempts_mut())
+        else {
+            return;
+        };
+        let saved = attempts.pinned_predecessors.drain_filter(|pinned| window.is_saved(*pinned));
         for pinned in Vec::from_iter(saved) {
             self.remove_pin(shared, shard, pinned);
         }
     }
 
     fn remove_pin(&mut self, shared: &mut Shared<T>, shard: ShardId, pinned: Sequence) {
-        let window = self.windows.get_mut(&shard).expect("a pinned window exists");
+        let window = self.windows.get_pinned(shard);
         let admitted = window.remove_pin(pinned);
         if window.first_sequence().is_none() {
             let needs_resend = window.needs_resend;
-            self.windows.remove(&shard);
+            self.windows.remove(shard);
             // Reads that a cancellation held back pin no window, so the timer would not find them.
             if needs_resend {
                 self.resend_requests(shared, shard);
@@ -319,6 +360,7 @@ impl<T> Session<T> {
         }
     }
 
+    #[inline]
     fn release_order_waiters(&mut self, shared: &mut Shared<T>) {
         while let Some(&(ordinal_limit, sequence)) = self.order_waiters.front()
             && (self.unsaved_ordinals.first().is_none_or(|ordinal| *ordinal >= ordinal_limit)
@@ -331,7 +373,7 @@ impl<T> Session<T> {
 
     /// Sends an operation that waited for other shards, if it is still pending.
     pub(super) fn release_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
-        if let Some(operation) = self.operations.get_mut(&sequence) {
+        if let Some(operation) = self.operations.get_mut(sequence) {
             operation.stage = Stage::Ready;
             self.send_request(shared, sequence);
         }

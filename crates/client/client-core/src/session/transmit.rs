@@ -1,23 +1,25 @@
 //! Attempts: first sends, retransmissions, replays and the backoff after a refusal.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, ClientMessage, Credentials, CreditGrant, Durability, FileTime, Operation, Refusal,
-    ReplicaId, ReplyMode, Request, RequestId, Sequence, ShardId, Term, Timestamp,
+    Call, ClientId, Credentials, CreditGrant, Durability, FileTime, Operation, Refusal, ReplicaId,
+    ReplyMode, Request, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 
-use super::{PendingOperation, ProvisionalReply, Resolution, Session, Stage, needs_all_stripes};
-use crate::credits::{CreditState, QueueEntry};
+use super::operation::{Attempts, needs_all_stripes};
+use super::{
+    CallParameters, CallState, PendingOperation, ProvisionalReply, Resolution, Session, Stage,
+};
+use crate::credits::CreditState;
 use crate::link_queue::MAX_LINK_DELAY;
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
 use crate::{Failure, Output, Route};
 
-/// How often a busy session scans its operations. One timer per session replaces one per request.
-pub(super) const RETRANSMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A recording core reports the first attempt that is sent at this age or later.
+const MIN_LATE_AGE_MS: u64 = 1000;
 
 /// Retransmission only repairs a dropped message. Probes detect a failover much earlier.
 const RETRANSMIT_BACKOFF: Backoff =
@@ -39,75 +41,25 @@ impl Backoff {
     }
 }
 
-impl<T> PendingOperation<T> {
-    fn is_sendable(&self) -> bool {
-        !matches!(self.stage, Stage::Incomplete | Stage::AwaitingOtherShards)
-    }
-
-    /// Other requests wait for replays and id grants, and open handles depend on keepalives.
-    fn needs_credit(&self) -> bool {
-        self.provisional.is_none() && (self.context.is_some() || self.deadline.is_none())
-    }
-
-    fn to_queue_entry(&self, id: RequestId) -> QueueEntry {
-        let is_mutation = self.call.operation.is_mutation();
-        let scheduled_time = if self.has_priority { Timestamp(0) } else { self.scheduled_time };
-        QueueEntry { scheduled_time, id, is_mutation }
-    }
-
-    pub(super) fn release_credit(&mut self, shared: &mut Shared<T>, id: RequestId) {
-        let entry = self.to_queue_entry(id);
-        shared
-            .update_credits(self.shard, |credits| credits.release_credit(&mut self.credit, entry));
-    }
-
-    /// After a retransmission, an answer may be to either attempt. The queue delay is then the sample.
-    pub(super) fn handle_answer(&mut self, shared: &mut Shared<T>, mut grant: CreditGrant) {
-        let (now, queue_delay) = (shared.now, Duration::from_millis(grant.queue_delay_ms.into()));
-        if let Some(time) = self.unanswered_time.take() {
-            let attempt_time = self.attempt_time.unwrap_or(time);
-            shared.leader_mut(self.shard).link_queue.record_answer(now, time, attempt_time);
-            if now - time > queue_delay + MAX_LINK_DELAY {
-                grant.change_percent = grant.change_percent.min(SLOW_LINK_PERCENT);
-            }
+impl Attempts {
+    /// Counts an attempt that goes to the leader of `term`.
+    fn start_attempt(&mut self, now: Timestamp, term: Term) {
+        if self.term != term {
+            (self.term, self.count, self.unanswered_time) = (term, 0, None);
         }
-        if let CreditState::Held { .. } = self.credit {
-            let latency = self.send_time.take().map_or(queue_delay, |time| shared.now - time);
-            shared.leader_mut(self.shard).record_latency(latency);
-            shared.update_credits(self.shard, |credits| credits.apply_grant(grant));
-        }
+        self.count += 1;
+        self.unanswered_time.get_or_insert(now);
+        self.latest_time = Some(now);
     }
 
-    fn schedule_retransmission(&mut self, shared: &mut Shared<T>, start: Timestamp) {
-        self.retry_time = start
-            + shared.leader_mut(self.shard).get_answer_delay()
-            + RETRANSMIT_BACKOFF.compute_delay(self.attempt_count);
+    fn schedule_retransmission(&mut self, start: Timestamp, answer_delay: Duration) {
+        self.retry_time = start + answer_delay + RETRANSMIT_BACKOFF.compute_delay(self.count);
     }
 
-    fn is_sent_as_cancellation(&self) -> bool {
-        self.is_cancelled || self.deadline.is_none() && self.provisional.is_none()
-    }
-
-    /// A request for a provisional reply is valid in one term, so each failover of its origin aborts
-    /// its transaction. The move of a directory, or a change of a striped one, visits so many shards that
-    /// this can recur.
-    fn is_long_transaction_likely(&self, term: Term) -> bool {
-        let Operation::Rename { new_parent, new_name, .. } = &self.call.operation else {
-            return self.call.operation.is_mutation() && needs_all_stripes(&self.call.operation);
-        };
-        new_parent.find_stripe(new_name).shard() != self.shard
-            || self.is_sent() && self.stage != Stage::Sent(term)
-    }
-
-    /// Chooses the predecessor of the next attempt, and pins it.
-    fn update_predecessor(&mut self, sequence: Sequence, window: &mut MutationWindow) {
-        let predecessor = match &self.provisional {
-            _ if self.is_sent_as_cancellation() => None,
-            Some(reply) => window.replay_order.range(..(reply.position, sequence)).next_back(),
-            None => window.replay_order.last(),
-        };
-        self.after = predecessor.map(|(_, sequence)| *sequence);
-        if let Some(after) = self.after
+    /// Names `predecessor` from now on, and pins it.
+    fn set_predecessor(&mut self, predecessor: Option<Sequence>, window: &mut MutationWindow) {
+        self.after = predecessor;
+        if let Some(after) = predecessor
             && !self.pinned_predecessors.contains(&after)
         {
             window.add_pin(after);
@@ -116,89 +68,180 @@ impl<T> PendingOperation<T> {
     }
 }
 
+impl<T> PendingOperation<T> {
+    /// After a retransmission, an answer may be to either attempt. The queue delay is then the latency
+    /// sample, as it is unless the answer `is_prompt`.
+    pub(super) fn handle_answer(
+        &mut self,
+        shared: &mut Shared<T>,
+        mut grant: CreditGrant,
+        is_prompt: bool,
+    ) {
+        let Some(attempts) = self.stage.attempts_mut() else { return };
+        let (now, queue_delay) = (shared.now, Duration::from_millis(grant.queue_delay_ms.into()));
+        let (leader, mut latency) = (shared.leader_mut(self.parameters.shard), queue_delay);
+        if let Some(time) = attempts.unanswered_time.take() {
+            leader.link_queue.record_answer(now, time, attempts.latest_time.unwrap_or(time));
+            if now - time > queue_delay + MAX_LINK_DELAY {
+                grant.change_percent = grant.change_percent.min(SLOW_LINK_PERCENT);
+            }
+            if is_prompt && attempts.count == 1 {
+                latency = now - time;
+            }
+        }
+        if let CreditState::Held { .. } = self.credit {
+            leader.record_latency(latency);
+            shared.update_credits(self.parameters.shard, |credits| credits.apply_grant(grant));
+        }
+    }
+
+    fn is_sent_as_cancellation(&self) -> bool {
+        self.stage.is_cancelled() || matches!(self.state, CallState::TimedOut { .. })
+    }
+
+    /// A request for a provisional reply is valid in one term, so each failover of its origin aborts
+    /// its transaction. The move of a directory, or a change of a striped one, visits so many shards that
+    /// this can recur.
+    fn is_long_transaction_likely(&self, term: Term) -> bool {
+        let Operation::Rename { new_parent, new_name, .. } = &self.call.operation else {
+            return self.parameters.is_mutation && needs_all_stripes(&self.call.operation);
+        };
+        new_parent.find_stripe(new_name).shard() != self.parameters.shard
+            || self.stage.is_sent() && !self.stage.is_sent_in(term)
+    }
+
+    fn select_predecessor(&self, sequence: Sequence, window: &MutationWindow) -> Option<Sequence> {
+        let predecessor = match self.state.get_provisional_reply() {
+            _ if self.is_sent_as_cancellation() => None,
+            Some(reply) => window.replay_order.range(..(reply.position, sequence)).next_back(),
+            None => window.replay_order.last(),
+        };
+        predecessor.map(|(_, sequence)| *sequence)
+    }
+
+    fn select_reply_mode(
+        &self,
+        term: Term,
+        has_predecessor: bool,
+        owner: Option<ClientId>,
+    ) -> ReplyMode {
+        let CallParameters { is_mutation, durability, .. } = self.parameters;
+        match (self.state.get_provisional_reply(), durability) {
+            _ if self.is_sent_as_cancellation() => ReplyMode::Cancel,
+            (Some(reply), _) => ReplyMode::Replay { expected: Box::new(reply.success.clone()) },
+            _ if owner.is_some() && !is_mutation => {
+                ReplyMode::OnBehalfOf(Vec::from_iter(owner).into())
+            }
+            // A traverse that follows no provisional mutation has no provisional result.
+            _ if !has_predecessor && !is_mutation => ReplyMode::Sync,
+            (None, Durability::Async) => ReplyMode::Provisional { term },
+            (None, Durability::Sync) => ReplyMode::Sync,
+        }
+    }
+}
+
+/// Returns the request of an fsync, or one whose other fields the caller sets.
+#[inline]
+fn build_request(id: RequestId, window: Option<&MutationWindow>, call: Call) -> Request {
+    let first_pinned = window.and_then(MutationWindow::first_sequence);
+    Request {
+        id,
+        acknowledged_below: first_pinned.map_or(id.sequence, |first| first.min(id.sequence)),
+        selective_acknowledgement: window.and_then(MutationWindow::build_selective_acknowledgement),
+        after: None,
+        sent_after: None,
+        mode: ReplyMode::Sync,
+        age_ms: 0,
+        call,
+    }
+}
+
+fn build_fsync_call(shard: ShardId) -> Call {
+    Call {
+        caller: Credentials::default(),
+        time: FileTime::default(),
+        operation: Operation::Fsync { shard },
+    }
+}
+
 impl<T> Session<T> {
     /// Sends an attempt, unless the operation still waits for something.
     pub(super) fn send_request(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
-        let Some(operation) = self.operations.get_mut(&sequence) else { return };
-        if !operation.is_sendable() {
+        let Some(operation) = self.operations.get_mut(sequence) else { return };
+        if !operation.stage.is_sendable() {
             return;
         }
         let id = RequestId { client: self.client, sequence };
-        let (shard, now, driver_time) = (operation.shard, shared.now, shared.clock.driver_time());
+        let CallParameters { shard, is_mutation, scheduled_time, .. } = operation.parameters;
+        let (now, driver_time) = (shared.now, shared.clock.driver_time());
         let leader = shared.leader_mut(shard);
         let Some(index) = leader.get_leader_or_defer(self.client) else { return };
-        let (term, recent_lsn) = (leader.term(), leader.get_recent_lsn(driver_time));
-        let window = self.windows.get_mut(&shard);
+        let (term, mut window) = (leader.term(), self.windows.get_mut(shard));
         if let Some(window) = &window
-            && (operation.call.operation.is_mutation() && !window.is_within_limit(sequence)
-                || window.cancelled_count > 0 && !operation.is_cancelled)
+            && (is_mutation && !window.is_within_limit(sequence)
+                || window.cancelled_count > 0 && !operation.stage.is_cancelled())
         {
             return operation.release_credit(shared, id);
         }
         let entry = operation.to_queue_entry(id);
-        if operation.needs_credit()
+        if operation.state.needs_credit()
             && !leader.credits.acquire_credit(now, &mut operation.credit, entry)
         {
             return;
         }
-        if let Some(window) = window {
-            operation.update_predecessor(sequence, window);
-        }
         if operation.is_long_transaction_likely(term) {
-            operation.durability = Durability::Sync;
+            operation.parameters.durability = Durability::Sync;
         }
-        let is_same_term = operation.stage == Stage::Sent(term);
-        operation.attempt_count = if is_same_term { operation.attempt_count + 1 } else { 1 };
-        operation.stage = Stage::Sent(term);
-        if operation.call.operation.is_mutation() {
-            operation.sent_after = operation.sent_after.or(recent_lsn);
+        let after =
+            window.as_ref().and_then(|window| operation.select_predecessor(sequence, window));
+        let mode = operation.select_reply_mode(term, after.is_some(), self.record.owner);
+        if !operation.stage.is_sent() {
+            operation.stage = Stage::Sent(Attempts::default());
         }
-        operation.send_time = (operation.attempt_count == 1).then_some(shared.now);
-        let unanswered_time = operation.unanswered_time.filter(|_| is_same_term);
-        (operation.unanswered_time, operation.attempt_time) =
-            (unanswered_time.or(Some(now)), Some(now));
-        operation.schedule_retransmission(shared, now);
-        self.retransmissions.push((operation.retry_time, sequence));
-        let mode = match (&operation.provisional, operation.durability) {
-            _ if operation.is_sent_as_cancellation() => ReplyMode::Cancel,
-            (Some(reply), _) => ReplyMode::Replay { expected: Box::new(reply.success.clone()) },
-            _ if self.owner.is_some() && !operation.call.operation.is_mutation() => {
-                ReplyMode::OnBehalfOf(Vec::from_iter(self.owner).into())
+        let attempts = operation.stage.attempts_mut().expect("the stage was just set");
+        attempts.start_attempt(now, term);
+        attempts.schedule_retransmission(now, leader.get_answer_delay());
+        self.scan_time = self.scan_time.min(attempts.retry_time);
+        if let Some(window) = &mut window {
+            attempts.set_predecessor(after, window);
+        }
+        if is_mutation && attempts.sent_after.is_none() {
+            attempts.sent_after = leader.get_recent_lsn(driver_time);
+        }
+        let age_ms = now.0.saturating_sub(scheduled_time.0) / 1_000_000;
+        if !operation.unsent_ids.is_empty() {
+            for inode in std::mem::take(&mut operation.unsent_ids) {
+                shared.outputs.push_back(Output::IdSent { id, inode });
             }
-            // A traverse that follows no provisional mutation has no provisional result.
-            _ if operation.after.is_none() && !operation.call.operation.is_mutation() => {
-                ReplyMode::Sync
-            }
-            (None, Durability::Async) => ReplyMode::Provisional { term },
-            (None, Durability::Sync) => ReplyMode::Sync,
-        };
-        let (after, call) = (operation.after, operation.call.clone());
-        let (replica, age) = (ReplicaId { shard, index }, shared.now - operation.scheduled_time);
-        let output = self.build_request(replica, sequence, after, mode, age, call);
-        shared.outputs.push_back(output);
+        }
+        if age_ms >= MIN_LATE_AGE_MS
+            && shared.config.is_recording
+            && matches!(mode, ReplyMode::Sync | ReplyMode::Provisional { .. })
+            && !std::mem::replace(&mut attempts.has_reported_late_attempt, true)
+        {
+            shared.outputs.push_back(Output::SentLate(id));
+        }
+        // The request borrows the call for its encoding, which is cheaper than a clone.
+        let call = std::mem::replace(&mut operation.call, build_fsync_call(shard));
+        let mut request = build_request(id, window.as_deref(), call);
+        (request.after, request.sent_after) = (after, attempts.sent_after);
+        (request.mode, request.age_ms) = (mode, age_ms);
+        let route = Route { group: self.record.group, replica: ReplicaId { shard, index } };
+        operation.call = shared.outbox.append_request(route, request);
     }
 
     /// Tells `shard` that an fsync waits for it. The reply is not needed: the fsync returns when
     /// each mutation that it covers has its own final reply.
     pub(super) fn send_fsync(&self, shared: &mut Shared<T>, shard: ShardId) {
         if let Some(sequence) = self.fsyncs.latest_pending()
-            && let Some(window) = self.windows.get(&shard)
+            && let Some(window) = self.windows.get(shard)
             && let Some(&(_, after)) = window.replay_order.last()
             && let Some(index) = shared.leader_mut(shard).get_leader_or_defer(self.client)
         {
-            let operation = Operation::Fsync { shard };
-            let call =
-                Call { caller: Credentials::default(), time: FileTime::default(), operation };
-            let replica = ReplicaId { shard, index };
-            let output = self.build_request(
-                replica,
-                sequence,
-                Some(after),
-                ReplyMode::Sync,
-                Duration::ZERO,
-                call,
-            );
-            shared.outputs.push_back(output);
+            let id = RequestId { client: self.client, sequence };
+            let request = build_request(id, Some(window), build_fsync_call(shard));
+            let route = Route { group: self.record.group, replica: ReplicaId { shard, index } };
+            shared.outbox.append_request(route, Request { after: Some(after), ..request });
         }
     }
 
@@ -208,18 +251,19 @@ impl<T> Session<T> {
             return;
         }
         self.replay_mutations(shared, shard);
-        for sequence in self.operations.find_sequences(|origin, _| origin == shard) {
-            let operation = self.operations.get_mut(&sequence).expect("it was just found");
+        for sequence in self.operations.find_sequences(|pending| pending.parameters.shard == shard)
+        {
+            let operation = self.operations.get_mut(sequence).expect("it was just found");
             if needs_all_stripes(&operation.call.operation) {
                 operation.release_credit(shared, RequestId { client: self.client, sequence });
                 operation.has_priority = true;
             }
-            if operation.needs_credit() && operation.is_sendable() {
+            if operation.state.needs_credit() && operation.stage.is_sendable() {
                 let entry = operation.to_queue_entry(RequestId { client: self.client, sequence });
                 shared.update_credits(shard, |credits| {
                     credits.queue_request(&mut operation.credit, entry)
                 });
-            } else if operation.provisional.is_none() {
+            } else if operation.state.get_provisional_reply().is_none() {
                 self.send_request(shared, sequence);
             }
         }
@@ -232,12 +276,12 @@ impl<T> Session<T> {
         sequence: Sequence,
         credit: CreditState,
     ) {
-        let operation = self.operations.get_mut(&sequence).expect("a queued request is pending");
+        let operation = self.operations.get_mut(sequence).expect("a queued request is pending");
         operation.credit = credit;
         let (now, timeout) = (shared.now, shared.config.operation_timeout);
-        let credits = &mut shared.leader_mut(operation.shard).credits;
-        if (!operation.is_sent() || Mutant::SentRequestRefused.is_active())
-            && !credits.admit_queued_request(now, operation.scheduled_time, timeout)
+        let credits = &mut shared.leader_mut(operation.parameters.shard).credits;
+        if (!operation.stage.is_sent() || Mutant::SentRequestRefused.is_active())
+            && !credits.admit_queued_request(now, operation.parameters.scheduled_time, timeout)
         {
             self.resolve_operation(shared, sequence, Resolution::Failed(Failure::QueueFull));
         } else {
@@ -245,40 +289,21 @@ impl<T> Session<T> {
         }
     }
 
-    pub(super) fn retry_due_operations(&mut self, shared: &mut Shared<T>) {
-        let now = shared.now;
-        // The timer also fires at each deadline, and a scan per deadline would take quadratic time.
-        if now < self.next_retry_scan {
-            return;
-        }
-        self.next_retry_scan = now + RETRANSMIT_CHECK_INTERVAL;
-        let due = self.retransmissions.extract_if(.., |(time, _)| *time <= now);
-        for sequence in BTreeSet::from_iter(due.map(|(_, sequence)| sequence)) {
-            self.retry_if_due(shared, sequence);
-            // Without a leader or a credit, it was not sent.
-            if self.operations.get(&sequence).is_some_and(|operation| operation.retry_time <= now) {
-                self.retransmissions.push((now, sequence));
-            }
-        }
-    }
-
     pub(crate) fn retry_if_due(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
-        let Some(operation) = self.operations.get_mut(&sequence) else { return };
-        if operation.retry_time > shared.now {
+        let Some(operation) = self.operations.get_mut(sequence) else { return };
+        let attempts = operation.stage.attempts_mut();
+        let Some(attempts) = attempts.filter(|attempts| attempts.retry_time <= shared.now) else {
             return;
-        }
-        let leader = shared.leader_mut(operation.shard);
+        };
+        let leader = shared.leader_mut(operation.parameters.shard);
         let max_silence = leader.get_answer_delay() + RETRANSMIT_BACKOFF.initial;
         if let Some(progress_time) =
-            operation.attempt_time.and_then(|time| leader.link_queue.get_progress_time(time))
-            && let retry_time = progress_time + max_silence
-            && retry_time > shared.now
+            attempts.latest_time.and_then(|time| leader.link_queue.get_progress_time(time))
+            && progress_time + max_silence > shared.now
         {
-            operation.retry_time = retry_time;
-            return self.retransmissions.push((retry_time, sequence));
-        }
-        if operation.provisional.is_some() {
-            let shard = operation.shard;
+            attempts.retry_time = progress_time + max_silence;
+        } else if operation.state.get_provisional_reply().is_some() {
+            let shard = operation.parameters.shard;
             self.replay_mutations(shared, shard);
         } else {
             self.send_request(shared, sequence);
@@ -293,42 +318,44 @@ impl<T> Session<T> {
         reason: Refusal,
         grant: CreditGrant,
     ) {
-        let Some(operation) = self.operations.get_mut(&sequence) else { return };
-        if reason == Refusal::Parked {
-            // The leader delays an acknowledgement on purpose.
-            operation.send_time = None;
-        }
-        if reason == Refusal::Overloaded && operation.call.operation.is_mutation() {
+        let Some(operation) = self.operations.get_mut(sequence) else { return };
+        let CallParameters { shard, is_mutation, submission_time, .. } = operation.parameters;
+        if reason == Refusal::Overloaded && is_mutation {
             let entry = operation.to_queue_entry(RequestId { client: self.client, sequence });
-            shared.update_credits(operation.shard, |credits| {
+            shared.update_credits(shard, |credits| {
                 credits.handle_refused_mutation(&mut operation.credit, entry)
             });
         }
-        operation.handle_answer(shared, grant);
-        operation.attempt_time = None;
+        // The leader delays an acknowledgement on purpose.
+        operation.handle_answer(shared, grant, reason != Refusal::Parked);
         if reason == Refusal::Parked {
             // It may wait for another shard, which must not delay the requests behind it.
             operation.release_credit(shared, RequestId { client: self.client, sequence });
         }
+        let Some(attempts) = operation.stage.attempts_mut() else { return };
+        attempts.latest_time = None;
         match reason {
             Refusal::Parked if Mutant::ParkedRequestNotRepeated.is_active() => {
-                operation.retry_time = Timestamp(u64::MAX);
+                attempts.retry_time = Timestamp(u64::MAX);
             }
             Refusal::Parked => {
-                operation.attempt_count += 1;
-                operation.schedule_retransmission(shared, shared.now);
-                self.retransmissions.push((operation.retry_time, sequence));
+                attempts.count += 1;
+                attempts.schedule_retransmission(
+                    shared.now,
+                    shared.leader_mut(shard).get_answer_delay(),
+                );
+                self.scan_time = self.scan_time.min(attempts.retry_time);
             }
             Refusal::PositionRequired(lsn) => {
-                shared.leader_mut(operation.shard).record_saved_lsn(lsn, operation.submission_time);
-                if operation.sent_after.is_none() {
-                    (operation.sent_after, operation.attempt_count) = (Some(lsn), 0);
+                shared.leader_mut(shard).record_saved_lsn(lsn, submission_time);
+                if attempts.sent_after.is_none() {
+                    (attempts.sent_after, attempts.count) = (Some(lsn), 0);
                     self.send_request(shared, sequence);
                 }
             }
             Refusal::Expired(frontier) => {
-                shared.leader_mut(operation.shard).discard_saved_lsn();
-                let resolution = match operation.provisional.as_deref() {
+                shared.leader_mut(shard).discard_saved_lsn();
+                let resolution = match operation.state.get_provisional_reply() {
                     // A leader never replaces its own entries.
                     Some(ProvisionalReply { position, success, .. })
                         if position.term == frontier.term && position.lsn <= frontier.lsn =>
@@ -341,8 +368,8 @@ impl<T> Session<T> {
                 self.resolve_operation(shared, sequence, resolution);
             }
             Refusal::Evicted | Refusal::OwnerEvicted(_) => {
-                shared.leader_mut(operation.shard).discard_saved_lsn();
-                self.handles.remove_shard(operation.shard);
+                shared.leader_mut(shard).discard_saved_lsn();
+                self.handles.remove_shard(shard);
                 self.evict_session(shared, sequence);
             }
             // The replica's map is stale, and an earlier attempt may have begun elsewhere.
@@ -353,7 +380,7 @@ impl<T> Session<T> {
                 self.resolve_operation(shared, sequence, Resolution::Failed(Failure::NoSuchShard));
             }
             Refusal::PredecessorMissing => {
-                let window = self.windows.get(&operation.shard);
+                let window = self.windows.get(shard);
                 let replay_time = match window.and_then(|window| window.replay_order.first()) {
                     Some(&(_, first)) => self.schedule_retry(shared, first, shared.now),
                     None => shared.now,
@@ -374,7 +401,7 @@ impl<T> Session<T> {
             self.fail_unsent_mutations(shared, 0, Failure::Evicted);
         }
         self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
-        self.end_leases(shared);
+        self.end_subscriptions(shared);
     }
 
     /// Schedules an attempt at a jittered backoff after `start`, and returns its time.
@@ -384,57 +411,27 @@ impl<T> Session<T> {
         sequence: Sequence,
         start: Timestamp,
     ) -> Timestamp {
-        let operation = self.operations.get_mut(&sequence).expect("the operation is pending");
-        let max_delay = REFUSAL_BACKOFF.compute_delay(operation.attempt_count).as_nanos() as u64;
+        let operation = self.operations.get_mut(sequence).expect("the operation is pending");
+        let attempts = operation.stage.attempts_mut().expect("the operation was sent");
+        let max_delay = REFUSAL_BACKOFF.compute_delay(attempts.count).as_nanos() as u64;
         let time =
             start + Duration::from_nanos(shared.random.sample_between(max_delay / 2, max_delay));
-        if time < operation.retry_time {
-            (operation.retry_time, operation.attempt_time) = (time, None);
-            self.retransmissions.push((time, sequence));
+        if time < attempts.retry_time {
+            (attempts.retry_time, attempts.latest_time) = (time, None);
+            self.scan_time = self.scan_time.min(time);
             shared.timers.insert((time, Timer::Retry(RequestId { client: self.client, sequence })));
         }
-        operation.retry_time
+        attempts.retry_time
     }
 
     fn replay_mutations(&mut self, shared: &mut Shared<T>, shard: ShardId) {
         if shared.leader_mut(shard).get_leader_or_defer(self.client).is_some()
-            && let Some(window) = self.windows.get(&shard)
+            && let Some(window) = self.windows.get(shard)
         {
             for (_, sequence) in Vec::from_iter(window.replay_order.iter().copied()) {
                 self.send_request(shared, sequence);
             }
             self.send_fsync(shared, shard);
         }
-    }
-
-    fn build_request(
-        &self,
-        replica: ReplicaId,
-        sequence: Sequence,
-        after: Option<Sequence>,
-        mode: ReplyMode,
-        age: Duration,
-        call: Call,
-    ) -> Output<T> {
-        let id = RequestId { client: self.client, sequence };
-        let window = self.windows.get(&replica.shard);
-        let first_pinned = window.and_then(MutationWindow::first_sequence);
-        let selective_acknowledgement =
-            window.and_then(MutationWindow::build_selective_acknowledgement);
-        let acknowledged_below = first_pinned.map_or(sequence, |first| first.min(sequence));
-        let age_ms = age.as_millis() as u64;
-        let sent_after = self.operations.get(&sequence).and_then(|operation| operation.sent_after);
-        let request = Request {
-            id,
-            acknowledged_below,
-            selective_acknowledgement,
-            after,
-            sent_after,
-            mode,
-            age_ms,
-            call,
-        };
-        let route = Route { group: self.group, replica };
-        Output::Send { route, message: ClientMessage::Request(request) }
     }
 }

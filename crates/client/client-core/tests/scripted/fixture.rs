@@ -202,10 +202,7 @@ impl Fixture {
     fn drain_outputs(&mut self) {
         while let Some(output) = self.core.poll_output() {
             match output {
-                Output::Send { route, message: ClientMessage::FindMembers(shard) } => {
-                    self.member_queries.push((route.replica, shard));
-                }
-                Output::Send { route, message: ClientMessage::FindLeader } => {
+                Output::Send { route, message } if *message == ClientMessage::FindLeader => {
                     self.probe_count += 1;
                     if let Some(hint) = self.hints[usize::from(route.replica.shard.0)] {
                         if let Some(count) = self.initial_credit_count {
@@ -218,13 +215,14 @@ impl Fixture {
                         self.core.handle_message(self.now, route, ServerMessage::Leader(hint));
                     }
                 }
-                Output::Send { message: ClientMessage::Request(request), .. } => {
-                    self.requests.push(request)
-                }
                 // Pings get no answer, so every path stays direct.
-                Output::Send { .. } => {}
+                Output::Send { route, message } => {
+                    if let ClientMessage::FindMembers(shard) = *message {
+                        self.member_queries.push((route.replica, shard));
+                    }
+                }
                 Output::Record(event) => self.history.push(event),
-                Output::ErrorPosition(_) => {}
+                Output::ErrorPosition(_) | Output::IdSent { .. } | Output::SentLate(_) => {}
                 Output::Returned { id, result, .. } => self.observed.push(match result {
                     Ok(response) if response.is_saved => Observed::Saved(id.sequence),
                     Ok(_) => Observed::Provisional(id.sequence),
@@ -239,6 +237,11 @@ impl Fixture {
                     self.observed.push(Observed::Fsync(unsaved.collect()));
                 }
                 Output::Watch { event, .. } => self.observed.push(Observed::Watch(event)),
+            }
+        }
+        for (_, message) in self.core.take_messages() {
+            if let ClientMessage::Request(request) = message {
+                self.requests.push(request);
             }
         }
     }

@@ -91,7 +91,7 @@ fn a_process_with_fewer_initial_credits_polls_a_stopped_replica_less_often() {
             fixture.core.advance(fixture.now);
             attempt_count += std::iter::from_fn(|| fixture.core.poll_output())
                 .filter(|output| {
-                    *output == Output::Send { route, message: ClientMessage::FindLeader }
+                    *output == Output::Send { route, message: ClientMessage::FindLeader.into() }
                 })
                 .count();
         }
@@ -124,7 +124,7 @@ fn a_process_without_initial_credits_postpones_its_probes_and_path_searches() {
 }
 
 fn is_control_message<T>(output: &Output<T>) -> bool {
-    matches!(output, Output::Send { message, .. } if !matches!(message, ClientMessage::Request(_)))
+    matches!(output, Output::Send { .. })
 }
 
 #[test]

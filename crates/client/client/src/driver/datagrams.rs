@@ -6,10 +6,8 @@
 use std::collections::hash_map::Entry;
 use std::net::IpAddr;
 
-use flushline_client_core::{ConnectionGroup, Route, Transport, TransportSelector};
-use flushline_protocol::{
-    ClientMessage, ConnectionId, DatagramOffer, DatagramSessionId, ReplicaId, Timestamp,
-};
+use flushline_client_core::{ConnectionGroup, RequestBatch, Route, Transport, TransportSelector};
+use flushline_protocol::{ConnectionId, DatagramOffer, DatagramSessionId, ReplicaId, Timestamp};
 use flushline_transport::{
     DatagramKind, DatagramSession, DatagramSocket, Endpoint, MAX_DATAGRAM_BYTES, Payload,
 };
@@ -47,6 +45,14 @@ impl Sockets {
     }
 }
 
+/// The messages of a batch that need TCP.
+pub(super) enum Remainder<'a> {
+    /// With the route of their connection.
+    All(Route),
+    /// These exceed a datagram, and take the connection of the batch's route.
+    Oversized(Vec<&'a [u8]>),
+}
+
 #[derive(Default)]
 pub(super) struct Datagrams {
     servers: FxHashMap<ReplicaId, Server>,
@@ -54,8 +60,6 @@ pub(super) struct Datagrams {
     /// The addresses of closed sessions that were confirmed. A restarted server needs no new ping.
     confirmed_addresses: FxHashSet<(IpAddr, u16)>,
     sockets: Sockets,
-    /// The requests of a route leave together and on one path, because a replay needs their order.
-    queued_requests: Vec<(Route, ClientMessage)>,
     payload: Payload,
     read_buffer: Vec<u8>,
 }
@@ -105,66 +109,50 @@ impl Datagrams {
         self.sockets.0.remove(&group);
     }
 
-    /// Returns `message` if it is certain to need the connection of `route`.
-    pub fn queue_message(
+    /// Sends `batch` as datagrams if it may.
+    pub fn send_batch<'a>(
         &mut self,
+        endpoint: &Endpoint,
         now: Timestamp,
-        route: Route,
-        message: ClientMessage,
-    ) -> Option<ClientMessage> {
-        let (ClientMessage::Request(request), Some(server)) =
-            (&message, self.servers.get_mut(&route.replica))
+        batch: &'a RequestBatch,
+    ) -> Remainder<'a> {
+        let route = batch.route;
+        let Some(Server { session, port, is_confirmed, channels }) =
+            self.servers.get_mut(&route.replica)
         else {
-            return Some(message);
+            return Remainder::All(route);
         };
-        if !server.channels.entry(route.group).or_default().queue_request(now, request) {
-            return Some(message);
+        let channel = channels.entry(route.group).or_default();
+        let transport = channel.select_transport(now, batch.summary, *is_confirmed);
+        let Some(socket) = self.sockets.open_socket(endpoint, route.group, session.local_ip())
+        else {
+            return Remainder::All(route);
+        };
+        let payload = &mut self.payload;
+        if channel.poll_ping() {
+            socket.send_datagram(session, *port, DatagramKind::Ping, payload);
         }
-        self.queued_requests.push((route, message));
-        None
-    }
-
-    /// Sends the queued requests. Returns those that need TCP, each with the route of its connection.
-    pub fn flush(&mut self, endpoint: &Endpoint, now: Timestamp) -> Vec<(Route, ClientMessage)> {
-        let mut stream_requests = Vec::new();
-        self.queued_requests.sort_by_cached_key(|(route, _)| *route);
-        let mut requests = self.queued_requests.drain(..).peekable();
-        while let Some(&(route, _)) = requests.peek() {
-            let messages =
-                std::iter::from_fn(|| Some(requests.next_if(|request| request.0 == route)?.1));
-            let Server { session, port, is_confirmed, channels } =
-                self.servers.get_mut(&route.replica).expect("no session closes before a flush");
-            let channel = channels.get_mut(&route.group).expect("its requests were counted");
-            let socket = self.sockets.open_socket(endpoint, route.group, session.local_ip());
-            let transport = channel.select_transport(now, *is_confirmed);
-            let Some(socket) = socket else {
-                stream_requests.extend(messages.map(|message| (route, message)));
-                continue;
-            };
-            let payload = &mut self.payload;
-            if channel.poll_ping() {
-                socket.send_datagram(session, *port, DatagramKind::Ping, payload);
+        match transport {
+            Transport::OwnConnection => return Remainder::All(route),
+            Transport::SharedConnection => {
+                return Remainder::All(Route { group: ConnectionGroup::default(), ..route });
             }
-            if transport != Transport::Datagram {
-                let is_own = transport == Transport::OwnConnection;
-                let group = if is_own { route.group } else { ConnectionGroup::default() };
-                stream_requests.extend(messages.map(|message| (Route { group, ..route }, message)));
-                continue;
-            }
-            for message in messages {
-                while !payload.append_message(session, &message) {
-                    if payload.is_empty() {
-                        stream_requests.push((route, message));
-                        break;
-                    }
-                    socket.send_datagram(session, *port, DatagramKind::Frames, payload);
+            Transport::Datagram => {}
+        }
+        let mut oversized = Vec::new();
+        for message in batch.iter_payloads() {
+            while !payload.append_encoded(session, message) {
+                if payload.is_empty() {
+                    oversized.push(message);
+                    break;
                 }
-            }
-            if !payload.is_empty() {
                 socket.send_datagram(session, *port, DatagramKind::Frames, payload);
             }
         }
-        stream_requests
+        if !payload.is_empty() {
+            socket.send_datagram(session, *port, DatagramKind::Frames, payload);
+        }
+        Remainder::Oversized(oversized)
     }
 
     /// Drains the sockets of `group`, and passes the payload of each frame to `handler`.

@@ -14,7 +14,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_client_core::{ClientCore, Config, ConnectionGroup, CoreHost, Output, Route};
+use flushline_client_core::{
+    ClientCore, Config, ConnectionGroup, CoreHost, Output, RequestBatch, Route,
+};
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
     ClientId, ClientMessage, ClusterMap, ConnectionId, MemberRecord, ReplicaId, ServerMessage,
@@ -26,7 +28,7 @@ use flushline_transport::{
 };
 use rustc_hash::FxHashMap;
 
-use self::datagrams::Datagrams;
+use self::datagrams::{Datagrams, Remainder};
 use self::standby::StandbySchedule;
 
 /// After the majority of a shard has rejected the client, so many other servers are asked for the
@@ -88,6 +90,8 @@ pub struct Driver<T, C = ClientCore<T>> {
     cluster: Cluster,
     endpoint: Endpoint,
     datagrams: Datagrams,
+    /// Kept for its buffers.
+    batch: RequestBatch,
     standby: StandbySchedule,
     /// Whether the cluster is so large that requests travel in batches through relays.
     is_grouped: bool,
@@ -153,6 +157,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             cluster,
             endpoint,
             datagrams: Datagrams::default(),
+            batch: RequestBatch::default(),
             standby: StandbySchedule::default(),
             is_grouped,
             connections: FxHashMap::default(),
@@ -405,17 +410,25 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         let mut has_results = false;
         while let Some(output) = self.core.poll_output() {
             if let Output::Send { route, message } = output {
-                if let Some(message) = self.datagrams.queue_message(now, route, message) {
-                    self.send_message(route, &message);
+                if let Some(connection) = self.connect_route(route) {
+                    self.endpoint.send(connection, &message);
                 }
             } else {
                 has_results |= !matches!(output, Output::Record(_));
                 handler(&mut self.core, now, output);
             }
         }
-        for (route, message) in self.datagrams.flush(&self.endpoint, now) {
-            self.send_message(route, &message);
+        let mut batch = std::mem::take(&mut self.batch);
+        while self.core.core_mut().take_batch(&mut batch) {
+            match self.datagrams.send_batch(&self.endpoint, now, &batch) {
+                Remainder::All(route) => self.send_payloads(route, batch.iter_payloads()),
+                Remainder::Oversized(payloads) if payloads.is_empty() => {}
+                Remainder::Oversized(payloads) => {
+                    self.send_payloads(batch.route, payloads.into_iter())
+                }
+            }
         }
+        self.batch = batch;
         has_results
     }
 
@@ -423,9 +436,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         route.group == ConnectionGroup::default() && !self.is_grouped
     }
 
-    fn send_message(&mut self, route: Route, message: &ClientMessage) {
+    fn send_payloads<'a>(&mut self, route: Route, payloads: impl Iterator<Item = &'a [u8]>) {
         if let Some(connection) = self.connect_route(route) {
-            self.endpoint.send(connection, message);
+            self.endpoint.send_payloads(connection, payloads);
         }
     }
 

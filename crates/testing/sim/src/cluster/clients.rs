@@ -47,17 +47,11 @@ impl<T> Cluster<T> {
     ) -> R {
         let (now, mut cost) = (self.now(), Duration::ZERO);
         let result = call_state_machine(|| function(now, &mut self.clients[core_index].core));
-        let mut counter = OutputCounter::default();
+        let (mut counter, mut messages) = (OutputCounter::default(), Vec::new());
         while let Some(output) = counter.poll_output(|| self.clients[core_index].core.poll_output())
         {
             match output {
-                Output::Send { route, .. } if !self.has_machine(route.replica) => {}
-                Output::Send { route, message } => {
-                    cost += MESSAGE_COST;
-                    let process_number = self.get_machine(route.replica).process_number;
-                    let connection = self.network.connect_route(core_index, route, process_number);
-                    self.send_packet(Packet::ToServer { connection, message });
-                }
+                Output::Send { route, message } => messages.push((route, *message)),
                 Output::Record(event) => {
                     let source = Source::Clients(core_index as u32);
                     self.recorder.record_event(now, source, HistoryEvent::Client(event));
@@ -66,6 +60,15 @@ impl<T> Cluster<T> {
                     cost += OPERATION_COST;
                     self.events.push_back(ClusterEvent::Client { core_index, output });
                 }
+            }
+        }
+        messages.extend(call_state_machine(|| self.clients[core_index].core.take_messages()));
+        for (route, message) in messages {
+            if self.has_machine(route.replica) {
+                cost += MESSAGE_COST;
+                let process_number = self.get_machine(route.replica).process_number;
+                let connection = self.network.connect_route(core_index, route, process_number);
+                self.send_packet(Packet::ToServer { connection, message });
             }
         }
         let ClientProcess { core, timer, iteration, .. } = &mut self.clients[core_index];

@@ -3,7 +3,7 @@
 //! The clients' own [`TransportSelector`] decides which requests are datagrams. A reply takes the
 //! transport of its request's last attempt. A ping takes no time.
 
-use flushline_client_core::{Transport, TransportSelector};
+use flushline_client_core::{BatchSummary, Transport, TransportSelector};
 use flushline_protocol::{ClientMessage, ConnectionId, RequestId, ServerMessage, Timestamp, codec};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -32,8 +32,10 @@ impl DatagramFilter {
             Packet::ToServer { connection, message: ClientMessage::Request(request) } => {
                 let Channel { selector, is_confirmed, datagram_requests } =
                     self.channels.entry(*connection).or_default();
-                let is_datagram = selector.queue_request(now, request)
-                    && selector.select_transport(now, *is_confirmed) == Transport::Datagram;
+                let mut batch = BatchSummary::default();
+                batch.add_request(request);
+                let is_datagram =
+                    selector.select_transport(now, batch, *is_confirmed) == Transport::Datagram;
                 if selector.poll_ping() && self.max_bytes > 0 {
                     *is_confirmed = true;
                     selector.handle_datagram();

@@ -89,21 +89,23 @@ impl Model {
         let mut counter = OutputCounter::default();
         while let Some(output) = counter.poll_output(|| self.core.poll_output()) {
             match output {
-                Output::Send { message: ClientMessage::FindLeader, .. } => {
+                Output::Send { message, .. } if *message == ClientMessage::FindLeader => {
                     self.deliver_message(ServerMessage::InitialCredits(self.initial_credit_count));
                     let hint = LeaderHint { term: TERM, leader: Some(FIRST_REPLICA.index) };
                     self.deliver_message(ServerMessage::Leader(hint));
-                }
-                Output::Send { message: ClientMessage::Request(request), .. }
-                    if !self.unanswered.contains(&request.id) =>
-                {
-                    self.unanswered.push_back(request.id)
                 }
                 Output::Returned { result: Err(Failure::QueueFull), .. } => {
                     self.queue_full_count += 1
                 }
                 Output::Returned { id, result: Err(failure), .. } => bail!("{id} fails: {failure}"),
                 _ => {}
+            }
+        }
+        for (_, message) in self.core.take_messages() {
+            if let ClientMessage::Request(request) = message
+                && !self.unanswered.contains(&request.id)
+            {
+                self.unanswered.push_back(request.id);
             }
         }
         Ok(())
