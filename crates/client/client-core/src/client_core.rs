@@ -361,6 +361,7 @@ impl<T> ClientCore<T> {
                         continue;
                     }
                 }
+                Timer::Loss(shard) => self.handle_loss_timer(shard),
                 Timer::Scan => self.scan_sessions(),
                 Timer::Session(client) => {
                     if let Some(session) = self.sessions.get_active_mut(client) {
@@ -378,6 +379,18 @@ impl<T> ClientCore<T> {
         if self.shared.pending_count == 0 {
             self.relay.end_searches(self.shared.now);
         }
+    }
+
+    fn handle_loss_timer(&mut self, shard: ShardId) {
+        let now = self.shared.now;
+        while let Some(expiry) = self.shared.leader_mut(shard).pop_loss_expiry(now) {
+            let session = self.sessions.get_active_mut(expiry.id.client);
+            session
+                .expect("a request with a timer is pending")
+                .handle_loss_expiry(&mut self.shared, expiry);
+        }
+        self.shared.leader_mut(shard).loss_timer = None;
+        self.shared.schedule_loss_timer(shard);
     }
 
     fn scan_sessions(&mut self) {

@@ -14,6 +14,7 @@ use flushline_protocol::{
 use crate::Config;
 use crate::credits::Credits;
 use crate::link_queue::LinkQueue;
+use crate::loss_detector::{Expiry, LossDetector};
 
 /// Probing starts once a shard with pending operations has sent no saved result for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -53,6 +54,7 @@ pub(crate) struct LeaderTracker {
     /// The smoothed time from a request to its first answer.
     latency_ns: u64,
     pub(crate) link_queue: LinkQueue,
+    pub(crate) loss_detector: LossDetector,
     pub(crate) relay_delay: Duration,
     /// A saved LSN, and a time at which the frontier was not above it. The time is the driver's,
     /// because the shard goes on while this process is paused.
@@ -60,8 +62,9 @@ pub(crate) struct LeaderTracker {
     /// One for each member.
     probes: Vec<ProbeState>,
     last_member_query: Timestamp,
-    /// The time of this shard's entry in the timer queue.
+    /// The times of this shard's entries in the timer queue.
     pub(crate) timer: Option<Timestamp>,
+    pub(crate) loss_timer: Option<Timestamp>,
     /// Sessions that must send their requests again even if the same leader is confirmed.
     pub(crate) deferred_sessions: BTreeSet<ClientId>,
 }
@@ -182,6 +185,19 @@ impl LeaderTracker {
     pub(crate) fn get_probe_backoff(&self) -> Duration {
         let credit_count = self.credits.initial_count.unwrap_or(u32::MAX);
         Duration::from_millis(MAX_PROBE_BACKOFF_MS.unbounded_shr(credit_count))
+    }
+
+    pub(crate) fn get_loss_deadline(&self) -> Option<Timestamp> {
+        self.loss_detector.next_deadline(self.get_loss_delay())
+    }
+
+    pub(crate) fn pop_loss_expiry(&mut self, now: Timestamp) -> Option<Expiry> {
+        self.loss_detector.pop_expiry(now, self.get_loss_delay())
+    }
+
+    /// Early copies need no further credit, so they wait like probes.
+    fn get_loss_delay(&self) -> Duration {
+        self.relay_delay + self.get_probe_backoff()
     }
 
     /// A leader announces its term only once, so a probe has to confirm it.

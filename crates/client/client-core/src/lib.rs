@@ -10,6 +10,7 @@ mod credits;
 mod id_pool;
 mod leader;
 mod link_queue;
+mod loss_detector;
 mod mutation_window;
 mod outbox;
 mod path;

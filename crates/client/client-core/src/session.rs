@@ -39,7 +39,9 @@ pub use self::call_scope::CallScope;
 use self::call_scope::DependentScopes;
 use self::fsync::Fsyncs;
 use self::handles::Handles;
-use self::operation::{CallParameters, CallState, PendingOperation, ProvisionalReply, Stage};
+use self::operation::{
+    Attempts, CallParameters, CallState, PendingOperation, ProvisionalReply, Stage,
+};
 use self::operation_table::OperationTable;
 use self::subscriptions::Subscriptions;
 use self::table::SessionRecord;
@@ -270,8 +272,14 @@ impl<T> Session<T> {
                 Resolution::Finished(position, Ok(success))
             }
         };
-        let CallParameters { shard, submission_time, .. } = operation.parameters;
-        shared.leader_mut(shard).record_saved_lsn(position.lsn, submission_time);
+        let CallParameters { shard, is_mutation, submission_time, .. } = operation.parameters;
+        let (now, leader) = (shared.now, shared.leader_mut(shard));
+        leader.record_saved_lsn(position.lsn, submission_time);
+        if let Some(&Attempts { latest_time: Some(time), is_repeated: false, .. }) =
+            operation.stage.attempts()
+        {
+            leader.loss_detector.record_result(now, time, is_mutation, grant);
+        }
         self.resolve_operation(shared, id.sequence, resolution);
         true
     }
@@ -306,6 +314,9 @@ impl<T> Session<T> {
     ) -> Option<PendingOperation<T>> {
         let operation = self.operations.get_mut(sequence)?;
         operation.release_credit(shared, RequestId { client: self.client, sequence });
+        if let Some(attempts) = operation.stage.attempts_mut() {
+            attempts.stop_loss_timer(shared.leader_mut(operation.parameters.shard));
+        }
         shared.remove_operation(operation.parameters.shard);
         self.operations.remove(sequence)
     }

@@ -33,6 +33,8 @@ pub(crate) enum Timer {
     Scan,
     /// The backoff after a refusal.
     Retry(RequestId),
+    /// A request to the shard may need an early copy.
+    Loss(ShardId),
     MapQuery,
     /// The shard's backlog window opens.
     Backlog(ShardId),
@@ -174,6 +176,7 @@ impl<T> Shared<T> {
     }
 
     pub(crate) fn start_term(&mut self, shard: ShardId) {
+        self.leader_mut(shard).loss_detector.start_term();
         let credits = &mut self.leaders[usize::from(shard.0)].credits;
         credits.start_term(self.now, &mut self.random);
         if credits.backlog.start_time > self.now {
@@ -232,6 +235,14 @@ impl<T> Shared<T> {
         if let (Some(time), queued_time) = (leader.compute_probe_time(), leader.timer) {
             let time = self.schedule_timer(Timer::Probe(shard), queued_time, time.max(self.now));
             self.leader_mut(shard).timer = Some(time);
+        }
+    }
+
+    pub(crate) fn schedule_loss_timer(&mut self, shard: ShardId) {
+        let leader = self.leader_mut(shard);
+        if let (Some(time), queued_time) = (leader.get_loss_deadline(), leader.loss_timer) {
+            let time = self.schedule_timer(Timer::Loss(shard), queued_time, time.max(self.now));
+            self.leader_mut(shard).loss_timer = Some(time);
         }
     }
 

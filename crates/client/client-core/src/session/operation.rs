@@ -8,6 +8,8 @@ use flushline_protocol::{
 use smallvec::SmallVec;
 
 use crate::credits::{CreditState, QueueEntry};
+use crate::leader::LeaderTracker;
+use crate::loss_detector::LossTimer;
 use crate::shared::Shared;
 
 pub(super) struct PendingOperation<T> {
@@ -78,13 +80,17 @@ pub(super) enum Stage {
 pub(super) struct Attempts {
     /// The latest attempt went to the leader of this term.
     pub term: Term,
-    /// The attempts in `term`.
+    /// The attempts in `term`, without early copies.
     pub count: u32,
     pub retry_time: Timestamp,
     /// The time of the first attempt in `term` since the last answer.
     pub unanswered_time: Option<Timestamp>,
     /// The time of the latest attempt, unless that was refused.
     pub latest_time: Option<Timestamp>,
+    /// Runs while the first attempt in `term` has neither a saved result nor a refusal.
+    pub loss_timer: Option<LossTimer>,
+    /// Whether an answer may be to another attempt than the latest.
+    pub is_repeated: bool,
     pub sent_after: Option<Lsn>,
     /// The predecessor that the latest attempt named.
     pub after: Option<Sequence>,
@@ -122,6 +128,15 @@ impl<T> CallState<T> {
     /// Other requests wait for replays and id grants, and open handles depend on keepalives.
     pub fn needs_credit(&self) -> bool {
         matches!(self, Self::Waiting(_) | Self::TimedOut { .. })
+    }
+}
+
+impl Attempts {
+    #[inline]
+    pub fn stop_loss_timer(&mut self, leader: &mut LeaderTracker) {
+        if let Some(timer) = self.loss_timer.take() {
+            leader.loss_detector.stop_timer(timer);
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use super::{
 };
 use crate::credits::CreditState;
 use crate::link_queue::MAX_LINK_DELAY;
+use crate::loss_detector::Expiry;
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
 use crate::{Failure, Output, Route};
@@ -21,7 +22,7 @@ use crate::{Failure, Output, Route};
 /// A recording core reports the first attempt that is sent at this age or later.
 const MIN_LATE_AGE_MS: u64 = 1000;
 
-/// Retransmission only repairs a dropped message. Probes detect a failover much earlier.
+/// Retransmission only repairs a dropped message that no early copy has. Probes detect a failover much earlier.
 const RETRANSMIT_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(400), max: Duration::from_secs(2) };
 const REFUSAL_BACKOFF: Backoff =
@@ -47,6 +48,7 @@ impl Attempts {
         if self.term != term {
             (self.term, self.count, self.unanswered_time) = (term, 0, None);
         }
+        self.is_repeated = self.count > 0;
         self.count += 1;
         self.unanswered_time.get_or_insert(now);
         self.latest_time = Some(now);
@@ -85,7 +87,7 @@ impl<T> PendingOperation<T> {
             if now - time > queue_delay + MAX_LINK_DELAY {
                 grant.change_percent = grant.change_percent.min(SLOW_LINK_PERCENT);
             }
-            if is_prompt && attempts.count == 1 {
+            if is_prompt && !attempts.is_repeated {
                 latency = now - time;
             }
         }
@@ -166,7 +168,27 @@ fn build_fsync_call(shard: ShardId) -> Call {
 
 impl<T> Session<T> {
     /// Sends an attempt, unless the operation still waits for something.
+    #[inline]
     pub(super) fn send_request(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        self.send_attempt(shared, sequence, false);
+    }
+
+    pub(crate) fn handle_loss_expiry(&mut self, shared: &mut Shared<T>, expiry: Expiry) {
+        let Expiry { id: RequestId { sequence, .. }, timer, needs_copy } = expiry;
+        let operation =
+            self.operations.get_mut(sequence).expect("a request with a timer is pending");
+        let attempts = operation.stage.attempts_mut().expect("a request with a timer was sent");
+        attempts.loss_timer = timer;
+        let leader = shared.leader_mut(operation.parameters.shard);
+        if attempts.term != leader.term() || !leader.is_confirmed() {
+            attempts.stop_loss_timer(leader);
+        } else if needs_copy {
+            self.send_attempt(shared, sequence, true);
+        }
+    }
+
+    /// An early copy does not change when the request is retransmitted regularly.
+    fn send_attempt(&mut self, shared: &mut Shared<T>, sequence: Sequence, is_early_copy: bool) {
         let Some(operation) = self.operations.get_mut(sequence) else { return };
         if !operation.stage.is_sendable() {
             return;
@@ -199,14 +221,25 @@ impl<T> Session<T> {
             operation.stage = Stage::Sent(Attempts::default());
         }
         let attempts = operation.stage.attempts_mut().expect("the stage was just set");
-        attempts.start_attempt(now, term);
-        attempts.schedule_retransmission(now, leader.get_answer_delay());
-        self.scan_time = self.scan_time.min(attempts.retry_time);
+        if is_early_copy {
+            attempts.is_repeated = true;
+        } else {
+            attempts.start_attempt(now, term);
+            attempts.schedule_retransmission(now, leader.get_answer_delay());
+            self.scan_time = self.scan_time.min(attempts.retry_time);
+            attempts.stop_loss_timer(leader);
+            if !attempts.is_repeated {
+                attempts.loss_timer = leader.loss_detector.start_timer(now, id, is_mutation);
+            }
+        }
         if let Some(window) = &mut window {
             attempts.set_predecessor(after, window);
         }
         if is_mutation && attempts.sent_after.is_none() {
             attempts.sent_after = leader.get_recent_lsn(driver_time);
+        }
+        if leader.loss_timer.is_none() {
+            shared.schedule_loss_timer(shard);
         }
         let age_ms = now.0.saturating_sub(scheduled_time.0) / 1_000_000;
         if !operation.unsent_ids.is_empty() {
@@ -334,6 +367,7 @@ impl<T> Session<T> {
         }
         let Some(attempts) = operation.stage.attempts_mut() else { return };
         attempts.latest_time = None;
+        attempts.stop_loss_timer(shared.leader_mut(shard));
         match reason {
             Refusal::Parked if Mutant::ParkedRequestNotRepeated.is_active() => {
                 attempts.retry_time = Timestamp(u64::MAX);
