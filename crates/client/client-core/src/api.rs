@@ -8,6 +8,10 @@ use flushline_protocol::{
 };
 use flushline_relay::RelayConfig;
 
+/// [`ClientCore::handle_replies`](crate::ClientCore::handle_replies) works best with this many replies. The state
+/// of their operations then fits in the CPU's first cache.
+pub const REPLY_GROUP_SIZE: usize = 16;
+
 /// As the `id` of a create, symlink or mkdir: the core takes a granted id. A file goes to the shard
 /// of its entry, and a directory to a shard chosen by a hash of its parent and name.
 /// A [`DirectoryPlacer`](crate::DirectoryPlacer) keeps subtrees together and avoids unavailable shards.

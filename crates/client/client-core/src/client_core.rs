@@ -195,15 +195,16 @@ impl<T> ClientCore<T> {
         session.submit_fsync(&mut self.shared, context)
     }
 
-    #[inline]
-    pub fn handle_message(&mut self, now: Timestamp, route: Route, message: ServerMessage) {
+    /// Like [`Self::handle_message`] for each of `replies`, which is empty afterwards.
+    pub fn handle_replies(&mut self, now: Timestamp, route: Route, replies: &mut Vec<Reply>) {
         self.shared.advance_clock(now);
-        if let ServerMessage::Reply(reply) = message {
-            self.relay.record_direct_answer(self.shared.now, route.replica);
+        self.relay.record_direct_answer(self.shared.now, route.replica);
+        if replies.len() > 1 {
+            self.sessions.prefetch_operations(replies.iter().map(|reply| reply.id));
+        }
+        for reply in replies.drain(..) {
             self.handle_reply(route.replica.shard, reply);
             self.run_shared_work();
-        } else {
-            self.handle_other_message(route, message);
         }
     }
 
@@ -227,7 +228,8 @@ impl<T> ClientCore<T> {
         }
     }
 
-    fn handle_other_message(&mut self, route: Route, message: ServerMessage) {
+    pub fn handle_message(&mut self, now: Timestamp, route: Route, message: ServerMessage) {
+        self.shared.advance_clock(now);
         let now = self.shared.now;
         let Some((sender, message)) = self.relay.unwrap_message(now, route.replica, message) else {
             return self.run_relay_actions();

@@ -1,16 +1,15 @@
 //! The workers that name inodes by id: the driver and the async client.
 
 use std::cell::RefCell;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::bail;
 use flushline_client::{Client, Cluster, Driver, generate_client_id, to_file_time};
 use flushline_client_core::{
     AUTOMATIC_ID, ClientCore, Config, ConnectionGroup, Output, select_shard,
 };
 use flushline_protocol::{
     AttributeChanges, Call, ClientId, Credentials, Durability, FileKind, MAX_PAGE_ENTRIES, Name,
-    Operation, Success, XattrMode,
+    Operation, Success, Timestamp, XattrMode,
 };
 use flushline_transport::read_clock;
 use futures_util::TryStreamExt;
@@ -18,13 +17,16 @@ use futures_util::stream::FuturesUnordered;
 
 use crate::phase::Phase;
 use crate::tree::{
-    Answer, CHANGED_MODE, Directory, INITIAL_MODE, PhaseOperation, VALUE, XATTR_NAME,
+    Answer, CHANGED_MODE, Directory, EntryName, INITIAL_MODE, PhaseOperation, VALUE, XATTR_NAME,
 };
 use crate::worker::{StepQueue, Worker, block_on};
 
+/// The servers start on a batch while the next one is built.
+const MAX_BATCH_SIZE: usize = 512;
+
 pub(crate) struct DriverWorker {
     /// The context is the index of a step and its start time.
-    driver: Driver<(usize, Instant)>,
+    driver: Driver<(usize, Timestamp)>,
     session: ClientId,
     caller: Credentials,
     durability: Durability,
@@ -50,40 +52,48 @@ impl Worker for DriverWorker {
     fn run_steps(&mut self, queue: &mut StepQueue) -> anyhow::Result<()> {
         let (session, durability) = (self.session, self.durability);
         let time = to_file_time(SystemTime::now());
-        let submit = |core: &mut ClientCore<_>, operation, context| {
+        let submit = |core: &mut ClientCore<_>, now, operation, context| {
             let call = Call { caller: self.caller.clone(), time, operation };
-            core.submit(read_clock(), session, call, durability, context);
+            core.submit(now, session, call, durability, context);
         };
-        let (mut pending_count, mut outputs) = (0, Vec::new());
+        let mut pending_count = 0;
         loop {
-            while pending_count < self.outstanding_count
-                && let Some(step) = queue.take_step()
-            {
-                submit(self.driver.core_mut(), build_operation(step), (step.index, Instant::now()));
+            // An operation's latency runs from the start of its batch to the end of its reply's batch.
+            let (now, core) = (read_clock(), self.driver.core_mut());
+            let batch_size = (self.outstanding_count - pending_count).min(MAX_BATCH_SIZE);
+            for step in queue.take_steps(batch_size) {
+                submit(core, now, build_operation(step), (step.index, now));
                 pending_count += 1;
             }
             if pending_count == 0 {
-                self.driver.core_mut().submit_fsync(read_clock(), session, (0, Instant::now()));
+                core.submit_fsync(now, session, (0, now));
                 pending_count += 1;
             }
-            self.driver.poll(None, |_, _, output| outputs.push(output))?;
-            for output in outputs.drain(..) {
-                match output {
-                    Output::Returned { context: (index, start), result, .. } => {
-                        let (step, success) = (queue.get_step(index), result?.success);
-                        if let Some(operation) = build_close(step, &success) {
-                            submit(self.driver.core_mut(), operation, (index, start));
-                        } else {
-                            queue.finish_step(step, start, &to_answer(success))?;
-                            pending_count -= 1;
+            let has_capacity = pending_count < self.outstanding_count && !queue.is_empty();
+            let mut result = None;
+            self.driver.poll(has_capacity.then_some(Duration::ZERO), |core, now, output| {
+                let error = match output {
+                    Output::Returned { context: (index, start), result: Ok(response), .. } => {
+                        let step = queue.get_step(index);
+                        if let Some(operation) = build_close(step, &response.success) {
+                            return submit(core, now, operation, (index, start));
                         }
+                        pending_count -= 1;
+                        let answer = to_answer(response.success);
+                        let Err(error) = queue.finish_step(step, now - start, &answer) else {
+                            return;
+                        };
+                        Some(error)
                     }
-                    Output::FsyncReturned { unsaved, .. } if unsaved.is_empty() => return Ok(()),
-                    Output::FsyncReturned { unsaved, .. } => {
-                        bail!(flushline_client::Error::Unsaved(unsaved))
-                    }
-                    _ => {}
-                }
+                    Output::Returned { result: Err(failure), .. } => Some(failure.into()),
+                    Output::FsyncReturned { unsaved, .. } => (!unsaved.is_empty())
+                        .then(|| flushline_client::Error::Unsaved(unsaved).into()),
+                    _ => return,
+                };
+                result.get_or_insert(error.map_or(Ok(()), Err));
+            })?;
+            if let Some(result) = result {
+                return result;
             }
         }
     }
@@ -97,7 +107,7 @@ pub(crate) struct ClientWorker {
 impl Worker for ClientWorker {
     fn run_steps(&mut self, queue: &mut StepQueue) -> anyhow::Result<()> {
         let queue = RefCell::new(queue);
-        let take_step = || queue.borrow_mut().take_step();
+        let take_step = || queue.borrow().take_step();
         let run_task = async |_| {
             while let Some(step) = take_step() {
                 let start = Instant::now();
@@ -105,7 +115,7 @@ impl Worker for ClientWorker {
                 if let Some(operation) = build_close(step, &success) {
                     success = self.client.execute(operation).await?.success;
                 }
-                queue.borrow_mut().finish_step(step, start, &to_answer(success))?;
+                queue.borrow_mut().finish_step(step, start.elapsed(), &to_answer(success))?;
             }
             anyhow::Ok(())
         };
@@ -119,8 +129,8 @@ impl Worker for ClientWorker {
 }
 
 fn build_operation(step: PhaseOperation) -> Operation {
-    let convert = |(directory, name): (&Directory, String)| {
-        (directory.id, Name::new(name).expect("generated names are valid"))
+    let convert = |(directory, name): (&Directory, EntryName)| {
+        (directory.id, Name::new(name.as_bytes()).expect("generated names are valid"))
     };
     let (inode, (parent, name)) = (step.get_inode(), convert(step.build_entry()));
     let (id, mode) = (AUTOMATIC_ID, INITIAL_MODE);

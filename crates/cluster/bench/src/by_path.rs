@@ -95,7 +95,7 @@ impl Worker for BatchWorker {
     fn run_steps(&mut self, queue: &mut StepQueue) -> anyhow::Result<()> {
         while let Some(step) = queue.take_step() {
             let start = Instant::now();
-            queue.finish_step(step, start, &self.execute_step(step)?)?;
+            queue.finish_step(step, start.elapsed(), &self.execute_step(step)?)?;
         }
         self.call_process(json!({"op": "fsync"})).map(drop)
     }
@@ -122,7 +122,7 @@ impl Worker for MountWorker {
             let start = Instant::now();
             let answer = call_kernel(step.phase, &path, &new_path)
                 .with_context(|| path.display().to_string())?;
-            queue.finish_step(step, start, &answer)?;
+            queue.finish_step(step, start.elapsed(), &answer)?;
         }
         Ok(())
     }

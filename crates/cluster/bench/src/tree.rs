@@ -33,6 +33,28 @@ pub(crate) struct Directory {
     pub(crate) path: String,
 }
 
+/// The name `output-HASH.SUFFIX`. `format!` would cost as much as the client's work for a lookup.
+pub(crate) struct EntryName {
+    bytes: [u8; 32],
+    length: usize,
+}
+
+impl EntryName {
+    fn new(hash: u64, suffix: &str) -> Self {
+        let mut bytes = *b"output-0000000000000000.        ";
+        for (index, digit) in bytes[7..23].iter_mut().rev().enumerate() {
+            *digit = b"0123456789abcdef"[(hash >> (4 * index)) as usize % 16];
+        }
+        let length = 24 + suffix.len();
+        bytes[24..length].copy_from_slice(suffix.as_bytes());
+        Self { bytes, length }
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
+
 pub(crate) struct Tree {
     pub(crate) root: Directory,
     /// Pairs of a source and a destination on consecutive shards.
@@ -116,13 +138,13 @@ impl PhaseOperation<'_> {
     }
 
     /// Returns the entry that the operation creates or uses.
-    pub(crate) fn build_entry(&self) -> (&Directory, String) {
+    pub(crate) fn build_entry(&self) -> (&Directory, EntryName) {
         let suffix = if self.phase == Phase::Rename { "link" } else { "nc" };
         (&self.get_directories()[0], self.build_name(suffix))
     }
 
     /// Returns the new entry of a link or a rename.
-    pub(crate) fn build_new_entry(&self) -> (&Directory, String) {
+    pub(crate) fn build_new_entry(&self) -> (&Directory, EntryName) {
         let [source, destination] = self.get_directories();
         match self.phase {
             Phase::Link => (source, self.build_name("link")),
@@ -136,8 +158,9 @@ impl PhaseOperation<'_> {
         if self.phase == Phase::Readdir {
             return [self.get_listed_directory().path.clone(), String::new()];
         }
-        [self.build_entry(), self.build_new_entry()]
-            .map(|(directory, name)| format!("{}/{name}", directory.path))
+        [self.build_entry(), self.build_new_entry()].map(|(directory, name)| {
+            format!("{}/{}", directory.path, name.as_bytes().escape_ascii())
+        })
     }
 
     pub(crate) fn check_answer(&self, answer: &Answer) -> anyhow::Result<()> {
@@ -169,8 +192,8 @@ impl PhaseOperation<'_> {
     }
 
     /// Names are scattered, because ascending keys are the best case of an LSM tree.
-    fn build_name(&self, suffix: &str) -> String {
+    fn build_name(&self, suffix: &str) -> EntryName {
         let hash = derive_seed(self.phase.get_inode_set() as u64, self.index as u64);
-        format!("output-{hash:016x}.{suffix}")
+        EntryName::new(hash, suffix)
     }
 }

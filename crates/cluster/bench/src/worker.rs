@@ -1,7 +1,7 @@
 //! Runs one phase on one thread per worker.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::time::Duration;
 
 use hdrhistogram::Histogram;
 
@@ -30,21 +30,30 @@ impl<'a> StepQueue<'a> {
         PhaseOperation { tree: self.tree, phase: self.phase, index }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.taken_count.load(Ordering::Relaxed) >= self.step_count
+    }
+
+    pub(crate) fn take_step(&self) -> Option<PhaseOperation<'a>> {
+        self.take_steps(1).next()
+    }
+
     /// Existing inodes are visited out of creation order, which would favor the block cache.
-    pub(crate) fn take_step(&mut self) -> Option<PhaseOperation<'a>> {
-        let number = self.taken_count.fetch_add(1, Ordering::Relaxed);
+    pub(crate) fn take_steps(&self, max_count: usize) -> impl Iterator<Item = PhaseOperation<'a>> {
+        let first_number = self.taken_count.fetch_add(max_count, Ordering::Relaxed);
         let factor = if self.phase.creates_inode() { 1 } else { PERMUTATION_FACTOR };
-        (number < self.step_count)
-            .then(|| self.get_step((number as u128 * factor % self.step_count as u128) as usize))
+        (first_number..self.step_count.min(first_number + max_count)).map(move |number| {
+            self.get_step((number as u128 * factor % self.step_count as u128) as usize)
+        })
     }
 
     pub(crate) fn finish_step(
         &mut self,
         step: PhaseOperation,
-        start: Instant,
+        latency: Duration,
         answer: &Answer,
     ) -> anyhow::Result<()> {
-        self.latencies_ns.record(start.elapsed().as_nanos() as u64)?;
+        self.latencies_ns.record(latency.as_nanos() as u64)?;
         step.check_answer(answer)
     }
 }

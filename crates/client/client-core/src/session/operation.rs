@@ -1,6 +1,9 @@
 //! A pending operation. The state of its call and that of its attempts change independently: a call can
 //! return while attempts continue, and any number of attempts can fail before it returns.
 
+use std::hint::black_box;
+use std::mem::discriminant;
+
 use flushline_protocol::{
     Call, ClientEvent, Durability, InodeId, LogPosition, Lsn, Operation, RequestId, Sequence,
     ShardId, Success, Term, Timestamp,
@@ -177,6 +180,14 @@ impl<T> PendingOperation<T> {
             has_priority: false,
             unsent_ids: SmallVec::new(),
         }
+    }
+
+    /// Reads a field of each part, so that the CPU starts to load them all.
+    #[inline]
+    pub fn prefetch_fields(&self) {
+        black_box((discriminant(&self.call.operation), self.call.time, self.parameters.deadline));
+        black_box((discriminant(&self.state), discriminant(&self.stage), self.credit));
+        black_box(self.unsent_ids.len());
     }
 
     /// Returns `None` once the timeout was reported.

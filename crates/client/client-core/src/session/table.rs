@@ -4,13 +4,15 @@
 //! So an idle session is only a small record. An active one borrows the [`Session`] that was released
 //! last, with all its buffers. Replies, timers and failovers visit only the active sessions.
 
+use std::hint::black_box;
 use std::ops::RangeInclusive;
 
-use flushline_protocol::{ClientId, Sequence};
+use flushline_protocol::{ClientId, RequestId, Sequence};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::Session;
-use crate::ConnectionGroup;
+use crate::{ConnectionGroup, REPLY_GROUP_SIZE};
 
 const MAX_SPARE_SESSIONS: usize = 4096;
 
@@ -75,6 +77,22 @@ impl<T> SessionTable<T> {
     #[inline]
     pub fn get_active_mut(&mut self, client: ClientId) -> Option<&mut Session<T>> {
         self.active.get_mut(&client).map(Box::as_mut)
+    }
+
+    /// Loads the operations `ids` into the CPU cache. Each step of a lookup runs for all of them before the
+    /// next, so that their cache misses overlap.
+    pub fn prefetch_operations(&self, ids: impl Iterator<Item = RequestId>) {
+        let sessions = SmallVec::<[_; REPLY_GROUP_SIZE]>::from_iter(
+            ids.filter_map(|id| Some((self.get_active(id.client)?, id.sequence))),
+        );
+        for (session, _) in &sessions {
+            black_box((session.client, session.operations.is_empty(), session.fsyncs.is_empty()));
+            black_box((session.timer, session.order_waiters.len(), session.unsaved_ordinals.len()));
+        }
+        let operations = SmallVec::<[_; REPLY_GROUP_SIZE]>::from_iter(
+            sessions.iter().filter_map(|(session, sequence)| session.operations.get(*sequence)),
+        );
+        operations.iter().for_each(|operation| operation.prefetch_fields());
     }
 
     /// In no particular order.

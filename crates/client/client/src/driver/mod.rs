@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod map_cache;
+mod replies;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use flushline_transport::{
 use rustc_hash::FxHashMap;
 
 use self::datagrams::{Datagrams, Remainder};
+use self::replies::ReplyGroup;
 use self::standby::StandbySchedule;
 
 /// After the majority of a shard has rejected the client, so many other servers are asked for the
@@ -92,6 +94,7 @@ pub struct Driver<T, C = ClientCore<T>> {
     datagrams: Datagrams,
     /// Kept for its buffers.
     batch: RequestBatch,
+    replies: ReplyGroup,
     standby: StandbySchedule,
     /// Whether the cluster is so large that requests travel in batches through relays.
     is_grouped: bool,
@@ -158,6 +161,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             endpoint,
             datagrams: Datagrams::default(),
             batch: RequestBatch::default(),
+            replies: ReplyGroup::default(),
             standby: StandbySchedule::default(),
             is_grouped,
             connections: FxHashMap::default(),
@@ -267,6 +271,17 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             })?;
         }
         while let Some(event) = self.endpoint.next_event() {
+            if let Event::Frame { connection, payload, .. } = event
+                && let Some(route) = self.replies.get_route(connection)
+                && let Some(client) = self.replies.try_add_reply(payload)
+            {
+                self.endpoint.record_session_input((route.replica, client));
+                if self.replies.is_full() {
+                    self.replies.deliver_replies(now, self.core.core_mut());
+                }
+                continue;
+            }
+            self.replies.finish_run(now, self.core.core_mut());
             match event {
                 Event::Frame { connection, payload, .. }
                     if self.map_queries.contains_key(&connection) =>
@@ -297,6 +312,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                             self.datagrams.open_session(endpoint, connection, replica, offer);
                         }
                     } else {
+                        if matches!(message, ServerMessage::Reply(_)) {
+                            self.replies.start_run(connection, route);
+                        }
                         self.core.core_mut().handle_message(now, route, message);
                     }
                 }
@@ -321,6 +339,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                 Event::Accepted { .. } => unreachable!("a client has no listener"),
             }
         }
+        self.replies.finish_run(now, self.core.core_mut());
         if let Some(map) = self.map_cache.as_mut().and_then(|cache| cache.poll_stored_map()) {
             self.core.core_mut().merge_member_records(now, list_member_changes(&map));
         }
