@@ -2,13 +2,13 @@
 //! costs milliseconds instead of the regular retransmission timeout.
 //!
 //! A leader answers in any order, so a late answer does not prove a loss. Two limits keep the early copies
-//! from adding to an overload or an outage. Each copy spends a share of the results of a leader with spare
-//! capacity, and a leader that answers no later request gets only `MAX_SILENT_COPIES`.
+//! from adding to an overload or an outage. Each copy spends a share of the results of a leader without a
+//! queue, and a leader that answers no later request gets only `MAX_SILENT_COPIES`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flushline_protocol::{CreditGrant, RequestId, Timestamp};
+use flushline_protocol::{CreditGrant, OperationKind, RequestId, Timestamp};
 
 /// Shorter delays are common on a machine that does other work.
 const MIN_TIMEOUT: Duration = Duration::from_millis(10);
@@ -18,11 +18,36 @@ const MAX_EXPIRY_COUNT: u32 = 15;
 const RESULTS_PER_COPY: u32 = 5;
 const MAX_BURST_COPIES: u32 = 32;
 const MAX_SILENT_COPIES: u32 = 2;
+/// A leader grants less once requests wait for it for 5 ms.
+const MIN_IDLE_PERCENT: i8 = 90;
+
+/// Requests whose round trips are comparable.
+#[derive(Clone, Copy)]
+pub(crate) enum LatencyClass {
+    Read,
+    /// It waits for a flush.
+    Mutation,
+    /// It may wait for flushes on several shards.
+    Transaction,
+}
+
+impl LatencyClass {
+    const ALL: [Self; 3] = [Self::Read, Self::Mutation, Self::Transaction];
+
+    pub fn from_kind(kind: OperationKind) -> Self {
+        use OperationKind::*;
+        match kind {
+            Rename | ReplaceExpected | Link | Mkdir | Rmdir | RmdirExpected => Self::Transaction,
+            _ if kind.is_mutation() => Self::Mutation,
+            _ => Self::Read,
+        }
+    }
+}
 
 /// Names the entry of a request in a [`LossDetector`].
 #[derive(Clone, Copy)]
 pub(crate) struct LossTimer {
-    is_mutation: bool,
+    class: LatencyClass,
     number: u64,
 }
 
@@ -37,9 +62,8 @@ struct Entry {
     copy_count: u32,
 }
 
-/// The reads or the mutations, which also wait for a flush.
 #[derive(Default)]
-struct RequestClass {
+struct TimerQueue {
     /// In the order of `start_time`. The first is never `None`.
     entries: VecDeque<Option<Entry>>,
     first_number: u64,
@@ -47,7 +71,7 @@ struct RequestClass {
     round_trip_ns: Option<(u64, u64)>,
 }
 
-impl RequestClass {
+impl TimerQueue {
     #[inline]
     fn remove_entry(&mut self, number: u64) -> Option<Entry> {
         let entry = self.entries.get_mut(number.checked_sub(self.first_number)? as usize)?.take();
@@ -65,7 +89,7 @@ impl RequestClass {
 
 #[derive(Default)]
 pub(crate) struct LossDetector {
-    classes: [RequestClass; 2],
+    queues: [TimerQueue; LatencyClass::ALL.len()],
     /// The results that no copy has spent.
     result_count: u32,
     /// The latest send time of a request that has a result.
@@ -82,22 +106,22 @@ pub(crate) struct Expiry {
 }
 
 impl LossDetector {
-    /// Returns `None` until the class of the request has a measured round trip.
+    /// Returns `None` until `class` has a measured round trip.
     #[inline]
     pub fn start_timer(
         &mut self,
         now: Timestamp,
         id: RequestId,
-        is_mutation: bool,
+        class: LatencyClass,
     ) -> Option<LossTimer> {
-        self.classes[usize::from(is_mutation)].round_trip_ns?;
+        self.queues[class as usize].round_trip_ns?;
         let entry = Entry { id, send_time: now, start_time: now, expiry_count: 0, copy_count: 0 };
-        Some(self.push_entry(is_mutation, entry))
+        Some(self.push_entry(class, entry))
     }
 
     #[inline]
     pub fn stop_timer(&mut self, timer: LossTimer) {
-        self.classes[usize::from(timer.is_mutation)].remove_entry(timer.number);
+        self.queues[timer.class as usize].remove_entry(timer.number);
     }
 
     /// Counts the saved result of a request whose only attempt left at `send_time`.
@@ -106,17 +130,17 @@ impl LossDetector {
         &mut self,
         now: Timestamp,
         send_time: Timestamp,
-        is_mutation: bool,
+        class: LatencyClass,
         grant: CreditGrant,
     ) {
         let sample = now.0 - send_time.0;
-        let round_trip = &mut self.classes[usize::from(is_mutation)].round_trip_ns;
+        let round_trip = &mut self.queues[class as usize].round_trip_ns;
         *round_trip = Some(round_trip.map_or((sample, sample / 2), |(mean, deviation)| {
             ((7 * mean + sample) / 8, (3 * deviation + mean.abs_diff(sample)) / 4)
         }));
         (self.answered_send_time, self.silent_copy_count) =
             (self.answered_send_time.max(send_time), 0);
-        self.result_count = if grant.change_percent > 0 {
+        self.result_count = if grant.change_percent >= MIN_IDLE_PERCENT {
             (self.result_count + 1).min(MAX_BURST_COPIES * RESULTS_PER_COPY)
         } else {
             0
@@ -125,15 +149,14 @@ impl LossDetector {
 
     /// `delay` adds to every timeout.
     pub fn next_deadline(&self, delay: Duration) -> Option<Timestamp> {
-        (0..self.classes.len()).filter_map(|index| self.get_deadline(index, delay)).min()
+        LatencyClass::ALL.iter().filter_map(|&class| self.get_deadline(class, delay)).min()
     }
 
     pub fn pop_expiry(&mut self, now: Timestamp, delay: Duration) -> Option<Expiry> {
-        let is_due =
-            |&index: &usize| self.get_deadline(index, delay).is_some_and(|time| time <= now);
-        let index = (0..self.classes.len()).find(is_due)?;
-        let class = &mut self.classes[index];
-        let mut entry = class.remove_entry(class.first_number).expect("the first entry exists");
+        let is_due = |&class: &_| self.get_deadline(class, delay).is_some_and(|time| time <= now);
+        let class = LatencyClass::ALL.into_iter().find(is_due)?;
+        let queue = &mut self.queues[class as usize];
+        let mut entry = queue.remove_entry(queue.first_number).expect("the first entry exists");
         (entry.start_time, entry.expiry_count) = (now, entry.expiry_count + 1);
         let is_overtaken = self.answered_send_time > entry.send_time;
         let needs_copy = entry.expiry_count + 1 >= 2 << entry.copy_count
@@ -144,8 +167,7 @@ impl LossDetector {
             self.silent_copy_count += u32::from(!is_overtaken);
             (entry.send_time, entry.copy_count) = (now, entry.copy_count + 1);
         }
-        let timer =
-            (entry.expiry_count < MAX_EXPIRY_COUNT).then(|| self.push_entry(index == 1, entry));
+        let timer = (entry.expiry_count < MAX_EXPIRY_COUNT).then(|| self.push_entry(class, entry));
         Some(Expiry { id: entry.id, timer, needs_copy })
     }
 
@@ -154,15 +176,15 @@ impl LossDetector {
         self.result_count = 0;
     }
 
-    fn get_deadline(&self, index: usize, delay: Duration) -> Option<Timestamp> {
-        let class = &self.classes[index];
-        Some((*class.entries.front()?)?.start_time + class.get_timeout()? + delay)
+    fn get_deadline(&self, class: LatencyClass, delay: Duration) -> Option<Timestamp> {
+        let queue = &self.queues[class as usize];
+        Some(queue.entries.front()?.as_ref()?.start_time + queue.get_timeout()? + delay)
     }
 
     #[inline]
-    fn push_entry(&mut self, is_mutation: bool, entry: Entry) -> LossTimer {
-        let class = &mut self.classes[usize::from(is_mutation)];
-        class.entries.push_back(Some(entry));
-        LossTimer { is_mutation, number: class.first_number + class.entries.len() as u64 - 1 }
+    fn push_entry(&mut self, class: LatencyClass, entry: Entry) -> LossTimer {
+        let queue = &mut self.queues[class as usize];
+        queue.entries.push_back(Some(entry));
+        LossTimer { class, number: queue.first_number + queue.entries.len() as u64 - 1 }
     }
 }

@@ -48,6 +48,7 @@ use self::table::SessionRecord;
 pub(crate) use self::table::SessionTable;
 use self::windows::Windows;
 use crate::id_pool::choose_shard;
+use crate::loss_detector::LatencyClass;
 use crate::shared::{Shared, Timer};
 use crate::{Failure, Output, Response, is_placeholder};
 
@@ -167,6 +168,7 @@ impl<T> Session<T> {
         let parameters = CallParameters {
             shard,
             is_mutation,
+            latency_class: LatencyClass::from_kind(call.operation.kind()),
             durability,
             scheduled_time: Timestamp(shared.now.0.saturating_sub(delay.as_nanos() as u64)),
             submission_time: shared.clock.driver_time(),
@@ -272,13 +274,13 @@ impl<T> Session<T> {
                 Resolution::Finished(position, Ok(success))
             }
         };
-        let CallParameters { shard, is_mutation, submission_time, .. } = operation.parameters;
+        let CallParameters { shard, latency_class, submission_time, .. } = operation.parameters;
         let (now, leader) = (shared.now, shared.leader_mut(shard));
         leader.record_saved_lsn(position.lsn, submission_time);
         if let Some(&Attempts { latest_time: Some(time), is_repeated: false, .. }) =
             operation.stage.attempts()
         {
-            leader.loss_detector.record_result(now, time, is_mutation, grant);
+            leader.loss_detector.record_result(now, time, latency_class, grant);
         }
         self.resolve_operation(shared, id.sequence, resolution);
         true

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::credits::{CreditState, QueueEntry};
 use crate::leader::LeaderTracker;
-use crate::loss_detector::LossTimer;
+use crate::loss_detector::{LatencyClass, LossTimer};
 use crate::shared::Shared;
 
 pub(super) struct PendingOperation<T> {
@@ -33,6 +33,7 @@ pub(super) struct PendingOperation<T> {
 pub(super) struct CallParameters {
     pub shard: ShardId,
     pub is_mutation: bool,
+    pub latency_class: LatencyClass,
     pub durability: Durability,
     /// The submission time less the schedule delay.
     pub scheduled_time: Timestamp,

@@ -229,7 +229,8 @@ impl<T> Session<T> {
             self.scan_time = self.scan_time.min(attempts.retry_time);
             attempts.stop_loss_timer(leader);
             if !attempts.is_repeated {
-                attempts.loss_timer = leader.loss_detector.start_timer(now, id, is_mutation);
+                attempts.loss_timer =
+                    leader.loss_detector.start_timer(now, id, operation.parameters.latency_class);
             }
         }
         if let Some(window) = &mut window {
