@@ -8,8 +8,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// A shorter interval would save less than its timer costs, and becomes zero.
 const MIN_INTERVAL: Duration = Duration::from_micros(400);
 pub(crate) const MAX_INTERVAL: Duration = Duration::from_millis(100);
-/// The interval settles where the thread waits for a core for this fraction of the time.
-const TARGET_RUN_QUEUE_FRACTION: f64 = 0.15;
+/// The interval settles where the thread waits for a core for a fraction of the time. That rises from the first
+/// of these at an interval of zero to the second at `LONG_INTERVAL`, since short batches save the most per delay.
+const TARGET_RUN_QUEUE_FRACTIONS: [f64; 2] = [0.03, 0.2];
+pub(crate) const LONG_INTERVAL: Duration = Duration::from_millis(9);
 /// The bounds of the factor by which a sample changes the interval.
 const MIN_FACTOR: f64 = 0.8;
 const MAX_FACTOR: f64 = 2.0;
@@ -59,7 +61,7 @@ impl BatchInterval {
         // damps the correction, because all threads of the machine make it at once.
         let factor = run_queue_time.zip(previous_time).map_or(UNMEASURED_FACTOR, |(end, start)| {
             let fraction = end.saturating_sub(start).div_duration_f64(elapsed);
-            (fraction / TARGET_RUN_QUEUE_FRACTION).sqrt().clamp(MIN_FACTOR, MAX_FACTOR)
+            (fraction / self.get_target_fraction()).sqrt().clamp(MIN_FACTOR, MAX_FACTOR)
         });
         let interval = if factor > 1.0 {
             self.interval.max(MIN_INTERVAL).mul_f64(factor).min(MAX_INTERVAL)
@@ -67,6 +69,11 @@ impl BatchInterval {
             self.interval.mul_f64(factor.powf(elapsed.div_duration_f64(SAMPLE_INTERVAL)))
         };
         self.interval = if interval < MIN_INTERVAL { Duration::ZERO } else { interval };
+    }
+
+    fn get_target_fraction(&self) -> f64 {
+        let [min, max] = TARGET_RUN_QUEUE_FRACTIONS;
+        min + (max - min) * self.interval.div_duration_f64(LONG_INTERVAL).min(1.0)
     }
 }
 
@@ -89,7 +96,7 @@ mod tests {
     fn batches_grow_only_while_the_thread_waits_for_a_core() {
         let mut batches = BatchInterval::default();
         for (fraction, expected) in
-            [(0.1, Duration::ZERO), (0.5, MAX_INTERVAL), (0.1, Duration::ZERO)]
+            [(0.01, Duration::ZERO), (0.5, MAX_INTERVAL), (0.01, Duration::ZERO)]
         {
             run_samples(&mut batches, |_| fraction);
             assert_eq!(batches.get_server_interval(), expected, "fraction {fraction}");
@@ -97,12 +104,12 @@ mod tests {
     }
 
     #[test]
-    fn the_interval_settles_in_proportion_to_the_wait_per_batch() {
+    fn the_interval_settles_at_its_target_for_any_wait_per_batch() {
         let mut batches = BatchInterval::default();
         for wait_time in [300, 3000, 150].map(Duration::from_micros) {
             run_samples(&mut batches, |interval| wait_time.div_duration_f64(interval).min(0.9));
             let fraction = wait_time.div_duration_f64(batches.get_server_interval());
-            assert!((fraction - TARGET_RUN_QUEUE_FRACTION).abs() < 0.01, "fraction {fraction}");
+            assert!((fraction - batches.get_target_fraction()).abs() < 0.01, "fraction {fraction}");
         }
     }
 }

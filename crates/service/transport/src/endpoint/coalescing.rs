@@ -11,11 +11,10 @@ use std::time::Duration;
 use flushline_protocol::Timestamp;
 use rustc_hash::FxBuildHasher;
 
-use crate::BatchInterval;
+use crate::run_queue::{BatchInterval, LONG_INTERVAL};
 
 /// Other shards are polled twice per batch, because a transaction waits for a poll at each hop. An
-/// interval above this one has more such polls, up to `MAX_PEER_POLLS_PER_BATCH`.
-const LONG_BATCH_INTERVAL: Duration = Duration::from_millis(9);
+/// interval above `LONG_INTERVAL` has up to this many such polls.
 const MAX_PEER_POLLS_PER_BATCH: u32 = 8;
 /// With fewer sessions than one per this time, batches would save too little to be worth their delay.
 const MAX_SESSION_GAP: Duration = Duration::from_millis(1);
@@ -81,7 +80,7 @@ impl Coalescer {
     /// Whether a follower's answer or a disk completion ends the delay. With long batches only
     /// the first one after a batch does, for which all the reads of that batch wait.
     pub fn is_delay_interruptible(&self) -> bool {
-        self.batches.get_server_interval() <= LONG_BATCH_INTERVAL || !self.is_interrupted
+        self.batches.get_server_interval() <= LONG_INTERVAL || !self.is_interrupted
     }
 
     pub fn record_interruption(&mut self) {
@@ -108,7 +107,7 @@ impl Coalescer {
             Duration::ZERO
         } else if is_server {
             let peer_interval =
-                (interval / MAX_PEER_POLLS_PER_BATCH).max(interval.min(LONG_BATCH_INTERVAL) / 2);
+                (interval / MAX_PEER_POLLS_PER_BATCH).max(interval.min(LONG_INTERVAL) / 2);
             (self.iteration_start + peer_interval).min(self.last_client_time + interval) - now
         } else {
             self.iteration_start + self.batches.get_client_interval() - now
@@ -141,7 +140,7 @@ mod tests {
     #[test]
     fn a_thread_with_idle_cores_never_delays_input() {
         let mut coalescer = Coalescer::default();
-        assert_eq!(simulate_reads(&mut coalescer, 4000, 5000, 0.1), Duration::ZERO);
+        assert_eq!(simulate_reads(&mut coalescer, 4000, 5000, 0.01), Duration::ZERO);
         assert!(coalescer.is_sparse());
         assert_eq!(coalescer.compute_delay(coalescer.iteration_start, true), Duration::ZERO);
         assert!((0..2).all(|_| coalescer.admit_clients(false)));
