@@ -177,7 +177,7 @@ impl<T> Session<T> {
         };
         let state = context.map_or(CallState::Internal, CallState::Waiting);
         if let Some(failure) = rejection {
-            let operation = PendingOperation::new(call, parameters, state);
+            let operation = &mut PendingOperation::new(call, parameters, state);
             self.report_result(shared, id, operation, Resolution::Failed(failure));
             return id;
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flushline_campaign::{ClusterEvent, Core};
 use flushline_client::{Cluster, Driver};
-use flushline_client_core::{Config, Output};
+use flushline_client_core::Config;
 use flushline_history::{Event, RunDirectory, Source, StreamWriter};
 use flushline_transport::read_clock;
 use flushline_workload::Context;
@@ -34,12 +34,14 @@ impl ScriptedClients {
         let mut results = Vec::new();
         let start_time = read_clock();
         for (core_index, driver) in self.drivers.iter_mut().enumerate() {
-            driver.poll(Some(Duration::ZERO), |_, time, output| match output {
-                Output::Record(event) => {
-                    results.push(self.stream.append(time, &Event::Client(event)))
-                }
-                output => events.push(ClusterEvent::Client { core_index, output }),
-            })?;
+            driver.poll_with_hook(
+                Some(Duration::ZERO),
+                |_, _, output| events.push(ClusterEvent::Client { core_index, output }),
+                |core, time| {
+                    let records = core.drain_records().map(Event::Client);
+                    results.extend(records.map(|event| self.stream.append(time, &event)));
+                },
+            )?;
         }
         self.stream.advance_watermark(start_time);
         Ok(results.into_iter().collect::<Result<(), _>>()?)

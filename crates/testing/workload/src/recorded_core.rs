@@ -15,7 +15,8 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-/// A [`ClientCore`] that emits [`Output::Record`] for every call and result.
+/// A [`ClientCore`] that records every call and result. Its driver stores the records before it sends
+/// any request, and gets them from either [`Self::poll_output`] or [`Self::drain_records`].
 #[derive(derive_more::Deref, derive_more::DerefMut)]
 pub struct RecordedCore<T> {
     /// Gives a driver the methods that need no record.
@@ -112,31 +113,28 @@ impl<T> RecordedCore<T> {
         self.record_event(event);
     }
 
-    #[inline]
+    /// Returns each record as an [`Output::Record`], before the output that it describes.
     pub fn poll_output(&mut self) -> Option<Output<T>> {
-        loop {
-            if let Some(event) = self.records.pop_front() {
-                return Some(Output::Record(event));
-            }
-            if self.recorded_count == 0 {
-                let Some(output) = self.core.peek_outputs(0).next() else {
-                    return self.core.poll_output();
-                };
-                self.records.extend(self.results.derive_event(output));
-                self.recorded_count = 1;
-                continue;
-            }
+        self.record_outputs();
+        self.records.pop_front().map(Output::Record).or_else(|| self.poll_application_output())
+    }
+
+    /// For a driver that polls through [`CoreHost`], which returns no records.
+    pub fn drain_records(&mut self) -> impl Iterator<Item = ClientEvent> {
+        self.record_outputs();
+        self.records.drain(..)
+    }
+
+    #[inline]
+    fn poll_application_output(&mut self) -> Option<Output<T>> {
+        self.record_outputs();
+        while self.core.peek_outputs(0).next().is_some_and(is_only_for_records) {
+            self.core.poll_output();
             self.recorded_count -= 1;
-            match self.core.poll_output() {
-                Some(
-                    Output::Record(_)
-                    | Output::ErrorPosition(_)
-                    | Output::IdSent { .. }
-                    | Output::SentLate(_),
-                ) => {}
-                output => return output,
-            }
         }
+        // A message is not among the outputs that are counted.
+        self.recorded_count = self.recorded_count.saturating_sub(1);
+        self.core.poll_output()
     }
 
     fn record_event(&mut self, event: ClientEvent) {
@@ -150,6 +148,13 @@ impl<T> RecordedCore<T> {
             self.recorded_count += 1;
         }
     }
+}
+
+fn is_only_for_records<T>(output: &Output<T>) -> bool {
+    matches!(
+        output,
+        Output::Record(_) | Output::ErrorPosition(_) | Output::IdSent { .. } | Output::SentLate(_)
+    )
 }
 
 #[derive(Default)]
@@ -238,6 +243,6 @@ impl<T> CoreHost<T> for RecordedCore<T> {
     }
 
     fn poll_output(&mut self) -> Option<Output<T>> {
-        self.poll_output()
+        self.poll_application_output()
     }
 }

@@ -5,8 +5,8 @@ use std::hint::black_box;
 use std::mem::discriminant;
 
 use flushline_protocol::{
-    Call, ClientEvent, Durability, InodeId, LogPosition, Lsn, Operation, RequestId, Sequence,
-    ShardId, Success, Term, Timestamp,
+    Call, ClientEvent, Credentials, Durability, FileTime, InodeId, LogPosition, Lsn, Operation,
+    RequestId, Sequence, ShardId, Success, Term, Timestamp,
 };
 use smallvec::SmallVec;
 
@@ -191,6 +191,12 @@ impl<T> PendingOperation<T> {
         black_box(self.unsent_ids.len());
     }
 
+    /// Leaves a call that owns no memory.
+    #[inline]
+    pub fn take_call(&mut self) -> Call {
+        std::mem::replace(&mut self.call, build_fsync_call(self.parameters.shard))
+    }
+
     /// Returns `None` once the timeout was reported.
     pub fn get_deadline(&self) -> Option<Timestamp> {
         (!self.state.is_timed_out()).then_some(self.parameters.deadline)
@@ -231,6 +237,15 @@ impl<T> PendingOperation<T> {
         shared.update_credits(self.parameters.shard, |credits| {
             credits.release_credit(&mut self.credit, entry)
         });
+    }
+}
+
+#[inline]
+pub(super) fn build_fsync_call(shard: ShardId) -> Call {
+    Call {
+        caller: Credentials::default(),
+        time: FileTime::default(),
+        operation: Operation::Fsync { shard },
     }
 }
 

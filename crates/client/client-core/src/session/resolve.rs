@@ -61,18 +61,19 @@ impl<T> Session<T> {
         sequence: Sequence,
         resolution: Resolution,
     ) {
-        let Some(mut operation) = self.remove_operation(shared, sequence) else { return };
+        let mut removed = self.remove_operation(shared, sequence);
+        let Some(operation) = &mut removed else { return };
         let shard = operation.parameters.shard;
         let mut pins = (operation.stage.attempts_mut())
             .map(|attempts| std::mem::take(&mut attempts.pinned_predecessors))
             .unwrap_or_default();
         if operation.parameters.is_mutation {
             pins.push(sequence);
-            self.update_window(shared, sequence, &operation, &resolution);
+            self.update_window(shared, sequence, operation, &resolution);
         }
         let was_provisional = operation.state.get_provisional_reply().is_some();
         if operation.state.is_timed_out() {
-            self.report_late_result(shared, sequence, &operation, resolution);
+            self.report_late_result(shared, sequence, operation, resolution);
         } else {
             self.settle_operation(shared, sequence, operation, resolution);
         }
@@ -188,11 +189,11 @@ impl<T> Session<T> {
         let needs_cancellation = matches!(state, CallState::TimedOut { .. });
         let operation = self.operations.get_mut(sequence).expect("it was just found");
         let state = std::mem::replace(&mut operation.state, state);
-        let expired = PendingOperation {
+        let mut expired = PendingOperation {
             stage: operation.stage.clone(),
             ..PendingOperation::new(operation.call.clone(), operation.parameters, state)
         };
-        self.settle_operation(shared, sequence, expired, resolution);
+        self.settle_operation(shared, sequence, &mut expired, resolution);
         // The cancellation precedes whatever the caller submits after the timeout.
         if needs_cancellation {
             self.send_request(shared, sequence);
@@ -205,7 +206,7 @@ impl<T> Session<T> {
         &mut self,
         shared: &mut Shared<T>,
         sequence: Sequence,
-        operation: PendingOperation<T>,
+        operation: &mut PendingOperation<T>,
         resolution: Resolution,
     ) {
         let mut successor_failure = None;
@@ -235,11 +236,12 @@ impl<T> Session<T> {
         self.fsyncs.record_failure(ordinal, unsaved);
     }
 
+    /// Takes the context or the arguments out of `pending`.
     pub(super) fn report_result(
         &mut self,
         shared: &mut Shared<T>,
         id: RequestId,
-        pending: PendingOperation<T>,
+        pending: &mut PendingOperation<T>,
         resolution: Resolution,
     ) {
         if matches!(pending.stage, Stage::Incomplete) {
@@ -264,21 +266,26 @@ impl<T> Session<T> {
             self.record_outcome(ordinal, id.sequence, &pending.call.operation, Some(failure));
         }
         if pending.parameters.is_mutation && !self.is_pending(id.sequence) {
-            self.update_handles(shared, id.sequence, &pending, &result);
+            self.update_handles(shared, id.sequence, pending, &result);
         }
-        let operation = pending.call.operation;
-        self.update_subscriptions(shared, &operation, &result);
-        if let CallState::Waiting(context) = pending.state {
-            shared.outputs.push_back(Output::Returned { id, context, result });
-        } else if let CallState::Provisional(provisional) = pending.state {
-            let result = result.map(|response| response.position);
-            self.record_outcome(provisional.ordinal, id.sequence, &operation, result.err());
-            shared.outputs.push_back(Output::Settled { id, operation, result });
-        } else if let Operation::GrantIds { shard, .. } = operation {
-            if let Ok(Response { success: Success::Granted { first, count }, .. }) = result {
-                shared.id_pool_mut(shard).add_range(first, count);
+        self.update_subscriptions(shared, &pending.call.operation, &result);
+        match std::mem::replace(&mut pending.state, CallState::Internal) {
+            CallState::Waiting(context) => {
+                shared.outputs.push_back(Output::Returned { id, context, result })
             }
-            shared.grant_events.push_back(GrantEvent::Completed(shard, result.map(drop)));
+            CallState::Provisional(provisional) => {
+                let (operation, result) =
+                    (pending.take_call().operation, result.map(|response| response.position));
+                self.record_outcome(provisional.ordinal, id.sequence, &operation, result.err());
+                shared.outputs.push_back(Output::Settled { id, operation, result });
+            }
+            _ => {
+                let Operation::GrantIds { shard, .. } = pending.call.operation else { return };
+                if let Ok(Response { success: Success::Granted { first, count }, .. }) = result {
+                    shared.id_pool_mut(shard).add_range(first, count);
+                }
+                shared.grant_events.push_back(GrantEvent::Completed(shard, result.map(drop)));
+            }
         }
     }
 
@@ -319,10 +326,10 @@ impl<T> Session<T> {
         // Remove all before the first pin is released, which could send one of the others.
         let mut pins = Vec::new();
         for sequence in sequences {
-            let operation = self.remove_operation(shared, sequence).expect("it was just found");
+            let mut operation = self.remove_operation(shared, sequence).expect("it was just found");
             pins.push((operation.parameters.shard, sequence));
             let id = RequestId { client: self.client, sequence };
-            self.report_result(shared, id, operation, Resolution::Failed(failure));
+            self.report_result(shared, id, &mut operation, Resolution::Failed(failure));
         }
         for (shard, sequence) in pins {
             self.remove_pin(shared, shard, sequence);

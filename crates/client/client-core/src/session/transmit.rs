@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, ClientId, Credentials, CreditGrant, Durability, FileTime, Operation, Refusal, ReplicaId,
-    ReplyMode, Request, RequestId, Sequence, ShardId, Term, Timestamp,
+    Call, ClientId, CreditGrant, Durability, Operation, Refusal, ReplicaId, ReplyMode, Request,
+    RequestId, Sequence, ShardId, Term, Timestamp,
 };
 
-use super::operation::{Attempts, needs_all_stripes};
+use super::operation::{Attempts, build_fsync_call, needs_all_stripes};
 use super::{
     CallParameters, CallState, PendingOperation, ProvisionalReply, Resolution, Session, Stage,
 };
@@ -158,14 +158,6 @@ fn build_request(id: RequestId, window: Option<&MutationWindow>, call: Call) -> 
     }
 }
 
-fn build_fsync_call(shard: ShardId) -> Call {
-    Call {
-        caller: Credentials::default(),
-        time: FileTime::default(),
-        operation: Operation::Fsync { shard },
-    }
-}
-
 impl<T> Session<T> {
     /// Sends an attempt, unless the operation still waits for something.
     #[inline]
@@ -255,10 +247,11 @@ impl<T> Session<T> {
         {
             shared.outputs.push_back(Output::SentLate(id));
         }
-        // The request borrows the call for its encoding, which is cheaper than a clone.
-        let call = std::mem::replace(&mut operation.call, build_fsync_call(shard));
+        let sent_after = attempts.sent_after;
+        // The request holds the call only for its encoding, which is cheaper than a clone.
+        let call = operation.take_call();
         let mut request = build_request(id, window.as_deref(), call);
-        (request.after, request.sent_after) = (after, attempts.sent_after);
+        (request.after, request.sent_after) = (after, sent_after);
         (request.mode, request.age_ms) = (mode, age_ms);
         let route = Route { group: self.record.group, replica: ReplicaId { shard, index } };
         operation.call = shared.outbox.append_request(route, request);

@@ -194,7 +194,18 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
     pub fn poll(
         &mut self,
         timeout: Option<Duration>,
+        handler: impl FnMut(&mut C, Timestamp, Output<T>),
+    ) -> Result<(), DriverError> {
+        self.poll_with_hook(timeout, handler, |_, _| {})
+    }
+
+    /// Like [`poll`](Self::poll), and calls `before_send` between each batch of outputs and the requests
+    /// that follow it. It gets the same timestamp as `handler`.
+    pub fn poll_with_hook(
+        &mut self,
+        timeout: Option<Duration>,
         mut handler: impl FnMut(&mut C, Timestamp, Output<T>),
+        mut before_send: impl FnMut(&mut C, Timestamp),
     ) -> Result<(), DriverError> {
         // A timer that falls due after this time waits for the next batch of input.
         let start_time = read_clock();
@@ -206,7 +217,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                 self.connect_route(route);
             }
         }
-        let has_results = self.dispatch_outputs(&mut handler);
+        let has_results = self.dispatch_outputs(&mut handler, &mut before_send);
         let [core_timeout, standby_timeout] =
             [self.core.core_mut().next_deadline(), self.standby.next_deadline()]
                 .map(|deadline| deadline.map(|time| time - start_time));
@@ -214,7 +225,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             [timeout, core_timeout, standby_timeout, has_results.then_some(Duration::ZERO)];
         self.endpoint.wait(timeouts.into_iter().flatten().min())?;
         self.receive_messages()?;
-        self.dispatch_outputs(&mut handler);
+        self.dispatch_outputs(&mut handler, &mut before_send);
         Ok(())
     }
 
@@ -423,7 +434,11 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
     }
 
     /// Returns whether `handler` got anything but records.
-    fn dispatch_outputs(&mut self, handler: &mut impl FnMut(&mut C, Timestamp, Output<T>)) -> bool {
+    fn dispatch_outputs(
+        &mut self,
+        handler: &mut impl FnMut(&mut C, Timestamp, Output<T>),
+        before_send: &mut impl FnMut(&mut C, Timestamp),
+    ) -> bool {
         let now = read_clock();
         self.core.core_mut().advance(now);
         let mut has_results = false;
@@ -437,6 +452,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                 handler(&mut self.core, now, output);
             }
         }
+        before_send(&mut self.core, now);
         let mut batch = std::mem::take(&mut self.batch);
         while self.core.core_mut().take_batch(&mut batch) {
             match self.datagrams.send_batch(&self.endpoint, now, &batch) {

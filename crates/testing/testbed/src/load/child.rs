@@ -7,7 +7,6 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context as _;
 use flushline_client::{Cluster, Driver};
-use flushline_client_core::Output;
 use flushline_dataset::Dataset;
 use flushline_history::{Event, RunDirectory, Source, StreamError, StreamWriter};
 use flushline_protocol::{ClientEvent, FileTime, Timestamp};
@@ -69,9 +68,13 @@ struct LoadHistory {
 
 impl LoadHistory {
     /// The record of a stall precedes those of the timeouts that it causes.
-    fn record_event(&mut self, now: Timestamp, event: ClientEvent) -> Result<(), StreamError> {
+    fn record_events(
+        &mut self,
+        now: Timestamp,
+        mut events: impl Iterator<Item = ClientEvent>,
+    ) -> Result<(), StreamError> {
         self.detect_stall(now)?;
-        self.writer.append(now, &Event::Client(event))
+        events.try_for_each(|event| self.writer.append(now, &Event::Client(event)))
     }
 
     fn detect_stall(&mut self, now: Timestamp) -> Result<(), StreamError> {
@@ -94,13 +97,14 @@ impl ShareRunner {
         let timeout =
             self.workload.next_deadline().map_or(Duration::MAX, |deadline| deadline - now);
         let mut history_error = None;
-        self.driver.poll(Some(timeout.min(max_timeout)), |_, time, output| match output {
-            Output::Record(event) => {
-                let result = history.record_event(time, event);
+        self.driver.poll_with_hook(
+            Some(timeout.min(max_timeout)),
+            |_, time, output| self.workload.handle_output(time, output),
+            |core, time| {
+                let result = history.record_events(time, core.drain_records());
                 history_error = history_error.take().or(result.err());
-            }
-            output => self.workload.handle_output(time, output),
-        })?;
+            },
+        )?;
         history_error.map_or(Ok(()), |error| Err(error.into()))
     }
 }
