@@ -1,8 +1,11 @@
 //! Limits the credits of the requests that an outage has left, so that new requests pass them.
+//!
+//! The window grows with the answers of a leader that has spare capacity, so the backlog drains as fast as
+//! the leader can serve it. It also has a minimum that grows with time, so that no load can starve the backlog.
 
 use std::time::Duration;
 
-use flushline_protocol::Timestamp;
+use flushline_protocol::{CreditGrant, Timestamp};
 use flushline_random::Random;
 
 /// A younger request has waited only for the discovery of its leader.
@@ -11,6 +14,9 @@ const MIN_AGE: Duration = Duration::from_millis(30);
 const INITIAL_FRACTION: f64 = 0.25;
 /// So a large backlog soon goes first again.
 const DOUBLING_TIME: Duration = Duration::from_millis(400);
+/// The window keeps its size at this grant, which a leader gives at a queue delay of 11 ms. An idle leader
+/// doubles it in each round trip.
+const NEUTRAL_PERCENT: f64 = 80.0;
 /// A process whose window would be less than one request starts late, in one of so many time slots.
 const SLOT_TIME: Duration = Duration::from_millis(10);
 
@@ -21,6 +27,7 @@ pub(crate) struct BacklogWindow {
     /// When the window opens.
     pub(crate) start_time: Timestamp,
     initial_size: f64,
+    granted_size: f64,
     pub(crate) used_count: u32,
 }
 
@@ -31,11 +38,20 @@ impl BacklogWindow {
         self.end = Timestamp(now.0.saturating_sub(MIN_AGE.as_nanos() as u64));
         self.start_time = now + SLOT_TIME * random.sample_below((1.0 / size).ceil() as u64) as u32;
         self.initial_size = size.max(1.0);
+        self.granted_size = self.initial_size;
+    }
+
+    /// `grant` is that of an answer to a request of the backlog.
+    pub(crate) fn apply_grant(&mut self, grant: CreditGrant) {
+        let change =
+            (f64::from(grant.change_percent) - NEUTRAL_PERCENT) / (100.0 - NEUTRAL_PERCENT);
+        self.granted_size = (self.granted_size + change.clamp(-0.5, 1.0)).max(self.initial_size);
     }
 
     pub(crate) fn has_room(&self, now: Timestamp) -> bool {
         let growth = (now - self.start_time).div_duration_f64(DOUBLING_TIME);
         now >= self.start_time
-            && f64::from(self.used_count + 1) <= self.initial_size * 2f64.powi(growth as i32)
+            && f64::from(self.used_count + 1)
+                <= self.granted_size.max(self.initial_size * 2f64.powi(growth as i32))
     }
 }

@@ -91,9 +91,11 @@ impl<T> PendingOperation<T> {
                 latency = now - time;
             }
         }
-        if let CreditState::Held { .. } = self.credit {
+        if let CreditState::Held { is_backlog } = self.credit {
             leader.record_latency(latency);
-            shared.update_credits(self.parameters.shard, |credits| credits.apply_grant(grant));
+            shared.update_credits(self.parameters.shard, |credits| {
+                credits.apply_grant(grant, is_backlog)
+            });
         }
     }
 

@@ -249,6 +249,28 @@ fn new_requests_pass_the_backlog_of_an_outage() {
 }
 
 #[test]
+fn the_backlog_of_an_outage_drains_faster_only_while_the_leader_has_spare_capacity() {
+    for (change_percent, expected_counts) in [(100, [10, 20, 40, 80]), (80, [10; 4]), (0, [10; 4])]
+    {
+        let mut fixture = build_fixture(40);
+        fixture.grant.change_percent = change_percent;
+        submit_reads(&mut fixture, 1000);
+        fixture.advance_ms(100);
+        fixture.take_all_requests();
+        fixture.fail_over(0);
+        let counts = [(); 4].map(|()| {
+            let requests = fixture.take_all_requests();
+            requests.iter().for_each(|request| fixture.send_success(request));
+            requests.len()
+        });
+        assert_eq!(counts, expected_counts, "{change_percent}%");
+        fixture.take_all_requests();
+        submit_reads(&mut fixture, 1);
+        assert_eq!(fixture.take_requests().map(|request| request.id.sequence.0), [1001]);
+    }
+}
+
+#[test]
 fn only_a_leader_without_spare_capacity_causes_refusals() {
     for (change_percent, expects_refusals) in [(100, false), (0, true)] {
         let mut fixture = build_fixture(1);
