@@ -71,10 +71,11 @@ impl LoadHistory {
     fn record_events(
         &mut self,
         now: Timestamp,
-        mut events: impl Iterator<Item = ClientEvent>,
+        events: impl Iterator<Item = ClientEvent>,
     ) -> Result<(), StreamError> {
         self.detect_stall(now)?;
-        events.try_for_each(|event| self.writer.append(now, &Event::Client(event)))
+        events.for_each(|event| self.writer.add_event(now, &Event::Client(event)));
+        self.writer.commit_records()
     }
 
     fn detect_stall(&mut self, now: Timestamp) -> Result<(), StreamError> {
