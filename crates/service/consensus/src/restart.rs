@@ -304,11 +304,18 @@ pub struct SpaceQuery {
     expiry_time: Timestamp,
     /// The end of the local log when the query started. It moves if the snapshot is installed after all.
     log_end: LogPosition,
+    /// Whether the last query was cancelled.
+    is_cancelled: bool,
 }
 
 impl SpaceQuery {
     pub fn start_if_due(&mut self, context: &mut Context) {
-        if context.now() >= self.expiry_time {
+        // The leader repeats its chunks to all followers at once, possibly less often than a query expires.
+        // Two that have cancelled each other's queries would then start together again, despite the jitter.
+        if context.now() >= self.expiry_time
+            && (!self.is_cancelled || context.random.sample_bool(0.5))
+        {
+            self.is_cancelled = false;
             tracing::warn!("no space for a snapshot: formatting the disk once every peer has data");
             // The jitter separates two replicas that have cancelled each other's queries.
             let factor = 1.0 + context.random.sample_fraction();
@@ -319,7 +326,7 @@ impl SpaceQuery {
     }
 
     pub fn cancel(&mut self) {
-        self.query = None;
+        self.is_cancelled |= self.query.take().is_some();
     }
 
     /// Returns whether the disk may be formatted now.
