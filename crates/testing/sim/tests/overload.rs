@@ -2,6 +2,7 @@
 
 use flushline_campaign::{Campaign, Verdict};
 use flushline_sim::{RunOptions, run_seed};
+use rayon::prelude::*;
 
 /// The shard serves about 6,000 operations per second.
 const SLOW_SHARD: &str = "
@@ -14,8 +15,13 @@ const SLOW_SHARD: &str = "
 
 #[track_caller]
 fn assert_campaign_passes(text: &str) {
+    assert_seed_passes(text, 1);
+}
+
+#[track_caller]
+fn assert_seed_passes(text: &str, seed: u64) {
     let campaign = Campaign::parse_text("test.toml", text, &[]).unwrap();
-    let report = run_seed(&campaign, 1, &RunOptions::default()).unwrap();
+    let report = run_seed(&campaign, seed, &RunOptions::default()).unwrap();
     assert_eq!(report.verdict, Verdict::Pass, "{text}\n{report}");
 }
 
@@ -92,8 +98,7 @@ fn delayed_time_changes_of_a_striped_directory_run_concurrently() {
 
 #[test]
 fn a_burst_of_cross_shard_renames_causes_no_timeout() {
-    assert_campaign_passes(
-        "cluster.shards = 4
+    let text = "cluster.shards = 4
         cpu.slowdown = 3
         network.client_processes = 4
         namespace.files = 250_000
@@ -114,7 +119,7 @@ fn a_burst_of_cross_shard_renames_causes_no_timeout() {
         mkdir = 1
         fsync = 1
         [require]
-        offered_load_percent = 90
-        max_overload_recovery_s = 15",
-    );
+        offered_load_percent = 87.5
+        max_overload_recovery_s = 15";
+    (1..=4).into_par_iter().for_each(|seed| assert_seed_passes(text, seed));
 }

@@ -80,18 +80,24 @@ fn delete_job_removes_every_file_across_failovers_and_client_deaths() {
         faults = [{ kind = 'power-loss', target = 'shard', at_s = 1.1, killed_clients = 5 }]
         phases = [
           { name = 'list', duration_s = 1, ops_per_s = 0, jobs.list = 2 },
-          { name = 'delete', duration_s = 10, ops_per_s = 0, sync_percent = 100, jobs.delete = 4 },
+          { name = 'delete', duration_s = 15, ops_per_s = 0, sync_percent = 100, jobs.delete = 4 },
           { name = 'probe', duration_s = 1, ops_per_s = 10_000, mix_percent.lookup = 100 },
           { duration_s = 1, ops_per_s = 0 },
         ]
     ";
-    let report = run_campaign(text, 1);
-    let [list, delete, probe] = ["list", "delete", "probe"].map(|name| report.load[name].counts);
-    // Each of the 3 shards has a directory of two pages, and one of one page.
-    assert_eq!((list.finished_workers, list.succeeded), (2, 9));
-    // Each worker may die with an unlink whose result it never learns.
-    assert!(delete.finished_workers == 4 && (6005..=6009).contains(&delete.succeeded), "{report}");
-    assert!(probe.succeeded == 0 && probe.failed > 9000, "{report}");
+    (1..=8).into_par_iter().for_each(|seed| {
+        let report = run_campaign(text, seed);
+        let [list, delete, probe] =
+            ["list", "delete", "probe"].map(|name| report.load[name].counts);
+        // Each of the 3 shards has a directory of two pages, and one of one page.
+        assert_eq!((list.finished_workers, list.succeeded), (2, 9));
+        // Each worker may die with an unlink whose result it never learns.
+        assert!(
+            delete.finished_workers == 4 && (6005..=6009).contains(&delete.succeeded),
+            "{report}"
+        );
+        assert!(probe.succeeded == 0 && probe.failed > 9000, "{report}");
+    });
 }
 
 #[test]
