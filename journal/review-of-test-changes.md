@@ -91,3 +91,12 @@ Independent testers read the last changes:
 | The audit's control for stale reads contradicts the final state, instead of repeating a lookup. | The old one could be valid in a short history, and then failed the test. The new one is as strict about staleness, but mostly tests a stale `ENOENT`. |
 | OTHER-12's campaign, and `volume_support.py` | Both are right (ran). OTHER-12's script is a race, and does not check the cause of its violation. |
 | VERDICT-51 has only a unit test, and the second change for VERDICT-50 has none. | Weaker than their finders' scripts. VERDICT-53's script runs in a PID namespace, where the server at least exits with 3. |
+
+Three simulator tests passed at `122832d0` only with their seed, and the [batching client](client-batches.md) changed the order of messages.
+Someone who had not written that client ran the first two on `122832d0`.
+
+| Change | Finding |
+|---|---|
+| `a_burst_of_cross_shard_renames_causes_no_timeout` needs 87.5% of the load on each of four seeds, instead of 90% on one. | The old client reaches 90% on 3 of seeds 1 to 12, and both clients average 89%. The limits on timeouts and recovery are unchanged. The old client is below 87.5% on two of those seeds, so the test can still fail by chance. |
+| `delete_job_removes_every_file_across_failovers_and_client_deaths` has a phase of 15 s instead of 10 s, and eight seeds. | It asserts counts, not speed. The old client fails seeds 5 to 7. No stall is the cause: with 15 s all eight pass, and their slowest call takes 1.07 s, of which the outage is 1 s. |
+| `partition_and_quorum_loss_yield_their_stall_samples` accepts a snapshot after its power loss, but not after its partitions, and compares the coverage with that. | `122832d0` installs such a snapshot on one of seeds 1 to 16. |

@@ -300,7 +300,11 @@ fn partition_and_quorum_loss_yield_their_stall_samples() {
     assert_eq!((report.stall_ms.count, report.quorum_loss_stall_ms.count), (2, 1));
     let group = &CoverageGroup::RecoveryPaths;
     assert_eq!(report.coverage.reached[group]["deposed-leader"], 2);
-    assert!(report.coverage.unreached[group].contains(&"snapshot-install".to_owned()));
+    // The tiny log may no longer hold what a follower has lost with its power.
+    let rebuilds = Vec::from_iter(report.faults.iter().filter(|fault| fault.rebuild_count > 0));
+    assert!(rebuilds.iter().all(|fault| fault.description.starts_with("power-loss")));
+    let is_unreached = report.coverage.unreached[group].contains(&"snapshot-install".to_owned());
+    assert_eq!(is_unreached, rebuilds.is_empty());
 }
 
 #[test]
