@@ -43,3 +43,11 @@ same campaign meets its latency limits at 800,000/s.
 **What follows from this.** The machines mostly wait at the customer's load, and for the schedule, which no change of the service shortens.
 At ten times that load single threads are busy, so each must get less to do: [the batch data path](batch-path-interfaces.md). Outside the faults,
 the replay need not be a phase at all, and the bulk load takes three times its limit.
+
+## After the first steps of the batch data path
+
+Only separate machines with real disks can answer these questions:
+
+1. How many random reads do the servers' disks complete? That bounds a cold leader, and so the limit at ten times the load.
+2. What do the replay during the faults and the bulk load without barriers take off the nightly with 3 billion files?
+3. At which rate does that nightly fail now, and what is busy then?
