@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const SERVICE: &str =
-    concat!("python3 -IS ", env!("CARGO_MANIFEST_DIR"), "/tests/data/key_service.py");
+    concat!("python3 -BS ", env!("CARGO_MANIFEST_DIR"), "/tests/data/key_service.py");
 const TEST_TEXT: &str = r#"
     schedule = { min_healthy_s = 0.1, power_off_s = 0.1, catch_up_timeout_s = 0.2 }
     [nodes]
@@ -340,6 +340,33 @@ fn registers_are_linearizable_only_if_the_service_flushes() {
 }
 
 #[test]
+fn flush_does_not_cover_an_asynchronous_write_that_is_in_flight() {
+    let Some(mut test) = Test::with_faults(&LOSSY_CUT.replace("duration_s = 0.3", "count = 3"))
+    else {
+        return;
+    };
+    test.replace_text("size_mib = 32", "size_mib = 64\nsetup = 'head -c 32M /dev/zero > log'");
+    test.replace_text("power_off_s", "writeback_percent = 0, power_off_s");
+    test.variables.push(("ORDER", "wait-first"));
+    test.run("", 0);
+    test.variables.push(("ORDER", "flush-first"));
+    test.replace_text("count = 3 }", "count = 30 }");
+    assert_eq!(test.run("", 1)["violations"][0]["promise"], "durability");
+}
+
+#[test]
+fn violation_on_a_full_file_system_says_so() {
+    let Some(test) = Test::with_faults(r#"{ kind = "kill" }"#) else { return };
+    // The file also has a byte order mark and CRLF line endings.
+    let start = "'''\nif [ -s log ]; then\n exec cat /dev/zero > filler\nfi\n$SERVICE serve'''";
+    test.replace_text("\"$SERVICE serve\"", start);
+    test.replace_text("\n", "\r\n");
+    test.replace_text("faults =", "\u{feff}faults =");
+    let (code, summary) = test.run_unchecked("");
+    assert!(code == Some(1) && summary.contains("node 1 is 100% full"), "{summary}");
+}
+
+#[test]
 fn service_that_does_not_restart_violates_liveness() {
     let Some(mut test) = Test::with_faults(LOSSY_CUT) else { return };
     test.variables.push(("REFUSE_RESTART", "yes"));
@@ -391,6 +418,7 @@ fn invalid_test_is_refused_with_its_key() {
         (fault, r#"kind = "partition", target = "cluster""#, "no node on its other side"),
         ("read = ", "setup = ", "expected both workload and read"),
         ("$SERVICE serve", "echo no such option; exit 7", "no such option"),
+        ("$SERVICE ready", "no-such-program", "no-such-program: "),
         ("$SERVICE put", "true", "client.workload: it exited with code 0"),
         ("$SERVICE list", "true", "before any fault, client.read lacks"),
         ("read = ", "registers = 'echo text; sleep 99'\nread = ", "client.registers: line 1"),

@@ -19,11 +19,14 @@ That matters only where two requests meet inside a sector, and such a recording 
 | ext4, AIO | Passes all 93 states | Fails at state 2 |
 | ext4, io_uring | Fails at state 2 | Fails at state 2 |
 
+**Fix in `failover-test`.** Its disk blocks the FUSE thread during a flush, so a write waits in front of it instead. A power loss then
+never keeps a write in flight, which is one of the legal outcomes.
+
 **Rejected without a trial.** Reading the head of the program's completion ring would need no delay. But a program may act on an event
 before it advances the head, and io_uring can link a flush to a write, so correct programs would fail.
 
-**Open.** `disk serve` cannot repeat its writer, so it keeps one command at a time. So does `failover-test`, whose disk blocks the FUSE
-thread during a flush. Both need a backend that completes commands later, and exact call boundaries for asynchronous requests.
+**Open.** `disk serve` cannot repeat its writer, so it keeps one command at a time. It needs exact call boundaries for asynchronous
+requests.
 
 **Tests.** `flush_does_not_cover_asynchronous_writes_that_are_in_flight` and `tests/reproducers/harness/crash-test-orders-concurrent-aio.py` pass.
 `tests/reproducers/harness/served-disk-orders-concurrent-aio.py` is an expected failure.

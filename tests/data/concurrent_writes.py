@@ -50,13 +50,17 @@ def list_offsets(record):
     return [record * BLOCK_BYTES, (2 * RECORD_COUNT + record) * BLOCK_BYTES]
 
 
+def write_and_flush(submit_writes, descriptor, offsets):
+    steps = [submit_writes(descriptor, offsets), lambda: os.fdatasync(descriptor)]
+    for step in reversed(steps) if os.environ["ORDER"] == "flush-first" else steps:
+        step()
+
+
 def write_records():
     submit_writes = {"aio": submit_with_aio, "io_uring": submit_with_io_uring}[os.environ["INTERFACE"]]
     descriptor = os.open("disk", os.O_WRONLY | os.O_DIRECT)
     for record in range(RECORD_COUNT):
-        steps = [submit_writes(descriptor, list_offsets(record)), lambda: os.fdatasync(descriptor)]
-        for step in reversed(steps) if os.environ["ORDER"] == "flush-first" else steps:
-            step()
+        write_and_flush(submit_writes, descriptor, list_offsets(record))
         print(record)
 
 
@@ -66,4 +70,5 @@ def check_records():
         sys.exit(not all(data[offset] for record in records for offset in list_offsets(int(record))))
 
 
-{"write": write_records, "check": check_records}[sys.argv[1]]()
+if __name__ == "__main__":
+    {"write": write_records, "check": check_records}[sys.argv[1]]()

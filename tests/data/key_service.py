@@ -1,7 +1,7 @@
 """A service for failover tests. Each node stores keys in a log file, and a key lives on one node.
 
 A reply holds the time just before it was sent. The servers and the client log what they could notice
-of a power loss. With FLUSH=no, the servers never flush.
+of a power loss. With FLUSH=no, the servers never flush. With ORDER, they write as `concurrent_writes.py` does.
 """
 
 import contextlib
@@ -12,6 +12,8 @@ import socket
 import sys
 import threading
 import time
+
+import concurrent_writes
 
 PORT = 7000
 PEERS = os.environ["FLUSHLINE_PEERS"].split(",")
@@ -29,6 +31,14 @@ def read_records():
         return [line.strip(b"\0").decode() for line in log.read().split(b"\n")[:-1]]
 
 
+def write_asynchronously(key):
+    """Each key has a block of the log, which must exist."""
+    concurrent_writes.BUFFER[:] = f"\n{key}\n".encode().ljust(concurrent_writes.BLOCK_BYTES, b"\0")
+    log, offset = os.open("log", os.O_WRONLY | os.O_DIRECT), int(key.split("-")[1]) * concurrent_writes.BLOCK_BYTES
+    concurrent_writes.write_and_flush(concurrent_writes.submit_with_aio, log, [offset])
+    os.close(log)
+
+
 def handle_request(request, log):
     if request == "list":
         return " ".join(read_records())
@@ -37,6 +47,9 @@ def handle_request(request, log):
         if IS_FLUSHING:
             os.fdatasync(log)
         return value
+    if "ORDER" in os.environ:
+        write_asynchronously(request)
+        return repr(time.time())
     os.write(log, f"\n{request}\n".encode())
     if IS_FLUSHING:
         os.fdatasync(log)

@@ -142,7 +142,9 @@ impl ClusterDirectory {
 
 /// Accepts a byte-order mark. An error names the file, line and key.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    toml::from_str(&read_text(path)?).map_err(|error| FileError::new(path, error))
+    // The parser keeps the line endings of a multi-line string, and a shell command breaks on `\r`.
+    toml::from_str(&read_text(path)?.replace("\r\n", "\n"))
+        .map_err(|error| FileError::new(path, error))
 }
 
 /// Replaces `path` atomically and durably, and keeps its mode and owner. A new file has mode 0600.

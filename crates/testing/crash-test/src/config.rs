@@ -17,6 +17,10 @@ pub enum Filesystem {
     Raw,
 }
 
+/// Run in the root of a file system, it lets the loop device submit a command before the previous one
+/// has completed.
+pub const CONCURRENT_IO_COMMAND: &str = "losetup --direct-io=on $(findmnt -no SOURCE .)";
+
 /// The disks on which commands run.
 #[derive(Clone, Debug)]
 pub struct DiskLayout {

@@ -15,7 +15,7 @@ mod sandbox;
 mod search;
 mod tester;
 
-pub use config::{DiskLayout, Filesystem, TestConfig};
+pub use config::{CONCURRENT_IO_COMMAND, DiskLayout, Filesystem, TestConfig};
 pub use isolation::{build_isolated_shell, open_terminal};
 pub use report::{CrashTestReport, Failure, LostWrite};
 pub use sandbox::{Sandbox, read_file_tail};

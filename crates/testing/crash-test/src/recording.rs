@@ -22,7 +22,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::isolation::open_terminal;
 use crate::sandbox::Sandbox;
-use crate::{Filesystem, InvalidTest, TestConfig};
+use crate::{CONCURRENT_IO_COMMAND, Filesystem, InvalidTest, TestConfig};
 
 /// Limits the writes and the output of a workload together, since both stay in memory.
 const MAX_RECORDED_BYTES: usize = 4 << 30;
@@ -300,11 +300,10 @@ fn build_workload_script(config: &TestConfig, is_concurrent: bool) -> anyhow::Re
     }
     let workload = shlex::try_quote(&config.workload)?;
     let roots = if config.disks == 1 { "." } else { "disk*" };
-    // Only with direct I/O does a loop device submit a command before the previous one has completed.
     let preparation = match is_concurrent {
-        true => format!(
-            "for root in {roots}; do losetup --direct-io=on $(findmnt -no SOURCE $root) || exit; done; "
-        ),
+        true => {
+            format!("for root in {roots}; do (cd $root && {CONCURRENT_IO_COMMAND}) || exit; done; ")
+        }
         false => String::new(),
     };
     Ok(format!("{preparation}sh -c {workload} || exit; sync {roots}; sync -f {roots}"))

@@ -54,8 +54,7 @@ pub struct DiskFilesystem {
 
 /// Mounts `disk` on the directory `mountpoint`. [`Session::run`] serves it until it is unmounted.
 ///
-/// With `holder`, asynchronous writes stay in flight for a while. Only observers learn of that, so the
-/// control file must not cut the power.
+/// With `holder`, asynchronous writes stay in flight for a while, and the control file must not cut the power.
 pub fn mount_disk(
     disk: ServedDisk,
     holder: Option<WriteHolder>,
@@ -155,10 +154,37 @@ impl DiskFilesystem {
             (holder.release_overlapping(&sectors), disk.has_partial_sector());
         match disk.write_bytes(cycle, offset, data, flags.0 & libc::O_DSYNC != 0, get_call_id) {
             Ok(length) if is_asynchronous && !may_be_continuation && !disk.has_partial_sector() => {
-                holder.hold_write(held, sectors, reply, length as u32)
+                holder.hold_write(held, sectors, move || reply.written(length as u32))
             }
-            Ok(length) => reply.written(length as u32),
-            Err(error) => reply.error(report_error(error)),
+            result => reply_to_write(reply, result),
+        }
+    }
+
+    /// Only writes of whole sectors wait. Any other one follows them at once, so that its parts stay adjacent.
+    fn queue_write(
+        &self,
+        holder: &WriteHolder,
+        (cycle, offset, data): (PowerCycle, u64, &[u8]),
+        fua: bool,
+        reply: ReplyWrite,
+    ) {
+        let (disk, bytes) = (self.lock_disk(), offset..offset.saturating_add(data.len() as u64));
+        let sectors = disk.align_range(offset, data.len() as u64).map(|(sectors, _)| sectors);
+        let can_wait = sectors.as_ref() == Some(&bytes) && !disk.has_partial_sector();
+        // A release locks the disk.
+        drop(disk);
+        let (disk, data) = (self.disk.clone(), data.to_vec());
+        let execute_write = move || {
+            reply_to_write(
+                reply,
+                lock_disk(&disk).write_bytes(cycle, offset, &data, fua, CallId::default),
+            )
+        };
+        if can_wait {
+            holder.hold_write(holder.release_overlapping(&bytes), bytes, execute_write);
+        } else {
+            drop(holder.release_overlapping(&(0..u64::MAX)));
+            execute_write();
         }
     }
 
@@ -181,6 +207,13 @@ fn wait_for_call_end(disk_path: &Path, mount_time: SystemTime) -> io::Result<()>
         return Err(io::Error::other("it is another file"));
     }
     file.set_len(0)
+}
+
+fn reply_to_write(reply: ReplyWrite, result: Result<usize, IoError>) {
+    match result {
+        Ok(length) => reply.written(length as u32),
+        Err(error) => reply.error(report_error(error)),
+    }
 }
 
 /// Logs `error`, because an errno cannot carry its message.
@@ -324,7 +357,10 @@ impl Filesystem for DiskFilesystem {
             self.write_control(data)
         } else if let Some(holder) = &self.holder {
             let write = (PowerCycle(handle.0), offset, data);
-            return self.write_concurrently(holder, request.pid(), write, flags, reply);
+            return match holder.is_queue {
+                true => self.queue_write(holder, write, flags.0 & libc::O_DSYNC != 0, reply),
+                false => self.write_concurrently(holder, request.pid(), write, flags, reply),
+            };
         } else {
             let fua = flags.0 & libc::O_DSYNC != 0;
             let mut disk = self.lock_disk();
@@ -352,8 +388,7 @@ impl Filesystem for DiskFilesystem {
                 }
                 });
             }
-            Ok(length) => reply.written(length as u32),
-            Err(error) => reply.error(report_error(error)),
+            result => reply_to_write(reply, result),
         }
     }
 

@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use fuser::ReplyWrite;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 const MIN_DELAY: Duration = Duration::from_millis(1);
@@ -22,9 +21,12 @@ pub enum WriteProgress {
     Released,
 }
 
+/// Ends a write and sends its reply.
+type Completion = Box<dyn FnOnce() + Send>;
+
 pub struct HeldWrites {
-    /// The sectors of each, as a byte range, with its reply and length.
-    writes: Vec<(Range<u64>, ReplyWrite, u32)>,
+    /// The sectors of each, as a byte range.
+    writes: Vec<(Range<u64>, Completion)>,
     observer: Box<dyn FnMut(WriteProgress) + Send>,
     first_delay: Duration,
     release_count: u32,
@@ -33,9 +35,22 @@ pub struct HeldWrites {
 }
 
 /// Releases the writes when they are due.
-pub struct WriteHolder(Arc<(Mutex<HeldWrites>, Condvar)>);
+pub struct WriteHolder {
+    shared: Arc<(Mutex<HeldWrites>, Condvar)>,
+    pub(crate) is_queue: bool,
+}
 
 impl WriteHolder {
+    /// A write of a loop device reaches the backend only at its release, as if it had waited in the
+    /// device's queue. So the backend needs no notion of a write in flight, but a power loss never keeps one.
+    pub fn start_queue() -> io::Result<Self> {
+        let mut holder = Self::start(Duration::ZERO, |_| ())?;
+        holder.is_queue = true;
+        Ok(holder)
+    }
+
+    /// A write reaches the backend at once, and only `observer` learns that it is in flight.
+    ///
     /// The Nth group of writes is held for `first_delay` divided by N, and at least for a millisecond.
     /// So a short workload shows its concurrency even on a busy machine, and a long one stays fast.
     pub fn start(
@@ -51,7 +66,7 @@ impl WriteHolder {
             is_closed: false,
         };
         let shared = Arc::new((Mutex::new(writes), Condvar::new()));
-        let holder = Self(shared.clone());
+        let holder = Self { shared: shared.clone(), is_queue: false };
         std::thread::Builder::new().name("held-writes".into()).spawn(move || {
             let (mut writes, has_changed) = (shared.0.lock(), &shared.1);
             while !writes.is_closed {
@@ -68,9 +83,8 @@ impl WriteHolder {
     /// Releases the writes if one overlaps `bytes`, because the model gives such commands no order.
     /// No write is released while the guard exists.
     pub(crate) fn release_overlapping(&self, bytes: &Range<u64>) -> MutexGuard<'_, HeldWrites> {
-        let mut held = self.0.0.lock();
-        if held.writes.iter().any(|(other, ..)| other.start < bytes.end && bytes.start < other.end)
-        {
+        let mut held = self.shared.0.lock();
+        if held.writes.iter().any(|(other, _)| other.start < bytes.end && bytes.start < other.end) {
             held.release_writes();
         }
         held
@@ -80,28 +94,27 @@ impl WriteHolder {
         &self,
         mut held: MutexGuard<'_, HeldWrites>,
         sectors: Range<u64>,
-        reply: ReplyWrite,
-        length: u32,
+        complete: impl FnOnce() + Send + 'static,
     ) {
         (held.observer)(WriteProgress::Held);
-        held.writes.push((sectors, reply, length));
+        held.writes.push((sectors, Box::new(complete)));
         let delay = MIN_DELAY.max(held.first_delay / held.release_count.saturating_add(1));
         held.deadline.get_or_insert_with(|| Instant::now() + delay);
-        self.0.1.notify_one();
+        self.shared.1.notify_one();
     }
 }
 
 impl Drop for WriteHolder {
     fn drop(&mut self) {
-        self.0.0.lock().is_closed = true;
-        self.0.1.notify_one();
+        self.shared.0.lock().is_closed = true;
+        self.shared.1.notify_one();
     }
 }
 
 impl HeldWrites {
     fn release_writes(&mut self) {
         (self.observer)(WriteProgress::Released);
-        self.writes.drain(..).for_each(|(_, reply, length)| reply.written(length));
+        self.writes.drain(..).for_each(|(_, complete)| complete());
         (self.deadline, self.release_count) = (None, self.release_count.saturating_add(1));
     }
 }

@@ -27,6 +27,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A command that hangs is killed early enough for this many attempts within the recovery timeout.
 const MIN_ATTEMPT_COUNT: u32 = 3;
+/// The exit code of a shell, which no retry changes.
+const PROGRAM_NOT_FOUND_CODE: i32 = 127;
 
 pub struct Cluster<'a> {
     pub run: &'a Run<'a>,
@@ -116,6 +118,15 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    fn quote_logs(&self, index: usize) -> String {
+        match self.nodes.get(index) {
+            Some(node) => {
+                [quote_log(&node.log_path), quote_log(&node.get_probe_log_path())].join("\n")
+            }
+            None => self.client.machine.read_log_tail(),
+        }
+    }
+
     /// Runs the setup, makes its result durable, starts the workloads and checks them without a fault.
     pub fn start_service(&mut self) -> anyhow::Result<()> {
         self.nodes.iter_mut().for_each(|node| node.needs_setup = true);
@@ -179,8 +190,15 @@ impl<'a> Cluster<'a> {
         let deadline =
             self.get_recovery_deadline() + self.run.config.schedule.get_recovery_timeout();
         loop {
-            if let Some(code) = self.get_machine(index).poll_job(job, POLL_INTERVAL)? {
-                return Ok(code);
+            match self.get_machine(index).poll_job(job, POLL_INTERVAL)? {
+                Some(PROGRAM_NOT_FOUND_CODE) => {
+                    let logs = self.quote_logs(index);
+                    anyhow::bail!(InvalidTest(format!(
+                        "a command needs a program that is missing; {logs}"
+                    )));
+                }
+                Some(code) => return Ok(code),
+                None => {}
             }
             self.poll_machines()?;
             ensure!(
@@ -236,11 +254,8 @@ impl<'a> Cluster<'a> {
         if Instant::now() < deadline {
             return self.sleep(RETRY_INTERVAL);
         }
-        let (timeout_s, mut log) =
-            (self.run.config.schedule.recovery_timeout_s, self.get_machine(index).read_log_tail());
-        if let Some(node) = self.nodes.get(index) {
-            log += &format!("\n{}", quote_log(&node.get_probe_log_path()));
-        }
+        let (timeout_s, log) =
+            (self.run.config.schedule.recovery_timeout_s, self.quote_logs(index));
         let message = format!("{problem} within recovery_timeout_s = {timeout_s}; {log}");
         Err(Violation::new(Promise::Liveness, message).into())
     }

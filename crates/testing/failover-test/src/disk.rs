@@ -41,7 +41,7 @@ pub struct NodeDisk {
     has_changed: Condvar,
 }
 
-/// What one boot of the node sees of the disk. Commands arrive one at a time, from a loop device.
+/// What one boot of the node sees of the disk. Commands arrive one at a time: concurrent writes wait in front of it.
 #[derive(Clone)]
 pub struct Attachment {
     disk: Arc<NodeDisk>,

@@ -21,6 +21,7 @@ use crate::{FailoverReport, TestConfig, TestOptions};
 
 const KEYS_FILE_NAME: &str = "acknowledged.txt";
 const EARLY_REGISTER_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_FULL_PERCENT: u32 = 90;
 const FILE_LISTING_TIMEOUT_S: u64 = 60;
 
 pub struct PowerLossRecord {
@@ -78,7 +79,7 @@ impl Cluster<'_> {
         let keys =
             Vec::from_iter(self.client.keys[..key_count].iter().flat_map(|key| [key, &b"\n"[..]]));
         write_file(&self.directory.join(KEYS_FILE_NAME), &keys.concat())?;
-        for (index, (image, crash_id)) in images.into_iter().enumerate() {
+        for (index, (image, crash_id)) in images.iter().cloned().enumerate() {
             image.save(&get_image_path(&self.directory, index))?;
             violation
                 .images
@@ -88,6 +89,18 @@ impl Cluster<'_> {
         (self.run.options.report_progress)("listing the files that lost writes");
         for node in self.last_power_loss.iter().flat_map(|record| &record.nodes) {
             violation.lost_files.extend(self.list_lost_files(node)?);
+        }
+        for (index, (image, _)) in images.into_iter().enumerate() {
+            let usage = self.sandbox.capture_output(
+                "df --output=pcent . | tr -cd 0-9",
+                &[image],
+                FILE_LISTING_TIMEOUT_S,
+            )?;
+            if usage.parse().is_ok_and(|percent: u32| percent >= MIN_FULL_PERCENT) {
+                violation.message += &format!(
+                    "\nthe file system of node {index} is {usage}% full, which may be the cause; raise nodes.size_mib"
+                );
+            }
         }
         self.run.save_violation(&violation)
     }

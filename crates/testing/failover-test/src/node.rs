@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use flushline_crash_test::{InvalidTest, Sandbox};
+use flushline_crash_test::{CONCURRENT_IO_COMMAND, InvalidTest, Sandbox};
 use flushline_disk::CrashWriter;
-use flushline_disk_fuse::{ServedDisk, mount_disk};
+use flushline_disk_fuse::{ServedDisk, WriteHolder, mount_disk};
 use flushline_faults::Promise;
 use rustix::mount::{UnmountFlags, unmount};
 use tempfile::TempDir;
@@ -60,13 +60,15 @@ impl Node<'_> {
             (self.disk.attach_machine(), FuseMount(sandbox.create_directory()?));
         let mut served_disk = ServedDisk::from(attachment.clone());
         served_disk.assume_loop_device();
-        let session = mount_disk(served_disk, None, fuse_mount.0.path())
-            .context("cannot mount the simulated disk with FUSE")?;
+        let session =
+            mount_disk(served_disk, Some(WriteHolder::start_queue()?), fuse_mount.0.path())
+                .context("cannot mount the simulated disk with FUSE")?;
         std::thread::Builder::new().name("disk".into()).spawn(move || session.run())?;
         let mut machine = Machine::start(switch, self.index, &self.variables, &self.log_path)?;
         let disk_path = fuse_mount.0.path().join("disk");
-        let mount_job =
-            machine.start_job(&sandbox.layout.build_mount_command(&disk_path, MOUNTPOINT)?)?;
+        let mount_command = sandbox.layout.build_mount_command(&disk_path, MOUNTPOINT)?;
+        let mount_job = machine
+            .start_job(&format!("{mount_command} && cd {MOUNTPOINT} && {CONCURRENT_IO_COMMAND}"))?;
         let stage = Stage::Mounting(mount_job);
         self.boot = Some(Boot { attachment, machine, stage, _fuse_mount: fuse_mount });
         Ok(())

@@ -28,6 +28,7 @@ pub fn check_prerequisites(filesystem: Filesystem) -> anyhow::Result<()> {
         ("unshare", "util-linux"),
         ("findmnt", "util-linux"),
         ("mount", "mount"),
+        ("losetup", "mount"),
         ("ip", "iproute2"),
         ("timeout", "coreutils"),
         (&format!("mkfs.{filesystem}"), mkfs_package),
