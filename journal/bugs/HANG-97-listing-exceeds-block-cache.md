@@ -5,11 +5,11 @@
 **Symptom.** A `readdir` stayed parked for its whole timeout of 20 s, while its leader read the same blocks 7,000 times
 a second. Other calls were served.
 
-**Cause.** By the trace, the page needs more blocks than that profile's cache of 8 KiB holds. A read that misses a block
-runs again from its start, and each load evicts a block that it has already passed. Whether a page can exceed a
-production cache was not examined.
+**Cause.** Not the size of the page: the cache keeps every block that a waiting read has used. But a repeated scan skips the ranges of
+tombstones that it has passed, so their blocks are evicted. That profile remembers only two such ranges, and the third discarded them all.
+The scan then needed the evicted blocks again, without end. In production it takes 65,536 ranges in one scan or in concurrent ones.
 
-**Fix.** None was tried; **the bug is open**. The read would have to keep its blocks or its position across loads.
+**Fix.** The ranges are discarded at most once per second. Until then a further range is not remembered, so the scan keeps using its blocks.
 
-**Test.** The expected failure `tests/reproducers/simulation/listing-exceeds-block-cache.py`. It passes with a cache of
-1 MiB.
+**Test.** `scan_with_more_deleted_ranges_than_the_store_remembers_finishes` in the store, which fails without the fix. It replaces the
+script with the seed, which no longer reached the bug.

@@ -44,6 +44,9 @@ def main():
             lambda: sum(bool(replica.get("is_excluded")) for replica in cluster.get_status()["replicas"]) == 2, 15
         ), "replicas 3 and 4 were not excluded"
         assert not create_files(session, range(FILE_COUNT), prefix="/saved"), "a create failed"
+        # The leader archives no more log than the size of its tree.
+        changes = [{"op": "setattr", "path": f"/saved{index}", "mode": "600"} for index in range(FILE_COUNT)]
+        assert all(reply["ok"] for _ in range(2) for reply in session.execute_requests(changes)), "a chmod failed"
         session.kill_process()
         time.sleep(2)
         cluster.inject_fault("power-loss", 1)

@@ -11,7 +11,7 @@ use flushline_random::{Random, derive_seed};
 
 use crate::clock::Clock;
 use crate::health::Health;
-use crate::integrity::PeerDamage;
+use crate::integrity::{PeerDamage, PeerFullness};
 use crate::processes::ProcessTable;
 use crate::raft::Raft;
 use crate::read_rounds::ReadRounds;
@@ -55,6 +55,7 @@ pub struct Context {
     pub is_batching: bool,
     pub health: Health,
     pub peer_damage: PeerDamage,
+    pub peer_fullness: PeerFullness,
     pub processes: ProcessTable,
     /// A vote or an acknowledgement counts only if it echoes this.
     pub nonce: Nonce,
@@ -87,6 +88,7 @@ impl Context {
             forced_era: Era(0),
             latest_peer_era: Era(0),
             peer_damage: PeerDamage::default(),
+            peer_fullness: PeerFullness::default(),
             held_messages: Vec::new(),
         }
     }

@@ -217,12 +217,12 @@ impl Node {
     /// Whether [`Store::is_low_on_space`] holds for any replica that this one hears from.
     pub fn is_low_on_space(&self) -> bool {
         self.store().is_low_on_space()
-            || self.integrity.peer_fullness.max_used_reserve_percent().is_some()
+            || self.context.peer_fullness.max_used_reserve_percent().is_some()
     }
 
     /// The highest [`Store::used_reserve_percent`] of the replicas that this one hears from.
     pub fn used_reserve_percent(&self) -> u64 {
-        let peer_percent = self.integrity.peer_fullness.max_used_reserve_percent();
+        let peer_percent = self.context.peer_fullness.max_used_reserve_percent();
         self.store().used_reserve_percent().max(peer_percent.unwrap_or(0))
     }
 

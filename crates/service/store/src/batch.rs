@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use bytes::Bytes;
 
 use crate::MalformedData;
-use crate::encoding::{read_varints, write_value_tag, write_varint};
+use crate::encoding::{read_varints, write_varint, write_varints};
 
 /// Puts and deletes that apply atomically and in order. The empty batch encodes as no bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,6 +53,15 @@ pub fn read_write<'a>(input: &mut &'a [u8]) -> Option<Write<'a>> {
     Some((key, (value_tag > 0).then_some(value)))
 }
 
+#[inline(always)]
+pub fn append_write(output: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
+    write_varints(output, [key.len(), value.map_or(0, |value| value.len() + 1)]);
+    output.extend_from_slice(key);
+    if let Some(value) = value {
+        output.extend_from_slice(value);
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct WriteBatchBuilder {
     data: Vec<u8>,
@@ -80,10 +89,7 @@ impl WriteBatchBuilder {
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
         self.last_offset = self.data.len();
-        write_varint(&mut self.data, key.len());
-        write_value_tag(&mut self.data, value);
-        self.data.extend_from_slice(key);
-        self.data.extend_from_slice(value.unwrap_or_default());
+        append_write(&mut self.data, key, value);
     }
 
     /// Adds a put of the bytes that `encode_value` appends to its argument, and returns their length.

@@ -16,7 +16,7 @@ impl BatchDigest {
     /// The digest is complete once [`Self::add_content`] has received the bytes of each table.
     pub(crate) fn new<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Self {
         let mut layout = Xxh3Default::new();
-        for Table { extent, last_key, index, filter } in tables {
+        for Table { extent, last_key, index, filter, .. } in tables {
             let fields = (extent.id, extent.length, last_key, index, filter);
             layout.update(&flushline_protocol::codec::encode(&fields));
         }

@@ -9,8 +9,9 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::MalformedData;
+use crate::batch::{Write, read_write};
 use crate::cpu_cache::{LINE_BYTES, prefetch_bytes, prefetch_line};
-use crate::encoding::{read_varints, write_value_tag, write_varint};
+use crate::encoding::{read_varints, write_varints};
 use crate::key::{compare_keys, count_shared_bytes};
 
 const RESTART_INTERVAL: usize = 16;
@@ -34,6 +35,7 @@ pub struct BlockBuilder {
 
 impl BlockBuilder {
     /// `key` must be greater than the previous key. A `value` of `None` is a tombstone.
+    #[inline]
     pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {
         let mut shared_length = 0;
         if self.record_count.is_multiple_of(RESTART_INTERVAL) {
@@ -46,11 +48,7 @@ impl BlockBuilder {
             shared_length = count_shared_bytes(&self.last_key, key);
         }
         let suffix = &key[shared_length..];
-        write_varint(&mut self.records, shared_length);
-        write_varint(&mut self.records, suffix.len());
-        write_value_tag(&mut self.records, value);
-        self.records.extend_from_slice(suffix);
-        self.records.extend_from_slice(value.unwrap_or_default());
+        append_record(&mut self.records, shared_length, suffix, value);
         self.last_key.truncate(shared_length);
         self.last_key.extend_from_slice(suffix);
         self.record_count += 1;
@@ -61,6 +59,7 @@ impl BlockBuilder {
     }
 
     /// An upper bound of what `finish_into` would append if `key` were added, without that record.
+    #[inline]
     pub fn compute_encoded_bytes(&self, key: &[u8]) -> usize {
         let prefix_length = if self.restarts.is_empty() { key.len() } else { self.prefix.len() };
         self.records.len()
@@ -90,6 +89,24 @@ impl BlockBuilder {
         self.restarts.clear();
         self.record_count = 0;
     }
+}
+
+#[inline(always)]
+pub fn append_record(
+    records: &mut Vec<u8>,
+    shared_length: usize,
+    suffix: &[u8],
+    value: Option<&[u8]>,
+) {
+    write_varints(records, [shared_length, suffix.len(), value.map_or(0, |value| value.len() + 1)]);
+    records.extend_from_slice(suffix);
+    records.extend_from_slice(value.unwrap_or_default());
+}
+
+/// Returns the key and the value of a valid record that shares no part of its key.
+#[inline(always)]
+pub fn decode_complete_record(records: &[u8], offset: usize) -> Write<'_> {
+    read_write(&mut &records[offset + 1..]).expect("the record is valid")
 }
 
 /// Returns the first four bytes, padded with zeros, as an integer with the same order.
@@ -280,6 +297,7 @@ pub fn find_successor<'a>(
 pub struct BlockCursor {
     records: Bytes,
     record: Record,
+    /// Valid only if `record` shares a part of its key.
     key: Vec<u8>,
 }
 
@@ -290,29 +308,51 @@ impl BlockCursor {
         search.select_interval()?;
         let Some(record) = search.scan_interval()? else { return Ok(None) };
         block.truncate(search.records.len());
-        let key = [&target[..record.shared_length], &block[record.suffix.clone()]].concat();
+        let key = match record.shared_length {
+            0 => Vec::new(),
+            length => [&target[..length], &block[record.suffix.clone()]].concat(),
+        };
         Ok(Some(Self { records: block, record, key }))
     }
 
-    pub fn key(&self) -> &[u8] {
-        &self.key
+    /// Requires a valid record at `offset` that shares no part of its key.
+    pub fn from_complete_record(records: Bytes, offset: usize) -> Self {
+        let record = Record::decode(&records, offset).expect("the record is valid");
+        Self { records, record, key: Vec::new() }
     }
 
+    #[inline(always)]
+    pub fn key(&self) -> &[u8] {
+        if self.record.shared_length == 0 {
+            &self.records[self.record.suffix.clone()]
+        } else {
+            &self.key
+        }
+    }
+
+    #[inline(always)]
     pub fn value(&self) -> Option<&[u8]> {
         self.record.value_range().map(|range| &self.records[range])
     }
 
     /// Returns false, without moving, on the last record.
-    #[inline]
+    #[inline(always)]
     pub fn advance(&mut self) -> Result<bool, MalformedData> {
         if self.record.end == self.records.len() {
             return Ok(false);
         }
-        self.record = Record::decode(&self.records, self.record.end)
-            .filter(|record| record.shared_length <= self.key.len())
-            .ok_or(MALFORMED)?;
-        self.key.truncate(self.record.shared_length);
-        self.key.extend_from_slice(&self.records[self.record.suffix.clone()]);
+        let next = Record::decode(&self.records, self.record.end).ok_or(MALFORMED)?;
+        if next.shared_length > 0 {
+            if next.shared_length > self.record.shared_length + self.record.suffix.len() {
+                return Err(MALFORMED);
+            }
+            if self.record.shared_length == 0 {
+                self.records[self.record.suffix.clone()].clone_into(&mut self.key);
+            }
+            self.key.truncate(next.shared_length);
+            self.key.extend_from_slice(&self.records[next.suffix.clone()]);
+        }
+        self.record = next;
         Ok(true)
     }
 }

@@ -51,7 +51,7 @@ impl TableBatch {
     }
 
     fn finish_table(&mut self) -> Result<(), StoreError> {
-        if let Some(encoded) = self.builder.encode_table(false) {
+        if let Some(encoded) = self.builder.encode_table() {
             self.tables.push(self.builder.allocate_table(&mut self.allocator, encoded)?);
         }
         Ok(())

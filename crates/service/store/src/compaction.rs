@@ -16,16 +16,22 @@ use crate::memtable::{Memtable, Visibility};
 use crate::merge::{Cursor, Merge, SEQUENTIAL_READ_AHEAD_COUNT, merge_cursors};
 use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
 use crate::pruning::{PruningPass, Rewrite, RewriteProgress, collect_damaged_extents};
+use crate::residency::fits_budget;
 use crate::table::{Run, Table, TableBuilder};
 use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{CacheMiss, ReadToken, StoreConfig, StoreError};
 
+/// The inputs also total at least three quarters of this multiple of the largest, which bounds write amplification.
 const MIN_INPUT_COUNT: usize = 4;
-/// The inputs total at least this multiple of the largest, which bounds write amplification.
-const MIN_GROWTH_FACTOR: u64 = 3;
-/// All runs are compacted once the newer ones exceed this fraction of the oldest.
+/// The same for resident runs, each of which costs a lookup only one probe.
+const MIN_RESIDENT_INPUT_COUNT: usize = 8;
+/// From this run count on, resident runs are merged like the others.
+const MAX_LAZY_RUN_COUNT: usize = 14;
+/// All runs are compacted once the newer ones exceed this fraction of the oldest, unless the tree is growing.
 const SPACE_AMPLIFICATION_DIVISOR: u64 = 8;
+/// The newer runs of a growing tree may reach this multiple of the cache, of which their filters then take a fifth.
+const MAX_GROWTH_CACHE_FACTOR: u64 = 4;
 /// Below this many checkpoints' worth of newer runs, reclaiming space is not worth the writes.
 const MIN_RECLAIMED_CHECKPOINTS: u64 = 32;
 /// From this run count on, compaction precedes checkpoints, so the log fills and writers wait.
@@ -86,6 +92,8 @@ pub struct Compactor {
     is_pruned: bool,
     /// The size of the runs after the last pass or compaction of all runs.
     pruned_bytes: Option<u64>,
+    /// The sizes of the oldest run and of the newer ones at the start of the last compaction of all runs.
+    full_input_bytes: Option<(u64, u64)>,
     shortage: SpaceShortage,
     awaited_read: Option<ReadToken>,
     /// Set when no compaction is due, until the runs change.
@@ -188,11 +196,11 @@ impl Compactor {
             return;
         };
         let is_oldest_run = inputs.end == tree.runs.len();
+        let is_resident = fits_budget(config.cache_bytes, &tree.runs, inputs.end);
         let inputs = &tree.runs[inputs];
-        let input_bytes: u64 = inputs.iter().map(|run| run.size_bytes()).sum();
         let progress = Box::new(MergeProgress {
-            builder: TableBuilder::new(*config, &mut volume.allocator, is_oldest_run),
-            should_cache: input_bytes <= config.max_cached_output_bytes(),
+            builder: TableBuilder::new(*config, &mut volume.allocator, is_oldest_run)
+                .with_residency(is_resident),
             next_key: inputs.first().map(|run| run.start_key.clone()).unwrap_or_default(),
         });
         self.job = Some(Job { kind, state: JobState::Waiting(progress), tables: Vec::new() });
@@ -230,6 +238,24 @@ impl Compactor {
         true
     }
 
+    /// Whether the newer runs probably hold new records, so that compacting all runs would free little. That is
+    /// assumed if the last such compaction kept half of their bytes, until they are as large as the oldest run.
+    fn is_growing(&self, config: &StoreConfig, tree: &Tree, volume: &Volume) -> bool {
+        let (Some((oldest, newer)), Some((last_oldest_bytes, last_newer_bytes))) =
+            (tree.runs.split_last(), self.full_input_bytes)
+        else {
+            return false;
+        };
+        let (oldest_bytes, newer_bytes) =
+            (oldest.size_bytes(), newer.iter().map(|run| run.size_bytes()).sum::<u64>());
+        let max_bytes = (MAX_GROWTH_CACHE_FACTOR * config.cache_bytes as u64)
+            .min(volume.allocator.spare_bytes() / 4);
+        oldest_bytes > last_oldest_bytes + last_newer_bytes / 2
+            && newer_bytes <= max_bytes.min(oldest_bytes)
+            && tree.delete_count * DELETED_RECORD_BYTES
+                <= oldest_bytes / SPACE_AMPLIFICATION_DIVISOR
+    }
+
     fn lacks_space(&self, volume: &Volume) -> bool {
         self.needs_space || volume.allocator.spare_bytes() == 0
     }
@@ -256,14 +282,17 @@ impl Compactor {
             && tree.immutable_memtables.is_empty()
             && std::mem::take(&mut self.is_purge_due);
         let needs_space = (self.needs_space || is_purge) && sizes.len() > 1
-            || exceeds_space_limit(config, &sizes);
+            || exceeds_space_limit(config, &sizes) && !self.is_growing(config, tree, volume);
         let inputs = if can_compact_all && needs_space {
             Some(0..sizes.len())
         } else {
-            find_similar_runs(&sizes).or(searched_runs.filter(|runs| runs.end <= intact_count))
+            find_similar_runs(config, &tree.runs, &sizes)
+                .or(searched_runs.filter(|runs| runs.end <= intact_count))
         };
         if is_purge || inputs == Some(0..tree.runs.len()) {
             tree.delete_count = 0;
+            self.full_input_bytes =
+                sizes.split_last().map(|(oldest, newer)| (*oldest, newer.iter().sum()));
         }
         let Some(inputs) = inputs else {
             let resumed_index =
@@ -336,7 +365,7 @@ impl Compactor {
         let Some((step, mut job)) = step.and_then(|step| Some((step, self.job.take()?))) else {
             return Ok(None);
         };
-        tree.search_count = 0;
+        (tree.search_count, tree.has_new_tables) = (0, true);
         let StepOutput { mut progress, table, is_exhausted } = step.into_output()?;
         if let Some(table) = table {
             let (is_compaction, allocator) =
@@ -485,7 +514,7 @@ fn measure_merged_bytes<'a>(
     max_bytes: u64,
 ) -> Option<u64> {
     let cursors = memtables
-        .filter_map(|memtable| memtable.seek(&[], Visibility::Saved))
+        .filter_map(|memtable| memtable.seek(&[], None, Visibility::Saved))
         .map(Cursor::Memtable);
     let mut block = BlockBuilder::default();
     let advance_run = |_: &mut _, run: &mut Infallible| Err(*run);
@@ -503,14 +532,23 @@ fn exceeds_space_limit(config: &StoreConfig, sizes: &[u64]) -> bool {
     newer.iter().sum::<u64>() > min_bytes.max(oldest / SPACE_AMPLIFICATION_DIVISOR)
 }
 
-/// Returns the newest, then longest, range of runs that is worth compacting.
-fn find_similar_runs(sizes: &[u64]) -> Option<Range<usize>> {
-    let list_ranges =
-        |start| (start + MIN_INPUT_COUNT..=sizes.len()).rev().map(move |end| start..end);
-    (0..sizes.len()).flat_map(list_ranges).find(|range| {
-        let sizes = &sizes[range.clone()];
-        let total_bytes: u64 = sizes.iter().sum();
-        sizes.iter().all(|size| size * MIN_GROWTH_FACTOR <= total_bytes)
+/// Returns the newest, then longest, range of runs that is worth compacting. `sizes` are those of a prefix of `runs`.
+fn find_similar_runs(
+    config: &StoreConfig,
+    runs: &[Arc<Run>],
+    sizes: &[u64],
+) -> Option<Range<usize>> {
+    (0..sizes.len()).find_map(|start| {
+        // The budget decides and not the actual residency, so that a restart causes no compaction.
+        let end_index = runs.len().min(start + MIN_INPUT_COUNT);
+        let is_lazy =
+            runs.len() < MAX_LAZY_RUN_COUNT && fits_budget(config.cache_bytes, runs, end_index);
+        let min_count = if is_lazy { MIN_RESIDENT_INPUT_COUNT } else { MIN_INPUT_COUNT };
+        (start + min_count..=sizes.len()).rev().map(|end| start..end).find(|range| {
+            let sizes = &sizes[range.clone()];
+            let total_bytes: u64 = sizes.iter().sum();
+            sizes.iter().all(|size| size * (min_count as u64 * 3 / 4) <= total_bytes)
+        })
     })
 }
 

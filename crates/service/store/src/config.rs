@@ -82,7 +82,7 @@ impl StoreConfig {
         self.checkpoint_bytes as usize / 16
     }
 
-    /// Recent records are likely to be read; a larger compaction output would only displace them.
+    /// Lookups alone do not cause a larger compaction, whose output would have to be read back.
     pub(crate) fn max_cached_output_bytes(&self) -> u64 {
         self.cache_bytes as u64 / 4
     }

@@ -1,12 +1,10 @@
 //! Hints that load memory into the CPU cache, so that the misses of several searches overlap.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
 pub const LINE_BYTES: usize = 64;
 
 /// Unlike a load, this does not stall the instructions that follow it. Other CPUs call `load`.
 #[inline(always)]
-fn prefetch_or_load<T, L>(value: &T, load: impl FnOnce(&T) -> L) {
+pub fn prefetch_or_load<T, L>(value: &T, load: impl FnOnce(&T) -> L) {
     #[cfg(target_arch = "x86_64")]
     #[expect(unsafe_code)]
     // SAFETY: every x86-64 CPU has SSE, and a prefetch has no observable effect.
@@ -22,11 +20,6 @@ fn prefetch_or_load<T, L>(value: &T, load: impl FnOnce(&T) -> L) {
 #[inline(always)]
 pub fn prefetch_line<T: Copy>(value: &T) {
     prefetch_or_load(value, |value| *value);
-}
-
-#[inline(always)]
-pub fn prefetch_word(word: &AtomicU64) {
-    prefetch_or_load(word, |word| word.load(Ordering::Relaxed));
 }
 
 #[inline]

@@ -11,7 +11,8 @@ use flushline_faults::{Limit, LimitName};
 
 use crate::batch::iter_writes;
 
-/// More ranges than this are all discarded.
+/// More ranges than this are all discarded, but at most once per tick. The cache does not keep the blocks that
+/// a scan skips, so one that loses its ranges at every repetition never finishes.
 const MAX_RANGE_COUNT: Limit<usize> = Limit::new(LimitName::EmptyRanges, 1 << 16);
 /// The ranges are discarded this many ticks after the last insertion, because they slow down puts.
 const RETENTION_TICKS: u32 = 10;
@@ -21,6 +22,7 @@ pub struct EmptyRanges {
     /// The ranges are disjoint.
     start_by_end: BTreeMap<Vec<u8>, Vec<u8>>,
     idle_tick_count: u32,
+    was_cleared_since_tick: bool,
 }
 
 impl EmptyRanges {
@@ -61,6 +63,9 @@ impl EmptyRanges {
 
     fn insert_disjoint(&mut self, range: Range<Vec<u8>>) {
         if self.start_by_end.len() == MAX_RANGE_COUNT.get() {
+            if std::mem::replace(&mut self.was_cleared_since_tick, true) {
+                return;
+            }
             self.start_by_end.clear();
         }
         if !range.is_empty() {
@@ -69,7 +74,7 @@ impl EmptyRanges {
     }
 
     pub fn handle_tick(&mut self) {
-        self.idle_tick_count += 1;
+        (self.idle_tick_count, self.was_cleared_since_tick) = (self.idle_tick_count + 1, false);
         if self.idle_tick_count > RETENTION_TICKS {
             *self = Self::default();
         }

@@ -43,10 +43,14 @@ pub fn read_varints<const N: usize>(input: &mut &[u8]) -> Option<[usize; N]> {
     Some(values)
 }
 
-/// Appends the length of `value` plus 1, or 0 for a deletion.
-#[inline]
-pub fn write_value_tag(output: &mut Vec<u8>, value: Option<&[u8]>) {
-    write_varint(output, value.map_or(0, |value| value.len() + 1));
+/// Appends `N` LEB128 values, with one branch if each has one byte.
+#[inline(always)]
+pub fn write_varints<const N: usize>(output: &mut Vec<u8>, values: [usize; N]) {
+    if values.iter().fold(0, |all, value| all | value) < 0x80 {
+        output.extend_from_slice(&values.map(|value| value as u8));
+    } else {
+        values.into_iter().for_each(|value| write_varint(output, value));
+    }
 }
 
 /// Appends the checksum of `output[start..]`. `seed` identifies the expected content, so that

@@ -10,6 +10,7 @@ const PROBE_COUNT: usize = 6;
 pub struct KeyHash(u64);
 
 impl KeyHash {
+    #[inline]
     pub fn new(key: &[u8]) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64(key))
     }
@@ -18,8 +19,14 @@ impl KeyHash {
         self.0 as u32
     }
 
+    /// Returns an index below `count`, from the bits that `to_u32` omits.
+    #[inline(always)]
+    pub fn reduce_to(self, count: usize) -> usize {
+        ((self.0 >> 32) as usize * count) >> 32
+    }
+
     fn get_line_offset(self, filter_bytes: usize) -> usize {
-        (((self.0 >> 32) as usize * (filter_bytes / LINE_BYTES)) >> 32) * LINE_BYTES
+        self.reduce_to(filter_bytes / LINE_BYTES) * LINE_BYTES
     }
 
     /// Yields the byte index within a line and the bit mask of each probe.
@@ -51,11 +58,14 @@ pub fn append_filter(output: &mut Vec<u8>, hashes: &[KeyHash]) {
 pub struct FilterLine<'a>(pub &'a [u8; LINE_BYTES]);
 
 impl<'a> FilterLine<'a> {
+    /// Excludes nothing.
+    pub const FULL: Self = Self(&[u8::MAX; LINE_BYTES]);
+
     /// An empty `filter` excludes nothing.
     #[inline]
     pub fn new(filter: &'a [u8], hash: KeyHash) -> Self {
         let line = filter[hash.get_line_offset(filter.len())..].first_chunk();
-        Self(line.unwrap_or(&[u8::MAX; LINE_BYTES]))
+        line.map_or(Self::FULL, Self)
     }
 
     /// Tests all probes: an early exit is an unpredictable branch, after which the CPU cannot start

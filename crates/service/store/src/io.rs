@@ -27,6 +27,8 @@ pub enum Purpose {
     StructureRead,
     /// The reference prevents the reuse of the range while the read is in flight.
     ArchiveRead(Arc<Extent>),
+    /// The same for the read of a whole table that is to be resident.
+    TableRead(Arc<Extent>),
     LogWrite,
     /// The reference prevents the reuse of the range while the write is in flight.
     ExtentWrite(Arc<Extent>),
@@ -271,7 +273,10 @@ impl IoQueue {
         self.in_flight.retain(|_, purpose| {
             !matches!(
                 purpose,
-                Purpose::BlockRead { .. } | Purpose::StructureRead | Purpose::ArchiveRead(_)
+                Purpose::BlockRead { .. }
+                    | Purpose::StructureRead
+                    | Purpose::ArchiveRead(_)
+                    | Purpose::TableRead(_)
             )
         });
     }

@@ -8,16 +8,23 @@ use serde::{Deserialize, Serialize};
 /// Returns the length of the longest common prefix.
 #[inline]
 pub fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
-    let mut length = 0;
-    for (left, right) in std::iter::zip(left.as_chunks().0, right.as_chunks().0) {
-        let difference = u64::from_le_bytes(*left) ^ u64::from_le_bytes(*right);
-        if difference != 0 {
-            return length + difference.trailing_zeros() as usize / 8;
-        }
-        length += 8;
+    let max_length = left.len().min(right.len());
+    if max_length < 8 {
+        return std::iter::zip(left, right).take_while(|(left, right)| left == right).count();
     }
-    let bytes = std::iter::zip(&left[length..], &right[length..]);
-    length + bytes.take_while(|(left, right)| left == right).count()
+    let (left, right) = (&left[..max_length], &right[..max_length]);
+    let mut offset = 0;
+    loop {
+        // The last word overlaps its predecessor.
+        offset = offset.min(max_length - 8);
+        let load =
+            |key: &[u8]| u64::from_le_bytes(*key[offset..].first_chunk().expect("8 bytes remain"));
+        let difference = load(left) ^ load(right);
+        if difference != 0 || offset == max_length - 8 {
+            return offset + difference.trailing_zeros() as usize / 8;
+        }
+        offset += 8;
+    }
 }
 
 /// Equals `left.cmp(right)`. That calls `memcmp`, whose masked vector load is very slow on the
@@ -34,14 +41,27 @@ pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
 pub struct KeyPrefix(u128, u32);
 
 impl KeyPrefix {
-    #[inline]
+    #[inline(always)]
     pub fn new(key: &[u8]) -> Self {
-        let bytes: [u8; 20] = key
-            .first_chunk()
-            .copied()
-            .unwrap_or_else(|| std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)));
-        let [high @ .., a, b, c, d] = bytes;
-        Self(u128::from_be_bytes(high), u32::from_be_bytes([a, b, c, d]))
+        let Some(first) = key.first_chunk() else {
+            let bytes = std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
+            return Self(u128::from(u64::from_be_bytes(bytes)) << 64, 0);
+        };
+        // Each load ends at or before the key's end, and the shift removes the bytes that it repeats.
+        let load_up_to = |end: usize| {
+            let length = key.len().min(end);
+            let word =
+                u64::from_be_bytes(*key[..length].last_chunk().expect("the key has 8 bytes"));
+            word.unbounded_shl(8 * (end - length) as u32)
+        };
+        let high = u128::from(u64::from_be_bytes(*first)) << 64 | u128::from(load_up_to(16));
+        Self(high, load_up_to(20) as u32)
+    }
+
+    /// The first 16 bytes.
+    #[inline(always)]
+    pub fn to_u128(self) -> u128 {
+        self.0
     }
 
     /// Orders two keys, and calls `break_tie` only if their prefixes are equal. It has no other
@@ -71,6 +91,11 @@ impl PrefixedKey {
         self.prefix.is_below(prefix, || *self.bytes < *key)
     }
 
+    #[inline(always)]
+    pub fn prefix(&self) -> KeyPrefix {
+        self.prefix
+    }
+
     pub fn to_vec(&self) -> Vec<u8> {
         self.bytes.to_vec()
     }
@@ -85,5 +110,19 @@ impl From<Bytes> for PrefixedKey {
 impl From<PrefixedKey> for Bytes {
     fn from(key: PrefixedKey) -> Self {
         key.bytes
+    }
+}
+
+#[test]
+fn prefix_is_the_padded_start_of_the_key() {
+    for length in 0..24 {
+        let mut bytes = Vec::from_iter(1..=length);
+        let prefix = KeyPrefix::new(&bytes);
+        bytes.resize(24, 0);
+        let high = u128::from_be_bytes(*bytes.first_chunk().unwrap());
+        assert_eq!(
+            prefix,
+            KeyPrefix(high, u32::from_be_bytes(*bytes[16..].first_chunk().unwrap()))
+        );
     }
 }

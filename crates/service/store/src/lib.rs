@@ -33,8 +33,11 @@ mod merge_step;
 mod prefetch;
 mod probation;
 mod pruning;
+mod reader;
 mod record_map;
 mod recovery;
+mod residency;
+mod resident;
 mod scan;
 mod space;
 mod start_ids;
@@ -55,6 +58,7 @@ pub use identity::{DiskIdentity, ForeignContent};
 pub use log::{Log, MAX_SAMPLE_COUNT};
 pub use merge_step::MergeStep;
 pub use prefetch::{RunSearcher, SearchResults};
+pub use reader::{ReadJob, Reader, Undecided};
 pub use start_ids::{StartId, StartRecord};
 pub use store::{
     DiscardProgress, LogRetention, RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store,

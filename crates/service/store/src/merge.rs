@@ -1,5 +1,6 @@
 //! The ordered merge of memtables and runs behind scans, checkpoints, compactions and snapshots.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -8,9 +9,11 @@ use bytes::Bytes;
 use flushline_protocol::KeyRange;
 
 use crate::CacheMiss;
+use crate::batch::Write;
 use crate::block::BlockCursor;
 use crate::cache::{BlockHandle, BlockId, BlockSet};
 use crate::filter::KeyHash;
+use crate::key::{KeyPrefix, compare_keys};
 use crate::memtable::{Memtable, MemtableCursor, Visibility};
 use crate::table::{Run, Table};
 use crate::tree::iter_candidate_tables;
@@ -39,12 +42,37 @@ impl Merge<'_> {
         next_key: &mut Vec<u8>,
         visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, CacheMiss> {
+        self.visit_range(volume, next_key, None, visit)
+    }
+
+    /// Like `visit_records`, for the keys below `end`. Returns `Continue` at the end of those.
+    pub fn visit_range(
+        &self,
+        volume: &mut Volume,
+        next_key: &mut Vec<u8>,
+        end: Option<&[u8]>,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, CacheMiss> {
         let mut cursors = Vec::with_capacity(self.memtables.len() + self.runs.len());
-        let memtables =
-            self.memtables.iter().filter_map(|memtable| memtable.seek(next_key, self.visibility));
+        let memtables = self
+            .memtables
+            .iter()
+            .filter_map(|memtable| memtable.seek(next_key, end, self.visibility));
         cursors.extend(memtables.map(Cursor::Memtable));
         self.seek_runs(volume, next_key, |block, run| cursors.push(Cursor::Run(block, run)))?;
-        merge_cursors(cursors, next_key, |block, run| run.advance(block, self, volume), visit)
+        let is_past_end = |key: &[u8]| end.is_some_and(|end| compare_keys(key, end).is_ge());
+        let (advance_run, mut flow) = (
+            |block: &mut _, run: &mut RunCursor| run.advance(block, self, volume),
+            ControlFlow::Continue(()),
+        );
+        let result = merge_cursors(cursors, next_key, advance_run, |key, value| {
+            if is_past_end(key) {
+                return ControlFlow::Break(());
+            }
+            flow = visit(key, value);
+            flow
+        });
+        result.map(|_| flow)
     }
 
     /// Returns a cursor on `key` in each run, with the cached blocks that follow it.
@@ -57,25 +85,6 @@ impl Merge<'_> {
         self.seek_runs(volume, key, |block, run| cursors.push((block, run)))?;
         let cursors = cursors.into_iter();
         cursors.map(|(block, run)| Ok((block, run.into_cached_blocks(self, volume)?))).collect()
-    }
-
-    /// Like `visit_records`, for the keys below `end`. Returns `Continue` at the end of those.
-    pub fn visit_range(
-        &self,
-        volume: &mut Volume,
-        next_key: &mut Vec<u8>,
-        end: Option<&[u8]>,
-        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
-    ) -> Result<ControlFlow<()>, CacheMiss> {
-        let mut flow = ControlFlow::Continue(());
-        let result = self.visit_records(volume, next_key, |key, value| {
-            if end.is_some_and(|end| key >= end) {
-                return ControlFlow::Break(());
-            }
-            flow = visit(key, value);
-            flow
-        });
-        result.map(|_| flow)
     }
 
     /// Visits about `max_bytes` of live records, and removes the visited prefix from `keys`. The keys
@@ -139,41 +148,98 @@ impl Merge<'_> {
     }
 }
 
-/// Implements [`Merge::visit_records`] on `cursors`, which are ordered newest first. `advance_run`
-/// returns false at the end of a run.
+/// Implements [`Merge::visit_records`] on `cursors`, which are ordered newest first and are not below
+/// `next_key`. `advance_run` is called if a block has no valid next record, and returns false at the end of
+/// its run.
+#[inline(always)]
 pub fn merge_cursors<R, E>(
-    mut cursors: Vec<Cursor<'_, R>>,
+    cursors: Vec<Cursor<'_, R>>,
     next_key: &mut Vec<u8>,
     mut advance_run: impl FnMut(&mut BlockCursor, &mut R) -> Result<bool, E>,
     mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
 ) -> Result<ControlFlow<()>, E> {
-    // Cursor indexes, sorted by key and then by age. Consecutive keys tend to come from one
-    // source, so reinsertion usually takes one comparison.
-    let mut order: Vec<usize> = (0..cursors.len()).collect();
-    order.sort_by_key(|&index| cursors[index].key());
-    while let Some(&first) = order.first() {
-        let cursor = &mut cursors[first];
-        if cursor.key() >= next_key.as_slice() {
-            cursor.key().clone_into(next_key);
-            next_key.push(0);
-            if visit(cursor.key(), cursor.value()).is_break() {
-                return Ok(ControlFlow::Break(()));
+    let mut queue = CursorQueue::new(cursors);
+    let Some(&(_, mut first)) = queue.order.last() else { return Ok(ControlFlow::Continue(())) };
+    let result = loop {
+        let (key, value) = queue.cursors[first].get_record();
+        if visit(key, value).is_break() {
+            break Ok(ControlFlow::Break(()));
+        }
+        // An error leaves the first cursor on the visited key.
+        if let Err(error) = queue.skip_first_key(&mut advance_run) {
+            break Err(error);
+        }
+        match queue.order.last() {
+            Some(&(_, index)) => first = index,
+            None => break Ok(ControlFlow::Continue(())),
+        }
+    };
+    queue.cursors[first].key().clone_into(next_key);
+    next_key.push(0);
+    result
+}
+
+struct CursorQueue<'a, R> {
+    cursors: Vec<Cursor<'a, R>>,
+    /// The key prefixes and the indexes of the cursors that have records. The last has the smallest key, and
+    /// is the newest with that key. The prefix of a sole cursor is not updated.
+    order: Vec<(KeyPrefix, usize)>,
+}
+
+impl<'a, R> CursorQueue<'a, R> {
+    fn new(cursors: Vec<Cursor<'a, R>>) -> Self {
+        let prefixes = cursors.iter().map(|cursor| KeyPrefix::new(cursor.key()));
+        let mut order = Vec::from_iter(prefixes.zip(0..));
+        order.sort_unstable_by_key(|&(prefix, index)| {
+            Reverse((prefix, cursors[index].key(), index))
+        });
+        Self { cursors, order }
+    }
+
+    /// Advances every cursor on the smallest key, the newest one last.
+    #[inline(always)]
+    fn skip_first_key<E>(
+        &mut self,
+        advance_run: &mut impl FnMut(&mut BlockCursor, &mut R) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        loop {
+            let is_repeated = matches!(self.order[..], [.., (prefix, older), (other, newest)]
+                if prefix == other && self.cursors[older].key() == self.cursors[newest].key());
+            self.advance_cursor(self.order.len() - 1 - usize::from(is_repeated), advance_run)?;
+            if !is_repeated {
+                return Ok(());
             }
         }
-        let has_record = match cursor {
-            Cursor::Memtable(cursor) => cursor.advance(),
-            Cursor::Run(block, run) => advance_run(block, run)?,
-        };
-        if has_record {
-            let rank = (cursors[first].key(), first);
-            let is_smaller = |index: &&usize| (cursors[**index].key(), **index) < rank;
-            let smaller_count = order[1..].iter().take_while(is_smaller).count();
-            (0..smaller_count).for_each(|index| order.swap(index, index + 1));
-        } else {
-            order.remove(0);
-        }
     }
-    Ok(ControlFlow::Continue(()))
+
+    /// Consecutive keys tend to come from one source, so the reinsertion usually takes one comparison.
+    #[inline(always)]
+    fn advance_cursor<E>(
+        &mut self,
+        mut rank: usize,
+        advance_run: &mut impl FnMut(&mut BlockCursor, &mut R) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let index = self.order[rank].1;
+        let has_record = match &mut self.cursors[index] {
+            Cursor::Memtable(cursor) => cursor.advance(),
+            Cursor::Run(block, run) => block.advance() == Ok(true) || advance_run(block, run)?,
+        };
+        if !has_record {
+            self.order.remove(rank);
+        } else if self.order.len() > 1 {
+            let (cursors, order) = (&self.cursors, &mut self.order[..]);
+            let key = cursors[index].key();
+            let prefix = KeyPrefix::new(key);
+            while let Some(&(other_prefix, other)) = order.get(rank.wrapping_sub(1))
+                && other_prefix.is_below(prefix, || (cursors[other].key(), other) < (key, index))
+            {
+                order[rank] = (other_prefix, other);
+                rank -= 1;
+            }
+            order[rank] = (prefix, index);
+        }
+        Ok(())
+    }
 }
 
 /// `R` provides the later blocks of a run.
@@ -183,7 +249,7 @@ pub enum Cursor<'a, R> {
 }
 
 impl<R> Cursor<'_, R> {
-    #[inline]
+    #[inline(always)]
     fn key(&self) -> &[u8] {
         match self {
             Self::Memtable(cursor) => cursor.key,
@@ -191,11 +257,11 @@ impl<R> Cursor<'_, R> {
         }
     }
 
-    #[inline]
-    fn value(&self) -> Option<&[u8]> {
+    #[inline(always)]
+    fn get_record(&self) -> Write<'_> {
         match self {
-            Self::Memtable(cursor) => cursor.value,
-            Self::Run(block, _) => block.value(),
+            Self::Memtable(cursor) => (cursor.key, cursor.value),
+            Self::Run(block, _) => (block.key(), block.value()),
         }
     }
 }
@@ -212,7 +278,8 @@ pub struct CachedBlocks {
 struct RunCursor<'a> {
     table: &'a Table,
     later_tables: &'a [Table],
-    index: BlockCursor,
+    /// `None` in a resident table, whose records are all in one block.
+    index: Option<BlockCursor>,
 }
 
 impl<'a> RunCursor<'a> {
@@ -224,30 +291,33 @@ impl<'a> RunCursor<'a> {
         key: &[u8],
     ) -> Result<Option<(BlockCursor, Self)>, CacheMiss> {
         while let Some(table) = tables.split_off_first() {
+            if let Some(resident) = table.get_resident() {
+                let block = volume.require_decoded(table, Ok(resident.seek(key)))?;
+                return Ok(Some((block, Self { table, later_tables: tables, index: None })));
+            }
             if merge.is_skipped(table, Some(table.index)) {
                 continue;
             }
             let index = volume.inspect_block(table, table.index, Clone::clone)?;
             let mut index = volume.require_decoded(table, BlockCursor::seek(index, key))?;
             if let Some(block) = seek_block(merge, volume, table, &mut index, key)? {
-                return Ok(Some((block, Self { table, later_tables: tables, index })));
+                return Ok(Some((block, Self { table, later_tables: tables, index: Some(index) })));
             }
         }
         Ok(None)
     }
 
-    /// Moves `block` to the next record. Returns false at the end of the run.
+    /// Moves `block`, which has no valid next record, to the next block. Returns false at the end of the run.
     fn advance(
         &mut self,
         block: &mut BlockCursor,
         merge: &Merge,
         volume: &mut Volume,
     ) -> Result<bool, CacheMiss> {
-        if volume.require_decoded(self.table, block.advance().map(Some))? {
-            return Ok(true);
-        }
-        if volume.require_decoded(self.table, self.index.advance().map(Some))?
-            && let Some(next) = seek_block(merge, volume, self.table, &mut self.index, &[])?
+        volume.require_decoded(self.table, block.advance().map(Some))?;
+        if let Some(index) = &mut self.index
+            && volume.require_decoded(self.table, index.advance().map(Some))?
+            && let Some(next) = seek_block(merge, volume, self.table, index, &[])?
         {
             *block = next;
             return Ok(true);
@@ -264,10 +334,11 @@ impl<'a> RunCursor<'a> {
     ) -> Result<CachedBlocks, CacheMiss> {
         let (table, mut blocks) = (self.table, VecDeque::new());
         let reaches_end = loop {
-            if !volume.require_decoded(table, self.index.advance().map(Some))? {
+            let Some(index) = &mut self.index else { break self.later_tables.is_empty() };
+            if !volume.require_decoded(table, index.advance().map(Some))? {
                 break self.later_tables.is_empty();
             }
-            let handle = volume.require_decoded(table, Ok(decode_handle(self.index.value())))?;
+            let handle = volume.require_decoded(table, Ok(decode_handle(index.value())))?;
             match volume.cache.get_block(BlockId::new(&table.extent, handle)) {
                 _ if merge.is_skipped(table, Some(handle)) => {}
                 Some(block) if blocks.len() < merge.read_ahead_count => {

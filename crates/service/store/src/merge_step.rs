@@ -17,7 +17,6 @@ use crate::table::{EncodedTable, TableBuilder};
 /// What passes from each step of a job to the next.
 pub struct MergeProgress {
     pub builder: TableBuilder,
-    pub should_cache: bool,
     /// The keys below this one are merged.
     pub next_key: Vec<u8>,
 }
@@ -80,17 +79,18 @@ enum Interrupt {
 impl StepInput {
     fn merge_records(self) -> Result<StepOutput, StoreError> {
         let Self { mut progress, memtables, runs } = self;
-        let MergeProgress { builder, should_cache, next_key } = &mut *progress;
-        let memtables =
-            memtables.iter().filter_map(|memtable| memtable.seek(next_key, Visibility::Saved));
+        let MergeProgress { builder, next_key } = &mut *progress;
+        let memtables = memtables
+            .iter()
+            .filter_map(|memtable| memtable.seek(next_key, None, Visibility::Saved));
         let runs = runs.into_iter().map(|(block, later_blocks)| Cursor::Run(block, later_blocks));
         let cursors = memtables.map(Cursor::Memtable).chain(runs).collect();
         let result = merge_cursors(cursors, next_key, advance_run, |key, value| {
-            if builder.is_full_for(key, value) {
-                return ControlFlow::Break(());
+            if builder.try_add_record(key, value) {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
             }
-            builder.add_record(key, value);
-            ControlFlow::Continue(())
         });
         let is_exhausted = match result {
             Ok(flow) => flow.is_continue(),
@@ -105,16 +105,14 @@ impl StepInput {
             // The successor of the rejected key is that key followed by a zero byte.
             next_key.pop();
         }
-        let table = builder.encode_table(*should_cache);
+        let table = builder.encode_table();
         Ok(StepOutput { progress, table, is_exhausted })
     }
 }
 
 fn advance_run(block: &mut BlockCursor, run: &mut CachedBlocks) -> Result<bool, Interrupt> {
     let malformed = Interrupt::MalformedBlock { table_offset: run.table_offset };
-    if block.advance().or(Err(malformed))? {
-        return Ok(true);
-    }
+    block.advance().or(Err(malformed))?;
     let Some(next) = run.blocks.pop_front() else {
         let is_end = run.reaches_end || Mutant::MergeDropsUnreadBlocks.is_active();
         return if is_end { Ok(false) } else { Err(Interrupt::MissingBlock) };

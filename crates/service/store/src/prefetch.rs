@@ -1,8 +1,8 @@
 //! Looks up many keys together, and leaves the results in the row cache.
 //!
-//! One lookup is a chain of about ten dependent CPU cache misses. Here every step runs for all keys
+//! One lookup is a chain of two to ten dependent CPU cache misses. Here every step runs for all keys
 //! before the next one starts, so the misses of different keys overlap. A key that needs a disk
-//! read, or that meets a malformed block, is left to `Tree::get`.
+//! read, or that meets a malformed block, is left to the lookup itself.
 
 use std::sync::Arc;
 
@@ -16,21 +16,23 @@ use crate::tree::{Tree, iter_candidate_tables};
 use crate::volume::decode_handle;
 
 /// The typical size of an entry and its inode in the row cache.
-const ROW_BYTES: usize = 128;
+pub const ROW_BYTES: usize = 128;
 
 #[derive(Clone, Copy)]
-struct Lookup<'a> {
-    key: &'a [u8],
-    hash: KeyHash,
+pub struct Lookup<'a> {
+    pub key: &'a [u8],
+    pub hash: KeyHash,
 }
 
 impl<'a> Lookup<'a> {
-    fn new(key: &'a [u8]) -> Self {
+    #[inline(always)]
+    pub fn new(key: &'a [u8]) -> Self {
         Self { key, hash: KeyHash::new(key) }
     }
 }
 
 /// A lookup that continues in the block `handle` of `table`.
+#[derive(Clone, Copy)]
 struct Search<'a> {
     lookup: Lookup<'a>,
     table: &'a Table,
@@ -38,14 +40,18 @@ struct Search<'a> {
     older_candidates: &'a [Candidate<'a>],
 }
 
-/// The index of a lookup, a table whose range includes its key, and that table's filter.
-type Candidate<'a> = (usize, &'a Table, FilterLine<'a>);
+/// A table whose range includes a key, and that table's filter unless it is resident.
+type Candidate<'a> = (&'a Table, FilterLine<'a>);
 
 impl<'a> Search<'a> {
-    /// Returns `None` if the filters of all `candidates` exclude the key.
+    /// Returns `None` if all `candidates` exclude the key.
+    #[inline(always)]
     fn start(lookup: Lookup<'a>, candidates: &'a [Candidate<'a>]) -> Option<Self> {
-        let index = candidates.iter().position(|(.., line)| line.may_contain(lookup.hash))?;
-        let (table, older_candidates) = (candidates[index].1, &candidates[index + 1..]);
+        let index = candidates.iter().position(|(table, line)| match table.get_resident() {
+            Some(resident) => resident.prefetch_record(lookup.hash),
+            None => line.may_contain(lookup.hash),
+        })?;
+        let (table, older_candidates) = (candidates[index].0, &candidates[index + 1..]);
         Some(Self { lookup, table, handle: table.index, older_candidates })
     }
 }
@@ -113,48 +119,71 @@ impl Tree {
 }
 
 /// Adds to `rows` the results of those `lookups` that the cached blocks decide.
-fn search_runs(
+pub fn search_runs(
     runs: &[Arc<Run>],
     cache: &SharedBlocks,
     lookups: &[Lookup],
     rows: &mut RecordMap,
-    mut visit: impl FnMut(&[u8], &[u8]),
+    visit: impl FnMut(&[u8], &[u8]),
 ) {
     let mut candidates = Vec::with_capacity(lookups.len() * runs.len());
-    for (index, lookup) in lookups.iter().enumerate() {
+    let candidate_ends = Vec::from_iter(lookups.iter().map(|lookup| {
         for table in iter_candidate_tables(runs, lookup.key) {
-            let filter = table.filter.and_then(|handle| get_block(cache, table, handle));
-            let line = FilterLine::new(filter.unwrap_or_default(), lookup.hash);
-            prefetch_bytes(line.0);
-            candidates.push((index, table, line));
+            let mut line = FilterLine::FULL;
+            if let Some(resident) = table.get_resident() {
+                resident.prefetch_slot(lookup.hash);
+            } else if let Some(filter) = table.filter.and_then(|it| get_block(cache, table, it)) {
+                line = FilterLine::new(filter, lookup.hash);
+                prefetch_bytes(line.0);
+            }
+            candidates.push((table, line));
         }
-    }
+        candidates.len()
+    }));
 
-    let mut searches = Vec::with_capacity(lookups.len());
-    for tables in candidates.chunk_by(|left, right| left.0 == right.0) {
-        let lookup = lookups[tables[0].0];
-        match Search::start(lookup, tables) {
+    let (mut searches, mut start) = (Vec::with_capacity(lookups.len()), 0);
+    for (&lookup, end) in std::iter::zip(lookups, candidate_ends) {
+        match Search::start(lookup, &candidates[std::mem::replace(&mut start, end)..end]) {
             Some(search) => searches.push(search),
-            None => _ = rows.set_record(lookup.key, lookup.hash, None),
+            None => _ = rows.add_record(lookup.key, lookup.hash, None),
         }
     }
+    run_searches(cache, searches, rows, visit);
+}
+
+fn run_searches<'a>(
+    cache: &SharedBlocks,
+    mut searches: Vec<Search<'a>>,
+    rows: &mut RecordMap,
+    mut visit: impl FnMut(&[u8], &[u8]),
+) {
+    let mut next_searches = Vec::new();
     while !searches.is_empty() {
+        let mut finish_search = |search: Search<'a>, record: Option<Option<&[u8]>>| {
+            let lookup @ Lookup { key, hash } = search.lookup;
+            if let Some(value) = record {
+                rows.add_record(key, hash, value.inspect(|value| visit(key, value)));
+            } else if let Some(next) = Search::start(lookup, search.older_candidates) {
+                next_searches.push(next);
+            } else {
+                rows.add_record(key, hash, None);
+            }
+        };
+        searches.retain(|search| {
+            let Some(resident) = search.table.get_resident() else { return true };
+            finish_search(*search, resident.find_record(search.lookup.key, search.lookup.hash));
+            false
+        });
         let mut data_searches = Vec::with_capacity(searches.len());
         search_blocks(cache, &searches, |search, entry| {
             data_searches
                 .extend(decode_handle(entry.value).map(|handle| Search { handle, ..*search }));
         });
-        searches.clear();
         search_blocks(cache, &data_searches, |search, found| {
-            let lookup @ Lookup { key, hash } = search.lookup;
-            if found.is_exact {
-                rows.set_record(key, hash, found.value.inspect(|value| visit(key, value)));
-            } else if let Some(next) = Search::start(lookup, search.older_candidates) {
-                searches.push(next);
-            } else {
-                rows.set_record(key, hash, None);
-            }
+            finish_search(*search, found.is_exact.then_some(found.value))
         });
+        searches.clear();
+        searches.append(&mut next_searches);
     }
 }
 

@@ -212,7 +212,7 @@ impl Rewrite {
         {
             builder.add_record(&key, value.as_deref());
         }
-        if let Some(encoded) = builder.encode_table(false) {
+        if let Some(encoded) = builder.encode_table() {
             self.output.push(volume.write_table(builder, encoded)?);
         }
         if sum_bytes(&self.output) >= sum_bytes(input) {

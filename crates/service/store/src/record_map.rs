@@ -1,15 +1,14 @@
-//! An insert-only hash map of records. Its cost is CPU cache misses, so it is compact: the records
-//! live in one arena, and the index holds only offsets. The index uses linear probing, so the one
+//! The row cache: an insert-only hash map of records. Its cost is CPU cache misses, so it is compact: the
+//! records live in one arena, and the index holds only offsets. The index uses linear probing, so the one
 //! cache line that a lookup usually needs follows from the hash and can be prefetched.
 
+use crate::batch::{Write, append_write, read_write};
 use crate::cpu_cache::{prefetch_bytes, prefetch_line};
 use crate::filter::KeyHash;
 
 const MIN_SLOT_COUNT: usize = 16;
-/// The key's length, the value's offset and the value's tag, as `u32`s.
-const HEADER_BYTES: usize = 12;
 
-/// The arena offset of a header, which the key follows.
+/// The arena offset of a write.
 #[derive(Clone, Copy)]
 pub struct RecordId(u32);
 
@@ -31,7 +30,7 @@ pub struct RecordMap {
 
 impl Default for RecordMap {
     fn default() -> Self {
-        Self { arena: Vec::new(), slots: allocate_slots(0), record_count: 0 }
+        Self::with_capacity(0, 0)
     }
 }
 
@@ -68,10 +67,10 @@ impl RecordMap {
         prefetch_bytes(&self.arena);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_id(&self, key: &[u8], hash: KeyHash) -> Option<RecordId> {
         let tag = to_tag(hash);
-        let slot = self.slots[self.probe_slots(tag, |id| self.get_key(id) == key)];
+        let slot = self.slots[self.probe_slots(tag, |id| self.get_write(id).0 == key)];
         (slot.tag == tag).then_some(slot.id)
     }
 
@@ -89,65 +88,38 @@ impl RecordMap {
         }
     }
 
-    fn insert_slot(&mut self, slot: Slot) {
-        let index = self.probe_slots(slot.tag, |_| false);
-        self.slots[index] = slot;
-    }
-
-    pub fn set_record(&mut self, key: &[u8], hash: KeyHash, value: Option<&[u8]>) -> RecordId {
-        let id = self.find_id(key, hash).unwrap_or_else(|| self.add_key(key, hash));
-        self.set_value(id, value);
-        id
-    }
-
-    /// Adds a tombstone for `key`, which must be absent.
-    fn add_key(&mut self, key: &[u8], hash: KeyHash) -> RecordId {
-        let header = [key.len() as u32, 0, 0].map(u32::to_ne_bytes);
-        let id = RecordId(self.append_bytes(header.as_flattened()));
-        self.append_bytes(key);
-        self.record_count += 1;
-        if 2 * self.record_count > self.slots.len() {
-            let slots = std::mem::replace(&mut self.slots, allocate_slots(self.record_count));
-            slots.into_iter().filter(|slot| slot.tag != 0).for_each(|slot| self.insert_slot(slot));
+    /// If the map has `key` already, it must have `value` too.
+    #[inline]
+    pub fn add_record(&mut self, key: &[u8], hash: KeyHash, value: Option<&[u8]>) -> RecordId {
+        if 2 * self.record_count >= self.slots.len() {
+            self.grow_slots();
         }
-        self.insert_slot(Slot { tag: to_tag(hash), id });
-        id
+        let index = self.probe_slots(to_tag(hash), |id| self.get_write(id).0 == key);
+        if self.slots[index].tag == 0 {
+            let id = RecordId(u32::try_from(self.arena.len()).expect("the arena exceeds 4 GiB"));
+            append_write(&mut self.arena, key, value);
+            (self.slots[index], self.record_count) =
+                (Slot { tag: to_tag(hash), id }, self.record_count + 1);
+        }
+        self.slots[index].id
     }
 
-    /// Reuses the space of the previous value if `value` fits in it.
-    fn set_value(&mut self, id: RecordId, value: Option<&[u8]>) {
-        let fields = value.map_or([0, 0], |value| {
-            let offset = if value.len() < self.read_field(id, 2) {
-                let offset = self.read_field(id, 1);
-                self.arena[offset..][..value.len()].copy_from_slice(value);
-                offset as u32
-            } else {
-                self.append_bytes(value)
-            };
-            [offset, value.len() as u32 + 1]
-        });
-        self.arena[id.0 as usize..][4..HEADER_BYTES]
-            .copy_from_slice(fields.map(u32::to_ne_bytes).as_flattened());
+    #[cold]
+    fn grow_slots(&mut self) {
+        let slots = std::mem::replace(&mut self.slots, allocate_slots(self.record_count + 1));
+        for slot in slots.into_iter().filter(|slot| slot.tag != 0) {
+            let index = self.probe_slots(slot.tag, |_| false);
+            self.slots[index] = slot;
+        }
     }
 
-    #[inline]
-    fn get_key(&self, id: RecordId) -> &[u8] {
-        &self.arena[id.0 as usize + HEADER_BYTES..][..self.read_field(id, 0)]
+    #[inline(always)]
+    fn get_write(&self, id: RecordId) -> Write<'_> {
+        read_write(&mut &self.arena[id.0 as usize..]).expect("`add_record` encoded it")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_value(&self, id: RecordId) -> Option<&[u8]> {
-        let length = self.read_field(id, 2).checked_sub(1)?;
-        Some(&self.arena[self.read_field(id, 1)..][..length])
-    }
-
-    fn append_bytes(&mut self, bytes: &[u8]) -> u32 {
-        let offset = u32::try_from(self.arena.len()).expect("the arena exceeds 4 GiB");
-        self.arena.extend_from_slice(bytes);
-        offset
-    }
-
-    fn read_field(&self, id: RecordId, index: usize) -> usize {
-        u32::from_ne_bytes(self.arena[id.0 as usize..].as_chunks().0[index]) as usize
+        self.get_write(id).1
     }
 }

@@ -27,7 +27,7 @@ impl Tree {
         visibility: Visibility,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), CacheMiss> {
-        self.memtable.sort_keys();
+        self.memtable.sort_keys(start, end);
         let merge = Merge { visibility, ..self.build_merge(SCAN_READ_AHEAD_COUNT) };
         let known_ranges = match visibility {
             Visibility::Saved => &self.saved_empty_ranges,

@@ -44,6 +44,7 @@ use crate::io::{IoQueue, Purpose};
 use crate::log::Log;
 use crate::log_writer::LogWriter;
 use crate::recovery::Recovery;
+use crate::residency::ResidencyManager;
 use crate::space::Allocator;
 use crate::start_ids::StartTracker;
 use crate::tree::Tree;
@@ -79,6 +80,7 @@ pub struct Store {
     repairs: Repairs,
     scrubber: Scrubber,
     index_loader: IndexLoader,
+    residency: ResidencyManager,
     digest_job: Option<DigestJob>,
     /// The log offset of the memtable's first entry.
     memtable_offset: u64,
@@ -114,6 +116,7 @@ impl Store {
             repairs: Repairs::default(),
             scrubber: Scrubber::default(),
             index_loader: IndexLoader::default(),
+            residency: ResidencyManager::default(),
             digest_job: None,
             memtable_offset: 0,
             unapplied_offset: 0,
@@ -159,6 +162,11 @@ impl Store {
             (Purpose::ArchiveRead(extent), result) => {
                 self.archive.complete_read(id, &extent, &result.unwrap_or_default())
             }
+            (Purpose::TableRead(extent), result) => {
+                let data = result.unwrap_or_default();
+                self.residency.complete_read(&mut self.tree.runs, &self.volume, extent.id, &data);
+                self.tree.has_new_tables = true;
+            }
             (Purpose::StructureRead, result) => self.verify_structure(&result.unwrap_or_default()),
             (Purpose::Reservation { end_offset }, result) => {
                 self.complete_reservation(end_offset, result.is_ok())
@@ -183,6 +191,7 @@ impl Store {
         let reports = self.volume.cache.handle_tick(&mut self.volume.io);
         reports.into_iter().for_each(|report| self.handle_block_report(report));
         self.archive.handle_tick();
+        self.residency.handle_tick();
         self.retry_reservation();
         self.fullness.is_exhausted = false;
         self.retry_damaged_blocks();
@@ -245,6 +254,9 @@ impl Store {
             self.volume.io.push_output(StoreOutput::ReadReady(ReadToken::NEXT_ROUND));
         }
         self.tree.scanned_tombstone_count = 0;
+        if self.tree.row_cache.size_bytes() >= self.config.row_cache_bytes() {
+            self.tree.row_cache.clear();
+        }
         // Frames without writes fill the log too, so the memtable's size is not a sufficient trigger.
         self.unapplied_offset = self.log_writer.find_replay_offset(self.applied_position().lsn);
         let is_due = self.unapplied_offset >= self.memtable_offset + self.config.checkpoint_bytes;
@@ -284,11 +296,19 @@ impl Store {
             compactor.is_idle = !compactor.has_job() && !tree.is_pinned();
         }
         compactor.prepare_step(tree, volume);
-        let table_count: usize = tree.runs.iter().map(|run| run.tables.len()).sum();
-        volume
-            .cache
-            .evict_blocks(config.cache_bytes, table_count as u64 * volume.allocator.table_bytes());
+        self.maintain_caches();
         self.fullness.is_exhausted |= self.begin_commit().is_err();
+    }
+
+    fn maintain_caches(&mut self) {
+        let Self { config, tree, volume, residency, .. } = self;
+        if std::mem::take(&mut tree.has_new_tables) {
+            residency.enforce_budget(config.cache_bytes, &mut tree.runs);
+        }
+        residency.submit_read(config.cache_bytes, &tree.runs, volume);
+        let table_count: usize = tree.runs.iter().map(|run| run.tables.len()).sum();
+        let stored_bytes = table_count as u64 * volume.allocator.table_bytes();
+        volume.cache.evict_blocks(config.cache_bytes - residency.resident_bytes, stored_bytes);
     }
 
     /// Memtables that wait for space are checkpointed as far as their total size fits. A larger one

@@ -15,6 +15,7 @@ use crate::filter::{
     KeyHash, append_filter, append_key_digests, compute_digest_bytes, compute_filter_bytes,
 };
 use crate::key::{KeyPrefix, PrefixedKey, compare_keys};
+use crate::resident::{Residency, ResidentTable, ResidentTableBuilder};
 use crate::space::{ALIGNMENT_BYTES, Allocator, Extent};
 use crate::{StoreConfig, StoreError};
 
@@ -25,15 +26,34 @@ const MAX_RECORD_OVERHEAD_BYTES: usize = 2 * (9 + RESTART_BYTES) + 10 + 3 * CHEC
 /// occupies hardly depends on where its tables end, and rewriting it cannot use up the reserve.
 const MAX_PADDING_DIVISOR: u64 = 16;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Table {
     pub extent: Arc<Extent>,
     pub last_key: PrefixedKey,
     pub index: BlockHandle,
     pub filter: Option<BlockHandle>,
+    #[serde(skip)]
+    pub residency: Residency,
+}
+
+/// Has only the stored fields, whose meaning the golden files pin by this form.
+impl std::fmt::Debug for Table {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (formatter.debug_struct("Table"))
+            .field("extent", &self.extent)
+            .field("last_key", &self.last_key)
+            .field("index", &self.index)
+            .field("filter", &self.filter)
+            .finish()
+    }
 }
 
 impl Table {
+    #[inline(always)]
+    pub fn get_resident(&self) -> Option<&ResidentTable> {
+        if let Residency::Present(resident) = &self.residency { Some(resident) } else { None }
+    }
+
     /// The key digests lie between the filter and the index. Earlier disk formats have none.
     pub fn locate_key_digests(&self) -> Option<BlockHandle> {
         let offset = self.filter?.to_range().end as u32;
@@ -68,9 +88,18 @@ impl Run {
     }
 
     /// `prefix` must be that of `key`.
-    #[inline]
+    #[inline(always)]
     pub fn find_tables_by_prefix(&self, key: &[u8], prefix: KeyPrefix) -> &[Table] {
-        &self.tables[self.tables.partition_point(|table| table.last_key.is_below(key, prefix))..]
+        // Sixteen bytes almost always decide, and their comparison has no branch.
+        let get_start = |table: &Table| table.last_key.prefix().to_u128();
+        let tables =
+            &self.tables[self.tables.partition_point(|it| get_start(it) < prefix.to_u128())..];
+        match tables.first() {
+            Some(first) if get_start(first) == prefix.to_u128() => {
+                &tables[tables.partition_point(|table| table.last_key.is_below(key, prefix))..]
+            }
+            _ => tables,
+        }
     }
 }
 
@@ -79,7 +108,7 @@ pub struct EncodedTable {
     data: Vec<u8>,
     index: BlockHandle,
     filter: Option<BlockHandle>,
-    cached_blocks: Vec<(BlockHandle, Bytes)>,
+    residency: Residency,
 }
 
 impl EncodedTable {
@@ -91,8 +120,6 @@ impl EncodedTable {
 pub struct BuiltTable {
     pub table: Table,
     pub data: Vec<u8>,
-    /// Copies of the blocks, if they are to be cached.
-    pub cached_blocks: Vec<(BlockHandle, Bytes)>,
 }
 
 /// Builds the consecutive tables of one run.
@@ -114,6 +141,8 @@ pub struct TableBuilder {
     first_block_key: usize,
     key_digests: Vec<u8>,
     has_records: bool,
+    /// Present if the tables are to be resident.
+    resident: Option<ResidentTableBuilder>,
 }
 
 impl TableBuilder {
@@ -135,6 +164,14 @@ impl TableBuilder {
             first_block_key: 0,
             key_digests: Vec::new(),
             has_records: false,
+            resident: None,
+        }
+    }
+
+    pub fn with_residency(self, is_resident: bool) -> Self {
+        Self {
+            resident: is_resident.then(|| ResidentTableBuilder::new(self.table_bytes as usize)),
+            ..self
         }
     }
 
@@ -149,13 +186,32 @@ impl TableBuilder {
     }
 
     pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {
-        if !self.is_oldest_run {
-            self.hashes.push(KeyHash::new(key));
-        } else if value.is_none() {
+        self.add_measured_record(key, value, self.compute_bytes_with(key, value));
+    }
+
+    /// Adds the record and returns true, unless the table [is full](Self::is_full_for).
+    #[inline(always)]
+    pub fn try_add_record(&mut self, key: &[u8], value: Option<&[u8]>) -> bool {
+        let next_bytes = self.compute_bytes_with(key, value);
+        let fits = !self.is_too_large(next_bytes);
+        if fits {
+            self.add_measured_record(key, value, next_bytes);
+        }
+        fits
+    }
+
+    #[inline(always)]
+    fn add_measured_record(&mut self, key: &[u8], value: Option<&[u8]>, size_bytes: u64) {
+        if self.is_oldest_run && value.is_none() {
             return;
         }
-        self.has_records = true;
-        self.size_bytes = self.compute_bytes_with(key, value);
+        if !self.is_oldest_run || self.resident.is_some() {
+            self.hashes.push(KeyHash::new(key));
+        }
+        if let Some(resident) = &mut self.resident {
+            resident.add_record(key, value);
+        }
+        (self.has_records, self.size_bytes) = (true, size_bytes);
         self.block.add_record(key, value);
         if self.block.size_bytes() >= self.config.block_bytes {
             self.finish_data_block();
@@ -163,6 +219,7 @@ impl TableBuilder {
     }
 
     /// Returns an upper bound of the table's size if this record were its last.
+    #[inline]
     pub fn compute_bytes_with(&self, key: &[u8], value: Option<&[u8]>) -> u64 {
         let key_count = self.hashes.len() + 1;
         let digest_bytes = compute_digest_bytes(self.handles.len() + 1, key_count) + CHECKSUM_BYTES;
@@ -177,7 +234,11 @@ impl TableBuilder {
 
     /// Whether the current table must end before this record.
     pub fn is_full_for(&self, key: &[u8], value: Option<&[u8]>) -> bool {
-        let next_bytes = self.compute_bytes_with(key, value);
+        self.is_too_large(self.compute_bytes_with(key, value))
+    }
+
+    #[inline]
+    fn is_too_large(&self, next_bytes: u64) -> bool {
         if self.size_bytes == 0 || next_bytes <= self.table_bytes.min(self.max_bytes) {
             return false;
         }
@@ -213,7 +274,7 @@ impl TableBuilder {
     }
 
     /// Ends the current table, unless it is empty. Call `allocate_table` before adding more records.
-    pub fn encode_table(&mut self, should_cache: bool) -> Option<EncodedTable> {
+    pub fn encode_table(&mut self) -> Option<EncodedTable> {
         if self.block.size_bytes() > 0 {
             self.finish_data_block();
         }
@@ -222,35 +283,33 @@ impl TableBuilder {
         }
         let filter = (!self.is_oldest_run).then(|| {
             append_filter(&mut self.data, &self.hashes);
-            self.hashes.clear();
-            self.first_block_key = 0;
             self.seal_block()
         });
-        let key_digests = filter.map(|_| {
+        if filter.is_some() {
             self.data.append(&mut self.key_digests);
-            self.seal_block()
-        });
+            self.seal_block();
+        }
         self.index.finish_into(&mut self.data);
         let index = self.seal_block();
-        self.handles.retain(|handle| Some(*handle) != key_digests);
         let data = std::mem::take(&mut self.data);
-        let cached_blocks = self.handles.drain(..).filter(|_| should_cache).map(|handle| {
-            let range = handle.to_range();
-            (handle, Bytes::copy_from_slice(&data[range.start..range.end - CHECKSUM_BYTES]))
-        });
-        Some(EncodedTable { cached_blocks: cached_blocks.collect(), data, index, filter })
+        let residency =
+            self.resident.as_mut().map(|builder| builder.finish(&self.hashes, data.len()));
+        self.handles.clear();
+        self.hashes.clear();
+        self.first_block_key = 0;
+        Some(EncodedTable { data, index, filter, residency: residency.unwrap_or_default() })
     }
 
     /// Allocates space for the last result of `encode_table`, and starts the next table.
     pub fn allocate_table(
         &mut self,
         allocator: &mut Allocator,
-        EncodedTable { data, index, filter, cached_blocks }: EncodedTable,
+        EncodedTable { data, index, filter, residency }: EncodedTable,
     ) -> Result<BuiltTable, StoreError> {
         let extent = allocator.allocate_fragmented_table(self.extent_id, data.len())?;
         self.extent_id = allocator.generate_id();
         (self.size_bytes, self.max_bytes) = (0, allocator.find_largest_free_bytes());
         let last_key = Bytes::copy_from_slice(self.block.last_key()).into();
-        Ok(BuiltTable { table: Table { extent, last_key, index, filter }, data, cached_blocks })
+        Ok(BuiltTable { table: Table { extent, last_key, index, filter, residency }, data })
     }
 }

@@ -12,7 +12,7 @@ use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
 use crate::memtable::{Memtable, Visibility};
 use crate::merge::Merge;
-use crate::record_map::RecordMap;
+use crate::record_map::{RecordId, RecordMap};
 use crate::table::{Run, Table};
 use crate::volume::Volume;
 use crate::{CacheMiss, WriteBatch};
@@ -39,6 +39,8 @@ pub struct Tree {
     pub row_cache: RecordMap,
     /// The lookups that have searched `runs` since the last checkpoint or compaction step.
     pub search_count: u64,
+    /// Whether `runs` may have more resident tables than at the last check of their budget.
+    pub has_new_tables: bool,
     /// `runs` hold exactly the entries up to this position.
     pub checkpoint: LogPosition,
     /// The memtables that checkpoints have written.
@@ -50,18 +52,27 @@ pub struct Tree {
 }
 
 /// Yields, newest first, the table of each run whose key range includes `key`.
+#[inline(always)]
 pub fn iter_candidate_tables<'a>(
     runs: &'a [Arc<Run>],
     key: &[u8],
 ) -> impl Iterator<Item = &'a Table> {
     let prefix = KeyPrefix::new(key);
-    let runs = runs.iter().filter(|run| compare_keys(&run.start_key, key).is_le());
+    let runs = runs
+        .iter()
+        .filter(|run| run.start_key.is_empty() || compare_keys(&run.start_key, key).is_le());
     runs.filter_map(move |run| run.find_tables_by_prefix(key, prefix).first())
 }
 
 impl Tree {
     pub fn new(runs: Vec<Arc<Run>>, checkpoint: LogPosition) -> Self {
-        Self { memtable: Memtable::new(checkpoint), runs, checkpoint, ..Self::default() }
+        Self {
+            memtable: Memtable::new(checkpoint),
+            runs,
+            checkpoint,
+            has_new_tables: true,
+            ..Self::default()
+        }
     }
 
     /// Adds writes that no entry has made to the saved state.
@@ -115,46 +126,77 @@ impl Tree {
         std::iter::once(&self.memtable).chain(self.immutable_memtables.iter().map(Arc::as_ref))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_slots(&self, hash: KeyHash) {
-        self.iter_memtables().for_each(|memtable| memtable.prefetch_slot(hash));
+        self.memtable.prefetch_slot(hash);
+        for memtable in &self.immutable_memtables {
+            memtable.prefetch_slot(hash);
+        }
         self.row_cache.prefetch_slot(hash);
     }
 
     /// Returns the executed value of `key`, or `None` if that requires a search of the runs.
-    #[inline]
+    #[inline(always)]
     pub fn find_in_memory(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
-        self.iter_memtables()
-            .find_map(|memtable| memtable.get_records(Visibility::Executed).find_value(key, hash))
-            .or_else(|| Some(self.row_cache.get_value(self.row_cache.find_id(key, hash)?)))
+        if let Some(value) = self.memtable.get_records(Visibility::Executed).find_value(key, hash) {
+            return Some(value);
+        }
+        for memtable in &self.immutable_memtables {
+            if let Some(value) = memtable.get_records(Visibility::Saved).find_value(key, hash) {
+                return Some(value);
+            }
+        }
+        self.row_cache.find_id(key, hash).map(|id| self.row_cache.get_value(id))
     }
 
     /// Returns the value of a key that the newest memtable lacks.
-    #[inline]
+    #[inline(always)]
     pub fn find_older_value(
         &mut self,
         volume: &mut Volume,
         key: &[u8],
         hash: KeyHash,
     ) -> Result<Option<&[u8]>, CacheMiss> {
-        for memtable in &self.immutable_memtables {
-            if let Some(value) = memtable.get_records(Visibility::Saved).find_value(key, hash) {
-                return Ok(value);
+        // The borrow checker rejects a conditional return of the value, so this first finds its location.
+        for index in 0..self.immutable_memtables.len() {
+            let records = self.immutable_memtables[index].get_records(Visibility::Saved);
+            if let Some(id) = records.find_version(key, hash) {
+                return Ok(self.immutable_memtables[index].get_version(id).value);
             }
         }
-        if let Some(id) = self.row_cache.find_id(key, hash) {
-            return Ok(self.row_cache.get_value(id));
-        }
-        self.search_count += 1;
-        let mut records = iter_candidate_tables(&self.runs, key).filter_map(|table| {
-            volume.find_record(table, key, hash, &self.dropped_blocks).transpose()
-        });
-        let record = records.next();
-        if let Some(Err(_)) = record {
-            // Most keys are in older runs, so the reads of all runs should overlap.
-            records.find(Result::is_ok);
-        }
-        let id = self.row_cache.set_record(key, hash, record.transpose()?.flatten().as_deref());
+        let id = match self.row_cache.find_id(key, hash) {
+            Some(id) => id,
+            None => self.search_runs(volume, key, hash)?,
+        };
         Ok(self.row_cache.get_value(id))
+    }
+
+    /// Adds the result to the row cache.
+    #[inline(never)]
+    fn search_runs(
+        &mut self,
+        volume: &mut Volume,
+        key: &[u8],
+        hash: KeyHash,
+    ) -> Result<RecordId, CacheMiss> {
+        self.search_count += 1;
+        let mut first_miss = None;
+        for table in iter_candidate_tables(&self.runs, key) {
+            let copy;
+            let record = if let Some(resident) = table.get_resident() {
+                resident.find_record(key, hash)
+            } else {
+                // Most keys are in older runs, so the reads of all runs should overlap.
+                let result = volume.find_record(table, key, hash, &self.dropped_blocks);
+                first_miss = first_miss.or(result.as_ref().err().copied());
+                copy = result.unwrap_or_default();
+                copy.as_ref().map(Option::as_deref)
+            };
+            if let Some(value) = record {
+                return first_miss
+                    .map_or_else(|| Ok(self.row_cache.add_record(key, hash, value)), Err);
+            }
+        }
+        first_miss.map_or_else(|| Ok(self.row_cache.add_record(key, hash, None)), Err)
     }
 }

@@ -1,10 +1,12 @@
 //! Reads and writes tables through the cache.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 use crate::block::{BlockCursor, find_successor};
 use crate::cache::{BlockCache, BlockHandle, BlockId, BlockSet};
-use crate::encoding::read_varint;
+use crate::encoding::{CHECKSUM_BYTES, read_varint};
 use crate::filter::{KeyHash, may_contain, may_have_digest};
 use crate::io::IoQueue;
 use crate::space::Allocator;
@@ -32,10 +34,14 @@ impl Volume {
         builder: &mut TableBuilder,
         encoded: EncodedTable,
     ) -> Result<Table, StoreError> {
-        let BuiltTable { table, data, cached_blocks } =
-            builder.allocate_table(&mut self.allocator, encoded)?;
-        for (handle, block) in cached_blocks {
-            self.cache.insert_block(BlockId::new(&table.extent, handle), block);
+        let BuiltTable { table, data } = builder.allocate_table(&mut self.allocator, encoded)?;
+        // Otherwise the first lookups after each compaction would wait for three reads in turn.
+        if table.get_resident().is_none() {
+            for handle in table.filter.into_iter().chain([table.index]) {
+                let Range { start, end } = handle.to_range();
+                let block = Bytes::copy_from_slice(&data[start..end - CHECKSUM_BYTES]);
+                self.cache.insert_block(BlockId::new(&table.extent, handle), block);
+            }
         }
         self.io.submit_extent_write(table.extent.clone(), data);
         Ok(table)
@@ -123,6 +129,11 @@ impl Volume {
         hash: KeyHash,
         dropped_blocks: &BlockSet,
     ) -> Result<Option<Option<Bytes>>, CacheMiss> {
+        if let Some(resident) = table.get_resident() {
+            return Ok(resident
+                .find_record(key, hash)
+                .map(|value| value.map(Bytes::copy_from_slice)));
+        }
         let probe_filter = |filter: &Bytes| may_contain(filter, hash);
         if let Some(handle) = table.filter
             && self.inspect_undropped_block(table, handle, dropped_blocks, probe_filter)?

@@ -16,28 +16,28 @@ pub struct PeerFullness {
 }
 
 impl PeerFullness {
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(context: &mut Context) {
         // The peer's disk may be on the same filesystem.
-        if !self.reports.is_empty() {
+        if !context.peer_fullness.reports.is_empty() {
             context.raft.store_mut().request_shrinking();
         }
         let (now, store) = (context.now(), context.raft.store());
-        self.reports.retain(|_, (_, expiry_time)| now < *expiry_time);
-        if now >= self.report_deadline && store.is_low_on_space() {
-            self.report_deadline = now + context.config.timeouts.heartbeat;
+        let Self { reports, report_deadline } = &mut context.peer_fullness;
+        reports.retain(|_, (_, expiry_time)| now < *expiry_time);
+        if now >= *report_deadline && store.is_low_on_space() {
+            *report_deadline = now + context.config.timeouts.heartbeat;
             let used_reserve_percent = store.used_reserve_percent();
             broadcast_message(context, &IntegrityMessage::LowOnSpace { used_reserve_percent });
         }
     }
 
-    pub fn handle_report(
-        &mut self,
-        context: &Context,
-        from: ReplicaIndex,
-        used_reserve_percent: u64,
-    ) {
+    pub fn handle_report(context: &mut Context, from: ReplicaIndex, used_reserve_percent: u64) {
         let expiry_time = context.now() + context.config.timeouts.max_election;
-        self.reports.insert(from, (used_reserve_percent, expiry_time));
+        context.peer_fullness.reports.insert(from, (used_reserve_percent, expiry_time));
+    }
+
+    pub fn is_low_on_space(&self, peer: ReplicaIndex) -> bool {
+        self.reports.contains_key(&peer)
     }
 
     /// Returns `None` unless a peer is low on space.

@@ -18,7 +18,7 @@ use flushline_protocol::{
 use flushline_store::TICK_INTERVAL;
 
 use self::comparison::Comparison;
-use self::fullness::PeerFullness;
+pub use self::fullness::PeerFullness;
 pub use self::peer_damage::PeerDamage;
 use self::repair::{RangeFetcher, RangeServer};
 pub use self::scrub::ScrubNumber;
@@ -30,7 +30,6 @@ use crate::context::Context;
 #[derive(Default)]
 pub struct Integrity {
     pub scrubs: ScrubSchedule,
-    pub peer_fullness: PeerFullness,
     comparison: Comparison,
     comparison_era: Era,
     range_fetcher: RangeFetcher,
@@ -75,7 +74,7 @@ impl Integrity {
                 self.verification_server.handle_request(context, &mut self.scrubs, from, nonce)
             }
             IntegrityMessage::LowOnSpace { used_reserve_percent } => {
-                self.peer_fullness.handle_report(context, from, used_reserve_percent)
+                PeerFullness::handle_report(context, from, used_reserve_percent)
             }
             IntegrityMessage::VerificationResponse(_) => {}
         }
@@ -90,7 +89,7 @@ impl Integrity {
             self.tick_deadline = context.now() + TICK_INTERVAL;
             context.raft.store_mut().handle_tick();
         }
-        self.peer_fullness.advance(context);
+        PeerFullness::advance(context);
         self.scrubs.advance(context);
         self.comparison.advance(context, is_serving);
         self.range_fetcher.advance(context);

@@ -432,10 +432,16 @@ impl Leader {
     }
 
     /// Keeps the entries that the peers lack, as long as no snapshot can replace them.
+    ///
+    /// Older entries could fill the disk of a peer that is low on space, which would then stop the shard's
+    /// mutations. A snapshot is accepted only if it fits.
     fn retain_log(&self, context: &mut Context) {
-        let raft = &mut context.raft;
-        let peers = (self.peers.iter())
-            .filter(|peer| peer.snapshot.is_some() || !raft.needs_snapshot(peer.index));
+        let Context { raft, peer_fullness, .. } = context;
+        let peers = self.peers.iter().filter(|peer| {
+            let has_space =
+                peer.snapshot_lsn.is_some() || !peer_fullness.is_low_on_space(peer.index);
+            peer.snapshot.is_some() || has_space && !raft.needs_snapshot(peer.index)
+        });
         let get_end = |peer: &Peer| {
             raft.get_acknowledged_lsn(peer.index).max(peer.snapshot_lsn.unwrap_or_default())
         };

@@ -7,12 +7,14 @@
 //! versions. So a checkpoint or a snapshot cannot contain one.
 //!
 //! New keys are sorted only when a scan or a checkpoint needs them, and a checkpoint does that on its
-//! own thread.
+//! own thread. A scan sorts only the keys that start like its own.
 
+mod sort;
 mod sorted_keys;
 mod versions;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -22,14 +24,14 @@ pub use self::sorted_keys::MemtableCursor;
 use self::sorted_keys::SortedKeys;
 use self::versions::{Insertion, KeyId, Location, VersionIndex};
 use self::versions::{Records, VersionId};
-use crate::batch::read_write;
+use crate::batch::{Write, read_write};
 use crate::filter::KeyHash;
-use crate::{MalformedData, Version, WriteBatch, WriteBatchBuilder};
+use crate::{MalformedData, Undecided, Version, WriteBatch, WriteBatchBuilder};
 
-/// Rebuilding the sorted keys is cheaper than inserting more than this fraction of them.
-const REBUILD_DIVISOR: usize = 8;
+/// Keys are sorted separately by their first byte, and all from this one on together.
+const LAST_KEY_GROUP: u8 = 15;
 /// An upper bound of what a table stores for a record besides its key and value.
-const RECORD_OVERHEAD_BYTES: usize = 12;
+const RECORD_OVERHEAD_BYTES: u32 = 12;
 /// The slots of this many writes are prefetched together.
 const MAX_QUEUED_WRITES: usize = 48;
 
@@ -47,6 +49,28 @@ pub enum Visibility {
 struct QueuedWrite {
     location: Location,
     hash: KeyHash,
+    key_bytes: u32,
+    value_bytes: Option<u32>,
+    key_group: u8,
+}
+
+impl QueuedWrite {
+    #[inline(always)]
+    fn new(location: Location, hash: KeyHash, (key, value): Write) -> Self {
+        let (key_bytes, value_bytes) = (key.len() as u32, value.map(|value| value.len() as u32));
+        Self { location, hash, key_bytes, value_bytes, key_group: find_key_group(key) }
+    }
+}
+
+#[inline(always)]
+fn find_key_group(key: &[u8]) -> u8 {
+    key.first().map_or(0, |byte| LAST_KEY_GROUP.min(*byte))
+}
+
+/// Returns the groups of the keys in `start..end`.
+fn find_key_groups(start: &[u8], end: Option<&[u8]>) -> Range<usize> {
+    let first = find_key_group(start);
+    usize::from(first)..usize::from(end.map_or(LAST_KEY_GROUP, find_key_group).max(first)) + 1
 }
 
 /// What a version adds to the memtable's totals once it is saved.
@@ -60,8 +84,6 @@ struct UnsavedVersion {
     lsn: Lsn,
     hash: KeyHash,
     key_id: KeyId,
-    /// The newest version of the key, up to this one, that is not an update.
-    base: VersionId,
     growth: Growth,
 }
 
@@ -83,8 +105,10 @@ pub struct Memtable {
     /// Saved writes that `index_queued_writes` has yet to insert.
     queue: Vec<QueuedWrite>,
     sorted_keys: SortedKeys,
-    /// The keys that `sorted_keys` lacks.
-    unsorted_keys: Vec<KeyId>,
+    /// The keys that `sorted_keys` lacks, by their group.
+    unsorted_keys: [Vec<KeyId>; LAST_KEY_GROUP as usize + 1],
+    /// Whether `sort_keys` has covered each group.
+    scanned_groups: [bool; LAST_KEY_GROUP as usize + 1],
     /// All keys, if `seek` was called while some were unsorted.
     complete_keys: OnceLock<SortedKeys>,
     /// An upper bound of the size of the newest saved version of each key.
@@ -99,7 +123,47 @@ pub struct Memtable {
     pub delete_count: u64,
 }
 
+/// A memtable at one moment, for any thread. It shares the index.
+pub struct MemtableSnapshot {
+    index: VersionIndex,
+    open_buffer: Vec<u8>,
+    saved_end_id: VersionId,
+}
+
+impl MemtableSnapshot {
+    #[inline]
+    pub fn prefetch_slot(&self, hash: KeyHash) {
+        self.index.prefetch_slot(hash);
+    }
+
+    /// See [`crate::ReadJob::get`]. Returns `None` if the result is in an older memtable or a run.
+    #[inline(always)]
+    pub fn find_saved_value(
+        &self,
+        key: &[u8],
+        hash: KeyHash,
+        ignores_updates: bool,
+    ) -> Result<Option<Option<&[u8]>>, Undecided> {
+        let horizon = self.index.end_id();
+        let records = Records { index: &self.index, open_buffer: &self.open_buffer, horizon };
+        let Some(mut id) = records.find_version(key, hash) else { return Ok(None) };
+        if id >= self.saved_end_id && ignores_updates {
+            id = self.index.get_base(id);
+        }
+        if id >= self.saved_end_id {
+            return Err(Undecided);
+        }
+        Ok((id != VersionId::NONE).then(|| records.get_write(id).1))
+    }
+}
+
 impl Memtable {
+    /// Requires that the snapshot is dropped before any unsaved version is hidden.
+    pub fn create_snapshot(&self) -> MemtableSnapshot {
+        let (index, open_buffer) = (self.index.clone(), self.open_buffer.clone());
+        MemtableSnapshot { index, open_buffer, saved_end_id: self.saved_end_id() }
+    }
+
     pub fn new(position: LogPosition) -> Self {
         Self { position, ..Self::default() }
     }
@@ -143,11 +207,11 @@ impl Memtable {
         self.unsaved.get(id.0.checked_sub(self.saved_end_id().0)? as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_version(&self, id: VersionId) -> Version<'_> {
         let value = self.get_records(Visibility::Executed).get_write(id).1;
         let Some(unsaved) = self.get_unsaved(id) else { return Version::from_saved(value) };
-        let base_lsn = self.get_unsaved(unsaved.base).map_or(Lsn(0), |base| base.lsn);
+        let base_lsn = self.get_unsaved(self.index.get_base(id)).map_or(Lsn(0), |base| base.lsn);
         Version { value, lsn: unsaved.lsn, base_lsn }
     }
 
@@ -160,7 +224,11 @@ impl Memtable {
         let records = self.get_records(Visibility::Executed);
         let mut next = records.find_version(key, KeyHash::new(key)).unwrap_or(VersionId::NONE);
         std::iter::from_fn(move || {
-            let id = if skips_updates { self.get_unsaved(next)?.base } else { next };
+            let id = if skips_updates && next >= self.saved_end_id() {
+                self.index.get_base(next)
+            } else {
+                next
+            };
             next = self.index.get_previous(id);
             Some(self.get_unsaved(id)?.lsn)
         })
@@ -198,13 +266,13 @@ impl Memtable {
         let (end_offset, queued_count) = (offset + writes.len(), self.queue.len());
         while !writes.is_empty() {
             let location = Location { buffer_index, offset: (end_offset - writes.len()) as u32 };
-            let Some((key, _)) = read_write(&mut writes) else {
+            let Some(write) = read_write(&mut writes) else {
                 self.queue.truncate(queued_count);
                 return Err(MalformedData("write batch"));
             };
-            let hash = KeyHash::new(key);
+            let hash = KeyHash::new(write.0);
             self.index.prefetch_slot(hash);
-            self.queue.push(QueuedWrite { location, hash });
+            self.queue.push(QueuedWrite::new(location, hash, write));
         }
         Ok(())
     }
@@ -231,31 +299,33 @@ impl Memtable {
 
     #[inline(always)]
     fn insert_version(&mut self, write: QueuedWrite) -> (Insertion, Growth) {
-        let (insertion, (key_length, value_length)) =
-            self.index.add_version(&self.open_buffer, write.hash, write.location);
+        let insertion = self.index.add_version(&self.open_buffer, write.hash, write.location);
         if insertion.is_new_key {
-            self.unsorted_keys.push(insertion.key_id);
-            self.complete_keys.take();
+            self.unsorted_keys[usize::from(write.key_group)].push(insertion.key_id);
+            if self.complete_keys.get().is_some() {
+                self.complete_keys.take();
+            }
         }
+        let value_bytes = write.value_bytes.unwrap_or(0);
         let record_bytes = if insertion.previous == VersionId::NONE {
-            RECORD_OVERHEAD_BYTES + key_length + value_length.unwrap_or(0)
+            RECORD_OVERHEAD_BYTES + write.key_bytes + value_bytes
         } else {
-            let (_, previous) = self.get_records(Visibility::Saved).get_write(insertion.previous);
-            value_length.unwrap_or(0).saturating_sub(previous.map_or(0, <[u8]>::len))
+            value_bytes.saturating_sub(insertion.previous_value_bytes as u32)
         };
-        (insertion, Growth { record_bytes: record_bytes as u32, is_delete: value_length.is_none() })
+        (insertion, Growth { record_bytes, is_delete: write.value_bytes.is_none() })
     }
 
     #[inline(always)]
     fn insert_unsaved(&mut self, HiddenVersion { write, lsn, is_update }: HiddenVersion) {
         let (id, saved_end_id) = (self.index.end_id(), self.saved_end_id());
         let (Insertion { key_id, previous, .. }, growth) = self.insert_version(write);
-        let base = match previous.0.checked_sub(saved_end_id.0) {
-            _ if !is_update => id,
-            Some(index) => self.unsaved[index as usize].base,
-            None => VersionId::NONE,
+        let base = match is_update {
+            false => id,
+            true if previous < saved_end_id => previous,
+            true => self.index.get_base(previous),
         };
-        self.unsaved.push_back(UnsavedVersion { lsn, hash: write.hash, key_id, base, growth });
+        self.index.set_base(id, base);
+        self.unsaved.push_back(UnsavedVersion { lsn, hash: write.hash, key_id, growth });
     }
 
     /// Adds `batch`, which no entry has written, to the saved versions.
@@ -324,10 +394,15 @@ impl Memtable {
         for (id, version) in versions.clone().rev() {
             self.index.unlink_version(version.key_id, id);
         }
+        let records = self.get_records(Visibility::Saved);
         let hidden = Vec::from_iter(versions.map(|(id, version)| HiddenVersion {
-            write: QueuedWrite { location: self.index.get_location(id), hash: version.hash },
+            write: QueuedWrite::new(
+                self.index.get_location(id),
+                version.hash,
+                records.get_write(id),
+            ),
             lsn: version.lsn,
-            is_update: version.base != id,
+            is_update: self.index.get_base(id) != id,
         }));
         self.unsaved.clear();
         hidden
@@ -336,7 +411,7 @@ impl Memtable {
     /// Returns the next memtable, which takes over the unsaved versions and the open buffer.
     pub fn split_off_unsaved(&mut self) -> Self {
         let hidden = self.hide_unsaved_versions();
-        let mut next = Self::new(self.position);
+        let (mut next, has_hidden_keys) = (Self::new(self.position), !hidden.is_empty());
         (next.index, next.unsaved) =
             (self.index.create_successor(), std::mem::take(&mut self.unsaved));
         next.open_buffer.clone_from(&self.open_buffer);
@@ -358,9 +433,14 @@ impl Memtable {
         self.open_buffer = Vec::new();
         let records =
             Records { index: &self.index, open_buffer: &[], horizon: self.index.end_id() };
-        self.unsorted_keys.retain(|id| records.resolve_key(*id).is_some());
-        if self.is_mostly_sorted() {
-            self.sort_keys();
+        for (group, keys) in self.unsorted_keys.iter_mut().enumerate() {
+            if has_hidden_keys {
+                keys.retain(|id| records.resolve_key(*id).is_some());
+            }
+            // Otherwise the next scan would wait for the sort of all keys.
+            if self.scanned_groups[group] && self.sorted_keys.prefers_insertion(keys.len()) {
+                self.sorted_keys.insert_keys(records, &std::mem::take(keys));
+            }
         }
         next
     }
@@ -375,43 +455,51 @@ impl Memtable {
             cursor.take_if(|cursor| !cursor.advance());
         }
         // Most ranges are small, so filtering the new keys is much cheaper than sorting them.
-        let unsorted = self.unsorted_keys.iter().filter(|id| keys.contains(records.get_key(**id)));
+        let unsorted = self.unsorted_keys[find_key_groups(&keys.start, keys.end.as_key())]
+            .iter()
+            .flatten()
+            .filter(|id| keys.contains(records.get_key(**id)));
         for id in unsorted.filter_map(|id| records.resolve_key(*id)) {
             let (key, value) = records.get_write(id);
             batch.push(key, value);
         }
         let mut copy = Self::new(self.position);
         copy.apply_batch(&batch.finish());
-        copy.sort_keys();
+        copy.sort_keys(&[], None);
         copy
     }
 
-    /// Returns a cursor on the first key at or above `key`. If more writes will follow, it is
-    /// faster after `sort_keys`.
-    pub fn seek(&self, key: &[u8], visibility: Visibility) -> Option<MemtableCursor<'_>> {
+    /// Returns a cursor on the first key at or above `start`. It may omit keys from `end` on. If more writes
+    /// will follow, it is faster after `sort_keys`.
+    pub fn seek(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visibility: Visibility,
+    ) -> Option<MemtableCursor<'_>> {
         let records = self.get_records(visibility);
-        let sorted = if self.unsorted_keys.is_empty() {
+        let sorted = if self.unsorted_keys[find_key_groups(start, end)].iter().all(Vec::is_empty) {
             &self.sorted_keys
         } else {
             (self.complete_keys)
-                .get_or_init(|| self.sorted_keys.merge_keys(records, &self.unsorted_keys))
+                .get_or_init(|| self.sorted_keys.merge_keys(records, &self.unsorted_keys.concat()))
         };
-        sorted.seek(records, key)
+        sorted.seek(records, start)
     }
 
-    /// Whether `sort_keys` is cheap, because scans have kept most keys sorted.
-    fn is_mostly_sorted(&self) -> bool {
-        self.unsorted_keys.len() <= self.index.key_count() / REBUILD_DIVISOR
-    }
-
-    pub fn sort_keys(&mut self) {
+    /// Sorts the keys in `start..end`.
+    pub fn sort_keys(&mut self, start: &[u8], end: Option<&[u8]>) {
         let horizon = self.index.end_id();
         let records = Records { index: &self.index, open_buffer: &self.open_buffer, horizon };
-        if self.is_mostly_sorted() {
-            self.sorted_keys.insert_keys(records, &self.unsorted_keys);
-        } else {
-            self.sorted_keys = self.sorted_keys.merge_keys(records, &self.unsorted_keys);
+        for group in find_key_groups(start, end) {
+            let keys = &mut self.unsorted_keys[group];
+            if self.sorted_keys.prefers_insertion(keys.len()) {
+                self.sorted_keys.insert_keys(records, keys);
+            } else {
+                self.sorted_keys = self.sorted_keys.merge_keys(records, keys);
+            }
+            keys.clear();
+            self.scanned_groups[group] = true;
         }
-        self.unsorted_keys.clear();
     }
 }

@@ -2,10 +2,13 @@
 
 use std::cmp::Ordering;
 
+use super::sort::sort_indexes;
 use super::versions::{KeyId, Records};
 use crate::key::KeyPrefix;
 
 const MAX_LEAF_LENGTH: usize = 32;
+/// Rebuilding the tree is cheaper than inserting more than this fraction of its keys.
+const REBUILD_DIVISOR: usize = 8;
 
 type SortKey = (KeyPrefix, KeyId);
 
@@ -15,10 +18,12 @@ pub struct SortedKeys {
     leaves: Vec<Vec<SortKey>>,
     /// The first key of every leaf but the first.
     separators: Vec<SortKey>,
+    key_count: usize,
 }
 
-fn build_sort_key(records: Records, id: KeyId) -> SortKey {
-    (KeyPrefix::new(records.get_key(id)), id)
+fn sort_new_keys(records: Records, ids: &[KeyId]) -> impl Iterator<Item = SortKey> {
+    let keys = Vec::from_iter(ids.iter().map(|id| records.get_key(*id)));
+    sort_indexes(&keys).map(move |index| (KeyPrefix::new(keys[index]), ids[index]))
 }
 
 impl SortedKeys {
@@ -36,25 +41,34 @@ impl SortedKeys {
     /// Returns a copy that also has `new_keys`, which must not be empty.
     pub fn merge_keys(&self, records: Records, new_keys: &[KeyId]) -> Self {
         let mut keys = self.leaves.concat();
-        keys.extend(new_keys.iter().map(|id| build_sort_key(records, *id)));
-        // The sort detects that the old keys are in order, and merges the new ones into them.
-        keys.sort_by(|&(prefix, id), &(other, other_id)| {
-            let break_tie = || records.get_key(id) < records.get_key(other_id);
-            if prefix.is_below(other, break_tie) { Ordering::Less } else { Ordering::Greater }
-        });
+        let is_sorted = keys.is_empty();
+        keys.extend(sort_new_keys(records, new_keys));
+        if !is_sorted {
+            // The sort detects the two ordered parts, and merges them.
+            keys.sort_by(|&(prefix, id), &(other, other_id)| {
+                let break_tie = || records.get_key(id) < records.get_key(other_id);
+                if prefix.is_below(other, break_tie) { Ordering::Less } else { Ordering::Greater }
+            });
+        }
         let leaves = Vec::from_iter(keys.chunks(MAX_LEAF_LENGTH * 3 / 4).map(Vec::from));
-        Self { separators: leaves[1..].iter().map(|leaf| leaf[0]).collect(), leaves }
+        let separators = leaves[1..].iter().map(|leaf| leaf[0]).collect();
+        Self { leaves, separators, key_count: keys.len() }
     }
 
-    /// Inserting many keys in order visits each leaf once.
+    /// Whether [`Self::insert_keys`] is cheaper than [`Self::merge_keys`] for `new_count` keys.
+    pub fn prefers_insertion(&self, new_count: usize) -> bool {
+        new_count <= self.key_count / REBUILD_DIVISOR
+    }
+
     pub fn insert_keys(&mut self, records: Records, new_keys: &[KeyId]) {
-        let mut keys = Vec::from_iter(new_keys.iter().map(|id| build_sort_key(records, *id)));
-        keys.sort_by_key(|(prefix, _)| *prefix);
-        keys.into_iter().for_each(|key| self.insert_key(records, key));
+        self.key_count += new_keys.len();
+        new_keys.iter().for_each(|id| self.insert_key(records, *id));
     }
 
-    fn insert_key(&mut self, records: Records, (prefix, id): SortKey) {
-        let (leaf_index, index) = self.find_position(records, records.get_key(id), prefix);
+    fn insert_key(&mut self, records: Records, id: KeyId) {
+        let key = records.get_key(id);
+        let prefix = KeyPrefix::new(key);
+        let (leaf_index, index) = self.find_position(records, key, prefix);
         if self.leaves.is_empty() {
             self.leaves.push(Vec::new());
         }
@@ -89,6 +103,7 @@ pub struct MemtableCursor<'a> {
 
 impl MemtableCursor<'_> {
     /// Returns false after the last record.
+    #[inline]
     pub fn advance(&mut self) -> bool {
         loop {
             if self.leaf.is_empty()

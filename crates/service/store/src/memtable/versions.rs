@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 
 use crate::batch::{Write, read_write};
-use crate::cpu_cache::{prefetch_line, prefetch_word};
+use crate::cpu_cache::{prefetch_line, prefetch_or_load};
 use crate::filter::KeyHash;
 
 const MIN_CAPACITY: usize = 8;
@@ -37,7 +37,10 @@ pub struct Location {
 
 #[derive(Default)]
 struct Node {
-    location: AtomicU64,
+    buffer_index: AtomicU32,
+    offset: AtomicU32,
+    /// In an unsaved version, the newest one up to it that was saved at its insertion or is not an update.
+    base: AtomicU32,
     /// The next older version of the key.
     previous: AtomicU32,
     /// In a key's first version, its newest one.
@@ -62,6 +65,7 @@ pub struct Insertion {
     pub key_id: KeyId,
     pub is_new_key: bool,
     pub previous: VersionId,
+    pub previous_value_bytes: usize,
 }
 
 fn allocate_array<T: Default>(items: impl Iterator<Item = T>, length: usize) -> Arc<[T]> {
@@ -98,10 +102,6 @@ impl VersionIndex {
         Self::with_capacity(self.key_count, version_count, add_margin(self.buffer_count))
     }
 
-    pub fn key_count(&self) -> usize {
-        self.key_count
-    }
-
     /// The id of the next version.
     pub fn end_id(&self) -> VersionId {
         self.end_id
@@ -127,8 +127,19 @@ impl VersionIndex {
 
     #[inline]
     pub fn get_location(&self, id: VersionId) -> Location {
-        let location = self.nodes[id.0 as usize].location.load(Relaxed);
-        Location { buffer_index: (location >> 32) as u32, offset: location as u32 }
+        let Node { buffer_index, offset, .. } = &self.nodes[id.0 as usize];
+        Location { buffer_index: buffer_index.load(Relaxed), offset: offset.load(Relaxed) }
+    }
+
+    #[inline]
+    pub fn get_base(&self, id: VersionId) -> VersionId {
+        VersionId(self.nodes[id.0 as usize].base.load(Relaxed))
+    }
+
+    /// Requires that no clone can see `id` yet.
+    #[inline]
+    pub fn set_base(&mut self, id: VersionId, base: VersionId) {
+        self.nodes[id.0 as usize].base.store(base.0, Relaxed);
     }
 
     #[inline]
@@ -138,12 +149,17 @@ impl VersionIndex {
 
     #[inline]
     pub fn prefetch_slot(&self, hash: KeyHash) {
-        prefetch_word(&self.slots[hash.to_u32() as usize & (self.slots.len() - 1)]);
+        let slot = &self.slots[hash.to_u32() as usize & (self.slots.len() - 1)];
+        prefetch_or_load(slot, |slot| slot.load(Relaxed));
     }
 
     /// Returns the index of the first slot for `tag` that is empty or matches, and its key.
     #[inline(always)]
-    fn probe_slots(&self, tag: u32, is_match: impl Fn(KeyId) -> bool) -> (usize, Option<KeyId>) {
+    fn probe_slots(
+        &self,
+        tag: u32,
+        mut is_match: impl FnMut(KeyId) -> bool,
+    ) -> (usize, Option<KeyId>) {
         let mut index = tag as usize;
         loop {
             index &= self.slots.len() - 1;
@@ -158,27 +174,34 @@ impl VersionIndex {
         }
     }
 
-    /// Makes the write at `location` the newest version of its key. Also returns the lengths of its key
-    /// and its value.
+    /// Makes the write at `location` the newest version of its key.
     #[inline(always)]
     pub fn add_version(
         &mut self,
         open_buffer: &[u8],
         hash: KeyHash,
         location: Location,
-    ) -> (Insertion, (usize, Option<usize>)) {
+    ) -> Insertion {
         if self.end_id.0 as usize == self.nodes.len() || 2 * self.key_count >= self.slots.len() {
             self.grow_arrays();
         }
         let records = Records { index: self, open_buffer, horizon: self.end_id };
-        let (key, value) = records.read_write_at(location);
-        let lengths = (key.len(), value.map(<[u8]>::len));
-        let (slot_index, found) = self.probe_slots(hash.to_u32(), |id| records.get_key(id) == key);
+        let (mut previous, mut previous_value_bytes) = (VersionId::NONE, 0);
+        let (slot_index, found) = self.probe_slots(hash.to_u32(), |key_id| {
+            // The newest version is more likely to be in the CPU cache than the first.
+            let newest = self.nodes[key_id.0 as usize].newest.load(Relaxed);
+            let (key, value) = records.get_write(VersionId(newest.max(key_id.0)));
+            let is_match = key == records.read_write_at(location).0;
+            if is_match {
+                (previous, previous_value_bytes) =
+                    (VersionId(newest), value.map_or(0, <[u8]>::len));
+            }
+            is_match
+        });
         let (id, key_id) = (self.end_id.0, found.unwrap_or(KeyId(self.end_id.0)));
         let (node, newest) = (&self.nodes[id as usize], &self.nodes[key_id.0 as usize].newest);
-        let previous = VersionId(newest.load(Relaxed));
-        node.location
-            .store(u64::from(location.buffer_index) << 32 | u64::from(location.offset), Relaxed);
+        node.buffer_index.store(location.buffer_index, Relaxed);
+        node.offset.store(location.offset, Relaxed);
         node.previous.store(previous.0, Relaxed);
         newest.store(id, Release);
         if found.is_none() {
@@ -186,7 +209,7 @@ impl VersionIndex {
             self.key_count += 1;
         }
         self.end_id.0 += 1;
-        (Insertion { key_id, is_new_key: found.is_none(), previous }, lengths)
+        Insertion { key_id, is_new_key: found.is_none(), previous, previous_value_bytes }
     }
 
     /// Hides `id`, which must be the newest version of `key_id`.
@@ -199,7 +222,9 @@ impl VersionIndex {
     fn grow_arrays(&mut self) {
         if self.end_id.0 as usize == self.nodes.len() {
             let copies = self.nodes.iter().map(|node| Node {
-                location: node.location.load(Relaxed).into(),
+                buffer_index: node.buffer_index.load(Relaxed).into(),
+                offset: node.offset.load(Relaxed).into(),
+                base: node.base.load(Relaxed).into(),
                 previous: node.previous.load(Relaxed).into(),
                 newest: node.newest.load(Relaxed).into(),
             });
@@ -255,21 +280,21 @@ impl<'a> Records<'a> {
         (id != VersionId::NONE).then_some(id)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_version(self, key: &[u8], hash: KeyHash) -> Option<VersionId> {
         let is_match = |id: KeyId| id.0 < self.horizon.0 && self.get_key(id) == key;
         self.resolve_key(self.index.probe_slots(hash.to_u32(), is_match).1?)
     }
 
     /// `Some(None)` is a tombstone.
-    #[inline]
+    #[inline(always)]
     pub fn find_value(self, key: &[u8], hash: KeyHash) -> Option<Option<&'a [u8]>> {
         self.find_version(key, hash).map(|id| self.get_write(id).1)
     }
 
     #[inline]
     pub fn prefetch_node(self, id: KeyId) {
-        prefetch_word(&self.index.nodes[id.0 as usize].location);
+        prefetch_or_load(&self.index.nodes[id.0 as usize].offset, |offset| offset.load(Relaxed));
     }
 
     #[inline]

@@ -11,7 +11,6 @@ use flushline_random::derive_seed;
 use super::Store;
 use super::commit::Committer;
 use crate::cache::BlockCache;
-use crate::compaction::Compactor;
 use crate::frame::{FRAME_OVERHEAD_BYTES, MAGIC};
 use crate::index_loader::IndexLoader;
 use crate::io::Purpose;
@@ -139,7 +138,7 @@ impl Store {
         self.volume.cache.bad_blocks = manifest.dropped_blocks.clone();
         self.memtable_offset = self.log_writer.find_replay_offset(manifest.checkpoint.lsn);
         self.unapplied_offset = self.memtable_offset;
-        self.compactor = Compactor::default();
+        (self.compactor, self.residency) = Default::default();
         self.configurations = Vec::from_iter(manifest.configuration.clone());
         self.committer = Committer::new(superblock, manifest);
         self.measure_space();

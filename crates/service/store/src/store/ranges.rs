@@ -81,7 +81,7 @@ impl Store {
         if keys.is_empty() {
             return Err(CacheMiss(ReadToken::REPAIR));
         }
-        self.tree.memtable.sort_keys();
+        self.tree.memtable.sort_keys(&[], None);
         let skipped_blocks = &self.collect_unreadable_blocks();
         let read_ahead_count = max_bytes / self.config.block_bytes;
         let merge = Merge { skipped_blocks, ..self.tree.build_merge(read_ahead_count) };

@@ -8,7 +8,11 @@ use flushline_protocol::Lsn;
 use super::Store;
 use crate::filter::KeyHash;
 use crate::memtable::Visibility;
-use crate::{CacheMiss, ReadToken, RunSearcher, SearchResults, Version};
+use crate::{CacheMiss, ReadToken, Reader, RunSearcher, SearchResults, Version};
+
+/// `advance` empties a full row cache. A lookup, which would discard the prefetched rows of its batch, does
+/// so only at this multiple of the size.
+const ROW_CACHE_EXCESS_FACTOR: usize = 8;
 
 impl Store {
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
@@ -74,6 +78,17 @@ impl Store {
         self.tree.prefetch_records(&self.volume.cache, keys, visit);
     }
 
+    /// Lets other threads read the saved state.
+    pub fn create_reader(&self) -> Reader {
+        self.assert_open();
+        Reader::new(&self.tree, &self.volume.cache, self.is_repairing())
+    }
+
+    /// Counts the searches of a [`crate::ReadJob`], enough of which cause a compaction.
+    pub fn record_searches(&mut self, search_count: u64) {
+        self.tree.search_count += search_count;
+    }
+
     /// Lets other threads do the work of `prefetch_records`.
     pub fn create_searcher(&self) -> RunSearcher {
         self.tree.create_searcher(&self.volume.cache)
@@ -88,7 +103,9 @@ impl Store {
     #[inline]
     fn prepare_lookup(&mut self) {
         self.assert_open();
-        if self.tree.row_cache.size_bytes() >= self.config.row_cache_bytes() {
+        if self.tree.row_cache.size_bytes()
+            >= ROW_CACHE_EXCESS_FACTOR * self.config.row_cache_bytes()
+        {
             self.tree.row_cache.clear();
         }
     }

@@ -39,6 +39,8 @@ use crate::block::BlockCursor;
 use crate::cache::{BlockReport, BlockSet};
 use crate::encoding::verify_checksum;
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
+use crate::residency::set_residency;
+use crate::resident::Residency;
 use crate::{CacheMiss, MalformedData, ReadToken, StoreError, StoreOutput, WriteBatchBuilder};
 
 /// Bounds the time for which one step of a comparison delays other work.
@@ -289,6 +291,7 @@ impl Store {
         if !report.is_intact {
             // The compaction may hold records of the block, which comparisons take for absent.
             self.compactor.abort_compaction();
+            set_residency(&mut self.tree.runs, id.extent_id, Residency::Refused);
             repairs.write_watch = None;
             return repairs.unlocated.push(report);
         }
@@ -425,7 +428,7 @@ impl Store {
 
     /// Corrects a bounded number of records of the current page.
     fn compare_page(&mut self) -> Result<(), CacheMiss> {
-        self.tree.memtable.sort_keys();
+        self.tree.memtable.sort_keys(&[], None);
         let skipped_blocks = &self.collect_unreadable_blocks();
         let merge = Merge { skipped_blocks, ..self.tree.build_merge(SEQUENTIAL_READ_AHEAD_COUNT) };
         let Some(Fetch { written_keys, page: Some(page), .. }) = &mut self.repairs.fetch else {

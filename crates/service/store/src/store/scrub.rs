@@ -136,7 +136,7 @@ impl Store {
         }
     }
 
-    /// A table that has left the tree was verified by the compaction that read it.
+    /// A table that has left the tree needs no scrub.
     fn scrub_table(&mut self, extent_id: u64) -> Result<u64, CacheMiss> {
         let Some((run, index)) = self.tree.find_table(extent_id) else { return Ok(0) };
         let (table, volume) = (&run.tables[index], &mut self.volume);

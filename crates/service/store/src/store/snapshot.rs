@@ -95,7 +95,7 @@ impl Install {
     }
 
     fn write_table(&mut self, volume: &mut Volume) -> Result<(), StoreError> {
-        if let Some(encoded) = self.builder.encode_table(false) {
+        if let Some(encoded) = self.builder.encode_table() {
             self.run.tables.push(volume.write_table(&mut self.builder, encoded)?);
         }
         Ok(())

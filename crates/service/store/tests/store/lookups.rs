@@ -1,7 +1,10 @@
 //! The effect of lookups on the tree.
 
 use flushline_device::{BlockDevice, IoCommand, IoCompletion, IoError, IoRequest};
-use flushline_store::{BlockingStore, Store, StoreConfig, StoreOutput};
+use flushline_protocol::Term;
+use flushline_store::{
+    BlockingStore, Store, StoreConfig, StoreOutput, Undecided, WriteBatchBuilder,
+};
 
 use crate::fixture::{VALUE, build_config, list_keys, load_image, put_record};
 
@@ -77,4 +80,55 @@ fn blocks_that_are_read_once_do_not_evict_one_that_was_read_twice() {
     }
     assert!(store.store.get(&1u64.to_be_bytes()).is_ok());
     assert!(store.store.get(&9000u64.to_be_bytes()).is_err());
+}
+
+#[test]
+fn a_tree_that_fits_in_the_cache_is_loaded_without_any_lookup() {
+    for (cache_bytes, expects_misses) in [(1 << 20, false), (128 << 10, true)] {
+        let config = StoreConfig { cache_bytes, ..build_config() };
+        let mut store = BlockingStore::open(load_image(2000), config).unwrap();
+        (0..2).for_each(|_| store.store.handle_tick());
+        store.run_until_idle().unwrap();
+        let results = (0..2000u64).map(|key| store.store.get(&key.to_be_bytes()));
+        let found_count =
+            results.flatten().filter(|value| value.as_deref() == Some(&VALUE)).count();
+        assert!(found_count > 0 && (found_count < 2000) == expects_misses, "{found_count} found");
+    }
+}
+
+#[test]
+fn a_reader_keeps_its_state_while_another_thread_proposes_entries() {
+    let config = StoreConfig { cache_bytes: 1 << 20, checkpoint_bytes: 1 << 18, ..build_config() };
+    let mut store = BlockingStore::open(load_image(100), config).unwrap();
+    (100..200).for_each(|key| put_record(&mut store.store, key));
+    list_keys(&mut store).unwrap();
+    let mut store = store.store;
+    let propose_write = |store: &mut Store, key: u64, is_update: bool| {
+        let mut batch = WriteBatchBuilder::default();
+        batch.put(&key.to_be_bytes(), b"unsaved");
+        if is_update {
+            batch.mark_update();
+        }
+        store.propose_entry(Term(1), [&[], &[]], &batch);
+    };
+    let (updated_keys, replaced_keys) = ([1, 101], [2, 102, 202]);
+    updated_keys.iter().for_each(|key| propose_write(&mut store, *key, true));
+    replaced_keys.iter().for_each(|key| propose_write(&mut store, *key, false));
+    let reader = store.create_reader();
+    let check_reader = || {
+        let mut job = reader.start_job(0);
+        for (key, ignores_updates) in (0..300u64).flat_map(|key| [(key, false), (key, true)]) {
+            let is_unsaved =
+                replaced_keys.contains(&key) || updated_keys.contains(&key) && !ignores_updates;
+            let expected =
+                if is_unsaved { Err(Undecided) } else { Ok((key < 200).then_some(&VALUE[..])) };
+            assert_eq!(job.get(&key.to_be_bytes(), ignores_updates), expected, "key {key}");
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..200).for_each(|_| check_reader()));
+        (0..100_000)
+            .for_each(|index| propose_write(&mut store, index % (1 + index / 8), index % 3 == 0));
+    });
+    check_reader();
 }

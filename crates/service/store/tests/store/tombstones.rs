@@ -1,8 +1,10 @@
 //! Scans over deleted records, and their removal from the disk.
 
+use std::num::NonZeroU16;
 use std::ops::{ControlFlow, Range};
 
 use flushline_disk::Image;
+use flushline_faults::LimitName;
 use flushline_store::{BlockingStore, CacheMiss, ReadToken, StoreConfig, WriteBatchBuilder};
 
 use crate::fixture::{apply_batch, list_keys, load_image_with_config, put_record};
@@ -80,4 +82,22 @@ fn idle_store_frees_deleted_records_sooner_the_more_there_are() {
         assert!(expected_ticks.contains(&tick_count.unwrap()), "{tick_count:?} ticks");
         assert_eq!(list_keys(&mut store), Ok(Vec::from_iter(delete_count..RECORD_COUNT)));
     }
+}
+
+/// HANG-97.
+#[test]
+fn scan_with_more_deleted_ranges_than_the_store_remembers_finishes() {
+    let config = StoreConfig { checkpoint_bytes: 200 << 10, ..StoreConfig::tiny(9 << 20, 512) };
+    let mut store = BlockingStore::open(load_image_with_config(2000, config), config).unwrap();
+    let mut batch = WriteBatchBuilder::default();
+    (0..2000u64).filter(|key| key % 100 != 0).for_each(|key| batch.delete(&key.to_be_bytes()));
+    apply_batch(&mut store.store, batch);
+    let limits = [(LimitName::EmptyRanges, NonZeroU16::new(2).unwrap())].into();
+    let keys = LimitName::shrink_during(&limits, || {
+        (0..10_000).find_map(|_| {
+            store.run_step().unwrap();
+            scan_from_start(&mut store).ok()
+        })
+    });
+    assert_eq!(keys, Some(Vec::from_iter((0..2000).step_by(100))));
 }

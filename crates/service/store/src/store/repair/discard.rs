@@ -97,7 +97,7 @@ impl Store {
     pub fn read_survivors(&mut self, keys: &KeyRange) -> Result<SurvivorPage, CacheMiss> {
         let filter = self.create_survivor_filter();
         filter.check_current(&self.repairs)?;
-        self.tree.memtable.sort_keys();
+        self.tree.memtable.sort_keys(&[], None);
         let max_bytes = MAX_PAGE_BYTES.min(self.config.table_bytes);
         let skipped_blocks = &self.collect_unreadable_blocks();
         let merge =

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use flushline_protocol::{EntryRange, LogPosition, Lsn};
 use flushline_store::{LogRetention, Store, WriteBatch, WriteBatchBuilder};
 
-use super::oracle::{Oracle, sample_key};
+use super::oracle::{Oracle, Records, sample_key};
 use super::workload::{Read, Workload};
 
 #[derive(Default)]
@@ -131,7 +131,10 @@ impl Workload {
             get_newest(&lsns),
             get_newest(&base_lsns),
         );
-        let mut is_correct = store.iter_unsaved_lsns(&key, false).eq(lsns)
+        let is_reader_correct =
+            check_reader(store, &key, expected, oracle.get_records(store.applied_position()));
+        let mut is_correct = is_reader_correct
+            && store.iter_unsaved_lsns(&key, false).eq(lsns)
             && store.iter_unsaved_lsns(&key, true).eq(base_lsns)
             && (store.get_executed(&key).ok())
                 .is_none_or(|version| (version.value, version.lsn, version.base_lsn) == expected);
@@ -171,6 +174,27 @@ impl Workload {
         }
         Ok(())
     }
+}
+
+/// `expected` is the executed value of `key`, with the LSNs of its version.
+fn check_reader(
+    store: &Store,
+    key: &[u8],
+    expected: (Option<&[u8]>, Lsn, Lsn),
+    saved: &Records,
+) -> bool {
+    let reader = store.create_reader();
+    let mut job = reader.start_job(1);
+    if key.len() % 2 == 0 {
+        job.prefetch_records([key].into_iter(), |_, _| {});
+    }
+    let (value, lsn, base_lsn) = expected;
+    // The updates of this workload replace whole values, so a result that lacks some can be any older value.
+    let is_update_saved = is_update(saved.get(key).map(|value| &value[..]));
+    job.get(key, false).ok().is_none_or(|found| lsn == Lsn(0) && found == value)
+        && job.get(key, true).ok().is_none_or(|found| {
+            base_lsn == Lsn(0) && (is_update_saved || found == saved.get(key).map(|it| &it[..]))
+        })
 }
 
 fn apply_up_to(store: &mut Store, lsn: Lsn) {
