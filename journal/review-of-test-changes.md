@@ -100,3 +100,13 @@ Someone who had not written that client ran the first two on `122832d0`.
 | `a_burst_of_cross_shard_renames_causes_no_timeout` needs 87.5% of the load on each of four seeds, instead of 90% on one. | The old client reaches 90% on 3 of seeds 1 to 12, and both clients average 89%. The limits on timeouts and recovery are unchanged. The old client is below 87.5% on two of those seeds, so the test can still fail by chance. |
 | `delete_job_removes_every_file_across_failovers_and_client_deaths` has a phase of 15 s instead of 10 s, and eight seeds. | It asserts counts, not speed. The old client fails seeds 5 to 7. No stall is the cause: with 15 s all eight pass, and their slowest call takes 1.07 s, of which the outage is 1 s. |
 | `partition_and_quorum_loss_yield_their_stall_samples` accepts a snapshot after its power loss, but not after its partitions, and compares the coverage with that. | `122832d0` installs such a snapshot on one of seeds 1 to 16. |
+
+The [versioned memtable](versioned-memtable.md) changed the number of disk commands, and so the random draws of these tests.
+
+| Change | Finding |
+|---|---|
+| `commits_do_not_wait_for_a_heartbeat_when_either_follower_fails` requires the entry on the other follower within 9 ms, instead of its commit within 15 ms. | The commit awaits two durable writes with a p99 of 8 ms each, and took 17 ms with the new draws. The new bound has no random part. |
+| The consensus tests compare a replica's records once it has the oracle's position, not only its LSN. | A fenced disk had reached the same LSN in an abandoned term, and was still waiting for its snapshot. |
+| The store's model test accepts an abandoned install, if the log was full during it. | `begin_install` documents that. It needs a refused reservation as well, which no seed had drawn. |
+| LOSS-8's script changes each file twice before its fault. | Otherwise the log's archive replaces the snapshot that it must interrupt. |
+| HANG-97's script is replaced by a test of the store. | Its seed no longer reached the bug. |

@@ -179,7 +179,7 @@ fn lookups_and_seeks_match_a_sorted_map() {
     };
     for key_count in (1..400).step_by(7) {
         let keys = std::collections::BTreeSet::from_iter((0..key_count).map(|_| draw_key()));
-        let get_value = |key: &[u8]| (key.len() % 3 != 0).then(|| key.repeat(2));
+        let get_value = |key: &[u8]| (!key.len().is_multiple_of(3)).then(|| key.repeat(2));
         let mut builder = ResidentTableBuilder::new(0);
         keys.iter().for_each(|key| builder.add_record(key, get_value(key).as_deref()));
         let hashes = Vec::from_iter(keys.iter().map(|key| KeyHash::new(key)));

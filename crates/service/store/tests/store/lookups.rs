@@ -97,6 +97,7 @@ fn a_tree_that_fits_in_the_cache_is_loaded_without_any_lookup() {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "the caller of a store has threads")]
 fn a_reader_keeps_its_state_while_another_thread_proposes_entries() {
     let config = StoreConfig { cache_bytes: 1 << 20, checkpoint_bytes: 1 << 18, ..build_config() };
     let mut store = BlockingStore::open(load_image(100), config).unwrap();

@@ -185,7 +185,7 @@ fn check_reader(
 ) -> bool {
     let reader = store.create_reader();
     let mut job = reader.start_job(1);
-    if key.len() % 2 == 0 {
+    if key.len().is_multiple_of(2) {
         job.prefetch_records([key].into_iter(), |_, _| {});
     }
     let (value, lsn, base_lsn) = expected;

@@ -32,6 +32,8 @@ pub struct Workload {
     parked_reads: Vec<(ReadToken, Read)>,
     export: Option<(Snapshot, Vec<Bytes>)>,
     install: Option<(Records, VecDeque<Bytes>)>,
+    /// Only then may the store abandon the install, if a refused reservation has made its disk full too.
+    has_full_log_met_install: bool,
 }
 
 impl Workload {
@@ -45,6 +47,7 @@ impl Workload {
             parked_reads,
             export: None,
             install: None,
+            has_full_log_met_install: false,
         }
     }
 
@@ -91,6 +94,7 @@ impl Workload {
             93..98 => self.advance_export(store, oracle)?,
             _ => self.advance_install(store, oracle),
         }
+        self.has_full_log_met_install |= self.install.is_some() && !store.has_log_space();
         Ok(())
     }
 
@@ -210,8 +214,11 @@ impl Workload {
             store.finish_install(position);
             oracle.record_change(store);
         } else if let Some((_, chunks)) = &mut self.install {
-            if let Some(chunk) = chunks.pop_front_if(|_| store.can_install_chunk()) {
-                store.install_chunk(chunk).unwrap();
+            if let Some(chunk) = chunks.pop_front_if(|_| store.can_install_chunk())
+                && let Err(error) = store.install_chunk(chunk)
+            {
+                assert!(self.has_full_log_met_install, "{error}");
+                self.install = None;
             }
         } else if self.random.sample_bool(0.05) {
             let random = &mut self.random;
@@ -220,7 +227,7 @@ impl Workload {
                 .collect();
             let chunks = export_chunks(&mut load_store(&records));
             store.begin_install(0).unwrap();
-            self.install = Some((records, chunks.into()));
+            (self.install, self.has_full_log_met_install) = (Some((records, chunks.into())), false);
         }
     }
 }
