@@ -22,6 +22,12 @@ tests/reproducers/clients/import-misses-rename-on-lagging-source.py. No test has
 several names under a lagging clock.
 
 **Its cost.** A second `stat` and about 80 bytes of memory for each directory. On a network or FUSE filesystem, any change of a
-directory during the walk gives exit code 5. A ctime that stays equal, as within one second on a filesystem without nanoseconds, or
-that the kernel has cached, still hides a change.
-The expected failure for whole seconds is tests/reproducers/clients/import-misses-rename-within-one-lagging-second.py.
+directory during the walk gives exit code 5.
+
+**Third fix.** A ctime that stays equal, as within one second on a filesystem without nanoseconds, or that the kernel has cached, still hid the
+change. The walk now keeps a digest of each listing. At its end it lists again each directory whose ctime is unchanged but has no nanoseconds, or
+is not on a local filesystem, and reports one whose names differ. On a local filesystem it compares the inode numbers too, which reveals a rename onto
+an existing name. The test is tests/reproducers/clients/import-misses-rename-within-one-lagging-second.py.
+
+**Its cost and limit.** One more `readdir` of each such directory, and 24 bytes for every directory. No test has an NFS server. A client that
+caches the listing too, as with `nocto`, still hides the change, and so does a rename onto an existing name whose ctime is cached.

@@ -1,5 +1,4 @@
 # Bug: LOSS-24
-# Expected failure: ^exit code 0, and [1-9]\d* files are missing$
 # Race: the root must change within one second both before and after the import has examined it
 # Seconds: 10
 # Cores: 1

@@ -2,10 +2,13 @@
 //!
 //! The walk compares a directory's ctime with its own start time, which fails if the source's clock is
 //! behind. But a rename that hides an entry also changes a directory that the walk has already examined.
+//! If its ctime may have been rounded or cached, only a second listing shows that change.
 
-use std::fs::{File, Metadata};
+use std::fs::{DirEntry, File, Metadata};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::time::SystemTime;
 
 use itertools::Itertools;
@@ -26,6 +29,33 @@ struct DirectoryVersion {
     inode_number: u64,
     /// In seconds and nanoseconds.
     ctime: (i64, i64),
+    /// `None` unless the walk has listed the directory to its end.
+    listing: Option<ListingDigest>,
+}
+
+/// Does not depend on the order of the entries.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct ListingDigest {
+    names: u64,
+    /// With their inode numbers, which not every filesystem keeps.
+    links: u64,
+}
+
+impl ListingDigest {
+    pub fn add_entry(&mut self, entry: &DirEntry) {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let name_hash = hasher.hash_one(entry.file_name());
+        self.names = self.names.wrapping_add(name_hash);
+        self.links = self.links.wrapping_add(hasher.hash_one((name_hash, entry.ino())));
+    }
+
+    fn read(directory: &File) -> io::Result<Self> {
+        let mut digest = Self::default();
+        for entry in std::fs::read_dir(format!("/proc/self/fd/{}", directory.as_raw_fd()))? {
+            digest.add_entry(&entry?);
+        }
+        Ok(digest)
+    }
 }
 
 #[derive(Default)]
@@ -36,11 +66,21 @@ pub(crate) struct ExaminedDirectories {
 }
 
 impl ExaminedDirectories {
-    pub fn add_directory(&mut self, path: &[u8], metadata: &Metadata) {
+    /// Returns its index.
+    pub fn add_directory(&mut self, path: &[u8], metadata: &Metadata) -> usize {
         let prefix_length = path.iter().zip(&self.last_path).take_while(|(a, b)| a == b).count();
-        let version = DirectoryVersion { inode_number: metadata.ino(), ctime: get_ctime(metadata) };
+        let version = DirectoryVersion {
+            inode_number: metadata.ino(),
+            ctime: get_ctime(metadata),
+            listing: None,
+        };
         self.records.push((prefix_length, path[prefix_length..].into(), version));
         path.clone_into(&mut self.last_path);
+        self.records.len() - 1
+    }
+
+    pub fn set_listing(&mut self, index: usize, listing: ListingDigest) {
+        self.records[index].2.listing = Some(listing);
     }
 
     /// Calls `report` for each directory below `root` whose change a comparison with `start_time` cannot be
@@ -81,11 +121,15 @@ fn has_untimed_change(
         openat(&parent, names.join(&b'/'), flags, Mode::empty()).map(File::from)
     })?;
     let metadata = directory.metadata()?;
+    let is_local = LOCAL_FILESYSTEM_TYPES.contains(&(fstatfs(&directory)?.f_type as u32));
     if get_ctime(&metadata) == version.ctime {
-        return Ok(false);
+        let is_ctime_exact = is_local && metadata.ctime_nsec() != 0;
+        let Some(first) = version.listing.filter(|_| !is_ctime_exact) else { return Ok(false) };
+        let second = ListingDigest::read(&directory)?;
+        return Ok(if is_local { first != second } else { first.names != second.names });
     }
     // The local clock may have been set back.
-    Ok(!LOCAL_FILESYSTEM_TYPES.contains(&(fstatfs(&directory)?.f_type as u32))
+    Ok(!is_local
         || (metadata.ino() == version.inode_number && !has_changed_since(&metadata, start_time)))
 }
 

@@ -18,7 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{FileType, Mode, OFlags, getxattr, listxattr, openat, readlinkat};
 use rustix::io::Errno;
 
-use crate::directory_changes::ExaminedDirectories;
+use crate::directory_changes::{ExaminedDirectories, ListingDigest};
 use crate::directory_identity::DirectoryIdentity;
 use crate::entry::{BLANK_ATTRIBUTES, join_path, quote_path, split_path};
 use crate::import::{DESTINATION_REASON, TimeMarker, is_destination};
@@ -128,6 +128,10 @@ struct OpenInode(File);
 impl OpenInode {
     const FLAGS: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 
+    fn open_directory(path: &Path) -> io::Result<Self> {
+        Ok(Self(rustix::fs::open(path, Self::FLAGS | OFlags::DIRECTORY, Mode::empty())?.into()))
+    }
+
     /// Follows no symlink. `OFlags::DIRECTORY` in `flags` also triggers an automount.
     fn open_child(&self, name: &[u8], flags: OFlags) -> io::Result<Self> {
         if name.is_empty() {
@@ -153,6 +157,8 @@ pub(crate) fn get_identity(metadata: &Metadata) -> InodeIdentity {
 struct PendingDirectory {
     path: Vec<u8>,
     identity: DirectoryIdentity,
+    /// In [`ExaminedDirectories`].
+    index: usize,
     /// `None` beyond [`MAX_RETAINED_PARENTS`].
     parent: Option<Arc<OpenInode>>,
 }
@@ -189,7 +195,13 @@ struct DirectoryStack {
 }
 
 impl DirectoryStack {
-    fn push_directory(&mut self, path: Vec<u8>, metadata: &Metadata, parent: &Arc<OpenInode>) {
+    fn push_directory(
+        &mut self,
+        path: Vec<u8>,
+        index: usize,
+        metadata: &Metadata,
+        parent: &Arc<OpenInode>,
+    ) {
         let is_retained = self.is_last_parent(parent);
         let has_capacity = self.retained_count < MAX_RETAINED_PARENTS;
         self.retained_count += usize::from(!is_retained && has_capacity);
@@ -197,6 +209,7 @@ impl DirectoryStack {
         self.directories.push(PendingDirectory {
             path,
             identity: DirectoryIdentity::new(metadata),
+            index,
             parent,
         });
     }
@@ -224,13 +237,13 @@ impl TreeReader<'_> {
     }
 
     fn walk_tree(&self, mut emit: impl FnMut(Entry) -> io::Result<()>) -> io::Result<()> {
-        let flags = OpenInode::FLAGS | OFlags::DIRECTORY;
-        let root = Arc::new(OpenInode(rustix::fs::open(self.root, flags, Mode::empty())?.into()));
+        let root = Arc::new(OpenInode::open_directory(self.root)?);
         // Each path with the directory that holds it. The root holds itself, under an empty name.
         let mut round = vec![(Vec::new(), Arc::clone(&root))];
         let start_time = wait_for_start_time(&root.0.metadata()?);
         let (mut links, mut directories) = (LinkTracker::new(), DirectoryStack::default());
         let (mut listing, mut listed) = (None, Vec::<(Vec<u8>, Arc<OpenInode>)>::new());
+        let (mut listing_index, mut listing_digest) = (0, ListingDigest::default());
         // The files with several names that a change can separate, even if it leaves them one name.
         // Each has its first ctime.
         let mut separable_files = FxHashMap::default();
@@ -262,8 +275,8 @@ impl TreeReader<'_> {
                         emit(Entry::from_omission(path, DESTINATION_REASON))?;
                         continue;
                     }
-                    examined.add_directory(&path, &metadata);
-                    directories.push_directory(path.clone(), &metadata, &parent);
+                    let index = examined.add_directory(&path, &metadata);
+                    directories.push_directory(path.clone(), index, &metadata, &parent);
                 }
                 let (inode, omission) = inode.apply_limits(&path, self.skips_unsupported_xattrs);
                 let key = (metadata.dev(), metadata.ino(), Generation::new(&metadata, start_time));
@@ -297,6 +310,8 @@ impl TreeReader<'_> {
                     None => {
                         let Some(directory) = directories.pop_directory() else { break };
                         opened_count += 1;
+                        (listing_index, listing_digest) =
+                            (directory.index, ListingDigest::default());
                         let opened = directory.open_listing(&root, start_time);
                         (directory.path, opened)
                     }
@@ -313,23 +328,20 @@ impl TreeReader<'_> {
                         emit(Entry::from_omission(parent, DESTINATION_REASON))?
                     }
                     Ok((Some(entry), directory, names)) => {
+                        listing_digest.add_entry(&entry);
                         let path = join_path(&parent, entry.file_name().as_bytes());
                         round.push((path, Arc::clone(&directory)));
                         listing = Some((parent, (directory, names)));
                     }
-                    Ok((None, directory, _)) => listed.push((parent, directory)),
+                    Ok((None, directory, _)) => {
+                        examined.set_listing(listing_index, listing_digest);
+                        listed.push((parent, directory))
+                    }
                     Err(error) => emit(build_omission(parent, "cannot list its entries", error)?)?,
                 }
             }
         }
-        examined.report_changes(&root.0, start_time, |path, result| match result {
-            Ok(()) if !changed_paths.contains(&path) => {
-                emit(Entry::from_omission(path, CHANGE_REASON))
-            }
-            Ok(()) => Ok(()),
-            // Only a fatal error matters, because the loss of a path changes one of its ancestors.
-            Err(error) => build_omission(path, "cannot examine it again", error).map(drop),
-        })
+        report_late_changes(examined, &root.0, start_time, &changed_paths, emit)
     }
 
     fn is_own_destination(&self, directory: &SourceInode) -> bool {
@@ -406,6 +418,22 @@ impl TreeReader<'_> {
         }
         Ok(xattrs)
     }
+}
+
+/// `changed_paths` are reported already.
+fn report_late_changes(
+    examined: ExaminedDirectories,
+    root: &File,
+    start_time: SystemTime,
+    changed_paths: &FxHashSet<Vec<u8>>,
+    mut emit: impl FnMut(Entry) -> io::Result<()>,
+) -> io::Result<()> {
+    examined.report_changes(root, start_time, |path, result| match result {
+        Ok(()) if !changed_paths.contains(&path) => emit(Entry::from_omission(path, CHANGE_REASON)),
+        Ok(()) => Ok(()),
+        // Only a fatal error matters, because the loss of a path changes one of its ancestors.
+        Err(error) => build_omission(path, "cannot examine it again", error).map(drop),
+    })
 }
 
 fn to_nanoseconds(seconds: i64, nanoseconds: i64) -> i128 {
