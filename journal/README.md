@@ -71,6 +71,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [The agent's processes](agent.md)
 - [Where the cluster map lives, and who rebuilds](cluster-map.md)
 - [One state machine for rebuilds, growth, gossip and balancing](control-state-machine.md)
+- [A register with ballots for the operator's changes](machine-register.md). It supersedes the state lock of [cluster-map.md](cluster-map.md) and the arbiter of [adding-shards.md](adding-shards.md).
 - [Adding shards](adding-shards.md)
 - [Commands that can be repeated](operator-commands.md)
 - [Roles and rotation of secrets](secrets.md)

@@ -146,6 +146,53 @@ fn agent_resumes_its_deployment() {
     }
 }
 
+/// The archive has the machines 1 to 5, of which 2 is removed and 5 is draining. Only 1 has a replica.
+#[test]
+fn machines_without_a_register_decide_changes_although_one_is_lost() {
+    let release = Release { version: "122832d0-machines", ..RELEASE_0_2 };
+    let (archive, cluster) = (unpack_archive(&release), TestCluster::create());
+    fs::rename(archive.path().join("cluster"), cluster.path()).unwrap();
+    copy_secrets(archive.path(), cluster.path(), &release, &["tls.crt", "tls.key"]);
+    let start_agent = |number: u8| {
+        let path = archive.path().join(format!("agent{number}"));
+        let deployment = path.join("deployments").read_dir().unwrap().next().unwrap().unwrap();
+        for directory in [&path, &deployment.path()] {
+            copy_secrets(archive.path(), directory, &release, &["tls.crt", "tls.key"]);
+        }
+        let mut command =
+            build_command(&format!("agent --listen 127.255.3.{number}:17400 --directory"));
+        let agent = BackgroundProcess::spawn(command.arg(&path));
+        agent.read_line(common::TIMEOUT).expect("the agent did not start");
+        agent
+    };
+    let list_machines = |keys: &[&str]| {
+        let machines = cluster.get_status()["machines"].as_array().unwrap().clone();
+        let values = machines
+            .iter()
+            .flat_map(|machine| keys.iter().map(|&key| machine[key].as_str().unwrap()));
+        Vec::from_iter(values).join(" ")
+    };
+    let _agents = [1, 4, 5].map(start_agent);
+    cluster.run("cluster up");
+    assert_eq!(cluster.run("fs ls /"), "saved\n");
+    let ids = list_machines(&["id"]);
+    assert_eq!(list_machines(&["status"]), "active active active draining");
+    assert!(list_machines(&["domain"]).contains("rack4"));
+    cluster.run("cluster configure --max-concurrent-rebuilds 5");
+    cluster.run("cluster add-machine 127.255.3.5:17400");
+    cluster.run("cluster remove-machine 127.255.3.2:17400");
+    let _late_agent = start_agent(3);
+    cluster.run("cluster down");
+    cluster.run("cluster up");
+    assert_eq!(
+        cluster.run("cluster configure"),
+        "--rebuild-delay 77 --max-concurrent-rebuilds 5\n"
+    );
+    assert_eq!(list_machines(&["status"]), "active active active active");
+    assert_eq!(list_machines(&["id"]), ids);
+    cluster.run("cluster down");
+}
+
 #[test]
 fn backup_restores() {
     let (archive, cluster) = (unpack_archive(&RELEASE_0_2), TestCluster::create());

@@ -8,7 +8,7 @@ lost one, and its repetition drains and removes the replacement. No data is lost
 **Cause.** The command names a machine only by its name or address, and both now belong to the replacement. By the code,
 the same holds for a successor without a host name.
 
-**Fix.** None was tried; **the bug is open**. The repetition equals a command that means the replacement, so telling
-them apart needs a new kind of argument.
+**Fix.** Each machine has a [permanent id](../machine-register.md#names), which the commands accept. A removal records how many machines the cluster
+had, so an address or a name that matches both a removed machine and one that already existed then is refused.
 
-**Test.** The expected failure `tests/reproducers/machines/repeated-removal-removes-successor-with-same-name.py`.
+**Test.** `tests/reproducers/machines/repeated-removal-removes-successor-with-same-name.py`.

@@ -7,10 +7,10 @@ lost the value.
 
 **Cause.** The agents had it in memory, so the command saw nothing to change.
 
-**Fix.** With such an option, the command commits the settings if a majority answers and no majority has them in its files.
+**Fix.** An agent holds only decided values, and a value is decided only once a majority has it on disk ([the register](../machine-register.md)).
 
-**Limit.** Without a majority it commits only a difference. The minority cannot tell whether the others have stored its value,
-and failing then would make a start need a majority (OTHER-44).
+**First fix.** The command committed the settings again if a majority answered and lacked them in its files. A minority could not tell
+whether the others had stored its value, and failing then would have made a start need a majority (OTHER-44).
 
-**Test.** The reproducers `repeated-up-reports-unstored-setting.py` and `repeated-up-without-one-agent-reports-unstored-setting.py`.
-`repeated-up-without-majority-reports-unstored-setting.py` is an expected failure.
+**Test.** The reproducers `repeated-up-reports-unstored-setting.py`, `repeated-up-without-one-agent-reports-unstored-setting.py` and
+`repeated-up-without-majority-reports-unstored-setting.py`.

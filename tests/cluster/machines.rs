@@ -295,3 +295,57 @@ fn changes_take_effect_although_the_first_machine_cannot_store_them() {
     assert!(command.wait().unwrap().success());
     assert_eq!(cluster.get_status()["machines"].as_array().unwrap().len(), 4);
 }
+
+/// WRONG-73
+#[test]
+fn only_a_forced_drain_needs_no_majority_and_prevails_over_the_lost_machines() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1 --replicas 1");
+    let names = ["deployment.toml", "topology.toml", "admin.token", "client.token", "tls.crt"];
+    let directory = cluster.copy_files(&names);
+    let ids = cluster.get_status()["machines"].as_array().unwrap().clone();
+    let ids = Vec::from_iter(ids.iter().map(|machine| machine["id"].as_str().unwrap()));
+    let force_command = format!("cluster force-drain {} {}", ids[1], agents.addresses[2]);
+    cluster.assert_fails(&force_command, 2, "answers");
+    // The first machine misses two decisions of the others, which are then lost.
+    agents.kill_agent(0);
+    for delay_s in [7, 8] {
+        let arguments = format!("cluster configure --rebuild-delay {delay_s} --cluster");
+        run_command(build_command(&arguments).arg(directory.path()), 0);
+    }
+    (1..3).for_each(|index| agents.kill_agent(index));
+    agents.restart_agent(0);
+    cluster.assert_fails(&format!("cluster drain-machine {}", ids[1]), 4, "force-drain");
+    cluster.assert_fails(&format!("cluster force-drain {}", ids[1]), 4, "needs a majority");
+    cluster.run(&force_command);
+    cluster.run("cluster configure --max-concurrent-rebuilds 9");
+    (1..3).for_each(|index| agents.restart_agent(index));
+    cluster.run(&format!("cluster add-machine {}", ids[1]));
+    let settings =
+        run_command(build_command("cluster configure --cluster").arg(directory.path()), 0);
+    assert_eq!(settings, "--rebuild-delay 300 --max-concurrent-rebuilds 9\n");
+    let status = cluster.get_status();
+    let statuses = (0..3).map(|index| status["machines"][index]["status"].as_str().unwrap());
+    assert_eq!(Vec::from_iter(statuses), ["active", "active", "draining"]);
+}
+
+#[test]
+fn machine_that_has_lost_its_files_votes_only_after_a_decision() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1 --replicas 1");
+    let erase_agent = |agents: &mut TestAgents| {
+        agents.kill_agent(1);
+        fs::remove_dir_all(agents.get_deployment_path(1)).unwrap();
+        fs::remove_file(agents.agent_path(1).join("resume.toml")).unwrap();
+        agents.restart_agent(1);
+    };
+    erase_agent(&mut agents);
+    cluster.run("cluster up");
+    agents.kill_agent(2);
+    cluster.run("cluster configure --rebuild-delay 7");
+    erase_agent(&mut agents);
+    cluster.run("cluster up");
+    cluster.assert_fails("cluster configure --rebuild-delay 8", 4, "of which 1 have lost");
+    agents.restart_agent(2);
+    assert!(cluster.run("cluster configure").starts_with("--rebuild-delay 7 "));
+}

@@ -2,16 +2,17 @@
 
 use std::num::NonZeroU32;
 
-use flushline_agent::{AgentEntry, ClusterSettings};
-use flushline_operator::Operator;
+use flushline_agent::{AgentEntry, AgentError, ClusterSettings};
+use flushline_operator::{MachineName, Operator};
 use flushline_protocol::MAX_SHARD_COUNT;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Let rebuilds use the machine of a running agent, or end its draining
     AddMachine {
-        #[command(flatten)]
-        machine: MachineArgument,
+        /// The address of the machine's agent, or the id of a draining machine
+        #[arg(value_name = "HOST:PORT", value_parser = |text: &str| parse_name(text, parse_address))]
+        machine: MachineName,
         /// The failure domain [default: the machine is its own]
         #[arg(long, value_name = "NAME")]
         domain: Option<String>,
@@ -23,6 +24,12 @@ pub enum Command {
     DrainMachine(MemberArgument),
     /// Drain a machine, which may be lost, and then forget it
     RemoveMachine(MemberArgument),
+    /// Declare machines lost without a majority, so that the others can change the cluster again
+    ForceDrain {
+        /// The ids of the lost machines, or the addresses of their agents
+        #[arg(required = true, value_name = "MACHINE", value_parser = |text: &str| parse_name(text, parse_member_address))]
+        machines: Vec<MachineName>,
+    },
     /// Record that a machine's agent has another address, and move its servers to that IP address
     ChangeAddress {
         #[command(flatten)]
@@ -51,9 +58,9 @@ pub struct MachineArgument {
 
 #[derive(clap::Args)]
 pub struct MemberArgument {
-    /// The address of the machine's agent
-    #[arg(value_name = "HOST:PORT", value_parser = parse_member_address)]
-    agent: AgentEntry,
+    /// The machine's id, or the address of its agent as HOST:PORT
+    #[arg(value_parser = |text: &str| parse_name(text, parse_member_address))]
+    machine: MachineName,
 }
 
 #[derive(clap::Args)]
@@ -76,6 +83,13 @@ impl RebuildOptions {
         *rebuild_delay_s = self.rebuild_delay.unwrap_or(*rebuild_delay_s);
         *max_concurrent_rebuilds = self.max_concurrent_rebuilds.unwrap_or(*max_concurrent_rebuilds);
     }
+}
+
+fn parse_name(
+    text: &str,
+    parse_agent: fn(&str) -> Result<AgentEntry, &'static str>,
+) -> Result<MachineName, &'static str> {
+    text.parse().map(MachineName::Id).or_else(|_| parse_agent(text).map(MachineName::Agent))
 }
 
 fn parse_address(text: &str) -> Result<AgentEntry, &'static str> {
@@ -101,20 +115,36 @@ fn parse_member_address(text: &str) -> Result<AgentEntry, &'static str> {
 impl Command {
     /// Returns the message for the user.
     pub fn execute(self, operator: &Operator) -> anyhow::Result<String> {
-        let message = match self {
-            Self::AddMachine { machine: MachineArgument { agent }, domain, first_server_port } => {
+        let apply_to_machine = |name, action: fn(&_, usize) -> Result<(), AgentError>| {
+            let machine = operator.select_machine(&name)?;
+            action(operator, machine)?;
+            anyhow::Ok(operator.deployment.get_state().machines[machine].agent.address)
+        };
+        Ok(match self {
+            Self::AddMachine { machine: MachineName::Agent(agent), domain, first_server_port } => {
                 operator.add_machine(AgentEntry { domain, first_server_port, ..agent })?;
                 format!("{} is active", agent.address)
             }
-            Self::DrainMachine(MemberArgument { agent }) => {
-                let agent = operator.locate_machine(agent)?;
-                operator.drain_machine(&agent)?;
-                format!("{} is drained", agent.address)
+            Self::AddMachine { machine, domain: None, first_server_port: None } => {
+                format!("{} is active", apply_to_machine(machine, Operator::activate_machine)?)
             }
-            Self::RemoveMachine(MemberArgument { agent }) => {
-                let agent = operator.locate_machine(agent)?;
-                operator.remove_machine(&agent)?;
-                format!("{} is removed", agent.address)
+            Self::AddMachine { machine, .. } => {
+                let message = format!(
+                    "{machine} keeps its --domain and --first-server-port; remove it first"
+                );
+                return Err(crate::exit::reject_input(message));
+            }
+            Self::DrainMachine(MemberArgument { machine }) => {
+                format!("{} is drained", apply_to_machine(machine, Operator::drain_machine)?)
+            }
+            Self::RemoveMachine(MemberArgument { machine }) => {
+                format!("{} is removed", apply_to_machine(machine, Operator::remove_machine)?)
+            }
+            Self::ForceDrain { machines } => {
+                let machines = machines.iter().map(|name| operator.select_machine(name));
+                operator.deployment.force_drain(&machines.collect::<Result<_, _>>()?)?;
+                "the machines are draining and have no vote; `cluster remove-machine` removes each"
+                    .into()
             }
             Self::ChangeAddress { machine: MachineArgument { agent }, target } => {
                 let message = format!("{} is now {}", agent.address, target.address);
@@ -134,17 +164,13 @@ impl Command {
             Self::Configure(options) => {
                 let settings = match options.has_value() {
                     true => operator.change_settings(|settings| options.apply_to(settings))?,
-                    false => {
-                        operator.deployment.commit_durable_change(|state| Ok(state.settings))?
-                    }
+                    false => operator.deployment.commit_change(|state| Ok(state.settings))?,
                 };
                 format!(
                     "--rebuild-delay {} --max-concurrent-rebuilds {}",
                     settings.rebuild_delay_s, settings.max_concurrent_rebuilds
                 )
             }
-        };
-        operator.deployment.require_durable_changes()?;
-        Ok(message)
+        })
     }
 }

@@ -61,10 +61,11 @@ pub fn format_machines(report: &ClusterReport) -> String {
             machine.domain.escape_debug().to_string(),
             machine.status.to_string(),
             if machine.is_up { "up" } else { "down" }.to_owned(),
+            machine.id.clone(),
             machine.replicas.join(" "),
         ]
     });
-    format_table(["MACHINE", "DOMAIN", "STATUS", "AGENT", "REPLICAS"], rows).join("\n")
+    format_table(["MACHINE", "DOMAIN", "STATUS", "AGENT", "ID", "REPLICAS"], rows).join("\n")
 }
 
 fn format_table<const N: usize>(

@@ -126,12 +126,12 @@ impl StartOptions {
             );
         }
         // A start needs no majority of the machines, but a change does.
+        if let Err(error) = deployment.settle_register(self.rebuild.has_value()) {
+            tracing::warn!(%error, "the machines cannot decide a change");
+        }
         let mut settings = deployment.get_state().settings;
         self.rebuild.apply_to(&mut settings);
-        // After a failed change, the agents have the new value only in memory.
-        let needs_commit = settings != deployment.get_state().settings
-            || self.rebuild.has_value() && deployment.lacks_durable_settings();
-        let settings_error = needs_commit
+        let settings_error = (settings != deployment.get_state().settings)
             .then(|| operator.change_settings(|settings| self.rebuild.apply_to(settings)).err());
         if deployment.absent_agents().is_empty() {
             operator.vacate_removed_machines()?;

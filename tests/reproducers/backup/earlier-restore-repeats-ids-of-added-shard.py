@@ -31,7 +31,7 @@ def run_scenario():
         path = restored.directory / "deployment.toml"
         text, count = re.subn(r"first_inode_number = \d+\n", "", path.read_text())
         require(count == 1, f"{path} has no first_inode_number")
-        path.write_text(text.replace("format_version = 2", "format_version = 1"))
+        path.write_text(text.replace("format_version = 3", "format_version = 1"))
     restored.run_command("cluster up")
     repeated_ids = original_ids & add_shard_with_inodes(restored)
     restored.run_command("cluster down")

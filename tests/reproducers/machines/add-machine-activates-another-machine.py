@@ -27,7 +27,7 @@ def test_return(testbed):
         testbed.start_agent(machine)
         testbed.run_command(f"cluster add-machine mds{machine}:7400")
     testbed.run_command("cluster add-shards 3")
-    require(len(list_rows()[3]) > 4, "mds3 has no replica")
+    require(len(list_rows()[3]) > 5, "mds3 has no replica")
     testbed.run_command("cluster drain-machine mds4:7400")
     for machine in 3, 4:
         testbed.kill_agent(machine)

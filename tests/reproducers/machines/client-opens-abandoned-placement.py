@@ -1,5 +1,5 @@
 # Bug: LOSS-34
-# Race: the link must fail before the placement reaches another machine
+# Race: the kill must come before the placement reaches another machine
 # Seconds: 70
 # Cores: 1
 """An abandoned placement in an operator's directory replaces open shards, once a client has used that directory.
@@ -7,15 +7,15 @@
 The operator's directory is on the first machine, whose link fails during `add-shards`. As documented, the operator
 removes that machine and repeats the command, from a copy of the directory. Clients save files. The link returns. One
 `fs` command in the first directory stores the new `open_shard_count` in its `topology.toml`, next to the abandoned
-`placement.toml`. That placement now ranks as open, and the next command from this directory gives it to the agents.
+`placement.toml`. That placement ranked as open, and the next command from this directory gave it to the agents.
 With --control no client uses the first directory.
 """
 
 import glob
 import shutil
-import subprocess
 import time
 
+from interrupted_growth_support import leave_placement_on_first_machine
 from machines_support import SUBNET, run_test
 from reproducer import BINARY, IS_CONTROL, require, run_shell, wait_until
 
@@ -28,23 +28,9 @@ def test_growth(testbed):
         testbed.set_ip_address(machine, f"{SUBNET}.{100 - machine}")
     testbed.start_cluster(MACHINE_COUNT, "--shards 1")
     shutil.copytree("cluster", "first")
-    placement_path = glob.glob("agent0/deployments/*/placement.toml")[0]
-    placement = open(placement_path).read()
-    # Each fsync of the first machine's agent takes 50 ms.
-    tracer = subprocess.Popen(
-        f"strace -f -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=50000 -p {testbed.agents[0].pid}".split()
-    )
-    time.sleep(1)
-    command = subprocess.Popen(
-        f"nsenter --net=/run/netns/machines-0 {BINARY} cluster add-shards {SHARD_COUNT - 1} --cluster first".split()
-    )
-    require(wait_until(lambda: open(placement_path).read() != placement, 20, 0), "no placement was committed")
+    leave_placement_on_first_machine(testbed, SHARD_COUNT - 1, "first")
     run_shell("ip link set port0 nomaster")
-    require(command.wait() != 0, "the first add-shards succeeded")
-    tracer.terminate()
     run_shell(f"nsenter --net=/run/netns/machines-0 {BINARY} cluster machines --cluster first")
-    require("shard = 1" in open("first/placement.toml").read(), "the first directory lacks the placement")
-    require(len(testbed.get_status()["shards"]) == 1, "the placement reached another machine")
     testbed.run_command(f"cluster remove-machine {testbed.get_address(0)}")
     testbed.run_command(f"cluster add-shards {SHARD_COUNT - 1}")
     paths = [f"/d{shard}/f{index}" for shard in range(SHARD_COUNT) for index in range(FILES_PER_SHARD)]

@@ -33,6 +33,9 @@ def test_drain(testbed):
             testbed.start_agent(machine)
     testbed.run_command("fs mkdir /still-serving")
     testbed.run_command("cluster machines")
+    if not IS_CONTROL:
+        assert "force-drain" in testbed.run_command(f"cluster add-machine {testbed.get_address(DRAINED)}", False).stdout
+        testbed.run_command("cluster force-drain " + " ".join(map(testbed.get_address, lost_machines)))
     if testbed.run_command(f"cluster add-machine {testbed.get_address(DRAINED)}", False).returncode:
         return True
     testbed.run_command(f"cluster remove-machine {testbed.get_address(TARGET)}")

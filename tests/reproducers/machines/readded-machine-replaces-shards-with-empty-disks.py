@@ -4,19 +4,18 @@
 # Cores: 1
 """`add-machine` merges an abandoned shard placement, and all three replicas of a shard then start on empty disks.
 
-The first machine fails just after it has committed the placement of `add-shards`. As documented, the operator
+The first machine fails just after it has accepted the placement of `add-shards`. As documented, the operator
 removes it and repeats the command. Clients save files. The repaired machine is then added again with its directory.
 Of two records with equal versions the greater address wins, so the inventory lists descending addresses.
 With --control the first machine fails before the first `add-shards`.
 """
 
 import glob
-import subprocess
-import sys
 import time
 
+from interrupted_growth_support import leave_placement_on_first_machine
 from machines_support import SUBNET, run_test
-from reproducer import IS_CONTROL, require, wait_until
+from reproducer import IS_CONTROL
 
 MACHINE_COUNT, SHARD_COUNT, FILES_PER_SHARD = 7, 6, 20
 
@@ -26,27 +25,9 @@ def test_growth(testbed):
         testbed.create_machine(machine)
         testbed.set_ip_address(machine, f"{SUBNET}.{100 - machine}")
     testbed.start_cluster(MACHINE_COUNT, "--shards 1")
-    topology_path = glob.glob("agent0/deployments/*/topology.toml")[0]
-    if IS_CONTROL:
-        testbed.kill_agent(0)
-    elif "--fast-disk" not in sys.argv:
-        # Each fsync of the first machine's agent takes 50 ms.
-        testbed.processes.append(
-            subprocess.Popen(
-                f"strace -f -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=50000 -p {testbed.agents[0].pid}".split()
-            )
-        )
-        time.sleep(1)
-    command = testbed.start_command(f"cluster add-shards {SHARD_COUNT - 1}")
     if not IS_CONTROL:
-        require(
-            wait_until(lambda: "open_shard_count" in open(topology_path).read(), 20, 0),
-            "the map never had an unopened shard",
-        )
-        testbed.agents[0].kill()
-        testbed.kill_agent(0)
-    print(command.communicate()[0], end="")
-    require(len(testbed.get_status()["shards"]) == 1, "the placement reached another machine before the kill")
+        leave_placement_on_first_machine(testbed, SHARD_COUNT - 1)
+    testbed.kill_agent(0)
     testbed.run_command(f"cluster remove-machine {testbed.get_address(0)}")
     testbed.run_command(f"cluster add-shards {SHARD_COUNT - 1}")
     paths = [f"/d{shard}/f{index}" for shard in range(SHARD_COUNT) for index in range(FILES_PER_SHARD)]

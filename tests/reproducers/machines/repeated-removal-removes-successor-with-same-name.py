@@ -1,11 +1,11 @@
 # Bug: LOSS-64
-# Expected failure: ^the repetition removed the replacement
 # Seconds: 15
 # Cores: 0.5
 """mds3 is lost, and its replacement is added under the same host name at a new IP address. The replacement then takes over the
 lost machine's address. `remove-machine ADDRESS` removes the lost machine, and its repetition removes the running replacement.
 
-Expected: the repetition changes nothing (O23). With --control the replacement has another host name.
+Expected: the repetition changes nothing (O23), and the id of the replacement removes it.
+With --control the replacement has another host name.
 """
 
 import pathlib
@@ -42,6 +42,11 @@ def test_removal(testbed):
     testbed.run_command("cluster machines")
     is_removed = count_machines() == 0
     print("the repetition", "removed" if is_removed else "kept", "the replacement")
+    if not is_removed:
+        machine_id = testbed.get_status()["machines"][-1]["id"]
+        for _ in range(2):
+            testbed.run_command(f"cluster remove-machine {machine_id}")
+        assert len(testbed.get_status()["machines"]) == 3 and count_machines() == 0
     return is_removed
 
 

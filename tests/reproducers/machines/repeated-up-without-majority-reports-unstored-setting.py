@@ -1,5 +1,4 @@
 # Bug: WRONG-66
-# Expected failure: ^exit codes \[4, 0\], and the setting is lost$
 # Seconds: 10
 # Cores: 0.5
 """`cluster configure --rebuild-delay` fails because only one agent of three can store the change. While the other two are

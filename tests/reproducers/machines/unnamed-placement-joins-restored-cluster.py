@@ -21,7 +21,7 @@ def test_monitors(testbed):
     for directory in ("current", "earlier"):
         testbed.copy_cluster_files(directory, MONITOR_FILES if IS_CONTROL else [*MONITOR_FILES, "placement.toml"])
     if not IS_CONTROL:
-        run_shell("sed -i 's/^format_version = 2/format_version = 1/; /^cluster_id/d' earlier/placement.toml")
+        run_shell("sed -i 's/^format_version = 3/format_version = 1/; /^cluster_id/d' earlier/placement.toml")
     testbed.run_command("cluster backup backup")
     testbed.run_command("cluster down")
     os.rename("cluster", "original")

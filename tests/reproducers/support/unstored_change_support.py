@@ -1,11 +1,14 @@
-"""A change that most agents hold only in memory, as on full filesystems."""
+"""Changes that most agents cannot write to `placement.toml`, or that only one agent accepts."""
 
 import glob
 import os
+import pathlib
 import shutil
+import signal
+import time
 
 from operator_support import Cluster
-from reproducer import IS_CONTROL, run_shell
+from reproducer import IS_CONTROL, require, run_shell, wait_until
 
 
 def run_change_and_restart(command, machine_count):
@@ -51,3 +54,32 @@ def test_repeated_up(absent_agents):
     is_lost = "86400" not in Cluster("second").run_command("cluster configure").stdout
     print(f"exit codes {exit_codes}, and the setting is {'lost' if is_lost else 'kept'}")
     return 0 in exit_codes and is_lost
+
+
+def fail_change_and_restart(command):
+    """Interrupts `command` so that only agent 0 of three accepts its change, and restarts the others without that one.
+
+    Returns the cluster with a directory from before the command. With --control the command does not run.
+    """
+    cluster = Cluster()
+    cluster.run_command(f"cluster up --shards 1 --replicas 1 --capacity-gib 1 {cluster.start_agents(3)}")
+    shutil.copytree("cluster", "second")
+    if not IS_CONTROL:
+        (path,) = pathlib.Path().glob("cluster-agent1/deployments/*/register.bin")
+        content = path.read_bytes()
+        for index in 0, 2:
+            cluster.agents[index].send_signal(signal.SIGSTOP)
+        process = cluster.start_command(command)
+        require(wait_until(lambda: path.read_bytes() != content, 30), "agent 1 has promised nothing")
+        time.sleep(1)
+        for index in 1, 2:
+            cluster.kill_agent(index)
+        cluster.agents[0].send_signal(signal.SIGCONT)
+        output = process.communicate()[0]
+        print(output, end="")
+        require("may still take effect" in output, "the command has proposed nothing")
+    for index in list(cluster.agents):
+        cluster.kill_agent(index)
+    for index in 1, 2:
+        cluster.start_agent(index)
+    return Cluster("second")

@@ -204,6 +204,10 @@ pub enum Mutant {
     PreparesExhaustReserve,
     /// The size of an import includes a directory twice, as a parent and as a link target.
     ImportCountsInodeTwice,
+    /// A command proposes its own change, although an earlier one may have been chosen.
+    AcceptedValueIgnored,
+    /// An agent that has lost its register counts in a majority.
+    BlankAcceptorCounts,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -243,6 +247,11 @@ impl Mutant {
         Ok(result)
     }
 
+    /// Whether only the simulation of a component executes it, which leaves no history.
+    pub fn is_in_component(self) -> bool {
+        matches!(self, Self::AcceptedValueIgnored | Self::BlankAcceptorCounts)
+    }
+
     /// The promise that the checker must report as violated.
     pub fn violated_promise(self) -> Promise {
         match self {
@@ -269,6 +278,8 @@ impl Mutant {
             | Self::UnsavedVersionOutlivesTerm
             | Self::RepairKeepsAbsentKeys
             | Self::RepairFromLaggingPeer
+            | Self::AcceptedValueIgnored
+            | Self::BlankAcceptorCounts
             | Self::OldDiskVotes => Promise::Durability,
             Self::EarlyLockRelease
             | Self::EarlyNotice

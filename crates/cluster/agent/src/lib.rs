@@ -11,6 +11,7 @@ mod deployment;
 mod inventory;
 mod message;
 mod process;
+mod register_file;
 mod service;
 mod state_files;
 
@@ -18,7 +19,7 @@ pub use compatibility::format_wire_versions;
 pub use config::DeploymentConfig;
 pub use deployment::{Deployment, PendingReply, RemovedDisk};
 pub use flushline_control::{
-    AgentEntry, AgentRole, ClusterSettings, ClusterState, MachineRecord, MachineStatus,
+    AgentEntry, AgentRole, ClusterSettings, ClusterState, MachineId, MachineRecord, MachineStatus,
     RebuildBlocker,
 };
 pub use inventory::{Inventory, resolve_agent};

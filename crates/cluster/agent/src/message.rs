@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flushline_control::register::{ParticipantId, RegisterReply, RegisterRequest};
 use flushline_control::{Capacity, StateDigest};
 use flushline_faults::ProcessExit;
 use flushline_protocol::{LogPosition, ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
@@ -171,9 +172,6 @@ define_requests! {
     /// Writes nothing.
     CheckOpen { machine_index: usize, state: ClusterState } -> ();
     IsRotating {} -> bool;
-    /// Returns the agent's state, or `None` if another connection holds the lock.
-    LockState {} -> Option<ClusterState>;
-    UnlockState {} -> ();
     /// Answered also by an agent that does not run the cluster.
     ReadStoredState {} -> Option<ClusterState>;
     /// Like [`ClassifySecrets`], also for an idle agent. The flag says whether it runs the cluster.
@@ -196,7 +194,7 @@ define_requests! {
     InspectDisk { replica: ReplicaId } -> Option<DiskSummary>;
     UpgradeDisk { replica: ReplicaId } -> ();
     /// Starts the servers that have no process.
-    StartServers { state: ClusterState } -> ();
+    StartServers { state: ClusterState, is_new_cluster: bool } -> ();
     MergeState { state: ClusterState } -> ();
     MeasureCapacity {} -> Capacity;
     /// Returns the address that `replica` will have if its shard adds it.
@@ -212,15 +210,14 @@ define_requests! {
     CommitRestores {} -> ();
     /// Formats a disk and reserves a port for each of `replicas`, whose shards follow those of `state`.
     PrepareShards { state: ClusterState, replicas: Vec<ReplicaId> } -> ServerAddresses;
-    /// Stores `state`, which has more shards, if the agent's own still has `previous_shard_count`.
-    CommitShards { state: ClusterState, previous_shard_count: u16 } -> ();
     /// Returns once `state` is stored, its new replicas run, and every running server has its map.
     ApplyState { state: ClusterState } -> ();
     /// Fails unless the machine can create a disk file of this size.
     CheckDiskSize { capacity_bytes: u64 } -> ();
-    /// Merges `state`. Fails unless this connection holds the lock of [`LockState`] throughout.
-    /// Returns false if the agent holds it only in memory, as on a full filesystem.
-    CommitChange { state: ClusterState } -> bool;
+    /// Returns the agent's state, and the id of its acceptor if that is blank.
+    ReadRegister {} -> (ClusterState, Option<ParticipantId>);
+    /// Fails unless the acceptor is durable.
+    CallRegister { request: Box<RegisterRequest<ClusterState>> } -> RegisterReply<ClusterState>;
     /// Restarts `replica` on a blank disk, if its shard permits that within `timeout`, and
     /// [`ConfirmErasure`] follows the permission.
     ReplaceDisk { replica: ReplicaId, timeout: Duration } -> ();
@@ -400,12 +397,24 @@ mod tests {
     }
 
     #[test]
+    fn register_answers_have_their_golden_bytes() {
+        let golden = include_str!("../tests/golden/register_replies.txt");
+        assert_golden_encodings::<RegisterReply<u8>>(golden);
+    }
+
+    #[test]
     fn agent_messages_survive_mutations() {
         let machines = vec![crate::MachineRecord::new(crate::AgentEntry::new(([1; 4], 1).into()))];
         let settings = crate::ClusterSettings::new(1);
-        let request =
-            MergeState { state: ClusterState { topology: Default::default(), machines, settings } }
-                .into();
+        let request = MergeState {
+            state: ClusterState {
+                topology: Default::default(),
+                machines,
+                settings,
+                revision: Default::default(),
+            },
+        }
+        .into();
         let call =
             AgentCall { call_id: 1, deployment: DeploymentId(2), machine_index: Some(3), request };
         fuzz_decoder(&codec::encode(&call), |data| codec::decode::<AgentCall>(&data).is_ok());

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 
+use flushline_control::register::Revision;
 use flushline_control::{ClusterSettings, ClusterState, MachineRecord};
 use flushline_protocol::ClusterId;
 use flushline_transport::{ClusterDirectory, FileError, read_toml, write_toml};
@@ -14,8 +15,8 @@ use crate::deployment::Manifest;
 const PLACEMENT_FILE: &str = "placement.toml";
 const LOCK_FILE: &str = "placement.lock";
 const RESTORE_MARKER_FILE: &str = "incomplete-restore.toml";
-/// Version 2 added `cluster_id` and `first_unopened_shard`.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 added `cluster_id` and `first_unopened_shard`, and version 3 `revision` and the machines' ids.
+const FORMAT_VERSION: u32 = 3;
 const RESTORE_MARKER_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -28,6 +29,8 @@ struct PlacementFile {
     /// The hosts from this shard on may have been abandoned. A client that stores the opening of these
     /// shards in `topology.toml` does not confirm them.
     first_unopened_shard: Option<u16>,
+    #[serde(default, skip_serializing_if = "Revision::is_initial")]
+    revision: Revision,
     settings: ClusterSettings,
     machines: Vec<MachineRecord>,
 }
@@ -39,8 +42,14 @@ pub(crate) fn load_state(directory: &ClusterDirectory) -> Result<Option<ClusterS
         return Ok(None);
     }
     let mut topology = directory.load_topology()?;
-    let PlacementFile { format_version, cluster_id, first_unopened_shard, settings, mut machines } =
-        read_toml(&path)?;
+    let PlacementFile {
+        format_version,
+        cluster_id,
+        first_unopened_shard,
+        revision,
+        settings,
+        mut machines,
+    } = read_toml(&path)?;
     if !(1..=FORMAT_VERSION).contains(&format_version) {
         let message = format!("`format_version` must be from 1 to {FORMAT_VERSION}");
         return Err(FileError::new(&path, message));
@@ -66,7 +75,7 @@ pub(crate) fn load_state(directory: &ClusterDirectory) -> Result<Option<ClusterS
             .replicas
             .retain(|&id| topology.get_address(id).is_some() || topology.is_removed(id));
     }
-    Ok(Some(ClusterState { topology, machines, settings }))
+    Ok(Some(ClusterState { topology, machines, settings, revision }))
 }
 
 /// Merges this state into that of `directory`. Several processes may do so at once.
@@ -110,12 +119,13 @@ fn write_files(
     names_cluster: bool,
 ) -> Result<(), FileError> {
     // In this order, every member of the stored map has a host.
-    let ClusterState { topology, machines, settings } = state;
+    let ClusterState { topology, machines, settings, revision } = state;
     let file = PlacementFile {
         format_version: FORMAT_VERSION,
         cluster_id: topology.cluster_id.filter(|_| names_cluster),
         first_unopened_shard: Some(topology.open_shard_count())
             .filter(|&count| count < topology.shard_count()),
+        revision,
         settings,
         machines,
     };
@@ -125,7 +135,8 @@ fn write_files(
 
 /// Makes the next [`store_state`] start afresh.
 pub(crate) fn remove_state(directory: &ClusterDirectory) -> Result<(), FileError> {
-    remove_file(directory, PLACEMENT_FILE)
+    remove_file(directory, PLACEMENT_FILE)?;
+    remove_file(directory, crate::register_file::REGISTER_FILE)
 }
 
 /// Whether a restore may have given disks their final names, and has not stored `deployment.toml`.

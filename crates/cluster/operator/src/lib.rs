@@ -3,6 +3,7 @@
 pub mod backup;
 mod exporter;
 pub mod fsck;
+mod machine_names;
 mod machines;
 mod maintenance;
 mod metrics;
@@ -14,6 +15,7 @@ mod status;
 pub mod verification;
 
 pub use exporter::serve_metrics;
+pub use machine_names::MachineName;
 pub use maintenance::Operator;
 pub use metrics::encode_metrics;
 pub use placement::PlacementReport;

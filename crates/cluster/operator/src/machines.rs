@@ -9,14 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_agent::{
-    AgentEntry, AgentError, ClusterState, Deployment, MachineRecord, MachineStatus, RebuildBlocker,
-    resolve_agent,
+    AgentEntry, AgentError, ClusterState, MachineRecord, MachineStatus, RebuildBlocker,
 };
 use flushline_protocol::ReplicaId;
 use flushline_transport::read_running_clock;
 
-use crate::Operator;
 use crate::status::fetch_statuses;
+use crate::{MachineName, Operator};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -24,19 +23,14 @@ impl Operator<'_> {
     /// If the agent is already a machine of the cluster, ends its draining.
     pub fn add_machine(&self, entry: AgentEntry) -> Result<(), AgentError> {
         let state = self.get_inventory_state()?;
-        let Ok(machine) = state.find_machine(entry.address) else {
-            if self.deployment.is_rotating() {
-                let message =
-                    "a rotation is under way; run `cluster rotate-secrets --finish` first";
-                return Err(AgentError::InvalidRequest(message.into()));
-            }
-            state.check_new_address(None, entry.address).map_err(AgentError::InvalidRequest)?;
-            return self.deployment.add_agent(entry);
-        };
-        let is_shared = list_machines_at(&state, entry.address).len() > 1;
-        let machine = match is_shared || entry.host_name.is_some() {
-            true => self.select_machine(&entry)?,
-            false => machine,
+        let machines = Vec::from_iter((0..state.machines.len()).filter(|&index| {
+            let machine = &state.machines[index];
+            machine.agent.address == entry.address && machine.status != MachineStatus::Removed
+        }));
+        let machine = match machines[..] {
+            [] => return self.add_new_machine(&state, entry),
+            [machine] => machine,
+            _ => self.select_machine(&MachineName::Agent(entry.clone()))?,
         };
         let known = &state.machines[machine].agent;
         if entry.domain.is_some() && entry.domain != known.domain
@@ -47,6 +41,21 @@ impl Operator<'_> {
                 format!("{} is a machine with other settings; remove it first", known.address);
             return Err(AgentError::InvalidRequest(message));
         }
+        self.activate_machine(machine)
+    }
+
+    fn add_new_machine(&self, state: &ClusterState, entry: AgentEntry) -> Result<(), AgentError> {
+        if self.deployment.is_rotating() {
+            let message = "a rotation is under way; run `cluster rotate-secrets --finish` first";
+            return Err(AgentError::InvalidRequest(message.into()));
+        }
+        state.check_new_address(None, entry.address).map_err(AgentError::InvalidRequest)?;
+        self.set_machine_status(self.deployment.add_agent(entry)?, MachineStatus::Active)
+    }
+
+    /// Ends the draining of `machine`.
+    pub fn activate_machine(&self, machine: usize) -> Result<(), AgentError> {
+        let state = self.require_current_machine(machine)?;
         // An interrupted addition or removal leaves a machine whose agent does not run the cluster.
         if state.list_hosted_replicas(machine).next().is_none() {
             self.deployment.start_empty_machine(machine)?;
@@ -55,13 +64,21 @@ impl Operator<'_> {
     }
 
     /// Returns once every replica of the machine has been rebuilt elsewhere.
-    pub fn drain_machine(&self, agent: &AgentEntry) -> Result<(), AgentError> {
-        self.move_replicas_from(self.select_machine(agent)?)
-    }
-
-    fn move_replicas_from(&self, machine: usize) -> Result<(), AgentError> {
+    pub fn drain_machine(&self, machine: usize) -> Result<(), AgentError> {
+        self.require_current_machine(machine)?;
         self.set_machine_status(machine, MachineStatus::Draining)?;
         self.wait_for_drain(machine)
+    }
+
+    fn require_current_machine(&self, machine: usize) -> Result<Arc<ClusterState>, AgentError> {
+        let state = self.deployment.get_state();
+        let MachineRecord { status, agent, .. } = &state.machines[machine];
+        if *status == MachineStatus::Removed {
+            let message =
+                format!("the machine at {} is removed; see `cluster machines`", agent.address);
+            return Err(AgentError::InvalidRequest(message));
+        }
+        Ok(state)
     }
 
     fn wait_for_drain(&self, machine: usize) -> Result<(), AgentError> {
@@ -71,8 +88,8 @@ impl Operator<'_> {
         })
     }
 
-    /// Moves the members of unopened shards from removed machines. The first machine may have committed
-    /// their placement while it was cut off from the majority that made the removal.
+    /// Moves the members of unopened shards from removed machines. Their placement may be from
+    /// machines that a forced decision has given up, or from an earlier release.
     pub fn vacate_removed_machines(&self) -> Result<(), AgentError> {
         let state = self.deployment.get_state();
         let is_unopened = |replica: ReplicaId| replica.shard.0 >= state.topology.open_shard_count();
@@ -95,37 +112,6 @@ impl Operator<'_> {
             }
         }
         Ok(())
-    }
-
-    /// A machine may have taken over the address of a lost one. Its host name then names the former,
-    /// and the bare address the latter.
-    fn select_machine(&self, agent: &AgentEntry) -> Result<usize, AgentError> {
-        let state = self.get_inventory_state()?;
-        let mut machines = list_machines_at(&state, agent.address);
-        if machines.len() < 2 {
-            let machine = state.find_machine(agent.address)?;
-            return check_unambiguous_selection(self.deployment, &state, machine, agent)
-                .map(|()| machine);
-        }
-        if agent.host_name.is_some() {
-            machines.retain(|&index| state.machines[index].agent.host_name == agent.host_name);
-        } else {
-            let holder = self.deployment.identify_agent(agent.address)?;
-            machines.retain(|&index| Some(index) != holder);
-        }
-        match machines[..] {
-            [machine] => Ok(machine),
-            _ => Err(AgentError::InvalidRequest(format!(
-                "several machines have the address {}; name one by its host name",
-                agent.address
-            ))),
-        }
-    }
-
-    /// Gives `agent` the address of the machine that the cluster knows by its host name, unless the name
-    /// may mean another one. The IP address of an unresolved name is unspecified.
-    pub fn locate_machine(&self, agent: AgentEntry) -> Result<AgentEntry, AgentError> {
-        apply_stored_address(&*self.get_inventory_state()?, agent)
     }
 
     /// Moves replicas until none could go to a machine that has at least two fewer. Returns the
@@ -174,28 +160,13 @@ impl Operator<'_> {
     }
 
     /// Drains the machine first. It need not be reachable, and may be removed already.
-    pub fn remove_machine(&self, agent: &AgentEntry) -> Result<(), AgentError> {
-        let (state, address) = (self.get_inventory_state()?, agent.address);
-        let is_known = state.machines.iter().any(|machine| machine.agent.address == address);
-        if is_known && state.find_machine(address).is_err() {
-            if Deployment::abort_additions(&mut (*state).clone(), address) {
-                self.deployment
-                    .commit_change(|state| Ok(Deployment::abort_additions(state, address)))?;
-                // The lock's majority may have had the confirmation.
-                return self.remove_machine(agent);
-            }
-            self.deployment.publish_state()?;
-            // An abandoned `add-shards` can leave members on a removed machine.
-            let mut machines = 0..state.machines.len();
-            return machines.try_for_each(|machine| {
-                match state.machines[machine].agent.address == address {
-                    true => self.wait_for_drain(machine),
-                    false => Ok(()),
-                }
-            });
+    pub fn remove_machine(&self, machine: usize) -> Result<(), AgentError> {
+        if self.deployment.get_state().machines[machine].status == MachineStatus::Removed {
+            // An earlier release may have left the removal on a minority, or members on the machine.
+            self.deployment.commit_change(|_| Ok(()))?;
+            return self.wait_for_drain(machine);
         }
-        let machine = self.select_machine(agent)?;
-        self.move_replicas_from(machine)?;
+        self.drain_machine(machine)?;
         // The machine may be the only one that knows of its last removal.
         self.deployment.publish_state()?;
         self.deployment.close_agent(machine);
@@ -217,7 +188,7 @@ impl Operator<'_> {
         let is_repeated = is_repeated
             && state.find_machine(address).ok().is_none_or(|other| {
                 found == Some(other)
-                    || self.deployment.has_machine_changed(other)
+                    || self.deployment.has_machine_moved(other)
                         && self.deployment.identify_agent(address) == Ok(Some(other))
             });
         let machine = state.find_machine(if is_repeated { new_address } else { address })?;
@@ -243,7 +214,6 @@ impl Operator<'_> {
             if let Some(other) = holder.filter(|&other| other != machine) {
                 state.move_machine(other, address);
             }
-            Deployment::abort_additions(state, new_address);
             state.machines[machine].agent.host_name = target.host_name;
             state.move_machine(machine, new_address);
             Ok(())
@@ -264,25 +234,20 @@ impl Operator<'_> {
                 let message = format!("another command has changed {} meanwhile", agent.address);
                 return Err(AgentError::Failed(message));
             }
-            state.machines[machine].status = status;
-            state.machines[machine].version += 1;
-            if status == MachineStatus::Draining {
+            state.set_machine_status(machine, status);
+            if (previous, status) == (MachineStatus::Active, MachineStatus::Draining) {
                 check_domain_count(state, machine)
             } else {
                 Ok(())
             }
         };
-        match (self.deployment.get_state().machines[machine].status, status) {
-            (_, MachineStatus::Draining) => self.deployment.commit_departure(machine, change),
-            (MachineStatus::Draining, MachineStatus::Active) => {
-                self.deployment.commit_return(machine, change)
-            }
-            // A removal is final, so it must not rest on the outdated state of a minority.
+        match status {
+            MachineStatus::Draining => self.deployment.commit_departure(machine, change),
             _ => self.deployment.commit_change(change),
         }
     }
 
-    fn get_inventory_state(&self) -> Result<Arc<ClusterState>, AgentError> {
+    pub(crate) fn get_inventory_state(&self) -> Result<Arc<ClusterState>, AgentError> {
         if self.deployment.has_private_agent() {
             let message =
                 "this cluster was created without an inventory, so it stays on one machine";
@@ -290,81 +255,6 @@ impl Operator<'_> {
         }
         Ok(self.deployment.get_state())
     }
-}
-
-/// Omits the removed machines.
-fn list_machines_at(state: &ClusterState, address: SocketAddr) -> Vec<usize> {
-    Vec::from_iter((0..state.machines.len()).filter(|&index| {
-        let machine = &state.machines[index];
-        machine.agent.address == address && machine.status != MachineStatus::Removed
-    }))
-}
-
-fn has_same_name(first: &AgentEntry, second: &AgentEntry) -> bool {
-    first.host_name.is_some()
-        && first.host_name == second.host_name
-        && first.address.port() == second.address.port()
-}
-
-/// Removed machines count too, so that the repetition of a removal selects no second machine.
-fn apply_stored_address(state: &ClusterState, agent: AgentEntry) -> Result<AgentEntry, AgentError> {
-    let Some(name) = &agent.host_name else { return Ok(agent) };
-    let is_resolved = state.machines.iter().any(|machine| {
-        machine.agent.address == agent.address
-            && machine.agent.host_name.as_ref().is_none_or(|other| other == name)
-    });
-    let named = state.machines.iter().filter(|machine| has_same_name(&machine.agent, &agent));
-    match Vec::from_iter(named)[..] {
-        [machine] if !is_resolved && machine.status != MachineStatus::Removed => {
-            Ok(AgentEntry { address: machine.agent.address, ..agent })
-        }
-        _ if agent.address.ip().is_unspecified() => Err(AgentError::InvalidRequest(format!(
-            "expected a resolvable HOST:PORT, or the host name of exactly one machine, not {name}:{}",
-            agent.address.port()
-        ))),
-        _ => Ok(agent),
-    }
-}
-
-/// Whether the host name of `known`, as an argument, now leads to its address.
-fn is_selected_by_name(state: &ClusterState, known: &AgentEntry, name: &str) -> bool {
-    let port = known.address.port();
-    let address = resolve_agent(&format!("{name}:{port}"))
-        .map_or(([0; 4], port).into(), |agent| agent.address);
-    apply_stored_address(state, AgentEntry { address, ..known.clone() })
-        .is_ok_and(|agent| agent.address == known.address)
-}
-
-/// Fails if `agent` may name another machine than `selected`, which has its address now. That is
-/// the case when the removal of a lost machine is repeated after `selected` took over its address.
-fn check_unambiguous_selection(
-    deployment: &Deployment,
-    state: &ClusterState,
-    selected: usize,
-    agent: &AgentEntry,
-) -> Result<(), AgentError> {
-    let host_name = &state.machines[selected].agent.host_name;
-    let mut others = state.machines.iter().filter(|other| other.agent.host_name != *host_name);
-    let is_ambiguous = others
-        .any(|other| other.agent.address == agent.address || has_same_name(&other.agent, agent));
-    let Some(name) = host_name.as_ref().filter(|_| is_ambiguous && agent.host_name != *host_name)
-    else {
-        return Ok(());
-    };
-    let advice = if agent.host_name.is_some()
-        || is_selected_by_name(state, &state.machines[selected].agent, name)
-    {
-        format!("pass {name}:{}", agent.address.port())
-    } else if deployment.identify_agent(agent.address) == Ok(Some(selected)) {
-        "make its name resolve to that address and pass the name, or stop its agent".to_owned()
-    } else {
-        // Only the address can select a lost machine whose name leads to another one.
-        return Ok(());
-    };
-    Err(AgentError::InvalidRequest(format!(
-        "{} may name an earlier machine instead of {name}, so nothing was changed; to select {name}, {advice}",
-        agent.address
-    )))
 }
 
 fn check_domain_count(state: &ClusterState, drained: usize) -> Result<(), AgentError> {

@@ -20,6 +20,7 @@ pub struct PlacementReport {
 
 #[derive(Serialize)]
 pub struct MachineReport {
+    pub id: String,
     pub address: SocketAddr,
     pub domain: String,
     pub status: MachineStatus,
@@ -52,6 +53,7 @@ impl PlacementReport {
         let machines = agents.iter().map(|(&index, result)| {
             let machine = &state.machines[index];
             MachineReport {
+                id: state.get_machine_id(index).to_string(),
                 address: machine.agent.address,
                 domain: machine.agent.get_domain(),
                 status: machine.status,

@@ -18,9 +18,8 @@ impl Operator<'_> {
         &self,
         change: impl Fn(&mut ClusterSettings),
     ) -> Result<ClusterSettings, AgentError> {
-        self.deployment.commit_durable_change(|state| {
+        self.deployment.commit_change(|state| {
             change(&mut state.settings);
-            // An unchanged value must also prevail over a failed change that an absent agent has.
             state.settings.version += 1;
             Ok(state.settings)
         })

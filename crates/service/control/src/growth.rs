@@ -3,7 +3,7 @@
 //! | Step | After an interruption |
 //! |---|---|
 //! | 1. The hosts format disks and reserve ports. | Nothing has changed but unused files. |
-//! | 2. The first machine commits the placement, unless another command was faster. | The shards exist and start, but hold nothing. |
+//! | 2. The register decides the placement, unless another command was faster. | The shards exist and start, but hold nothing. |
 //! | 3. Every machine stores the map and gives it to its servers. The new shards elect leaders. | The same. |
 //! | 4. The shards are opened. | The agents spread that by themselves. |
 //!
@@ -43,9 +43,8 @@ pub enum GrowthStep {
     Prepare {
         hosts: BTreeMap<ReplicaId, usize>,
     },
-    /// `arbiter` stores `state` if its own still has `previous_shard_count`.
+    /// The driver proposes to merge `state`, if the register's value still has `previous_shard_count`.
     Commit {
-        arbiter: usize,
         state: ClusterState,
         previous_shard_count: u16,
     },
@@ -94,8 +93,7 @@ impl Growth {
                 for (replica, machine) in hosts {
                     state.machines[machine].replicas.insert(replica);
                 }
-                let arbiter = state.list_server_machines().next().expect("the replicas have hosts");
-                GrowthStep::Commit { arbiter, state, previous_shard_count }
+                GrowthStep::Commit { state, previous_shard_count }
             }
             GrowthStep::Commit { .. } => GrowthStep::Distribute,
             GrowthStep::Distribute => GrowthStep::AwaitLeaders {

@@ -1,19 +1,23 @@
 //! The decisions that change a cluster's members, shards and leaders, as state machines.
 //!
 //! Each machine has a [`ControlCore`], which spreads the [`ClusterState`], rebuilds members and
-//! balances leaders. An operator's command has a [`Growth`]. The agents and the simulator drive both.
+//! balances leaders. An operator's command orders its change through the [`register`], and may have a
+//! [`Growth`]. The agents and the simulator drive all of them.
 
 mod agent_entry;
 mod balance;
 mod control_core;
 mod gossip;
 mod growth;
+mod machine_id;
 mod rebuild;
+pub mod register;
 mod state;
 
 pub use agent_entry::{AgentEntry, AgentRole, check_reachability, list_default_roles};
 pub use control_core::{ControlCall, ControlConfig, ControlCore, ControlReply, LocalStatuses};
 pub use growth::{DiskDisposal, Growth, GrowthStep, select_disk_disposal};
+pub use machine_id::MachineId;
 pub use rebuild::{Capacity, RebuildBlocker};
 pub use state::{ClusterSettings, ClusterState, MachineRecord, MachineStatus, StateDigest};
 

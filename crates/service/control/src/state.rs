@@ -2,9 +2,11 @@
 //!
 //! It extends the cluster map, which clients and servers also hold, with the machines and the
 //! settings. Like the map it has no primary copy: each part has a version or only grows, and two
-//! copies merge.
+//! copies merge. The [register](crate::register) decides the machines, their statuses, the settings and
+//! the placement of added shards. The agents add rebuilt members and new addresses by themselves.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
@@ -13,7 +15,8 @@ use std::time::Duration;
 use flushline_protocol::{ReplicaId, ShardId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{AgentEntry, AgentRole, InvalidRequest};
+use crate::register::{Quorum, RegisterValue, Revision};
+use crate::{AgentEntry, AgentRole, InvalidRequest, MachineId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateDigest(u64);
@@ -24,12 +27,14 @@ pub struct ClusterState {
     /// A machine keeps its index forever.
     pub machines: Vec<MachineRecord>,
     pub settings: ClusterSettings,
+    /// Of the last decision that this copy contains.
+    pub revision: Revision,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MachineRecord {
-    /// Counts an operator's changes of `status` and `agent`.
+    /// Counts the changes of `agent`, and those of `status` before the first revision.
     pub version: u32,
     pub status: MachineStatus,
     pub agent: AgentEntry,
@@ -38,6 +43,10 @@ pub struct MachineRecord {
     /// Members elsewhere that an operator wants replaced by one here. It only grows.
     #[serde(default)]
     pub requested_replicas: BTreeSet<ReplicaId>,
+    /// `None` unless the register has added the machine. See [`ClusterState::get_machine_id`].
+    pub id: Option<MachineId>,
+    /// The number of records when the register removed the machine. Those from there on came later.
+    pub record_count_at_removal: Option<usize>,
 }
 
 #[derive(
@@ -88,6 +97,8 @@ impl MachineRecord {
             agent,
             replicas: BTreeSet::new(),
             requested_replicas: BTreeSet::new(),
+            id: None,
+            record_count_at_removal: None,
         }
     }
 
@@ -96,13 +107,45 @@ impl MachineRecord {
         self.status != MachineStatus::Removed && self.agent.roles.contains(&AgentRole::Server)
     }
 
-    fn merge(&mut self, other: &Self) {
-        if (other.version, other.status, &other.agent) > (self.version, self.status, &self.agent) {
-            (self.version, self.status, self.agent) =
-                (other.version, other.status, other.agent.clone());
+    /// `revision_order` compares the revision of this record's state with that of `other`.
+    fn merge(&mut self, other: &Self, revision_order: Ordering) {
+        let status_order =
+            revision_order.then((self.version, self.status).cmp(&(other.version, other.status)));
+        // After a forced decision, two machines can have had one index.
+        if self.id != other.id {
+            if status_order.is_lt() {
+                self.clone_from(other);
+            }
+            return;
+        }
+        if status_order.is_lt() {
+            (self.status, self.record_count_at_removal) =
+                (other.status, other.record_count_at_removal);
+        }
+        if (other.version, &other.agent) > (self.version, &self.agent) {
+            (self.version, self.agent) = (other.version, other.agent.clone());
         }
         self.replicas.extend(&other.replicas);
         self.requested_replicas.extend(&other.requested_replicas);
+    }
+}
+
+impl RegisterValue for ClusterState {
+    fn revision(&self) -> &Revision {
+        &self.revision
+    }
+
+    fn set_revision(&mut self, revision: Revision) {
+        self.revision = revision;
+    }
+
+    fn get_quorum(&self) -> Quorum {
+        let is_active = |&machine: &usize| self.machines[machine].status == MachineStatus::Active;
+        Quorum::with_majority(self.list_server_machines().filter(is_active).collect())
+    }
+
+    fn merge_chosen(&mut self, other: &Self) {
+        self.merge(other);
     }
 }
 
@@ -118,14 +161,33 @@ impl ClusterState {
             }
         }
         self.topology.map.merge(&other.topology);
-        self.settings = self.settings.max(other.settings);
-        self.machines.iter_mut().zip(&other.machines).for_each(|(own, other)| own.merge(other));
+        if other.rank_settings() > self.rank_settings() {
+            self.settings = other.settings;
+        }
+        let order = self.revision.cmp(&other.revision);
+        let decided_count = if order.is_lt() { other.machines.len() } else { self.machines.len() };
+        self.machines
+            .iter_mut()
+            .zip(&other.machines)
+            .for_each(|(own, other)| own.merge(other, order));
         self.machines.extend(other.machines.iter().skip(self.machines.len()).cloned());
+        // A machine that only the earlier revision has is from an abandoned decision.
+        for machine in self.machines[decided_count..].iter_mut().filter(|_| order.is_ne()) {
+            machine.status = MachineStatus::Removed;
+        }
+        if order.is_lt() {
+            self.revision = other.revision.clone();
+        }
         self.compute_digest() != digest
     }
 
-    /// Lists the shards whose first members have other machines in `other`. That happens if a machine
-    /// commits new shards, is lost before it has told the others, and is removed.
+    /// A campaign changes the settings without the register, so their version precedes the revision.
+    fn rank_settings(&self) -> (u32, u32, &Revision, ClusterSettings) {
+        (self.revision.generation, self.settings.version, &self.revision, self.settings)
+    }
+
+    /// Lists the shards whose first members have other machines in `other`. That happens if an unopened
+    /// shard was moved, or placed again after a forced decision.
     pub fn list_conflicting_shards(&self, other: &Self) -> BTreeSet<ShardId> {
         if !self.topology.has_added_shards() {
             return BTreeSet::new();
@@ -171,14 +233,19 @@ impl ClusterState {
         }
     }
 
-    /// Raises each version that is new since `base`. This state then prevails over every other change
-    /// of `base`.
-    pub fn raise_changed_versions(&mut self, base: &Self) {
-        self.settings.version += u32::from(self.settings.version != base.settings.version);
-        for (index, machine) in self.machines.iter_mut().enumerate() {
-            let previous = base.machines.get(index).map(|previous| previous.version);
-            machine.version += u32::from(previous != Some(machine.version));
-        }
+    /// The machines with which the cluster was created, and those that earlier releases added, derive
+    /// their ids from the cluster's random one.
+    pub fn get_machine_id(&self, machine: usize) -> MachineId {
+        let cluster_id = self.topology.cluster_id.map_or(0, |id| id.0);
+        let derived_id = MachineId::new(flushline_random::derive_seed(cluster_id, machine as u64));
+        self.machines[machine].id.unwrap_or(derived_id)
+    }
+
+    /// For a value that is proposed to the register.
+    pub fn set_machine_status(&mut self, machine: usize, status: MachineStatus) {
+        let record_count = (status == MachineStatus::Removed).then_some(self.machines.len());
+        let record = &mut self.machines[machine];
+        (record.status, record.record_count_at_removal) = (status, record_count);
     }
 
     pub fn compute_digest(&self) -> StateDigest {
@@ -294,6 +361,7 @@ mod tests {
             topology: Topology { map, ..Default::default() },
             machines: machines.collect(),
             settings: ClusterSettings::new(0),
+            revision: Revision::default(),
         };
         state.machines[usize::from(host)].replicas.insert(ADDED);
         state
@@ -304,18 +372,31 @@ mod tests {
 
     /// WRONG-19
     #[test]
-    fn confirmed_change_prevails_over_that_of_a_failed_command() {
-        let base = place_added_shard(0);
-        let [mut confirmed, failed] = [4, 5].map(|value| {
-            let mut state = base.clone();
-            let agent = AgentEntry::new(([127, 0, 0, value], 1).into());
-            state.machines.push(MachineRecord::new(agent));
-            (state.settings.version, state.settings.capacity_bytes) = (1, value.into());
-            state
-        });
-        assert!(confirmed.clone().merge(&failed));
-        confirmed.raise_changed_versions(&base);
-        assert!(!confirmed.merge(&failed));
+    fn later_revision_prevails_over_every_decided_part_in_either_order() {
+        for (generation, number) in [(0, 8), (1, 2)] {
+            let [mut later, mut earlier] = [(4, 1), (5, 2)].map(|(value, machine_count)| {
+                let mut state = place_added_shard(0);
+                let agent = AgentEntry::new(([127, 0, 0, value], 1).into());
+                let id = Some(MachineId::new(u64::from(value) << 16));
+                state
+                    .machines
+                    .extend(vec![MachineRecord { id, ..MachineRecord::new(agent) }; machine_count]);
+                (state.settings.version, state.settings.capacity_bytes) = (1, value.into());
+                state
+            });
+            (later.revision.generation, later.revision.number) = (generation, number);
+            earlier.revision.number = 7;
+            earlier.set_machine_status(1, MachineStatus::Draining);
+            earlier.move_machine(1, ([127, 0, 0, 9], 1).into());
+            let mut expected = later.clone();
+            expected.move_machine(1, ([127, 0, 0, 9], 1).into());
+            let abandoned = earlier.machines[4].clone();
+            expected.machines.push(MachineRecord { status: MachineStatus::Removed, ..abandoned });
+            for (mut first, second) in [(later.clone(), &earlier), (earlier.clone(), &later)] {
+                first.merge(second);
+                assert_eq!(first, expected);
+            }
+        }
     }
 
     /// LOSS-10

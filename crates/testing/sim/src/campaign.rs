@@ -86,7 +86,14 @@ fn simulate_campaign(
         results.schedule.violations.push(violation);
         Ok(results)
     };
-    if let Some(violation) = crate::find_component_violation(campaign.seed) {
+    let find_violation = || crate::find_component_violation(campaign.seed);
+    let component_violation = match options.mutant.filter(|mutant| mutant.is_in_component()) {
+        Some(mutant) => {
+            mutant.activate_during(find_violation).map_err(|error| error.to_string())?
+        }
+        None => find_violation(),
+    };
+    if let Some(violation) = component_violation {
         return report_violation(violation);
     }
     if let Some(violation) = crate::components::limits::find_violation(campaign.seed) {

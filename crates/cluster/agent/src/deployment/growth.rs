@@ -8,7 +8,7 @@ use flushline_protocol::{ReplicaId, ShardId};
 use flushline_transport::read_running_clock;
 
 use super::Deployment;
-use crate::message::{ApplyState, BRIEF_TIMEOUT, CommitShards, PrepareShards};
+use crate::message::{ApplyState, BRIEF_TIMEOUT, PrepareShards};
 use crate::{AgentError, ClusterState, MachineStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -31,7 +31,7 @@ impl Deployment {
                 return self.open_shards(state, shards.start);
             }
             if let Err(error) = self.execute_growth_step(&mut growth, &step, timeout) {
-                // The commit of a killed call can arrive after this one has started.
+                // The commit of a killed call can be completed after this one has started.
                 let is_overtaken =
                     matches!(step, GrowthStep::Prepare { .. } | GrowthStep::Commit { .. })
                         && self.refresh_state()?.topology.shard_count() == shard_count;
@@ -106,8 +106,14 @@ impl Deployment {
                 }))?;
                 growth.addresses.extend(addresses.concat());
             }
-            &GrowthStep::Commit { arbiter, ref state, previous_shard_count } => {
+            &GrowthStep::Commit { ref state, previous_shard_count } => {
                 self.commit_change(|current| {
+                    let shard_count = current.topology.shard_count();
+                    if shard_count != previous_shard_count {
+                        return Err(AgentError::Failed(format!(
+                            "another command has grown the cluster to {shard_count} shards meanwhile, so this one added none"
+                        )));
+                    }
                     // A drain that began after the selection of the machines would miss these replicas.
                     for (selected, machine) in state.machines.iter().zip(&current.machines) {
                         if machine.status != MachineStatus::Active
@@ -119,10 +125,8 @@ impl Deployment {
                             )));
                         }
                     }
-                    // A majority without `arbiter` may have taken over the lock, and removed a machine.
-                    self.renew_state_lock(current)?;
-                    let request = CommitShards { state: state.clone(), previous_shard_count };
-                    self.call_agent(arbiter, request).map(|()| _ = current.merge(state))
+                    current.merge(state);
+                    Ok(())
                 })?;
             }
             GrowthStep::Distribute => self.distribute_state()?,

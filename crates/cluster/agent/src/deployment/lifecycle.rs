@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,14 +13,14 @@ use super::Deployment;
 use super::links::AgentLinks;
 use super::manifest::Manifest;
 use crate::message::{
-    BRIEF_TIMEOUT, CheckOpen, Close, Detach, IsRotating, ListDisks, Open, PrepareDisks,
-    ReservePorts, StartServers, StopServers,
+    BRIEF_TIMEOUT, Close, Detach, ListDisks, Open, PrepareDisks, ReservePorts, StartServers,
+    StopServers,
 };
 use crate::process::{ChildProcess, ExitWatch};
 use crate::service::{DIRECTORY_IN_USE, OPEN_TIMEOUT, lock_directory};
 use crate::{
-    AgentEntry, AgentError, ClusterState, DeploymentConfig, Inventory, MachineRecord,
-    MachineStatus, Request, build_command, state_files,
+    AgentEntry, AgentError, ClusterState, DeploymentConfig, Inventory, MachineStatus, Request,
+    build_command, state_files,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -30,8 +30,6 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
 /// Each start of a private agent raises the version of its record. From here on that keeps the length
 /// of `placement.toml`, which a full filesystem requires.
 const MIN_PRIVATE_VERSION: u32 = 1_000_000_000;
-/// The version of a new machine's record once its addition is committed.
-const ADDED_MACHINE_VERSION: u32 = 1;
 
 impl Deployment {
     /// Creates a cluster in `directory`, loads its disks and starts its servers. Without an
@@ -158,7 +156,10 @@ impl Deployment {
         self.manifest.store(&self.directory)?;
         state_files::remove_restore_marker(&self.directory)?;
         state_files::store_state(&state, &self.directory)?;
-        self.call_and_record_failures(StartServers { state }, &mut failures)?;
+        self.call_and_record_failures(
+            StartServers { state, is_new_cluster: false },
+            &mut failures,
+        )?;
         let deadline = read_running_clock() + BRIEF_TIMEOUT;
         for reply in self.start_calls(failures.keys().map(|&agent| (agent, Detach {}))) {
             // The first failure of this agent is the one to report.
@@ -248,81 +249,6 @@ impl Deployment {
         let mut deployment = Self::connect(directory, manifest, state, identity)?;
         deployment.is_detached = true;
         deployment.refresh_state().map(|_| deployment)
-    }
-
-    /// Makes the idle agent of `entry` a machine of the running cluster. If the agent cannot join,
-    /// the cluster keeps its previous machines.
-    pub fn add_agent(&self, entry: AgentEntry) -> Result<(), AgentError> {
-        let (agent, is_new) = self.commit_change(|state| {
-            if let Ok(agent) = state.find_machine(entry.address) {
-                let message = format!("another command has just added {}", entry.address);
-                let is_same = state.machines[agent].agent == entry;
-                return is_same
-                    .then_some((agent, false))
-                    .ok_or(AgentError::InvalidRequest(message));
-            }
-            Self::abort_additions(state, entry.address);
-            let machine_index = state.machines.len();
-            state.machines.push(MachineRecord::new(entry.clone()));
-            self.connect_agent(state, machine_index)?;
-            self.call_agent(machine_index, CheckOpen { machine_index, state: state.clone() })?;
-            Ok((machine_index, true))
-        })?;
-        let result = self.start_empty_machine(agent);
-        if let Err(error) = &result
-            && is_new
-            && let Err(revert_error) = self.revert_addition(agent)
-        {
-            return Err(AgentError::Failed(format!(
-                "{error}; {} stays in the cluster ({revert_error}), so repeat the command or run \
-                 `cluster remove-machine`",
-                entry.address
-            )));
-        }
-        result
-    }
-
-    /// Makes the removal of each machine at `address` final whose addition `state` shows as unconfirmed.
-    /// A minority may have that confirmation, and would activate the record later. Returns whether
-    /// there was one.
-    pub fn abort_additions(state: &mut ClusterState, address: SocketAddr) -> bool {
-        let mut has_aborted = false;
-        for machine in state.machines.iter_mut().filter(|it| it.agent.address == address) {
-            if machine.status == MachineStatus::Removed && machine.version < ADDED_MACHINE_VERSION {
-                (machine.version, has_aborted) = (ADDED_MACHINE_VERSION + 1, true);
-            }
-        }
-        has_aborted
-    }
-
-    /// Removes the new machine `agent`, unless another command has changed it or it has a replica.
-    fn revert_addition(&self, agent: usize) -> Result<(), AgentError> {
-        self.commit_departure(agent, |state| {
-            let machine = &mut state.machines[agent];
-            if machine.version > ADDED_MACHINE_VERSION || !machine.replicas.is_empty() {
-                return Err(AgentError::Failed("its record has changed meanwhile".into()));
-            }
-            (machine.status, machine.version) = (MachineStatus::Removed, ADDED_MACHINE_VERSION + 1);
-            Ok(())
-        })
-    }
-
-    /// Whether a command has changed the record of the machine `agent` since it joined the cluster.
-    pub fn has_machine_changed(&self, agent: usize) -> bool {
-        let is_added = agent >= self.manifest.agents.len();
-        self.get_state().machines[agent].version > if is_added { ADDED_MACHINE_VERSION } else { 0 }
-    }
-
-    /// Makes `agent`, which has no replicas, run the cluster. It may do so already.
-    pub fn start_empty_machine(&self, agent: usize) -> Result<(), AgentError> {
-        if self.call_agent(agent, IsRotating {})?
-            && let Some(error) = self.find_stale_rotations().remove(&agent)
-        {
-            return Err(error);
-        }
-        self.call_agent(agent, self.build_open_request(agent)?)?;
-        self.call_agent(agent, StartServers { state: (*self.get_state()).clone() })?;
-        self.detach_agents([agent])
     }
 
     /// Returns `None` if `directory` has never held a cluster.
@@ -440,7 +366,7 @@ impl Deployment {
         Ok(deployment)
     }
 
-    fn build_open_request(&self, machine_index: usize) -> Result<Open, AgentError> {
+    pub(super) fn build_open_request(&self, machine_index: usize) -> Result<Open, AgentError> {
         Ok(Open {
             config_json: serde_json::to_string(self.config()).map_err(AgentError::from_failure)?,
             machine_index,
@@ -453,13 +379,14 @@ impl Deployment {
         self.absent_agents.pop_first().map_or(Ok(()), |(_, error)| Err(error))
     }
 
-    /// Prepares the disks first, with the initial namespace if `is_new_cluster`.
-    pub fn start_servers(&self, is_new_cluster: bool) -> Result<(), AgentError> {
-        self.call_all(PrepareDisks { is_new_cluster })?;
+    /// Starts a new cluster. It prepares the disks first, with the initial namespace if `loads_namespace`.
+    pub fn start_servers(&self, loads_namespace: bool) -> Result<(), AgentError> {
+        self.call_all(PrepareDisks { is_new_cluster: loads_namespace })?;
         self.manifest.store(&self.directory)?;
         state_files::remove_restore_marker(&self.directory)?;
         state_files::store_state(&self.get_state(), &self.directory)?;
-        self.call_all(StartServers { state: (*self.get_state()).clone() }).map(drop)
+        let state = (*self.get_state()).clone();
+        self.call_all(StartServers { state, is_new_cluster: true }).map(drop)
     }
 
     /// A missing file is created empty and catches up from its peers. If no peer has a file, as
@@ -505,7 +432,6 @@ impl Deployment {
             connector: directory.load_connector(identity)?,
             private_agent: None,
             is_detached: false,
-            has_volatile_change: false.into(),
             manifest,
         };
         let state = deployment.get_state();

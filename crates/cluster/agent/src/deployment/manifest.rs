@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 
+use flushline_control::register::Revision;
 use flushline_protocol::ClusterMap;
 use flushline_transport::{ClusterDirectory, FileError, Topology, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
@@ -14,8 +15,8 @@ use crate::{
     MachineRecord, state_files,
 };
 
-/// Version 2 added `machines` and `config.first_inode_number`.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 added `machines` and `config.first_inode_number`, and version 3 `decision` and the machines' ids.
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,10 +32,19 @@ pub struct Manifest {
     /// that lacks `placement.toml` still finds an agent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     machines: Vec<MachineRecord>,
+    /// What else the register had decided when it had `machines`.
+    decision: Option<Decision>,
     /// Files of release 0.1.0 may have this table.
     #[serde(default, skip_serializing, rename = "linger")]
     _linger: serde::de::IgnoredAny,
     pub config: DeploymentConfig,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Decision {
+    revision: Revision,
+    settings: ClusterSettings,
 }
 
 impl Manifest {
@@ -59,6 +69,7 @@ impl Manifest {
             assignment,
             agents,
             machines: Vec::new(),
+            decision: None,
             _linger: Default::default(),
             config,
         })
@@ -102,8 +113,9 @@ impl Manifest {
             });
             let stored_map = stored.map(|topology| topology.map);
             let map = stored_map.unwrap_or_else(|| ClusterMap::without_addresses(cluster));
-            let settings = ClusterSettings::new(self.config.store.capacity_bytes);
-            ClusterState { topology: Topology { map, ..Default::default() }, machines, settings }
+            let Decision { revision, settings } = self.get_decision();
+            let topology = Topology { map, ..Default::default() };
+            ClusterState { topology, machines, settings, revision }
         });
         let Topology { cluster_id, map } = &mut state.topology;
         if map.replica_count() != cluster.replicas
@@ -117,9 +129,16 @@ impl Manifest {
         *cluster_id = self.config.cluster_id;
         // A fresh copy of this file is newer than a cached `placement.toml`.
         if !self.machines.is_empty() {
-            state.merge(&ClusterState { machines: self.machines.clone(), ..state.clone() });
+            let (Decision { revision, settings }, machines) =
+                (self.get_decision(), self.machines.clone());
+            state.merge(&ClusterState { machines, revision, settings, ..state.clone() });
         }
         Ok(state)
+    }
+
+    fn get_decision(&self) -> Decision {
+        let settings = ClusterSettings::new(self.config.store.capacity_bytes);
+        self.decision.clone().unwrap_or(Decision { revision: Revision::default(), settings })
     }
 
     fn list_machines(&self) -> Vec<MachineRecord> {
@@ -134,14 +153,16 @@ impl Manifest {
     ) -> Result<(), FileError> {
         let Some(manifest) = Self::load(directory)? else { return Ok(()) };
         let machines = Vec::from_iter(state.machines.iter().map(|machine| MachineRecord {
-            version: machine.version,
-            status: machine.status,
-            ..MachineRecord::new(machine.agent.clone())
+            replicas: Default::default(),
+            requested_replicas: Default::default(),
+            ..machine.clone()
         }));
         if manifest.has_private_agent || machines == manifest.list_machines() {
             return Ok(());
         }
-        Self { format_version: FORMAT_VERSION, machines, ..manifest }.store(directory)
+        let decision =
+            Some(Decision { revision: state.revision.clone(), settings: state.settings });
+        Self { format_version: FORMAT_VERSION, machines, decision, ..manifest }.store(directory)
     }
 
     pub fn store(&self, directory: &ClusterDirectory) -> Result<(), FileError> {

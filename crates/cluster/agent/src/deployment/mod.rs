@@ -1,5 +1,6 @@
 //! The controller's handle on a cluster. It routes each request to the agents that it concerns.
 
+mod additions;
 mod addresses;
 mod changes;
 mod disk_upgrade;
@@ -15,7 +16,6 @@ mod synchronization;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
@@ -52,8 +52,6 @@ pub struct Deployment {
     connector: Connector,
     private_agent: Option<ChildProcess>,
     is_detached: bool,
-    /// Whether the last change of the state lacks a durable majority because agents could not write it.
-    has_volatile_change: AtomicBool,
 }
 
 impl Deployment {

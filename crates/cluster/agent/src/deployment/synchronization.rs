@@ -13,7 +13,9 @@ use crate::message::{
     ApplyState, BRIEF_TIMEOUT, CheckDiskSize, ClassifySecrets, Close, FinishRotation, GetState,
     GetStatus, IsRotating, MergeState, ReadStoredState, RestartAgent, StoreRotation,
 };
-use crate::{AgentError, ClusterState, MachineStatus, Request, SecretsRole, state_files};
+use crate::{
+    AgentError, ClusterState, MachineRecord, MachineStatus, Request, SecretsRole, state_files,
+};
 
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 const REPLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -196,16 +198,16 @@ impl Deployment {
 
     pub(super) fn merge_state(&self, other: &ClusterState) -> Result<(), AgentError> {
         let mut state = self.state.lock();
-        let previous = Vec::from_iter(
-            state.machines.iter().map(|machine| (machine.agent.address, machine.status)),
-        );
+        let describe_link = |machine: &MachineRecord| {
+            (machine.id, machine.agent.address, machine.status == MachineStatus::Removed)
+        };
+        let previous = Vec::from_iter(state.machines.iter().map(describe_link));
         Arc::make_mut(&mut state).merge(other);
-        // A new machine counts as removed, and has no connection, until a majority has stored it.
+        // A removed machine keeps its connection, through which `close_agent` reaches it.
         let needs_connection = |&agent: &usize| {
-            let machine = &state.machines[agent];
-            previous.get(agent).is_none_or(|&(address, status)| {
-                address != machine.agent.address
-                    || status == MachineStatus::Removed && machine.status != status
+            let (id, address, is_removed) = describe_link(&state.machines[agent]);
+            previous.get(agent).is_none_or(|&(previous_id, previous_address, was_removed)| {
+                (id, address) != (previous_id, previous_address) || was_removed && !is_removed
             })
         };
         let agents = 0..state.machines.len();

@@ -10,6 +10,7 @@ use flushline_protocol::ConnectionId;
 use flushline_transport::{ClusterDirectory, Identity, read_clock};
 
 use super::disks::identify_disk_owner;
+use super::register::load_decided_state;
 use super::{
     ActiveDeployment, Agent, Machine, MachineContext, build_stale_rotation_error, reject_request,
     restrict_directory,
@@ -38,14 +39,9 @@ impl Agent {
             ControlRequest::GetState(call) => {
                 call.answer_with(|call| self.get_changed_state(id, call.known_digest))
             }
-            ControlRequest::LockState(call) => {
-                call.answer_with(|_| Ok(self.get_deployment(id)?.machine.lock_state(connection)))
+            ControlRequest::ReadStoredState(call) => {
+                call.answer_with(|_| load_decided_state(&self.get_deployment_directory(id), id))
             }
-            ControlRequest::ReadStoredState(call) => call
-                .answer_with(|_| Ok(state_files::load_state(&self.get_deployment_directory(id))?)),
-            ControlRequest::UnlockState(call) => call.answer_with(|_| {
-                self.get_deployment(id).map(|active| active.machine.unlock_state(connection))
-            }),
             ControlRequest::ClassifySecrets(call) => {
                 call.answer_with(|call| self.classify_secrets(id, &call.secrets))
             }
@@ -173,7 +169,7 @@ impl Agent {
             self.end_deployment();
             let config = serde_json::from_str(&request.config_json)?;
             let (directory, mut state) = (self.get_deployment_directory(id), request.state);
-            match state_files::load_state(&directory)? {
+            match load_decided_state(&directory, id)? {
                 // The agent stored this as a machine that was removed, and now joins as a new one.
                 Some(stored) if stored.machines.len() <= request.machine_index => {
                     state_files::remove_state(&directory)?

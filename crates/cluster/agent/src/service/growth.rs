@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use flushline_protocol::{AdminReply, AdminRequest, ConnectionId, ReplicaId};
+use flushline_protocol::{AdminReply, AdminRequest, ReplicaId};
 use flushline_transport::read_running_clock;
 
 use super::{Machine, ManagedServer, run_in_parallel};
 use crate::ClusterState;
 use crate::message::{BRIEF_TIMEOUT, ServerAddresses};
-use crate::state_files;
 
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -38,21 +37,6 @@ impl Machine {
             }
         })?;
         replicas.into_iter().map(|replica| Ok((replica, self.reserve_port(replica)?))).collect()
-    }
-
-    pub(super) fn commit_shards(
-        &self,
-        connection: ConnectionId,
-        state: &ClusterState,
-        previous_shard_count: u16,
-    ) -> anyhow::Result<()> {
-        let _guard = self.change_lock.lock();
-        self.require_shard_count(previous_shard_count)?;
-        // Another holder of the lock may have removed a machine on which `state` places a member.
-        self.renew_state_lock(connection).context("no shard was added; repeat the command")?;
-        state_files::store_state(state, &self.context.directory)?;
-        self.merge_state(state);
-        Ok(())
     }
 
     pub(super) fn apply_state(&self, state: &ClusterState) -> anyhow::Result<()> {

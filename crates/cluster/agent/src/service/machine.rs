@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use flushline_protocol::{ConnectionId, ReplicaId, Timestamp};
+use flushline_protocol::{ReplicaId, Timestamp};
 use flushline_server::get_store_config_path;
 use flushline_transport::{read_clock, write_toml};
 use parking_lot::{Mutex, RwLock};
@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use super::reservations::Reservations;
 use super::{Caller, MachineContext, ManagedServer, reject_request, run_in_parallel};
 use crate::message::{ServerAddresses, WorkRequest};
+use crate::register_file::StoredRegister;
 use crate::{
     AgentError, AgentStatus, ClusterState, ProcessStatistics, RebuildBlocker, Request, RestartMode,
     ServerState,
@@ -24,8 +25,7 @@ pub struct Machine {
     pub(super) servers: RwLock<BTreeMap<ReplicaId, Arc<ManagedServer>>>,
     /// Held while servers are added, moved or removed.
     pub(super) change_lock: Mutex<()>,
-    /// The command that may change the state, and the time of its last request.
-    pub(super) state_lock: Mutex<Option<(ConnectionId, Timestamp)>>,
+    pub(super) register: Mutex<StoredRegister>,
     pub(super) reservations: Mutex<Reservations>,
     pub(super) blocked_rebuilds: Mutex<Vec<(ReplicaId, RebuildBlocker)>>,
     pub(super) restores: Mutex<super::restore::Restores>,
@@ -37,10 +37,10 @@ pub struct Machine {
 impl Machine {
     pub(super) fn open(context: MachineContext) -> anyhow::Result<Arc<Self>> {
         let machine = Arc::new(Self {
+            register: super::register::open_register(&context).into(),
             context: Arc::new(context),
             servers: RwLock::default(),
             change_lock: Mutex::default(),
-            state_lock: Mutex::default(),
             reservations: Mutex::default(),
             blocked_rebuilds: Mutex::default(),
             restores: Mutex::default(),
@@ -90,7 +90,7 @@ impl Machine {
         caller: &Caller,
         request: WorkRequest,
     ) -> anyhow::Result<Bytes> {
-        let (extension, connection) = (&self.context.extension, caller.connection);
+        let extension = &self.context.extension;
         match request {
             WorkRequest::ReservePorts(call) => {
                 call.answer_with(|call| self.reserve_ports(&call.state))
@@ -99,8 +99,11 @@ impl Machine {
                 self.merge_state(&call.state);
                 Ok(())
             }),
-            WorkRequest::CommitChange(call) => {
-                call.answer_with(|call| self.commit_change(connection, &call.state))
+            WorkRequest::ReadRegister(call) => call.answer_with(|_| {
+                Ok(((*self.context.get_state()).clone(), self.register.lock().acceptor.blank_id()))
+            }),
+            WorkRequest::CallRegister(call) => {
+                call.answer_with(|call| self.call_register(*call.request))
             }
             WorkRequest::MeasureCapacity(call) => call.answer_with(|_| {
                 anyhow::ensure!(self.context.is_self_managed(), AgentError::NotRunning);
@@ -140,7 +143,7 @@ impl Machine {
                 call.answer_with(|call| self.get_server(call.replica)?.upgrade_disk())
             }
             WorkRequest::StartServers(call) => {
-                call.answer_with(|call| self.start_servers(&call.state))
+                call.answer_with(|call| self.start_servers(&call.state, call.is_new_cluster))
             }
             WorkRequest::StopServers(call) => call.answer_with(|_| {
                 self.end_processes().and_then(|()| extension.finish_deployment(self))
@@ -155,9 +158,6 @@ impl Machine {
             WorkRequest::PrepareShards(call) => {
                 call.answer_with(|call| self.prepare_shards(&call.state, call.replicas))
             }
-            WorkRequest::CommitShards(call) => call.answer_with(|call| {
-                self.commit_shards(connection, &call.state, call.previous_shard_count)
-            }),
             WorkRequest::ApplyState(call) => call.answer_with(|call| self.apply_state(&call.state)),
             WorkRequest::GetStatus(call) => call.answer_with(|_| self.get_status()),
             WorkRequest::BeginRestore(call) => {
@@ -225,9 +225,10 @@ impl Machine {
         Ok(self.list_addresses())
     }
 
-    fn start_servers(&self, state: &ClusterState) -> anyhow::Result<()> {
+    fn start_servers(&self, state: &ClusterState, is_new_cluster: bool) -> anyhow::Result<()> {
         let _guard = self.change_lock.lock();
         self.merge_state(state);
+        self.prepare_register(is_new_cluster);
         self.context.store_state_for_start()?;
         write_toml(
             &get_store_config_path(self.context.directory.path()),

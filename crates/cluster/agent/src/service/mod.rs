@@ -12,12 +12,12 @@ mod logs;
 mod machine;
 mod monitor;
 mod reconcile;
+mod register;
 mod reservations;
 mod restore;
 mod resume;
 mod rotation;
 mod server;
-mod state_lock;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions, TryLockError};
@@ -95,7 +95,6 @@ impl Notifier {
 
 /// The sender of a request, which may run for longer than its connection lasts.
 struct Caller {
-    connection: ConnectionId,
     is_connected: AtomicBool,
     /// The number of its [`ConfirmErasure`](crate::message::ConfirmErasure) requests.
     confirmation_count: AtomicU64,
@@ -298,11 +297,7 @@ impl Agent {
         while let Some(event) = self.endpoint.next_event() {
             match event {
                 Event::Accepted { connection, identity: Identity::Admin | Identity::Monitor } => {
-                    let caller = Caller {
-                        connection,
-                        is_connected: true.into(),
-                        confirmation_count: 0.into(),
-                    };
+                    let caller = Caller { is_connected: true.into(), confirmation_count: 0.into() };
                     self.connections.insert(connection, Arc::new(caller));
                 }
                 Event::Accepted { connection, .. } => {
@@ -336,7 +331,6 @@ impl Agent {
                     }
                     self.deferred_opens.remove(&connection);
                     let Some(active) = &mut self.deployment else { continue };
-                    active.machine.unlock_state(connection);
                     if active.subscriber == Some(connection) {
                         (active.subscriber, active.disconnect_time) = (None, read_running_clock());
                     }

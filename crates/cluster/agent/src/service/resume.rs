@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{ActiveDeployment, Agent, restrict_directory};
 use crate::message::DeploymentId;
-use crate::{DeploymentConfig, ServerState, build_command, state_files};
+use crate::{DeploymentConfig, ServerState, build_command};
 
-/// Version 2 added `config.first_inode_number`.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 added `config.first_inode_number`. Version 3 keeps releases without a register from resuming.
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -92,7 +92,7 @@ impl Agent {
             tracing::warn!("not resuming the deployment: {error}");
             return Ok(());
         }
-        let state = state_files::load_state(&self.get_deployment_directory(id))?;
+        let state = super::register::load_decided_state(&self.get_deployment_directory(id), id)?;
         let mut state = state.context("the deployment has no placement.toml")?;
         // The command that started this agent may end before it has recorded the new port.
         if let Some(own) = state.machines.get_mut(machine_index)
@@ -124,6 +124,7 @@ impl Agent {
                 server.slot.lock().set_state(ServerState::Exited);
             }
         }
+        machine.prepare_register(false);
         machine.context.store_state_for_start()?;
         machine.context.is_detached.store(true, Ordering::Relaxed);
         if self.config.is_private {

@@ -123,6 +123,7 @@ impl<T> Cluster<T> {
             ..MachineRecord::new(AgentEntry::new(([0, 0, 0, index], 0).into()))
         };
         let state = ClusterState {
+            revision: Default::default(),
             topology: Topology { cluster_id: None, map: (*self.map).clone() },
             machines: (0..self.config.replicas).map(create_machine).collect(),
             settings: ClusterSettings::new(self.machines[0][0].config.node.store.capacity_bytes),

@@ -52,7 +52,7 @@ impl<T> Cluster<T> {
                 shards.for_each(|shard| self.prepare_shard(ShardId(shard)));
                 growth.addresses.extend(hosts.keys().map(|&replica| (replica, NO_ADDRESS)));
             }
-            GrowthStep::Commit { arbiter, state, .. } => self.merge_agent_state(*arbiter, state),
+            GrowthStep::Commit { state, .. } => self.merge_agent_state(0, state),
             GrowthStep::Distribute => {
                 let state = self.fetch_cluster_state();
                 self.distribute_state(&state);

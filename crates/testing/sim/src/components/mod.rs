@@ -7,6 +7,7 @@ mod backup_files;
 mod control;
 pub mod limits;
 mod maintenance;
+mod register;
 mod restores;
 mod store;
 
@@ -20,7 +21,7 @@ const SEED_LABEL: u64 = u64::from_le_bytes(*b"componen");
 type Simulate = fn(Random) -> anyhow::Result<()>;
 
 /// The name of each simulation, and the rule that its failure breaks.
-const SIMULATIONS: [(&str, Rule, Simulate); 13] = [
+const SIMULATIONS: [(&str, Rule, Simulate); 14] = [
     ("agents", Rule::WrongControl, control::simulate_agents),
     ("repairs", Rule::WrongRepair, store::simulate_repairs),
     ("interrupted repairs", Rule::WrongRepair, store::simulate_interrupted_repairs),
@@ -34,6 +35,7 @@ const SIMULATIONS: [(&str, Rule, Simulate); 13] = [
     ("store sizes", Rule::WrongStoreSize, store::simulate_sizes),
     ("a pinned disk", Rule::WrongRecovery, store::check_pinned_disk),
     ("full disks", Rule::WrongStoreSize, store::simulate_full_disk),
+    ("the register", Rule::WrongControl, register::simulate_register),
 ];
 
 pub fn find_component_violation(seed: u64) -> Option<Violation> {
@@ -46,6 +48,19 @@ pub fn find_component_violation(seed: u64) -> Option<Violation> {
 
 #[cfg(test)]
 mod tests {
+    #[cfg(feature = "mutants")]
+    #[test]
+    fn most_simulations_of_the_register_detect_each_of_its_mutants() {
+        use strum::IntoEnumIterator;
+
+        for mutant in flushline_faults::Mutant::iter().filter(|mutant| mutant.is_in_component()) {
+            let simulate = |seed| super::register::simulate_register(super::Random::new(seed));
+            let results = (0..10).map(|seed| mutant.activate_during(|| simulate(seed)).unwrap());
+            let detection_count = results.filter(Result::is_err).count();
+            assert!(detection_count > 5, "{detection_count} of 10 detect {mutant}");
+        }
+    }
+
     #[test]
     fn components_keep_their_promises() {
         assert_eq!((0..350).find_map(super::find_component_violation), None);

@@ -86,8 +86,11 @@ impl Simulation {
         let catch_up_time = Duration::from_secs(random.sample_between(1, 30));
         let (now, machines, shards) = Default::default();
         let model = Model { now, machines, shards, settings, catch_up_time };
-        let agents =
-            vec![Agent::new(0, ClusterState { topology, machines: Vec::new(), settings }, 0)];
+        let agents = vec![Agent::new(
+            0,
+            ClusterState { topology, machines: Vec::new(), settings, revision: Default::default() },
+            0,
+        )];
         let broken_machine_probability = random.sample_choice(&[0.1, 0.2, 0.9]);
         let mut simulation = Self {
             random,
