@@ -19,6 +19,10 @@ The same rule covers one current disk beside two copies, which have a quorum and
 **Failed first.** The last entry with any label does not order them. A leader on a copy appends its checks of the other shards as
 `Internal` entries.
 
+The first version also left the reported case open, and passed only because its reproducer had missed the race, which it now requires.
+Two current disks made the history current, and the copy had reached the floor because it was the floor, so it recorded its own start and counted
+as current. A disk now becomes current only after it has applied an entry of its leader's term.
+
 **Not chosen.** A flag for the follower's divergence exists only while the copy leads, so it misses one copy, one current disk and an
 absent member. Ignoring every disk that is not current would lose an operation that a moved disk saved with an absent member.
 

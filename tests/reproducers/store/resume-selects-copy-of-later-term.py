@@ -33,6 +33,7 @@ def shows_bug():
         cluster.inject_fault("power-on", "all")
         if not wait_until(cluster.is_healthy, 5):
             print_event(cluster.format_status())
+            require(cluster.get_status(0)["replicas"][2]["term"] > 2, "the copy has no later term")
             print_event(cluster.run_command("cluster resume --accept-data-loss", False).stdout)
         result = cluster.run_command("fs ls /", False)
         require(result.returncode == 0, "shard 0 does not serve")

@@ -43,10 +43,17 @@ impl RestoreEvidence {
             return;
         }
         let (era, forced_era) = (context.applied_era(), context.forced_era);
+        // A copy with the latest term is its own floor. Only a commit shows that the current disks follow it.
+        let has_joined_commit = context.raft.leader().is_some()
+            && context.raft.store().applied_position().term == context.raft.term();
         let evidence = &mut context.restore_evidence;
         evidence.is_history_current |= era > evidence.restart_era && era == evidence.fencing_era
             || forced_era > Era(0) && era >= forced_era;
-        if evidence.is_history_current && !evidence.is_disk_current && has_reached_floor {
+        if evidence.is_history_current
+            && !evidence.is_disk_current
+            && has_reached_floor
+            && has_joined_commit
+        {
             let last = context.raft.last_position().lsn;
             // A leader may have truncated the log since.
             let catch_up_lsn = last.min(*evidence.catch_up_lsn.get_or_insert(last));
