@@ -381,6 +381,8 @@ impl Lane {
         let Invocation { shard, process_index, .. } = operation.invocation;
         let process = self.processes.entry(process_index).or_default();
         process.pending_count = process.pending_count.saturating_sub(1);
+        let is_shard_serving =
+            is_refused && process.has_result_since(shard, operation.invoked.time);
         if is_unsent && let Some(outbox) = self.outboxes.get(usize::from(shard.0)) {
             let result_time = process.get_last_delayed_result(shard);
             is_behind_backlog = is_refused && result_time > operation.invoked.time;
@@ -450,7 +452,7 @@ impl Lane {
         }
         // A client refuses an operation at once or behind a backlog that the shard is serving. It gives
         // up at the deadline if it cannot send it.
-        let min_delay = if is_behind_backlog { MAX_SERVICE_TIME } else { MAX_SCHEDULE_DELAY };
+        let min_delay = if is_shard_serving { MAX_SERVICE_TIME } else { MAX_SCHEDULE_DELAY };
         let is_late = now.time - operation.invoked.time > min_delay;
         if completion == CompletionSummary::TimedOut || is_unsent && is_late {
             if operation.invocation.lacks_id {

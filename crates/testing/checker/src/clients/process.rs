@@ -10,6 +10,7 @@ pub(super) struct LoadProcess {
     pub pending_count: u64,
     /// The mutations that timed out and are still being sent.
     pub unresolved: FxHashSet<RequestId>,
+    last_results: FxHashMap<ShardId, Timestamp>,
     /// When each shard last answered an operation that had waited in a backlog.
     last_delayed_results: FxHashMap<ShardId, Timestamp>,
     /// When an operation last ended without a result, for the shards that have not recovered since.
@@ -18,6 +19,7 @@ pub(super) struct LoadProcess {
 
 impl LoadProcess {
     pub fn add_result(&mut self, shard: ShardId, invoked: Timestamp, now: Timestamp) {
+        self.last_results.insert(shard, now);
         if now - invoked >= MIN_BACKLOG_DELAY {
             self.last_delayed_results.insert(shard, now);
         }
@@ -33,6 +35,10 @@ impl LoadProcess {
 
     pub fn remove_client(&mut self, client: ClientId) {
         self.unresolved.retain(|id| id.client != client);
+    }
+
+    pub fn has_result_since(&self, shard: ShardId, time: Timestamp) -> bool {
+        self.last_results.get(&shard).is_some_and(|&last| last > time)
     }
 
     pub fn get_last_delayed_result(&self, shard: ShardId) -> Timestamp {

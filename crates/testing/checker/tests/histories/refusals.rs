@@ -27,6 +27,29 @@ fn late_refusal_needs_a_recent_result_of_the_backlog() {
     }
 }
 
+/// VERDICT-57
+#[test]
+fn refusal_within_the_service_time_is_a_result_if_its_shard_has_answered() {
+    for (has_answered, delay_ms, has_gap, is_violation) in
+        [(true, 1200, false, false), (false, 1200, true, false), (true, 3200, false, true)]
+    {
+        let mut history = History::new();
+        let refused = history.invoke_sync(build_lookup(A, "g"));
+        if has_answered {
+            history.run_read(build_lookup(A, "g"), Err(Errno::ENOENT));
+        }
+        history.advance_time(Duration::from_millis(delay_ms));
+        history.complete_operation(refused, Completion::Refused);
+        let report = history.check_history();
+        let is_unjudged = report.gaps.iter().any(|gap| gap.ends_with("liveness cannot be judged"));
+        assert_eq!(
+            (is_unjudged, !report.violations.is_empty()),
+            (has_gap, is_violation),
+            "{delay_ms} ms"
+        );
+    }
+}
+
 #[test]
 fn timeout_excuses_refusals_only_until_its_shard_answers() {
     for has_answered in [false, true] {
