@@ -34,11 +34,14 @@
   leader cannot load them appends nothing. It then compares them with the other shards' prepares and decisions, and names each
   transaction whose record may be lost.
 - **Test:** `store/discard-loses-logged-transaction.py`.
-- **No fix:** if no log has the decision either, the other participants know only their votes. Those are equal after a commit, after an
-  abort and before any decision, and later calls may have changed the deciding shard's state in every way. The expected failure
-  `store/discarded-decision-splits-rename.py` shows that, and requires the command to name the rename.
-- **Rejected:** inferring the commit from the deciding shard's records. A target that names the moved inode suggests it, but a missing source or
-  name can also stem from another call before the prepare, and a wrong guess would damage intact shards. A shard that refused to decide again would
-  leave the other one in doubt for good, and a command that refused would leave its own shard serving nobody.
-- **Not tried:** a lost prepare could be rebuilt from the effects in the other shard's decision, but only if its resolution is known not to
-  have been applied. Updates of a directory's size are not idempotent. The command names that transaction too.
+- **Second fix:** if no log has the decision either, the command rebuilds that of a rename whose commit is provable. The other shard's prepare still
+  locks the source name. If the target name leads to the same inode, and that inode is a directory or has one link, only the commit can have created it.
+  The command runs the call on the proposal's values, and stores the resulting decision with the survivors. The test is
+  `store/discarded-decision-splits-rename.py`.
+- **Where that proof fails:** a file with several links may have got the target name by `link`. A replaced target's effects depend on a value that the
+  proposal has only predicted. A missing source on the deciding shard can stem from another call before the prepare, and a later call may have removed
+  the target. In those cases the other participants know only their votes, which are equal after a commit, after an abort and before any decision. A wrong guess
+  would damage intact shards, so the command only names the transaction. A shard that refused to decide again would leave the other one in doubt for good.
+- **Open:** a lost prepare. The other shard's decision has its effects, but not the call that a prepare needs, and updates of a directory's size are not
+  idempotent, so its resolution must be known not to have been applied. This was not tried in code. The expected failure is
+  `store/discarded-prepare-splits-rename.py`.

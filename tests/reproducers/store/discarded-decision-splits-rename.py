@@ -1,5 +1,4 @@
 # Bug: LOSS-25
-# Expected failure: 2 names exist, and the rename is named
 # Seconds: 20
 # Cores: 0.5
 """The decision of a committed rename is damaged both in its table and in the log, before the other shard has it.

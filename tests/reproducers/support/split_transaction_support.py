@@ -46,6 +46,10 @@ def has_split_rename(damaged_shard, is_log_kept):
         print(output)
         session = Session(cluster)
         names = [path for path in (SOURCE, TARGET) if session.execute_request("stat", path=path)["ok"]]
-        is_named = any("half of a transaction" in line and TARGET in line for line in output.splitlines())
+        is_named = any("half of a transaction" in line and (SOURCE, TARGET)[damaged_shard] in line for line in output.splitlines())
         print_event(f"{len(names)} names exist, and the rename is {'named' if is_named else 'not named'}")
+        if names == [TARGET] and not is_log_kept:
+            # The damaged block also held the parent pointer of /b. The last line is the summary.
+            lines = cluster.run_command("fsck", check=False).stdout.splitlines()
+            assert lines and all("has parent pointer none" in line for line in lines[:-1]), lines
         return names != [TARGET]

@@ -1,5 +1,6 @@
 //! Translates the lost key ranges of one shard into the files and directories that they affect.
 
+mod decisions;
 mod transactions;
 
 use std::collections::BTreeMap;
@@ -12,8 +13,8 @@ use flushline_backup::skip_inode_numbers;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::{decode_entry, decode_inode, encode_counters};
 use flushline_protocol::{
-    Child, DirectoryEntry, FileKind, InodeId, KeyBound, KeyRange, Name, ShardId, StoredRecord,
-    codec,
+    Child, DirectoryEntry, FileKind, InodeId, KeyBound, KeyRange, LogPosition, Name, ShardId,
+    StoredRecord, codec,
 };
 
 use super::copies::{ShardCopies, Visitor};
@@ -40,6 +41,10 @@ pub enum Loss {
     Transaction {
         paths: Vec<String>,
     },
+    /// A rename whose lost decision the discard rebuilds, with what it changes.
+    RebuiltRename {
+        paths: Vec<String>,
+    },
     /// The transactions with a shard whose records cannot be read.
     UnknownTransactions(ShardId),
 }
@@ -64,6 +69,9 @@ impl fmt::Display for Loss {
             Self::Transaction { paths } => {
                 write!(formatter, "may leave half of a transaction on {}", paths.join(", "))
             }
+            Self::RebuiltRename { paths } => {
+                write!(formatter, "completes the rename on {}", paths.join(", "))
+            }
             Self::UnknownTransactions(shard) => write!(
                 formatter,
                 "may leave half of a transaction with shard {shard}, which cannot be read"
@@ -82,6 +90,9 @@ pub(super) struct LossSurvey<'a> {
     /// The parent and the name of each directory whose parent pointer may be lost.
     names: BTreeMap<InodeId, (InodeId, Name)>,
     paths: BTreeMap<InodeId, String>,
+    /// It follows every lost entry.
+    saved_position: LogPosition,
+    pub rebuilt_decisions: Vec<StoredRecord>,
 }
 
 fn get_table_range(table: Table) -> KeyRange {
@@ -109,6 +120,7 @@ impl<'a> LossSurvey<'a> {
         shard: ShardId,
         mut copies: ShardCopies,
         lost_ranges: &'a [KeyRange],
+        saved_position: LogPosition,
     ) -> Result<Self, AgentError> {
         let (inode_keys, mut surviving_inodes) = (get_table_range(Table::Inode), Vec::new());
         for keys in lost_ranges.iter().filter_map(|keys| keys.intersect(&inode_keys)) {
@@ -123,6 +135,8 @@ impl<'a> LossSurvey<'a> {
             surviving_inodes,
             names: BTreeMap::new(),
             paths,
+            saved_position,
+            rebuilt_decisions: Vec::new(),
         })
     }
 

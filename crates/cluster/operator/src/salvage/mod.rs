@@ -30,7 +30,7 @@ pub struct DiscardPlan {
     ranges: Vec<KeyRange>,
     /// The position since which `source` records the writes to `ranges`. It precedes the reads below.
     watch_start: LogPosition,
-    /// The records that only a log or other members than `source` have.
+    /// The records that only a log or other members than `source` have, and the rebuilt decisions.
     other_survivors: Vec<StoredRecord>,
     rebuilt_counters: Vec<StoredRecord>,
     pub losses: Vec<Loss>,
@@ -93,9 +93,10 @@ impl Operator<'_> {
             plan.watch_start = copies.watch_writes(&plan.ranges)?;
             plan.other_survivors =
                 copies.collect_other_survivors(&plan.ranges, plan.watch_start.lsn)?;
-            let mut survey = LossSurvey::new(self, shard, copies, &plan.ranges)?;
+            let mut survey = LossSurvey::new(self, shard, copies, &plan.ranges, plan.watch_start)?;
             (plan.losses, plan.rebuilt_counters) =
                 (survey.list_losses()?, survey.rebuild_counters()?);
+            plan.other_survivors.append(&mut survey.rebuilt_decisions);
         }
         Ok(plan)
     }

@@ -31,12 +31,17 @@ impl LossSurvey<'_> {
             for proposal in proposals.into_iter().filter(|_| lacks_decisions) {
                 if proposal.find_deciding_shard() == shard
                     && let Some(first) = proposal.prepares.first()
-                    && known_ids
-                        .insert(TransactionId { shard: first.shard, lsn: first.position.lsn })
+                    && let id = (TransactionId { shard: first.shard, lsn: first.position.lsn })
+                    && known_ids.insert(id)
                 {
+                    let is_rebuilt = self.rebuild_decision(id, &proposal)?;
                     let locks = proposal.locks.into_iter();
                     let changed = locks.filter(|lock| lock.mode == LockMode::Exclusive);
-                    losses.push(self.describe_transaction(changed.map(|lock| lock.object)));
+                    let paths = self.list_changed_paths(changed.map(|lock| lock.object));
+                    losses.push(match is_rebuilt {
+                        true => Loss::RebuiltRename { paths },
+                        false => Loss::Transaction { paths },
+                    });
                 }
             }
             let is_lost =
@@ -46,7 +51,7 @@ impl LossSurvey<'_> {
                 if decision.prepares.iter().any(is_lost)
                     && changed.clone().any(|object| object.shard() == shard)
                 {
-                    losses.push(self.describe_transaction(changed));
+                    losses.push(Loss::Transaction { paths: self.list_changed_paths(changed) });
                 }
             }
         }
@@ -68,7 +73,7 @@ impl LossSurvey<'_> {
     }
 
     /// A path starts at the id of a directory whose ancestors cannot be read.
-    fn describe_transaction(&mut self, changed: impl Iterator<Item = Object>) -> Loss {
+    fn list_changed_paths(&mut self, changed: impl Iterator<Item = Object>) -> Vec<String> {
         let paths = BTreeSet::from_iter(changed).into_iter().filter_map(|object| match object {
             Object::Entry(stripe, name) => {
                 let parent = stripe.to_directory();
@@ -78,6 +83,6 @@ impl LossSurvey<'_> {
             Object::Inode(id) if id.stripe_index() == 0 => Some(format!("<inode {id}>")),
             _ => None,
         });
-        Loss::Transaction { paths: paths.collect() }
+        paths.collect()
     }
 }

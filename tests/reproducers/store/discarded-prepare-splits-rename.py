@@ -1,0 +1,13 @@
+# Bug: LOSS-25
+# Expected failure: 2 names exist, and the rename is named
+# Seconds: 20
+# Cores: 0.5
+"""The prepare of a committed rename is damaged both in its table and in the log, before its shard has the decision.
+
+Expected: after `discard-damage`, only the new name exists. With --control nothing is damaged.
+"""
+
+from reproducer import run_reproducer
+from split_transaction_support import has_split_rename
+
+run_reproducer(lambda: has_split_rename(0, is_log_kept=False))
