@@ -83,6 +83,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Disk images and crash records](disk-images.md)
 - [The link between a server and its simulated disk](disk-link.md)
 - [Crash-testing other programs](crash-test.md)
+- [Failover tests of other services](failover-test.md)
 
 ## The checker and the history
 

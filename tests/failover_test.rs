@@ -476,3 +476,36 @@ fn interrupted_test_leaves_no_process_mount_or_loop_device() {
         assert_eq!(test.read_file("report.json").contains("interrupted"), signal == Signal::TERM);
     }
 }
+
+/// The signal arrives while the files of the failure are listed, which a replaced `cksum` prolongs.
+#[test]
+fn interrupted_test_keeps_its_violation() {
+    let fault = r#"{ kind = "power-loss", target = "cluster", pending_writes = 0, count = 9 }"#;
+    for signal in [Signal::TERM, Signal::KILL] {
+        let Some(mut test) = Test::with_faults(fault) else { return };
+        test.variables.push(("FLUSH", "no"));
+        let directory = test.directory.path();
+        let script = "printf '#!/bin/sh\\ntouch $TMPDIR/hangs; sleep 99' > cksum; chmod +x cksum";
+        run_command(Command::new("sh").args(["-c", script]).current_dir(directory), 0);
+        let mut command = test.build_command("failover-test test.toml --output result");
+        command.env("PATH", format!("{}:{}", directory.display(), std::env::var("PATH").unwrap()));
+        let mut process = BackgroundProcess::spawn(&mut command);
+        wait_until("the listing hangs", || directory.join("hangs").exists());
+        send_signal(process.child.id().into(), signal);
+        assert_eq!(process.child.wait().unwrap().code(), (signal == Signal::TERM).then_some(1));
+        assert_eq!(test.read_file("report.json").parse::<Value>().unwrap()["verdict"], "violation");
+        run_command(&mut test.build_command("failover-test test.toml --replay result"), 1);
+    }
+}
+
+#[test]
+fn lost_files_include_those_of_the_first_of_several_losses() {
+    let fault =
+        r#"{ kind = "power-loss", target = "cluster", pending_writes = 0, recovery_losses = 1 }"#;
+    let Some(mut test) = Test::with_faults(fault) else { return };
+    test.replace_text("power_off_s", "writeback_percent = 0, power_off_s");
+    test.variables.push(("FLUSH", "no"));
+    let violation = test.run("", 1)["violations"][0].take();
+    let crash_ids = [&violation["lost_files"][0]["crash_id"], &violation["images"][0]["crash_id"]];
+    assert_eq!(crash_ids, [1, 4]);
+}

@@ -39,8 +39,8 @@ pub struct Cluster<'a> {
     pub switch: Arc<Switch>,
     pub client: Client,
     pub nodes: Vec<Node<'a>>,
-    /// Of the latest fault.
-    pub last_power_loss: Option<PowerLossRecord>,
+    /// Those of the latest fault, which has several with `recovery_losses`.
+    pub power_losses: Vec<PowerLossRecord>,
 }
 
 impl<'a> Cluster<'a> {
@@ -95,7 +95,7 @@ impl<'a> Cluster<'a> {
             switch,
             client,
             nodes,
-            last_power_loss: None,
+            power_losses: Vec::new(),
         })
     }
 

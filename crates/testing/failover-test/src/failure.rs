@@ -87,7 +87,7 @@ impl Cluster<'_> {
         }
         self.run.save_violation(&violation)?;
         (self.run.options.report_progress)("listing the files that lost writes");
-        for node in self.last_power_loss.iter().flat_map(|record| &record.nodes) {
+        for node in self.power_losses.iter().flat_map(|record| &record.nodes) {
             violation.lost_files.extend(self.list_lost_files(node)?);
         }
         for (index, (image, _)) in images.into_iter().enumerate() {
@@ -122,7 +122,7 @@ impl Cluster<'_> {
             record.nodes.len() == self.nodes.len()
                 && violation.lost_keys.first().is_none_or(is_earlier)
         };
-        let Some(record) = self.last_power_loss.as_ref().filter(explains_violation) else {
+        let Some(record) = self.power_losses.last().filter(explains_violation) else {
             return (final_images, self.client.keys.len());
         };
         let crashes =
@@ -140,7 +140,13 @@ impl Cluster<'_> {
         Ok(Vec::from_iter(changed_paths.map(|path| {
             let [length_before, length_after] =
                 [&before, &after].map(|files| files.get(path).map(|(length, _)| *length));
-            LostFile { node: node.index, path: path.clone(), length_before, length_after }
+            LostFile {
+                crash_id: node.crash.summary.id,
+                node: node.index,
+                path: path.clone(),
+                length_before,
+                length_after,
+            }
         })))
     }
 

@@ -88,7 +88,7 @@ impl Cluster<'_> {
         injection.targets = self.select_targets(fault.target, leaders, &mut injection.random);
         injection.report.nodes = injection.targets.iter().collect();
         self.client.take_longest_stall();
-        self.last_power_loss = None;
+        self.power_losses.clear();
         self.apply_fault(injection)?;
         self.check_service()?;
         injection.report.stall_ms = self.client.take_longest_stall().as_secs_f64() * 1e3;
@@ -272,8 +272,8 @@ impl Cluster<'_> {
         }
         targets.iter().for_each(|index| self.nodes[index].get_boot().request_exit());
         targets.iter().for_each(|index| self.nodes[index].boot = None);
-        self.last_power_loss =
-            Some(PowerLossRecord { nodes: crashed_nodes, key_count: self.client.keys.len() });
+        self.power_losses
+            .push(PowerLossRecord { nodes: crashed_nodes, key_count: self.client.keys.len() });
         Ok(cut_time.unwrap_or_default())
     }
 
@@ -297,7 +297,7 @@ impl Cluster<'_> {
     }
 
     fn end_power_loss(&mut self, targets: NodeSet) -> anyhow::Result<()> {
-        if let Some(record) = &mut self.last_power_loss {
+        if let Some(record) = self.power_losses.last_mut() {
             record.key_count = self.client.keys.len();
         }
         self.power_on(targets)

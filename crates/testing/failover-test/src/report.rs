@@ -73,6 +73,7 @@ pub struct Violation {
 /// A file whose content after a power loss differs from what the node had written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LostFile {
+    pub crash_id: u64,
     pub node: usize,
     pub path: String,
     /// Each is absent if the file does not exist.
@@ -107,7 +108,7 @@ impl Violation {
 
 impl fmt::Display for LostFile {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:?} on node {} ", self.path, self.node)?;
+        write!(formatter, "after crash {}, {:?} on node {} ", self.crash_id, self.path, self.node)?;
         match (self.length_before, self.length_after) {
             (None, _) => write!(formatter, "exists again"),
             (Some(before), None) => write!(formatter, "is missing; it had {before} bytes"),
