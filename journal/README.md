@@ -58,6 +58,8 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 ## Clients and the mount
 
 - [The client core](client.md)
+- [A client that works in batches](client-batches.md)
+- [Early copies, and the backlog of an outage](early-retransmission.md)
 - [The mount](mount.md)
 - [The kernel's copies of attributes and parents](mount-kernel-state.md)
 - [Path walks on the mount](mount-paths.md). **Superseded** by [mount-kernel-state.md](mount-kernel-state.md), which removed the prefetch.
@@ -136,7 +138,8 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Throughput](throughput.md)
 - [Taking work off the core thread](core-thread.md)
 - [The nightly's CPU time and healthy latency](nightly-cost.md)
-- [The nightly on half the cores](half-the-cores.md)
+- [The nightly on half the cores](half-the-cores.md). **Partly superseded** by [batch-interval.md](batch-interval.md): an idle server does not wait.
+- [Batches only when cores are short](batch-interval.md)
 - [The cost of generating load](load-cost.md)
 - [The nightly mix at saturation](saturation.md)
 - [A new leader with a cold cache](cold-failover.md)

@@ -1,0 +1,27 @@
+# Batches only when cores are short
+
+## The problem
+
+Under sparse traffic a server read its clients every 9 ms, also with idle cores. [That halved the CPU time](half-the-cores.md), for a goal of six cores that was
+since withdrawn. It also set the nightly's median, and gave 200 light clients 6 ms per `getattr`.
+
+## The choice
+
+The interval starts at zero, and follows the fraction of its time for which the thread waits for a core. The number of wakeups is inversely proportional to the
+interval, so each sample of 50 ms multiplies it by the square root of that fraction over its target. The poller of isolated clients uses the same
+interval instead of a fixed 1 ms.
+
+The full nightly ran on 32 idle AMD EPYC cores with seeds 101 to 103, alternating. The second row also has the versioned memtable.
+
+| Build | Healthy p50; p99, ms | Stall p50, ms | CPU, s |
+|---|---|---|---|
+| `122832d0` | 8.1, 8.0, 7.9; 31, 29, 29 | 138, 134, 133 | 853, 787, 758 |
+| `e1e03ad7`: a target of 15% | 0.8, 0.7, 0.8; 18, 17, 16 | 142, 139, 140 | 1,709, 1,661, 1,678 |
+
+With one target, nothing is batched until the machine is nearly full. The first millisecond of an interval saves the most, so the target now rises from 3% at
+an interval of zero to 20% at 9 ms.
+
+## The delays that remain
+
+- `epoll` rounds a timeout up to a millisecond. A load process without input therefore submits an arrival up to that late, which counts as latency.
+- A [large cluster](../docs/routing.md#large-clusters) paces its writes whatever the load, because packets limit it and not cores.
