@@ -23,6 +23,7 @@ pub struct Traversal {
 }
 
 impl From<Attributes> for Permissions {
+    #[inline]
     fn from(Attributes { id, kind, mode, uid, gid, .. }: Attributes) -> Self {
         Self { id, kind, mode, uid, gid }
     }

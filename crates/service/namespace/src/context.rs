@@ -3,7 +3,7 @@
 use flushline_faults::Mutant;
 use flushline_protocol::{
     Attributes, Child, Effect, Errno, FileKind, FileTime, Inode, InodeId, LockMode, Name, Object,
-    PackedEntries, codec,
+    PackedEntries, Permissions, codec,
 };
 
 use crate::permissions::{Caller, EXECUTE, require};
@@ -100,11 +100,6 @@ impl<V: View> Context<'_, V> {
     #[inline(always)]
     pub fn read_attributes(&mut self, id: InodeId) -> StepResult<Attributes, V> {
         require(id.stripe_index() == 0, Errno::ENOENT)?;
-        self.read_stored_attributes(id)
-    }
-
-    #[inline(always)]
-    fn read_stored_attributes(&mut self, id: InodeId) -> StepResult<Attributes, V> {
         let value = self.read_object(Object::Inode(id), LockMode::Shared)?;
         Ok(value::decode_attributes(id, value.ok_or(Errno::ENOENT)?)?)
     }
@@ -134,18 +129,19 @@ impl<V: View> Context<'_, V> {
     }
 
     /// Share-locks a live directory on which the caller has the permission `bits`.
-    pub fn read_directory(&mut self, id: InodeId, bits: u16) -> StepResult<Attributes, V> {
-        let attributes = self.read_attributes(id)?;
-        check_directory(self.caller, &attributes, bits)?;
-        Ok(attributes)
+    pub fn read_directory(&mut self, id: InodeId, bits: u16) -> StepResult<Permissions, V> {
+        require(id.stripe_index() == 0, Errno::ENOENT)?;
+        self.read_stripe(id, bits)
     }
 
     /// Like [`Self::read_directory`], for any one stripe.
     #[inline(always)]
-    pub fn read_stripe(&mut self, stripe: InodeId, bits: u16) -> StepResult<Attributes, V> {
-        let attributes = self.read_stored_attributes(stripe)?;
-        check_directory(self.caller, &attributes, bits)?;
-        Ok(attributes)
+    pub fn read_stripe(&mut self, stripe: InodeId, bits: u16) -> StepResult<Permissions, V> {
+        let value = self.read_object(Object::Inode(stripe), LockMode::Shared)?;
+        let (permissions, link_count) =
+            value::decode_permissions(stripe, value.ok_or(Errno::ENOENT)?)?;
+        check_directory(self.caller, permissions, link_count, bits)?;
+        Ok(permissions)
     }
 
     /// Like [`Self::read_directory`] for a search, on the stripe of `name` or else on stripe 0.
@@ -154,7 +150,7 @@ impl<V: View> Context<'_, V> {
         &mut self,
         directory: InodeId,
         name: Option<&Name>,
-    ) -> StepResult<Attributes, V> {
+    ) -> StepResult<Permissions, V> {
         require(directory.stripe_index() == 0, Errno::ENOENT)?;
         self.read_stripe(name.map_or(directory, |name| directory.find_stripe(name)), EXECUTE)
     }
@@ -166,7 +162,7 @@ impl<V: View> Context<'_, V> {
         parent: InodeId,
         name: &Name,
         mode: LockMode,
-    ) -> StepResult<(Attributes, Option<Child>), V> {
+    ) -> StepResult<(Permissions, Option<Child>), V> {
         let stripe = self.read_searchable_stripe(parent, Some(name))?;
         let value = self.view.read_entry(stripe.id, name, mode).map_err(Stop::Interrupted)?;
         Ok((stripe, value.map(|value| value::decode_child(stripe.id, value)).transpose()?))
@@ -242,10 +238,15 @@ impl<V: View> Context<'_, V> {
 }
 
 #[inline]
-pub fn check_directory(caller: Caller, attributes: &Attributes, bits: u16) -> Result<(), Errno> {
-    require(attributes.kind == FileKind::Directory, Errno::ENOTDIR)?;
-    require(attributes.link_count > 0, Errno::ENOENT)?;
-    caller.check_access(attributes, bits)
+pub fn check_directory(
+    caller: Caller,
+    directory: Permissions,
+    link_count: u32,
+    bits: u16,
+) -> Result<(), Errno> {
+    require(directory.kind == FileKind::Directory, Errno::ENOTDIR)?;
+    require(link_count > 0, Errno::ENOENT)?;
+    caller.check_access(&directory, bits)
 }
 
 /// Applies an [`Effect::UpdateContents`] to the attributes of its directory.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 use flushline_protocol::{
     Attributes, Child, Effect, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_PAGE_ENTRIES,
-    MAX_SYMLINK_BYTES, Name, Object, Success,
+    MAX_SYMLINK_BYTES, Name, Object, Permissions, Success,
 };
 
 use crate::context::{Context, StepResult, Stop, View};
@@ -160,7 +160,7 @@ impl<V: View> Context<'_, V> {
         Ok(require(child.is_some_and(|child| child.id == expected), Errno::ENOENT)?)
     }
 
-    fn check_absent(&mut self, parent: InodeId, name: &Name) -> StepResult<Attributes, V> {
+    fn check_absent(&mut self, parent: InodeId, name: &Name) -> StepResult<Permissions, V> {
         let (directory, child) = self.search_directory(parent, name, Exclusive)?;
         require(child.is_none(), Errno::EEXIST)?;
         self.caller.check_access(&directory, WRITE)?;
@@ -179,7 +179,7 @@ impl<V: View> Context<'_, V> {
         Ok(())
     }
 
-    pub fn check_removable(&mut self, directory: &Attributes, child: Child) -> StepResult<(), V> {
+    pub fn check_removable(&mut self, directory: &Permissions, child: Child) -> StepResult<(), V> {
         self.caller.check_access(directory, WRITE)?;
         if directory.mode & STICKY != 0 && !self.caller.is_owner_or_root(directory) {
             let attributes = self.read_attributes(child.id)?;

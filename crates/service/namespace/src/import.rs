@@ -103,7 +103,12 @@ impl<V: View> Context<'_, V> {
         let Entry::Vacant(additions) = batch.additions.entry(stripe) else { return Ok(()) };
         additions.insert(Additions::default());
         let directory = self.read_stored_inode(stripe, Shared)?.ok_or(Errno::ENOENT)?;
-        check_directory(self.caller, &directory.attributes, 0)?;
+        check_directory(
+            self.caller,
+            directory.attributes.into(),
+            directory.attributes.link_count,
+            0,
+        )?;
         require(self.caller.is_owner_or_root(&directory.attributes), Errno::EPERM)?;
         Ok(batch.add_variable_bytes(&directory)?)
     }

@@ -1,6 +1,6 @@
 //! Unix permission checks.
 
-use flushline_protocol::{Attributes, Credentials, Errno};
+use flushline_protocol::{Credentials, Errno, Permissions};
 
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
@@ -25,8 +25,8 @@ impl Caller<'_> {
         self.0.uid == 0
     }
 
-    pub fn is_owner_or_root(self, attributes: &Attributes) -> bool {
-        self.is_root() || self.0.uid == attributes.uid
+    pub fn is_owner_or_root(self, inode: &(impl Copy + Into<Permissions>)) -> bool {
+        self.is_root() || self.0.uid == (*inode).into().uid
     }
 
     pub fn is_member_or_root(self, gid: u32) -> bool {
@@ -34,14 +34,19 @@ impl Caller<'_> {
     }
 
     #[inline]
-    pub fn check_access(self, attributes: &Attributes, bits: u16) -> Result<(), Errno> {
-        let class_shift = if self.0.uid == attributes.uid {
+    pub fn check_access(
+        self,
+        inode: &(impl Copy + Into<Permissions>),
+        bits: u16,
+    ) -> Result<(), Errno> {
+        let Permissions { mode, uid, gid, .. } = (*inode).into();
+        let class_shift = if self.0.uid == uid {
             6
-        } else if self.is_member_or_root(attributes.gid) {
+        } else if self.is_member_or_root(gid) {
             3
         } else {
             0
         };
-        require(self.is_root() || (attributes.mode >> class_shift) & bits == bits, Errno::EACCES)
+        require(self.is_root() || (mode >> class_shift) & bits == bits, Errno::EACCES)
     }
 }

@@ -169,7 +169,7 @@ pub fn merge_attributes(stripes: &[Attributes], import_count: i64) -> Attributes
 
 /// Fails unless `caller` may list the directory whose stripe 0 has `attributes`.
 pub fn check_listable(caller: &Credentials, attributes: &Attributes) -> Result<(), Errno> {
-    check_directory(Caller(caller), attributes, READ)
+    check_directory(Caller(caller), (*attributes).into(), attributes.link_count, READ)
 }
 
 /// Returns the page of up to `limit` entries, given the first `stripe_limit` entries of each stripe

@@ -12,7 +12,7 @@ impl<V: View> Context<'_, V> {
         name: Option<&Name>,
     ) -> StepResult<Success, V> {
         let stripe = self.read_searchable_stripe(directory, name)?;
-        let permissions = Permissions { id: directory, ..stripe.into() };
+        let permissions = Permissions { id: directory, ..stripe };
         let lookup = match name {
             Some(name) => self.execute_lookup(directory, name),
             None => self.execute_lookup_parent(directory),

@@ -3,7 +3,7 @@
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
     Attributes, Child, EntryRef, FileKind, FileTime, Inode, InodeId, MAX_SHARD_COUNT,
-    NamespaceRecord, ShardId,
+    NamespaceRecord, Permissions, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +23,7 @@ impl From<DecodeError> for MalformedRecord {
 /// number, the open count, the symlink target and the extended attributes.
 #[derive(Serialize, Deserialize)]
 struct InodeHead {
-    kind_and_mode: u16,
-    uid: u32,
-    gid: u32,
-    link_count: u32,
+    access: InodeAccess,
     size: u64,
     #[serde(with = "postcard::fixint::le")]
     mtime: i64,
@@ -34,7 +31,35 @@ struct InodeHead {
     atime_after_mtime: i64,
 }
 
+/// The fields that decide whether a directory may be used.
+#[derive(Serialize, Deserialize)]
+struct InodeAccess {
+    kind_and_mode: u16,
+    uid: u32,
+    gid: u32,
+    link_count: u32,
+}
+
 const MODE_BITS: u32 = 12;
+
+impl InodeAccess {
+    #[inline(always)]
+    fn to_permissions(&self, id: InodeId) -> Result<Permissions, MalformedRecord> {
+        let kind =
+            FileKind::from_repr((self.kind_and_mode >> MODE_BITS) as u8).ok_or(MalformedRecord)?;
+        let mode = self.kind_and_mode & ((1 << MODE_BITS) - 1);
+        Ok(Permissions { id, kind, mode, uid: self.uid, gid: self.gid })
+    }
+}
+
+/// Returns the permissions and the link count, and decodes nothing else.
+pub fn decode_permissions(
+    id: InodeId,
+    value: &[u8],
+) -> Result<(Permissions, u32), MalformedRecord> {
+    let (access, _): (InodeAccess, _) = codec::decode_prefix(value)?;
+    Ok((access.to_permissions(id)?, access.link_count))
+}
 
 pub fn encode_inode(inode: &Inode, buffer: &mut Vec<u8>) {
     let Inode { attributes, open_count, symlink_target, xattrs } = inode;
@@ -48,10 +73,12 @@ pub fn encode_inode(inode: &Inode, buffer: &mut Vec<u8>) {
 #[inline]
 pub fn encode_inode_head(attributes: &Attributes, buffer: &mut Vec<u8>) {
     let head = InodeHead {
-        kind_and_mode: (attributes.kind as u16) << MODE_BITS | attributes.mode,
-        uid: attributes.uid,
-        gid: attributes.gid,
-        link_count: attributes.link_count,
+        access: InodeAccess {
+            kind_and_mode: (attributes.kind as u16) << MODE_BITS | attributes.mode,
+            uid: attributes.uid,
+            gid: attributes.gid,
+            link_count: attributes.link_count,
+        },
         size: attributes.size,
         mtime: attributes.mtime.0,
         ctime_after_mtime: attributes.ctime.0.wrapping_sub(attributes.mtime.0),
@@ -68,14 +95,14 @@ fn split_inode(id: InodeId, value: &[u8]) -> Result<(Attributes, Option<&[u8]>),
         [] => (0, None),
         _ => codec::decode_prefix(tail).map(|(device, remainder)| (device, Some(remainder)))?,
     };
+    let Permissions { kind, mode, uid, gid, .. } = head.access.to_permissions(id)?;
     let attributes = Attributes {
         id,
-        kind: FileKind::from_repr((head.kind_and_mode >> MODE_BITS) as u8)
-            .ok_or(MalformedRecord)?,
-        mode: head.kind_and_mode & ((1 << MODE_BITS) - 1),
-        uid: head.uid,
-        gid: head.gid,
-        link_count: head.link_count,
+        kind,
+        mode,
+        uid,
+        gid,
+        link_count: head.access.link_count,
         size: head.size,
         device,
         atime: FileTime(head.mtime.wrapping_add(head.atime_after_mtime)),
