@@ -146,11 +146,16 @@ impl EventSink for RunSink {
         };
         let is_membership = rule == Rule::WrongMembership;
         let event = ServerEvent::AuditFailed { is_membership, description: description.into() };
-        self.record_event(read_clock(), event)
+        self.record_event(read_clock(), event);
+        Ok(())
     }
 
-    fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> io::Result<()> {
-        self.history.append(time, &Event::Server(event)).map_err(io::Error::other)
+    fn record_event(&mut self, time: Timestamp, event: ServerEvent) {
+        self.history.add_event(time, &Event::Server(event));
+    }
+
+    fn commit_events(&mut self) -> io::Result<()> {
+        self.history.commit_records().map_err(io::Error::other)
     }
 
     fn advance_watermark(&mut self, now: Timestamp) {

@@ -244,9 +244,10 @@ impl Server {
                 request: AdminRequest::InjectFault(ServerFault::SetNetworkRules(rules)),
             }) if self.config.is_test => {
                 self.network.endpoint.send(connection, &AdminReply::Done);
-                self.network
-                    .replace_rules(rules)
-                    .map_or(Ok(()), |event| self.record_event(read_clock(), event))
+                if let Some(event) = self.network.replace_rules(rules) {
+                    self.record_event(read_clock(), event);
+                }
+                self.commit_events()
             }
             ServerInput::Local(Input::Admin {
                 connection,
@@ -273,6 +274,9 @@ impl Server {
             if let Some(sink) = &mut self.event_sink {
                 sink.record_output(&output, &self.core).map_err(ServerError::History)?;
             }
+            if !matches!(output, Output::Event(_)) {
+                self.commit_events()?;
+            }
             match output {
                 Output::Replies(replies) => self.network.send_replies(replies),
                 Output::InvalidRequest { connection, reason } => {
@@ -292,16 +296,18 @@ impl Server {
                 Output::Event(event) => {
                     if let ServerEvent::Frozen { crash_point } = event {
                         // Batching must not move an earlier output behind the barrier.
+                        self.commit_events()?;
                         self.submit_disk_requests()?;
                         self.network.flush_all();
                         tracing::info!(?crash_point, "frozen");
                         event_time = None;
                     }
-                    self.record_event(*event_time.get_or_insert_with(read_clock), event)?;
+                    self.record_event(*event_time.get_or_insert_with(read_clock), event);
                 }
                 Output::Fatal(error) => return Err(error.into()),
             }
         }
+        self.commit_events()?;
         self.submit_disk_requests()
     }
 
@@ -317,9 +323,15 @@ impl Server {
         endpoint.send(connection, &reply);
     }
 
-    fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> Result<(), ServerError> {
+    fn record_event(&mut self, time: Timestamp, event: ServerEvent) {
+        if let Some(sink) = &mut self.event_sink {
+            sink.record_event(time, event);
+        }
+    }
+
+    fn commit_events(&mut self) -> Result<(), ServerError> {
         let Some(sink) = &mut self.event_sink else { return Ok(()) };
-        sink.record_event(time, event).map_err(ServerError::History)
+        sink.commit_events().map_err(ServerError::History)
     }
 
     fn submit_disk_requests(&mut self) -> Result<(), ServerError> {

@@ -59,8 +59,11 @@ pub trait EventSink {
     /// Called before `output` of `core` takes effect.
     fn record_output(&mut self, output: &Output, core: &ServerCore) -> io::Result<()>;
 
-    /// Gets the history.
-    fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> io::Result<()>;
+    /// Gets the history. The event need not survive a kill until [`Self::commit_events`] returns.
+    fn record_event(&mut self, time: Timestamp, event: ServerEvent);
+
+    /// Called before any output that follows the recorded events takes effect.
+    fn commit_events(&mut self) -> io::Result<()>;
 
     /// No later event has a time before `now`.
     fn advance_watermark(&mut self, now: Timestamp);
