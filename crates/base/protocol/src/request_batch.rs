@@ -38,16 +38,22 @@ impl RequestBatch {
         self.request_count
     }
 
-    /// Yields the encoding of each [`Request`].
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Returns the encoding of the [`Request`] at `offset`, which starts at 0, and advances `offset`.
     #[inline]
-    pub fn iter_encoded(&self) -> impl Iterator<Item = &[u8]> {
-        let mut bytes = &self.bytes[..];
-        std::iter::from_fn(move || {
-            let (length, remainder) = bytes.split_first_chunk()?;
-            let request;
-            (request, bytes) = remainder.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            Some(request)
-        })
+    pub fn read_encoded(&self, offset: &mut usize) -> Option<&[u8]> {
+        let (length, remainder) = self.bytes.get(*offset..)?.split_first_chunk()?;
+        let request = remainder.get(..u32::from_le_bytes(*length) as usize)?;
+        *offset += length.len() + request.len();
+        Some(request)
+    }
+
+    fn iter_encoded(&self) -> impl Iterator<Item = &[u8]> {
+        let mut offset = 0;
+        std::iter::from_fn(move || self.read_encoded(&mut offset))
     }
 
     pub fn decode_requests(&self) -> impl Iterator<Item = Result<Request, DecodeError>> {

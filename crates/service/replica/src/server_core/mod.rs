@@ -4,6 +4,7 @@
 //! schedule alike. Its outputs are a function of its configuration, its start time and its inputs.
 
 mod admission;
+mod backlog;
 mod delivery;
 mod held_requests;
 mod iteration_budget;
@@ -24,6 +25,7 @@ use flushline_relay::{RelayConfig, ServerRelay};
 use serde::{Deserialize, Serialize};
 
 use self::admission::AdmissionQueue;
+use self::backlog::{Backlog, ReceivedBatch};
 use self::delivery::DeliveryMonitor;
 use self::held_requests::HeldRequests;
 use self::iteration_budget::IterationBudget;
@@ -93,6 +95,7 @@ pub struct ServerCore {
     replica: Replica,
     relay: ServerRelay,
     delivery: DeliveryMonitor,
+    backlog: Backlog,
     admission: AdmissionQueue,
     iteration_budget: IterationBudget,
     held_requests: HeldRequests,
@@ -119,6 +122,7 @@ impl ServerCore {
             delivery: DeliveryMonitor::default(),
             recorder: Recorder::new(&config),
             replica,
+            backlog: Backlog::default(),
             admission: AdmissionQueue::default(),
             iteration_budget: IterationBudget::default(),
             held_requests: HeldRequests::default(),
@@ -133,7 +137,15 @@ impl ServerCore {
         self.iteration_budget.handle_input(now);
         match input {
             ServerInput::Requests { connection, requests, delay } => {
-                self.receive_requests(now, connection, &requests, delay)
+                let arrival_time = compute_arrival_time(now, delay);
+                self.backlog.push_back(ReceivedBatch {
+                    connection,
+                    requests,
+                    offset: 0,
+                    arrival_time,
+                    queue_time: now,
+                });
+                self.decode_backlog(now);
             }
             ServerInput::Client { connection, message, delay } => {
                 self.receive_client_message(now, connection, message, delay)
@@ -174,6 +186,7 @@ impl ServerCore {
                     self.batch.push(attempt);
                     self.admit_last_request(now);
                 }
+                self.decode_backlog(now);
                 self.iteration_budget.end_iteration();
                 self.submit_batch(now);
                 self.admission.oldest_wake_time = self.replica.update_wake_times(now);
@@ -195,7 +208,7 @@ impl ServerCore {
 
     /// On the driver's clock. It may already have passed.
     pub fn next_deadline(&self) -> Timestamp {
-        if !self.admission.is_empty() {
+        if !self.admission.is_empty() || !self.backlog.is_empty() {
             return self.replica.clock.driver_time();
         }
         let deadline = self.replica.next_deadline().min(self.relay.next_deadline());
@@ -234,26 +247,33 @@ impl ServerCore {
         self.offer_last_request(now, size_bytes);
     }
 
-    fn receive_requests(
-        &mut self,
-        now: Timestamp,
-        connection: ConnectionId,
-        requests: &RequestBatch,
-        delay: InputDelay,
-    ) {
-        let arrival_time = compute_arrival_time(now, delay);
-        for encoded in requests.iter_encoded() {
-            match codec::decode::<Request>(encoded) {
-                Ok(request) => self.batch.push(Attempt { connection, arrival_time, request }),
-                Err(error) => {
-                    let reason = error.to_string();
-                    return self
-                        .recorder
-                        .push_output(Output::InvalidRequest { connection, reason });
+    /// Decodes the backlog as far as it can execute now, and all of it if it needs ranking.
+    fn decode_backlog(&mut self, now: Timestamp) {
+        loop {
+            let needs_ranking = !self.admission.is_empty() || self.backlog.is_overdue(now);
+            let Some(mut batch) = self.backlog.pop_front() else { return };
+            let ReceivedBatch { connection, arrival_time, .. } = batch;
+            while batch.offset < batch.requests.size_bytes() {
+                if !needs_ranking && !self.can_admit_request(now) {
+                    return self.backlog.push_front(batch);
                 }
+                let Some(encoded) = batch.requests.read_encoded(&mut batch.offset) else { break };
+                match codec::decode::<Request>(encoded) {
+                    Ok(request) => self.batch.push(Attempt { connection, arrival_time, request }),
+                    Err(error) => {
+                        let reason = error.to_string();
+                        self.recorder.push_output(Output::InvalidRequest { connection, reason });
+                        break;
+                    }
+                }
+                self.offer_last_request(now, encoded.len());
             }
-            self.offer_last_request(now, encoded.len());
         }
+    }
+
+    #[inline]
+    fn can_admit_request(&self, now: Timestamp) -> bool {
+        self.admission.is_empty() && self.has_iteration_budget() && self.admission.is_due(now)
     }
 
     /// Admits the request that has just been added to `batch`, or moves it to the admission queue.
@@ -264,7 +284,7 @@ impl ServerCore {
             (attempt.requester(), attempt.request.call.operation.is_mutation());
         self.recorder.counters.mutation_request_count += u64::from(is_mutation);
         self.recorder.counters.read_request_count += u64::from(!is_mutation);
-        if self.admission.is_empty() && self.has_iteration_budget() && self.admission.is_due(now) {
+        if self.can_admit_request(now) {
             self.admit_last_request(now);
         } else if let Some(attempt) = self.batch.pop()
             && !self.admission.push_request(now, attempt, size_bytes)
@@ -344,6 +364,7 @@ impl ServerCore {
     fn deliver_input(&mut self, now: Timestamp, input: Input) {
         if let Input::ConnectionClosed(connection) = input {
             self.admission.handle_connection_closed(connection);
+            self.backlog.handle_connection_closed(connection);
         }
         self.execute_batch(now);
         self.replica.handle_input(now, input);
