@@ -208,6 +208,8 @@ pub enum Mutant {
     AcceptedValueIgnored,
     /// An agent that has lost its register counts in a majority.
     BlankAcceptorCounts,
+    /// A read on a snapshot at the frontier does not wait for a transaction that is in doubt.
+    SnapshotReadIgnoresLocks,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -291,9 +293,10 @@ impl Mutant {
             | Self::EarlyStripeRead
             | Self::HopChecksExecutedLsn => Promise::Dependency,
             Self::EarlyIdGrant | Self::UsedDiskAdopted => Promise::UniqueIds,
-            Self::PrepareLostAtTruncation | Self::AbortOnTimeout | Self::UnsavedRetirement => {
-                Promise::Atomicity
-            }
+            Self::PrepareLostAtTruncation
+            | Self::SnapshotReadIgnoresLocks
+            | Self::AbortOnTimeout
+            | Self::UnsavedRetirement => Promise::Atomicity,
             Self::ReplyNotPersisted
             | Self::SentRequestRefused
             | Self::LateCopyExecutes

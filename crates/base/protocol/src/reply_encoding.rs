@@ -1,6 +1,8 @@
 //! Encodes a [`ServerMessage::Reply`](crate::ServerMessage::Reply) from borrowed parts, and copies
 //! those that are encoded already.
 
+use std::ops::Range;
+
 use crate::{CreditGrant, LogPosition, Outcome, ReplyClass, RequestId, Success, codec};
 
 // The indexes of the variants `ServerMessage::Reply`, `Outcome::Succeeded` and `Success::Page`.
@@ -38,7 +40,8 @@ impl EncodeOutcome for Outcome {
     }
 }
 
-/// The outcome of a mutation, which both its reply record and its reply contain.
+/// An outcome that is encoded before its reply.
+#[derive(Clone, Copy)]
 pub struct EncodedOutcome<'a> {
     class: ReplyClass,
     bytes: &'a [u8],
@@ -51,6 +54,35 @@ impl<'a> EncodedOutcome<'a> {
         buffer.clear();
         outcome.append_encoding(buffer);
         Self { class: outcome.get_class(), bytes: buffer }
+    }
+}
+
+/// Many outcomes in one buffer.
+#[derive(Default)]
+pub struct EncodedOutcomes {
+    bytes: Vec<u8>,
+    items: Vec<(ReplyClass, Range<usize>)>,
+}
+
+impl EncodedOutcomes {
+    pub fn with_capacity(outcome_count: usize) -> Self {
+        const TYPICAL_OUTCOME_BYTES: usize = 80;
+        let bytes = Vec::with_capacity(outcome_count * TYPICAL_OUTCOME_BYTES);
+        Self { bytes, items: Vec::with_capacity(outcome_count) }
+    }
+
+    /// Returns the index of `outcome`.
+    pub fn push(&mut self, outcome: &Outcome) -> usize {
+        let start = self.bytes.len();
+        outcome.append_encoding(&mut self.bytes);
+        self.items.push((outcome.get_class(), start..self.bytes.len()));
+        self.items.len() - 1
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> EncodedOutcome<'_> {
+        let (class, range) = self.items[index].clone();
+        EncodedOutcome { class, bytes: &self.bytes[range] }
     }
 }
 

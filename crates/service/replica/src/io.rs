@@ -62,7 +62,7 @@ pub enum Output {
     /// [`MergeCompleted`](crate::ServerInput::MergeCompleted). A replay need not run it.
     Merge(#[serde(skip)] flushline_store::MergeStep),
     /// The driver may run it on another thread at once, or drop it.
-    Search(#[serde(skip)] crate::Search),
+    Reads(#[serde(skip)] crate::ReadTask),
     /// See [`flushline_consensus::NodeOutput::RecordStart`].
     RecordStart(flushline_store::StartId),
 }

@@ -19,6 +19,7 @@ mod prefetch;
 mod replica;
 mod scans;
 mod server_core;
+mod snapshot_reads;
 
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ pub use context::ReplicaConfig;
 pub use gate::ReplyBuffer;
 pub use io::{Input, Output};
 pub use replica::Replica;
-pub use server_core::{MAX_OFFLOADED_ITERATION_COST, Search, ServerCore, ServerInput};
+pub use server_core::{MAX_OFFLOADED_ITERATION_COST, ReadTask, ServerCore, ServerInput};
 
 use flushline_faults::{Limit, LimitName};
 

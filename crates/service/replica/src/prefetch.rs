@@ -2,40 +2,19 @@
 
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::decode_child;
-use flushline_protocol::{InodeId, Operation, ShardId};
+use flushline_protocol::{InodeId, Operation, Request, ShardId};
 
-use crate::{Attempt, Replica};
-
-impl Replica {
-    /// Speeds up the handling of `attempts`. It is optional, and changes no result.
-    pub(crate) fn prefetch_records(&mut self, attempts: &[Attempt]) {
-        if self.leader.is_some() && self.context.node.is_serving() {
-            self.prefetch_sessions(attempts);
-            let (shard, store) = (self.context.config.shard, self.context.node.store_mut());
-            search_named_keys(shard, attempts, &mut self.prefetch_keys, |keys, visit| {
-                store.prefetch_records(keys.iter().map(|key| &**key), visit)
-            });
-        }
-    }
-
-    pub(crate) fn prefetch_sessions(&self, attempts: &[Attempt]) {
-        if let Some(leader) = &self.leader {
-            attempts.iter().for_each(|attempt| leader.prefetch_session(&attempt.request));
-        }
-    }
-}
-
-/// Calls `search` with the keys that `attempts` name, and again with the inodes of
-/// the entries that it visits. `keys` is a reused buffer.
-pub(crate) fn search_named_keys(
+/// Calls `search` with the keys that `requests` name, and again with the inodes of the entries that it
+/// visits. `keys` is a reused buffer.
+pub(crate) fn search_named_keys<'a>(
     shard: ShardId,
-    attempts: &[Attempt],
+    requests: impl Iterator<Item = &'a Request>,
     keys: &mut Vec<Key>,
     mut search: impl FnMut(&[Key], &mut dyn FnMut(&[u8], &[u8])),
 ) {
-    keys.reserve(2 * attempts.len() + 1);
+    keys.reserve(2 * requests.size_hint().1.unwrap_or(0) + 1);
     let mut last_directory = None;
-    for Attempt { request, .. } in attempts {
+    for request in requests {
         if let Some(directory) = append_named_keys(keys, &request.call.operation)
             && last_directory.replace(directory) != Some(directory)
         {

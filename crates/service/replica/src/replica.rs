@@ -19,7 +19,9 @@ use crate::context::ReplicaContext;
 use crate::deferred::{DeferredInputs, as_fsync};
 use crate::gate::{CrashScope, Gate};
 use crate::leader::Leader;
+use crate::prefetch::search_named_keys;
 use crate::scans::Scans;
+use crate::snapshot_reads::{Snapshot, SnapshotResults};
 use crate::{Input, Output, ReplicaConfig};
 
 /// How often waiters are checked against their deadlines.
@@ -38,7 +40,7 @@ pub struct Replica {
     pub(crate) scans: Scans,
     pub(crate) backup_snapshots: BackupSnapshots,
     /// A reused buffer.
-    pub(crate) prefetch_keys: Vec<Key>,
+    prefetch_keys: Vec<Key>,
     /// The admin connection whose membership change is in progress.
     pub(crate) membership_requester: Option<ConnectionId>,
     announcer: Announcer,
@@ -109,13 +111,42 @@ impl Replica {
         self.resume_deferred_inputs();
     }
 
-    /// Executes and removes `attempts`, in order.
-    pub(crate) fn handle_requests(&mut self, now: Timestamp, attempts: &mut Vec<Attempt>) {
+    /// Returns `None` unless this replica serves.
+    pub(crate) fn create_snapshot(&self) -> Option<Snapshot> {
+        let (leader, node) = (self.leader.as_ref()?, &self.context.node);
+        (self.is_serving() && node.is_serving()).then(|| Snapshot {
+            reader: node.store().create_reader(),
+            shard: self.context.config.shard,
+            frontier: *node.frontier(),
+            release_count: leader.count_lock_releases(),
+        })
+    }
+
+    /// Executes and removes `attempts`, in order. A first pass looks up their sessions and the records of
+    /// those that `results` lacks, so that the CPU cache misses overlap.
+    pub(crate) fn handle_requests(
+        &mut self,
+        now: Timestamp,
+        attempts: &mut Vec<Attempt>,
+        results: &SnapshotResults,
+    ) {
         self.advance_clock(now);
         if self.is_serving()
+            && self.context.node.is_serving()
             && let Some(leader) = &mut self.leader
         {
-            let executed_count = leader.execute_requests(&mut self.context, attempts);
+            let requests = attempts.iter().map(|attempt| &attempt.request);
+            requests.clone().for_each(|request| leader.prefetch_session(request));
+            let others = requests.enumerate().filter(|(index, _)| !results.has_read(*index));
+            let (shard, store) = (self.context.config.shard, self.context.node.store_mut());
+            store.record_searches(results.search_count);
+            search_named_keys(
+                shard,
+                others.map(|it| it.1),
+                &mut self.prefetch_keys,
+                |keys, visit| store.prefetch_records(keys.iter().map(|key| &**key), visit),
+            );
+            let executed_count = leader.execute_requests(&mut self.context, attempts, results);
             attempts.drain(..executed_count);
             self.resume_deferred_inputs();
         }
@@ -307,7 +338,13 @@ impl Replica {
                 context.gate.send_members(connection, &context.cluster_map, shard)
             }
             Input::Request(attempt) => match &mut self.leader {
-                Some(leader) => _ = leader.execute_requests(context, &mut [attempt]),
+                Some(leader) => {
+                    _ = leader.execute_requests(
+                        context,
+                        &mut [attempt],
+                        &SnapshotResults::default(),
+                    )
+                }
                 None => {
                     let reason = Refusal::NotLeader(context.leader_hint_for_client());
                     context.gate.send_refusal(attempt.requester(), reason);

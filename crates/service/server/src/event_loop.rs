@@ -20,7 +20,7 @@ use flushline_transport::{ClusterDirectory, FileError, UPGRADE_REQUIRED, read_cl
 use crate::cpu_monitor::CpuMonitor;
 use crate::merge_thread::MergeThread;
 use crate::network::{Network, Transfer};
-use crate::search_threads::SearchThreads;
+use crate::reader_threads::ReaderThreads;
 use crate::start_record::StartRecordFile;
 use crate::{EventSink, ServerConfig, ServerError, get_store_config_path};
 
@@ -36,8 +36,8 @@ pub struct Server {
     cpu_monitor: CpuMonitor,
     merge_thread: MergeThread,
     /// Present while the I/O threads run.
-    search_threads: SearchThreads,
-    is_offloading_searches: bool,
+    reader_threads: ReaderThreads,
+    is_offloading_reads: bool,
     is_batching: bool,
     network: Network,
     disk: Box<dyn AsyncDevice>,
@@ -110,8 +110,8 @@ impl Server {
             core: ServerCore::new(replica_config, map.into(), RelayConfig::default(), now),
             cpu_monitor: CpuMonitor::default(),
             merge_thread: MergeThread::start(network.endpoint.waker())?,
-            search_threads: SearchThreads::start(),
-            is_offloading_searches: false,
+            reader_threads: ReaderThreads::start(),
+            is_offloading_reads: false,
             is_batching: false,
             network,
             disk,
@@ -181,11 +181,10 @@ impl Server {
             self.disk.drain_completions(&mut self.disk_completions)?;
         }
         self.deliver_disk_completions()?;
-        if self.network.has_io_threads() != self.is_offloading_searches {
-            self.is_offloading_searches = self.network.has_io_threads();
-            let batch_size =
-                self.search_threads.batch_size().filter(|_| self.is_offloading_searches);
-            self.deliver_input(ServerInput::OffloadSearches { batch_size })?;
+        if self.network.has_io_threads() != self.is_offloading_reads {
+            self.is_offloading_reads = self.network.has_io_threads();
+            let batch_size = self.reader_threads.batch_size().filter(|_| self.is_offloading_reads);
+            self.deliver_input(ServerInput::OffloadReads { batch_size })?;
         }
         if self.network.endpoint.is_batching() != self.is_batching {
             self.is_batching = !self.is_batching;
@@ -291,7 +290,7 @@ impl Server {
                 Output::Admin { connection, reply } => self.send_admin_reply(connection, reply),
                 Output::Disk(request) => self.disk_requests.push(request),
                 Output::RecordStart(id) => self.start_record_file.write_record(id)?,
-                Output::Search(search) => self.search_threads.offer_search(search),
+                Output::Reads(task) => self.reader_threads.offer_task(task),
                 Output::Merge(step) => self.merge_thread.submit_step(step),
                 Output::Event(event) => {
                     if let ServerEvent::Frozen { crash_point } = event {

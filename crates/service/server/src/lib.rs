@@ -8,7 +8,7 @@ mod event_loop;
 mod io_threads;
 mod merge_thread;
 mod network;
-mod search_threads;
+mod reader_threads;
 mod start_record;
 
 use std::io;

@@ -57,7 +57,6 @@ pub use config::{MAX_ENTRY_BYTES, MAX_RANGE_BYTES, StoreConfig};
 pub use identity::{DiskIdentity, ForeignContent};
 pub use log::{Log, MAX_SAMPLE_COUNT};
 pub use merge_step::MergeStep;
-pub use prefetch::{RunSearcher, SearchResults};
 pub use reader::{ReadJob, Reader, Undecided};
 pub use start_ids::{StartId, StartRecord};
 pub use store::{

@@ -56,50 +56,7 @@ impl<'a> Search<'a> {
     }
 }
 
-/// Searches the runs on any thread. Drop it before the store's next completion or `advance`: it keeps
-/// tables allocated, and makes each change of the block cache copy the cache's index.
-pub struct RunSearcher {
-    runs: Vec<Arc<Run>>,
-    blocks: SharedBlocks,
-}
-
-#[derive(Default)]
-pub struct SearchResults {
-    rows: RecordMap,
-    hashes: Vec<KeyHash>,
-}
-
-impl RunSearcher {
-    /// Calls `visit` with each key and value that it finds, which newer records may have replaced.
-    pub fn search_keys<'k>(
-        &self,
-        keys: impl Iterator<Item = &'k [u8]>,
-        results: &mut SearchResults,
-        visit: impl FnMut(&[u8], &[u8]),
-    ) {
-        let lookups = Vec::from_iter(keys.map(Lookup::new));
-        if results.hashes.is_empty() {
-            // Each key may lead the caller to another.
-            results.rows = RecordMap::with_capacity(2 * lookups.len(), ROW_BYTES * lookups.len());
-        }
-        results.hashes.extend(lookups.iter().map(|lookup| lookup.hash));
-        search_runs(&self.runs, &self.blocks, &lookups, &mut results.rows, visit);
-    }
-}
-
 impl Tree {
-    pub fn create_searcher(&self, cache: &BlockCache) -> RunSearcher {
-        RunSearcher { runs: self.runs.clone(), blocks: cache.share_blocks() }
-    }
-
-    /// Exchanges the row cache for that of `results`.
-    pub fn adopt_search_results(&mut self, results: &mut SearchResults) {
-        std::mem::swap(&mut self.row_cache, &mut results.rows);
-        self.row_cache.prefetch_all_records();
-        results.hashes.iter().for_each(|hash| self.prefetch_slots(*hash));
-        self.search_count += results.hashes.len() as u64;
-    }
-
     pub fn prefetch_records<'k>(
         &mut self,
         cache: &BlockCache,

@@ -3,7 +3,7 @@
 //! cache line that a lookup usually needs follows from the hash and can be prefetched.
 
 use crate::batch::{Write, append_write, read_write};
-use crate::cpu_cache::{prefetch_bytes, prefetch_line};
+use crate::cpu_cache::prefetch_line;
 use crate::filter::KeyHash;
 
 const MIN_SLOT_COUNT: usize = 16;
@@ -61,10 +61,6 @@ impl RecordMap {
     #[inline]
     pub fn prefetch_slot(&self, hash: KeyHash) {
         prefetch_line(&self.slots[to_tag(hash) as usize & (self.slots.len() - 1)]);
-    }
-
-    pub fn prefetch_all_records(&self) {
-        prefetch_bytes(&self.arena);
     }
 
     #[inline(always)]

@@ -110,6 +110,7 @@ pub struct Blocker {
 pub struct LockTable {
     queues: FxHashMap<Object, BTreeSet<(OwnerState, u8, TaskId)>>,
     owners: FxHashMap<TaskId, Owner>,
+    release_count: u64,
 }
 
 fn list_conflicting_modes(mode: LockMode) -> &'static [LockMode] {
@@ -216,7 +217,14 @@ impl LockTable {
 
     /// Removes a waiter or a holder, and returns its request.
     pub fn release(&mut self, task: TaskId) -> Option<RequestId> {
-        self.remove_owner(task).map(|owner| owner.request)
+        let owner = self.remove_owner(task)?;
+        self.release_count += u64::from(owner.state == OwnerState::Holding);
+        Some(owner.request)
+    }
+
+    /// How many holders have been released.
+    pub fn release_count(&self) -> u64 {
+        self.release_count
     }
 
     /// Returns the range with which `task` waits.

@@ -69,6 +69,7 @@ use crate::attempt::{Attempt, Requester};
 use crate::context::ReplicaContext;
 use crate::gate::{Gate, Message};
 use crate::leader::wait::Wait::{Block, LockRelease, LogSpace, Pong};
+use crate::snapshot_reads::{SnapshotRead, SnapshotResults};
 use crate::{MAX_WAITERS, WAITER_TIMEOUT};
 
 /// The resolution of retransmission timers.
@@ -144,13 +145,14 @@ impl Leader {
         &mut self,
         context: &mut ReplicaContext,
         attempts: &mut [Attempt],
+        results: &SnapshotResults,
     ) -> usize {
         for (index, attempt) in attempts.iter_mut().enumerate() {
             if context.gate.outbox.is_frozen() {
                 return index;
             }
             if self.admit_request(context, attempt) {
-                self.execute_request(context, attempt);
+                self.execute_request(context, attempt, results.get_read(index));
             } else {
                 self.record_activity(attempt.request.id.client, context.now);
             }
@@ -188,13 +190,18 @@ impl Leader {
 
     /// Runs `attempt` where it is. It becomes a task only if it has left state behind, or must wait.
     #[inline]
-    fn execute_request(&mut self, context: &mut ReplicaContext, attempt: &mut Attempt) {
+    fn execute_request(
+        &mut self,
+        context: &mut ReplicaContext,
+        attempt: &mut Attempt,
+        read: Option<SnapshotRead>,
+    ) {
         self.state.access_counts.record_operation(&attempt.request.call.operation);
         self.run_spawned_tasks(context);
         let task_id = self.scheduler.allocate_call_id(context.now, attempt.request.age_ms);
         let mut prediction = None;
         let result = match context.node.is_serving() {
-            true => self.as_executor(context).run_request(task_id, attempt, &mut prediction),
+            true => self.as_executor(context).run_request(task_id, attempt, &mut prediction, read),
             false => Err(Stop::Wait(Wait::Tick)),
         };
         if result.is_err() || prediction.is_some() {
@@ -203,6 +210,12 @@ impl Leader {
             self.handle_task_result(context, task_id, Task::Request(task), result);
         }
         self.run_spawned_tasks(context);
+    }
+
+    /// Returns `None` if the lock table is empty.
+    pub fn count_lock_releases(&self) -> Option<u64> {
+        let locks = &self.scheduler.locks;
+        (locks.object_count() > 0).then_some(locks.release_count())
     }
 
     pub fn iter_parked_requests(&self) -> impl Iterator<Item = Requester> {
@@ -421,7 +434,7 @@ impl Leader {
             // A read found the store corrupt. The leadership ends with the node's next outputs.
             _ if !context.node.is_serving() => Err(Stop::Wait(Wait::Tick)),
             Task::Request(RequestTask { attempt, prediction, .. }) => {
-                self.as_executor(context).run_request(task_id, attempt, prediction)
+                self.as_executor(context).run_request(task_id, attempt, prediction, None)
             }
             Task::Evict(connection, client) => {
                 Evictor { context, state, scheduler }.run_eviction(*connection, *client)

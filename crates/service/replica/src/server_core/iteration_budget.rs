@@ -3,14 +3,21 @@
 use std::time::Duration;
 
 use flushline_faults::{Limit, LimitName};
-use flushline_protocol::Timestamp;
+use flushline_protocol::{Operation, Timestamp};
 
 const MAX_ITERATION_COST: usize = 256;
-/// With threads for I/O and searches, a request takes this thread far less time.
+/// With threads for I/O and reads, a request takes this thread far less time.
 pub const MAX_OFFLOADED_ITERATION_COST: usize = 2048;
 /// An iteration exceeds `MAX_ITERATION_COST` only as far as it takes this long at the rate of its
 /// predecessor. On a slow CPU it would otherwise outlast the election timeout.
 const TARGET_ITERATION_TIME: Duration = Duration::from_millis(20);
+
+/// Any other request costs 1.
+const READDIR_COST: usize = 32;
+
+pub fn estimate_cost(operation: &Operation) -> usize {
+    if matches!(operation, Operation::Readdir { .. }) { READDIR_COST } else { 1 }
+}
 
 #[derive(Default)]
 pub struct IterationBudget {

@@ -8,9 +8,9 @@ mod backlog;
 mod delivery;
 mod held_requests;
 mod iteration_budget;
+mod read_tasks;
 mod recorder;
 mod routing;
-mod searches;
 
 use std::num::NonZeroU8;
 use std::sync::Arc;
@@ -28,11 +28,12 @@ use self::admission::AdmissionQueue;
 use self::backlog::{Backlog, ReceivedBatch};
 use self::delivery::DeliveryMonitor;
 use self::held_requests::HeldRequests;
-use self::iteration_budget::IterationBudget;
 pub use self::iteration_budget::MAX_OFFLOADED_ITERATION_COST;
+use self::iteration_budget::{IterationBudget, estimate_cost};
+use self::read_tasks::ReadQueue;
+pub use self::read_tasks::ReadTask;
 use self::recorder::Recorder;
-pub use self::searches::Search;
-use self::searches::{SearchQueue, estimate_cost};
+use crate::snapshot_reads::SnapshotResults;
 use crate::{Attempt, Input, Output, Replica, ReplicaConfig};
 
 /// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
@@ -62,8 +63,8 @@ pub enum ServerInput {
     Advance,
     /// The step of the last [`Output::Merge`] has run.
     MergeCompleted,
-    /// Asks for an [`Output::Search`] for every `batch_size` consecutive requests, or for none.
-    OffloadSearches {
+    /// Asks for an [`Output::Reads`] for every `batch_size` consecutive requests with a read, or for none.
+    OffloadReads {
         batch_size: Option<NonZeroU8>,
     },
     /// Whether the driver delays client input to form batches, so that CPU time counts more than latency.
@@ -101,7 +102,7 @@ pub struct ServerCore {
     held_requests: HeldRequests,
     recorder: Recorder,
     /// These requests precede `batch`.
-    searches: SearchQueue,
+    reads: ReadQueue,
     /// Admitted requests, which execute together before any other input; at most `MAX_BATCH_REQUESTS`.
     batch: Vec<Attempt>,
     batch_mutation_count: u32,
@@ -126,7 +127,7 @@ impl ServerCore {
             admission: AdmissionQueue::default(),
             iteration_budget: IterationBudget::default(),
             held_requests: HeldRequests::default(),
-            searches: SearchQueue::default(),
+            reads: ReadQueue::default(),
             batch: Vec::new(),
             batch_mutation_count: 0,
         }
@@ -168,9 +169,10 @@ impl ServerCore {
                 self.deliver_input(now, input);
             }
             ServerInput::MergeCompleted => {
+                self.execute_batch(now);
                 self.replica.context.node.store_mut().handle_merge_completion()
             }
-            ServerInput::OffloadSearches { batch_size } => self.searches.batch_size = batch_size,
+            ServerInput::OffloadReads { batch_size } => self.reads.batch_size = batch_size,
             ServerInput::SetBatching(is_batching) => {
                 self.replica.context.node.set_batching(is_batching)
             }
@@ -294,7 +296,7 @@ impl ServerCore {
     }
 
     fn has_iteration_budget(&self) -> bool {
-        self.iteration_budget.can_admit_request(self.searches.batch_size.is_some())
+        self.iteration_budget.can_admit_request(self.reads.batch_size.is_some())
     }
 
     /// Accounts for the request that has just been added to `batch`, and executes that if it is full.
@@ -308,17 +310,20 @@ impl ServerCore {
         self.iteration_budget.add_cost(estimate_cost(&request.call.operation));
         self.batch_mutation_count += u32::from(request.call.operation.is_mutation());
         // A retransmission that has waited here may have been sent before the reply.
-        if !self.admission.is_congested() && self.delivery.handle_request(now, request) {
-            self.replica.report_unreachable(now);
-        }
+        let is_unreachable =
+            !self.admission.is_congested() && self.delivery.handle_request(now, request);
         if self.held_requests.handle_request(now, request.id) {
             self.replica.refuse_request(attempt.requester(), Refusal::Parked);
         }
         self.recorder.record_input(|| Received::from_request(request));
-        if self.searches.batch_size.is_some_and(|size| self.batch.len() == usize::from(size.get()))
-            && self.replica.is_serving()
+        if is_unreachable {
+            self.report_unreachable(now);
+        } else if self
+            .reads
+            .batch_size
+            .is_some_and(|size| self.batch.len() == usize::from(size.get()))
         {
-            self.offload_search(now);
+            self.offload_batch(now);
         } else if self.batch.len() == MAX_BATCH_REQUESTS {
             self.execute_batch(now);
         }
@@ -370,23 +375,28 @@ impl ServerCore {
         self.replica.handle_input(now, input);
     }
 
-    fn offload_search(&mut self, now: Timestamp) {
-        let next_batch = Vec::with_capacity(self.batch.len());
-        let requests = std::mem::replace(&mut self.batch, next_batch);
-        let search = self.searches.push_batch(&self.replica, requests);
-        self.recorder.push_output(Output::Search(search));
+    /// Leaves the reads of the full `batch` to other threads if possible, and otherwise executes it.
+    fn offload_batch(&mut self, now: Timestamp) {
+        let Some(task) = self.reads.offer_batch(&self.replica, &mut self.batch) else {
+            return self.execute_batch(now);
+        };
+        self.recorder.push_output(Output::Reads(task));
         self.update_grant();
-        self.searches.execute_excess_batches(&mut self.replica, now);
+        self.reads.execute_excess_batches(&mut self.replica, now);
     }
 
-    /// The first pass looks up the sessions and the records of all requests, and the second executes.
+    /// Executes all admitted requests. That ends their snapshot, so it precedes every other change.
     fn execute_batch(&mut self, now: Timestamp) {
         self.update_grant();
-        self.searches.execute_all_batches(&mut self.replica, now);
+        self.reads.execute_all_batches(&mut self.replica, now);
         if !self.batch.is_empty() {
-            self.replica.prefetch_records(&self.batch);
-            self.replica.handle_requests(now, &mut self.batch);
+            self.replica.handle_requests(now, &mut self.batch, &SnapshotResults::default());
         }
+    }
+
+    fn report_unreachable(&mut self, now: Timestamp) {
+        self.execute_batch(now);
+        self.replica.report_unreachable(now);
     }
 
     fn update_grant(&mut self) {

@@ -88,7 +88,7 @@ impl Recorder {
             | Output::Fatal(_)
             | Output::Merge(_)
             | Output::RecordStart(_)
-            | Output::Search(_) => {}
+            | Output::Reads(_) => {}
         }
     }
 

@@ -149,7 +149,7 @@ impl ServerCore {
                 return match self.delivery.handle_receipt(now, from, received_count, is_answer) {
                     PeerDelivery::Normal => {}
                     PeerDelivery::Doubtful => self.send_probe(now, from, PeerMessage::QueryReceipt),
-                    PeerDelivery::Lost => self.replica.report_unreachable(now),
+                    PeerDelivery::Lost => self.report_unreachable(now),
                 };
             }
             PeerMessage::QueryReceipt => return self.send_receipt(now, from, true),

@@ -168,7 +168,7 @@ fn only_replies_that_depend_on_a_batch_wait_for_its_flush() {
         server.execute_io(flush);
     }
     server.run_iterations(3);
-    assert_eq!((&server.answered_clients[2..], server.buffer_count), (&[1, 4, 3][..], 3));
+    assert_eq!((&server.answered_clients[2..], server.buffer_count), (&[3, 1, 4][..], 3));
 }
 
 /// An iteration admits 256 lookups, so these outlast the backlog and move to the admission queue.

@@ -282,7 +282,7 @@ impl Cluster {
                     self.shards[usize::from(shard)].config.node.start_record =
                         StartRecord::Valid(id)
                 }
-                Output::Event(_) | Output::Merge(_) | Output::Search(_) => {}
+                Output::Event(_) | Output::Merge(_) | Output::Reads(_) => {}
             }
         }
         output_count

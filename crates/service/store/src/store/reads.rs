@@ -8,7 +8,7 @@ use flushline_protocol::Lsn;
 use super::Store;
 use crate::filter::KeyHash;
 use crate::memtable::Visibility;
-use crate::{CacheMiss, ReadToken, Reader, RunSearcher, SearchResults, Version};
+use crate::{CacheMiss, ReadToken, Reader, Version};
 
 /// `advance` empties a full row cache. A lookup, which would discard the prefetched rows of its batch, does
 /// so only at this multiple of the size.
@@ -87,17 +87,6 @@ impl Store {
     /// Counts the searches of a [`crate::ReadJob`], enough of which cause a compaction.
     pub fn record_searches(&mut self, search_count: u64) {
         self.tree.search_count += search_count;
-    }
-
-    /// Lets other threads do the work of `prefetch_records`.
-    pub fn create_searcher(&self) -> RunSearcher {
-        self.tree.create_searcher(&self.volume.cache)
-    }
-
-    /// Speeds up the next lookups of the searched keys. Requires that no `advance` and no completion
-    /// has followed the creation of the searcher. Afterwards `results` is of no use.
-    pub fn adopt_search_results(&mut self, results: &mut SearchResults) {
-        self.tree.adopt_search_results(results);
     }
 
     #[inline]

@@ -29,7 +29,7 @@ const MAX_BUSY_TIME: Duration = Duration::from_millis(1);
 const MAX_MERGE_TIME: Duration = Duration::from_micros(300);
 const STARVED_MERGE_PROBABILITY: f64 = 0.005;
 const MAX_STARVED_MERGE_TIME: Duration = Duration::from_millis(30);
-/// After this share of its iterations, a process chooses again whether to use search threads and batches.
+/// After this share of its iterations, a process chooses again whether to use reader threads and batches.
 const MODE_CHANGE_PROBABILITY: f64 = 0.01;
 /// More consecutive iterations whose deadline had already passed are a busy loop.
 pub const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
@@ -178,7 +178,7 @@ impl<T> Cluster<T> {
             let batch_size = NonZeroU8::new(self.random.sample_below(3) as u8);
             let is_batching = self.random.sample_bool(0.5);
             let process = self.get_process_mut(replica).expect("the process runs");
-            process.core.handle_input(now, ServerInput::OffloadSearches { batch_size });
+            process.core.handle_input(now, ServerInput::OffloadReads { batch_size });
             process.core.handle_input(now, ServerInput::SetBatching(is_batching));
         }
         let mut counter = OutputCounter::default();
@@ -230,7 +230,7 @@ impl<T> Cluster<T> {
                 Some(Output::RecordStart(id)) => {
                     self.get_machine_mut(replica).config.node.start_record = StartRecord::Valid(id)
                 }
-                Some(Output::Search(_)) => {}
+                Some(Output::Reads(_)) => {}
                 Some(Output::Merge(_)) => self.schedule_merge_completion(replica),
                 Some(Output::Event(event)) => {
                     self.abort_counter.check_event(replica.shard, &event);

@@ -10,7 +10,7 @@ use flushline_protocol::{
     ServerEvent, Success,
 };
 
-use self::reads::run_read;
+use self::reads::{is_unblocked, run_read, send_read_reply};
 use crate::attempt::Attempt;
 use crate::context::{ReplicaContext, get_priority};
 use crate::gate::{CrashScope, Dependency, Message, Reply};
@@ -25,6 +25,7 @@ use crate::leader::scheduler::prediction::Prediction;
 use crate::leader::state::ExecutedState;
 use crate::leader::state::evaluation::{evaluate_attempt, evaluate_call};
 use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
+use crate::snapshot_reads::SnapshotRead;
 
 /// Returns the clients besides its sender to which the result of `request` goes.
 fn list_owners(request: &Request) -> &[ClientId] {
@@ -43,12 +44,13 @@ pub struct RequestExecutor<'a> {
 }
 
 impl RequestExecutor<'_> {
-    /// Answers the request from its session if possible, and otherwise executes it.
+    /// Answers the request from its session or from `snapshot_read` if possible, and otherwise executes it.
     pub fn run_request(
         &mut self,
         task_id: TaskId,
         attempt: &mut Attempt,
         prediction: &mut Option<Box<Prediction>>,
+        snapshot_read: Option<SnapshotRead>,
     ) -> TaskResult {
         let Request { id, after, ref call, .. } = attempt.request;
         if self.state.rollback_detector.find_rollback().is_some() {
@@ -58,14 +60,10 @@ impl RequestExecutor<'_> {
             }
             return refuse_request(self.context, attempt, Refusal::Interrupted);
         }
-        for &owner in list_owners(&attempt.request) {
-            let session = self.state.load_session(self.context, owner)?;
-            session.active_at = self.context.now;
-            if session.is_evicted {
-                let reason = Refusal::OwnerEvicted(owner);
-                self.context.send_when_all_saved(Message::Refusal(attempt.requester(), reason));
-                return Ok(());
-            }
+        if let Some(owner) = self.find_evicted_owner(&attempt.request)? {
+            let reason = Refusal::OwnerEvicted(owner);
+            self.context.send_when_all_saved(Message::Refusal(attempt.requester(), reason));
+            return Ok(());
         }
         let session_count = self.state.sessions.cached_count();
         let session = self.state.load_session(self.context, id.client)?;
@@ -77,6 +75,13 @@ impl RequestExecutor<'_> {
         if session.is_evicted {
             self.context
                 .send_when_all_saved(Message::Refusal(attempt.requester(), Refusal::Evicted));
+            return Ok(());
+        }
+        if let Some(read) =
+            snapshot_read.filter(|read| is_unblocked(&self.scheduler.locks, task_id, read))
+        {
+            let reply = Reply { to: &*attempt, position: read.position, outcome: &read.outcome };
+            send_read_reply(self.context, reply);
             return Ok(());
         }
         let is_mutation = call.operation.is_mutation();
@@ -151,6 +156,18 @@ impl RequestExecutor<'_> {
             }
             _ => self.run_mutation(task_id, attempt, prediction, dependency, must_succeed),
         }
+    }
+
+    #[inline]
+    fn find_evicted_owner(&mut self, request: &Request) -> TaskResult<Option<ClientId>> {
+        for &owner in list_owners(request) {
+            let session = self.state.load_session(self.context, owner)?;
+            session.active_at = self.context.now;
+            if session.is_evicted {
+                return Ok(Some(owner));
+            }
+        }
+        Ok(None)
     }
 
     /// Only the client knows whether a request depends on its lost predecessor, so it has to send it

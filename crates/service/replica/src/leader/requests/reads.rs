@@ -3,14 +3,16 @@
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
-use flushline_protocol::{Errno, Operation, Outcome, Refusal, ReplyMode, Request, Success};
+use flushline_protocol::{
+    EncodeOutcome, Errno, Operation, Outcome, Refusal, ReplyMode, Request, Success,
+};
 
 use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Reply};
 use crate::leader::executed_records::read_value;
 use crate::leader::locks::LockDuration::Instant;
-use crate::leader::locks::LockSet;
+use crate::leader::locks::{LockSet, LockTable};
 use crate::leader::rules::requests::refuse_request;
 use crate::leader::rules::striped_calls::list_directory_locks;
 use crate::leader::scheduler::Scheduler;
@@ -18,6 +20,7 @@ use crate::leader::state::ExecutedState;
 use crate::leader::state::evaluation::{Evaluation, evaluate_attempt};
 use crate::leader::unsaved_entries::find_read_position;
 use crate::leader::wait::{TaskId, TaskResult};
+use crate::snapshot_reads::SnapshotRead;
 
 pub fn run_read(
     context: &mut ReplicaContext,
@@ -85,18 +88,29 @@ pub fn run_read(
         }
         _ => {}
     }
-    let reply = Reply { to: attempt, position, outcome: &Outcome::from(result) };
-    let dependency = Dependency::Entry(position.lsn);
+    send_read_reply(context, Reply { to: attempt, position, outcome: &Outcome::from(result) });
+    Ok(())
+}
+
+/// Whether no transaction was in doubt on the objects of `read` when its snapshot was taken.
+#[inline]
+pub fn is_unblocked(table: &LockTable, task_id: TaskId, read: &SnapshotRead) -> bool {
+    read.locks.is_none_or(|(release_count, locks)| {
+        release_count == table.release_count()
+            && table.find_blocker(task_id, LockSet::new(locks), Instant).is_none()
+            || Mutant::SnapshotReadIgnoresLocks.is_active()
+    })
+}
+
+#[inline]
+pub fn send_read_reply(context: &mut ReplicaContext, reply: Reply<impl EncodeOutcome>) {
+    let dependency = Dependency::Entry(reply.position.lsn);
     if Mutant::StaleRead.is_active() {
         context.gate.reply_when_saved(dependency, reply);
     } else {
-        context.gate.reply_when_confirmed_and_saved(
-            context.node.request_read_round(),
-            dependency,
-            reply,
-        );
+        let round = context.node.request_read_round();
+        context.gate.reply_when_confirmed_and_saved(round, dependency, reply);
     }
-    Ok(())
 }
 
 fn read_usage(context: &mut ReplicaContext) -> TaskResult<Success> {

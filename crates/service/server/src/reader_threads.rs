@@ -1,6 +1,6 @@
-//! Threads that search the store for the next requests of a core thread that is the bottleneck.
+//! Threads that execute the next reads of a core thread that is the bottleneck.
 //!
-//! The core thread runs any search that no thread has begun when it needs the result, so it never
+//! The core thread runs any task that no thread has begun when it needs the result, so it never
 //! waits for a thread to wake. A wakeup costs it as much as several requests, so it wakes only the
 //! first thread, and each thread wakes the next.
 
@@ -8,19 +8,19 @@ use std::collections::VecDeque;
 use std::num::NonZeroU8;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
-use flushline_replica::Search;
+use flushline_replica::ReadTask;
 
-/// A lookup takes about as long to search as to execute, so two threads stay ahead.
+/// A lookup takes a reader about twice as long as the core thread.
 const MAX_THREAD_COUNT: usize = 2;
 /// The core thread, the I/O threads and the merge thread come first.
 const RESERVED_CORE_COUNT: usize = 3;
-/// Further searches are left to the core thread.
-const MAX_QUEUED_SEARCHES: usize = 64;
+/// Further tasks are left to the core thread.
+const MAX_QUEUED_TASKS: usize = 64;
 /// Enough to overlap CPU cache misses, and few enough that the first result is soon ready.
 const BATCH_SIZE: u8 = 32;
 
 /// The threads end when this is dropped.
-pub(crate) struct SearchThreads {
+pub(crate) struct ReaderThreads {
     shared: Arc<Shared>,
     thread_count: usize,
 }
@@ -33,13 +33,13 @@ struct Shared {
 
 #[derive(Default)]
 struct Queue {
-    searches: VecDeque<Search>,
-    /// The threads that are running a search.
+    tasks: VecDeque<ReadTask>,
+    /// The threads that are running a task.
     busy_count: usize,
     is_closed: bool,
 }
 
-impl SearchThreads {
+impl ReaderThreads {
     /// Starts as many threads as the machine has cores and resources for.
     pub fn start() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -47,11 +47,11 @@ impl SearchThreads {
         for _ in 0..core_count.saturating_sub(RESERVED_CORE_COUNT).min(MAX_THREAD_COUNT) {
             let shared = Arc::clone(&threads.shared);
             match std::thread::Builder::new()
-                .name("search".into())
+                .name("reader".into())
                 .spawn(move || shared.serve_queue())
             {
                 Ok(_) => threads.thread_count += 1,
-                Err(error) => tracing::warn!(%error, "cannot start a search thread"),
+                Err(error) => tracing::warn!(%error, "cannot start a reader thread"),
             }
         }
         threads
@@ -62,11 +62,11 @@ impl SearchThreads {
         NonZeroU8::new(BATCH_SIZE).filter(|_| self.thread_count > 0)
     }
 
-    pub fn offer_search(&self, search: Search) {
+    pub fn offer_task(&self, task: ReadTask) {
         let mut queue = self.shared.lock_queue();
-        let needs_wakeup = queue.searches.is_empty() && queue.busy_count == 0;
-        if queue.searches.len() < MAX_QUEUED_SEARCHES {
-            queue.searches.push_back(search);
+        let needs_wakeup = queue.tasks.is_empty() && queue.busy_count == 0;
+        if queue.tasks.len() < MAX_QUEUED_TASKS {
+            queue.tasks.push_back(task);
         }
         drop(queue);
         if needs_wakeup {
@@ -75,7 +75,7 @@ impl SearchThreads {
     }
 }
 
-impl Drop for SearchThreads {
+impl Drop for ReaderThreads {
     fn drop(&mut self) {
         self.shared.lock_queue().is_closed = true;
         self.shared.wakeup.notify_all();
@@ -90,18 +90,18 @@ impl Shared {
     fn serve_queue(&self) {
         let mut queue = self.lock_queue();
         while !queue.is_closed {
-            let Some(search) = queue.searches.pop_front() else {
+            let Some(task) = queue.tasks.pop_front() else {
                 queue = self.wakeup.wait(queue).expect("no holder panics");
                 continue;
             };
             queue.busy_count += 1;
-            let needs_help = !queue.searches.is_empty();
+            let needs_help = !queue.tasks.is_empty();
             drop(queue);
             if needs_help {
                 self.wakeup.notify_one();
             }
-            search.run();
-            drop(search);
+            task.run();
+            drop(task);
             queue = self.lock_queue();
             queue.busy_count -= 1;
         }
