@@ -32,7 +32,7 @@ One witness is enough for safety. Two are needed so that the loss of one of thre
 
 ## Models
 
-`crates/testing/models/tests/replication/{witnesses,register}.rs`. Any member may be absent, restart, or return with any prefix of its log
+`crates/testing/models/tests/replication/{witnesses,register,restart_rule}.rs`. Any member may be absent, restart, or return with any prefix of its log
 and any earlier term. Safety is one leader for each term, and that it has all committed entries. Availability is checked in every reachable
 state: all members lose power, each in turn stays down, and the others must commit an entry.
 
@@ -48,6 +48,8 @@ state: all members lose power, each in turn stays down, and the others must comm
 | Position witnesses: none to two; two to none | 1 | 1 | 1 | 18,866,500; 19,790,575 | |
 | Two to one; one to two | 1 | 1 | 1 | 15,250,486; 15,367,461 | |
 | None to one and back; one to none and back | 1 | 1 | 2 | 4,678,007; 5,171,264 | |
+| `restart_rule.rs`, which has delayed responses: one position witness, with an old replica; with an old witness | 2 | 2 | 0 | 27,162,506; 21,346,406 | |
+| The same with two | 2 | 1 | 0 | 12,369,951; 10,214,970 | |
 | Register, with availability | 1 | 1 | 1 | 605,091 | Yes |
 | Register with one old node of four | 1 | 1; 2 | 2 | 5,756,397; 25,524,334 | |
 | Register | 2 | 1 | 1 | 38,223,462 | |
@@ -65,7 +67,7 @@ None has a violation. Each of these variants has one, which CI finds by breadth-
 Two refutations that we expected failed, and taught something. With one log witness, a restart may ask a bare majority, because any two quorums of
 three among four share two voters. And a log witness needs no floor, because it compares logs when it votes.
 
-The models omit delayed responses, which `restart_rule.rs` covers for five equal voters, the replacement of a member, eras, damaged
+The models omit delayed responses for log witnesses and the register, the replacement of a member, eras, damaged
 logs, and concurrent proposers of the register.
 
 ## Measurements
@@ -147,7 +149,7 @@ Steps 1 to 4 change nothing for a shard without witnesses, so each can land alon
 |---|---|---|---|
 | 1 | `protocol/src/membership.rs`, `consensus/src/{membership,payload,validation}.rs`, the store's manifest | `Membership` gains the set of witnesses. It is stored by position in log entries, manifests and histories, so the old layout needs a decoder. `has_quorum` requires two replicas, and `has_in_every_quorum` replaces the arithmetic in `restart.rs`. | `tests/formats.rs`, `tests/released_data.rs` |
 | 2 | A new `consensus/src/witness.rs`, `protocol/src/consensus.rs` | The witness: it answers `RecordPosition` and `RestartQuery` only after a write with FUA, alternating between two checksummed sectors. A blank or damaged disk answers as a member without data. It names processes as `processes.rs` does. | Crash states of the record |
-| 3 | `consensus/src/{leader/mod,leader/peer,leader/reconfiguration,election,restart,read_rounds}.rs`, `health/mod.rs` | The rules above. `advance_frontier` counts witnesses, and `leader/deferral.rs` stays. A witness's answer is a floor, but never a candidate's rank or a verified copy for `SpaceQuery`. Health compares replicas only. | `tests/replication/`, with witnesses in `random_faults.rs`; add them to the model `restart_rule.rs` |
+| 3 | `consensus/src/{leader/mod,leader/peer,leader/reconfiguration,election,restart,read_rounds}.rs`, `health/mod.rs` | The rules above. `advance_frontier` counts witnesses, and `leader/deferral.rs` stays. A witness's answer is a floor, but never a candidate's rank or a verified copy for `SpaceQuery`. Health compares replicas only. | `tests/replication/`, with witnesses in `random_faults.rs` |
 | 4 | `checker/src/audit/{membership,elections,restart,flushed_log}.rs`, `faults/src/mutant.rs` | The checker derives a witness's durable position from its drive, and requires three voters for each commit and election. Mutants: commit with two, elect with two, witness answers before its write, floor ignores witnesses. | Each mutant is detected |
 | 5 | `protocol/src/cluster_map.rs`, `server`, `sim/src/cluster/{mod,members,machine}.rs`, `testbed/src/machine/`, `campaign/src/fault/` | A member record has a kind, and clients and relays skip witnesses. `target = "cluster"`, `"machine"` and `"domain"` include them, and `disk = "old"` counts them toward the minority. | `campaigns/site-outage.toml`, a second campaign with old disks, a scenario for the second case |
 | 6 | `control/src/rebuild/`, `operator/src/{placement,status,resumption,machines}.rs` | Agents place witnesses, replace a silent one, and move them for a drain. `cluster status` names a shard without them. `resume` and `force-start` ignore them. | The simulation of agents |

@@ -2,11 +2,14 @@
 //!
 //! Each leader appends one entry, so a log is a set of terms. A request stays deliverable forever,
 //! which covers loss, duplication and reordering. A follower flushes in the step in which it
-//! responds; a leader flushes its own entry at any later time. Only the last replica loses data.
+//! responds; a leader flushes its own entry at any later time. Only one member loses data.
+//! Members after the replicas are the position witnesses of `witnesses.rs`.
 
 use std::collections::BTreeSet;
 
 use stateright::{Checker, HasDiscoveries, Model, Path, Property};
+
+use crate::safety::check_correct;
 
 /// Bit `t` is the entry of term `t`, so integer order is Raft's "at least as up to date".
 type Log = u8;
@@ -33,6 +36,9 @@ enum Rule {
 struct Shard {
     rule: Rule,
     replica_count: usize,
+    witness_count: usize,
+    /// The member that may lose data: the last replica or a witness.
+    old_disk_index: usize,
     max_campaign_count: u8,
     max_restart_count: u8,
 }
@@ -71,6 +77,8 @@ struct Request {
     role: Role,
     term: u8,
     log: Log,
+    /// It tells the witnesses that two replicas have flushed `log`.
+    is_position: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -105,7 +113,7 @@ impl Replica {
 
     fn build_request(&self, index: usize) -> Request {
         let Self { incarnation, role, term, log, .. } = *self;
-        Request { sender: index as u8, incarnation, role, term, log }
+        Request { sender: index as u8, incarnation, role, term, log, is_position: false }
     }
 
     /// Returns whether the replica votes or acknowledges.
@@ -126,17 +134,45 @@ impl Replica {
 }
 
 impl Shard {
-    fn is_quorum(&self, replicas: ReplicaSet) -> bool {
-        replicas.count_ones() as usize > self.replica_count / 2
+    fn new(
+        rule: Rule,
+        replica_count: usize,
+        max_campaign_count: u8,
+        max_restart_count: u8,
+    ) -> Self {
+        let old_disk_index = replica_count - 1;
+        Self {
+            rule,
+            replica_count,
+            witness_count: 0,
+            old_disk_index,
+            max_campaign_count,
+            max_restart_count,
+        }
+    }
+
+    fn count_members(&self) -> usize {
+        self.replica_count + self.witness_count
+    }
+
+    fn count_replicas(&self, members: ReplicaSet) -> usize {
+        (members & ((1 << self.replica_count) - 1)).count_ones() as usize
+    }
+
+    fn is_quorum(&self, members: ReplicaSet) -> bool {
+        members.count_ones() as usize > self.count_members() / 2
+            && self.count_replicas(members) > self.replica_count / 2
     }
 
     /// With the querier, every quorum has two members among those that answered.
-    fn count_required_answers(&self) -> u32 {
-        match self.rule {
+    fn has_enough_answers(&self, answers: ReplicaSet) -> bool {
+        let required_count = match self.rule {
             Rule::AsksNobody => 0,
-            Rule::AsksMajority => self.replica_count as u32 / 2,
-            _ => self.replica_count as u32 / 2 + 1,
-        }
+            Rule::AsksMajority => self.count_members() / 2,
+            _ => self.count_members().div_ceil(2),
+        };
+        answers.count_ones() as usize >= required_count
+            || self.count_replicas(answers) + 1 == self.replica_count
     }
 
     /// Returns whether `restarts` had one that `replica` did not know.
@@ -176,7 +212,15 @@ impl Shard {
             Role::Leader if self.is_quorum(replica.counted | own_acknowledgement) => {
                 state.committed.insert(replica.log);
             }
-            Role::Restarting if replica.counted.count_ones() >= self.count_required_answers() => {
+            Role::Leader
+                if self.witness_count > 0
+                    && self.count_replicas(replica.counted | own_acknowledgement) >= 2 =>
+            {
+                state
+                    .requests
+                    .insert(Request { is_position: true, ..replica.build_request(index) });
+            }
+            Role::Restarting if self.has_enough_answers(replica.counted) => {
                 replica.has_voted = self.rule != Rule::VotesInReportedTerm;
                 replica.enter_role(Role::Follower);
             }
@@ -188,7 +232,7 @@ impl Shard {
     }
 
     fn list_restarts(&self, index: usize, replica: &Replica) -> Vec<Transition> {
-        if index + 1 < self.replica_count {
+        if index != self.old_disk_index {
             return vec![Transition::Restart { term: replica.term, log: replica.flushed_log }];
         }
         let list_old_disks = |term: u8| {
@@ -204,12 +248,13 @@ impl Model for Shard {
     type Action = (usize, Transition);
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { replicas: vec![Replica::default(); self.replica_count], ..State::default() }]
+        vec![State { replicas: vec![Replica::default(); self.count_members()], ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         for (index, replica) in state.replicas.iter().enumerate() {
-            let peers = (0..self.replica_count).filter(|&peer| peer != index);
+            let is_witness = index >= self.replica_count;
+            let peers = (0..self.count_members()).filter(|&peer| peer != index);
             let mut steps = Vec::new();
             if state.count_restarts() < self.max_restart_count {
                 steps = self.list_restarts(index, replica);
@@ -220,8 +265,13 @@ impl Model for Shard {
             } else {
                 let responders = peers.filter(|peer| replica.in_flight[*peer].is_some());
                 steps.extend(responders.map(|peer| Transition::CountResponse { peer }));
-                let requests = state.requests.iter().filter(|request| {
-                    usize::from(request.sender) != index && request.term >= replica.term
+                let requests = state.requests.iter().filter(|request| match is_witness {
+                    true => request.is_position || request.role == Role::Candidate,
+                    false => {
+                        !request.is_position
+                            && usize::from(request.sender) != index
+                            && request.term >= replica.term
+                    }
                 });
                 steps.extend(requests.copied().map(Transition::HandleRequest));
                 steps.extend((replica.flushed_log != replica.log).then_some(Transition::Flush));
@@ -231,6 +281,7 @@ impl Model for Shard {
                 if state.campaign_count < self.max_campaign_count
                     && replica.floor == 0
                     && is_distinct
+                    && !is_witness
                 {
                     steps.push(Transition::Campaign);
                 }
@@ -252,7 +303,15 @@ impl Model for Shard {
             }
             Transition::Flush => replica.flushed_log = replica.log,
             Transition::HandleRequest(request) => {
-                let is_accepted = replica.handle_request(request);
+                let is_witness = index >= self.replica_count;
+                let is_accepted = is_witness || replica.handle_request(request);
+                if is_witness {
+                    replica.term = replica.term.max(request.term);
+                    replica.log =
+                        replica.log.max(if request.is_position { request.log } else { 0 });
+                    replica.flushed_log = replica.log;
+                }
+                let request = Request { is_position: false, ..request };
                 let known =
                     if self.rule == Rule::HidesRestarts { 0 } else { replica.known_restarts };
                 let sender = &mut next.replicas[usize::from(request.sender)];
@@ -266,7 +325,9 @@ impl Model for Shard {
                 }
             }
             Transition::Restart { term, log } => {
-                let (incarnation, role) = (replica.incarnation + 1, Role::Restarting);
+                let incarnation = replica.incarnation + 1;
+                let role =
+                    if index < self.replica_count { Role::Restarting } else { Role::Follower };
                 *replica = Replica {
                     term,
                     log,
@@ -296,10 +357,13 @@ impl Model for Shard {
                     })
                 })
             }),
-            Property::sometimes("two terms commit around a restart", |_, state: &State| {
-                let last = state.replicas.last().unwrap();
-                state.committed.len() == 2 && last.incarnation > 0 && last.role == Role::Leader
-            }),
+            Property::sometimes(
+                "two terms commit around a restart",
+                |shard: &Self, state: &State| {
+                    let last = state.replicas[shard.replica_count - 1];
+                    state.committed.len() == 2 && last.incarnation > 0 && last.role == Role::Leader
+                },
+            ),
         ]
     }
 }
@@ -308,18 +372,15 @@ const ONE_LEADER_PER_TERM: &str = "a term has at most one leader";
 const LEADER_COMPLETENESS: &str = "a leader has the committed entries of all earlier terms";
 
 fn iter_appends(state: &State) -> impl Iterator<Item = &Request> {
-    state.requests.iter().filter(|request| request.role == Role::Leader)
+    state.requests.iter().filter(|request| request.role == Role::Leader && !request.is_position)
 }
 
 fn check_correct_rule(replica_count: usize, max_campaign_count: u8, max_restart_count: u8) {
-    let shard = Shard { rule: Rule::Correct, replica_count, max_campaign_count, max_restart_count };
-    let checker = shard.checker().threads(2).spawn_dfs().join();
-    println!("{shard:?}: {} states", checker.unique_state_count());
-    checker.assert_properties();
+    check_correct(Shard::new(Rule::Correct, replica_count, max_campaign_count, max_restart_count));
 }
 
 fn check_refuted(rule: Rule, replica_count: usize, property: &'static str) {
-    let shard = Shard { rule, replica_count, max_campaign_count: 2, max_restart_count: 1 };
+    let shard = Shard::new(rule, replica_count, 2, 1);
     let goal = HasDiscoveries::AnyOf([property].into());
     let checker = shard.checker().finish_when(goal).spawn_dfs().join();
     println!("{rule:?}: {:?}", checker.assert_any_discovery(property).into_actions());
@@ -338,6 +399,23 @@ fn rule_is_safe_with_five_replicas() {
 }
 
 #[test]
+#[ignore = "explores tens of millions of states"]
+fn rule_is_safe_with_position_witnesses() {
+    for (witness_count, old_disk_index, max_restart_count) in
+        [(1, 2, 2), (1, 3, 2), (2, 2, 1), (2, 4, 1)]
+    {
+        let shard = Shard::new(Rule::Correct, 3, 2, max_restart_count);
+        check_correct(Shard { witness_count, old_disk_index, ..shard });
+    }
+}
+
+#[test]
+fn witnesses_need_responses_that_reveal_restarts() {
+    let shard = Shard { witness_count: 1, ..Shard::new(Rule::HidesRestarts, 3, 2, 1) };
+    crate::safety::check_refuted(shard, LEADER_COMPLETENESS);
+}
+
+#[test]
 fn query_floor_and_term_exclusion_are_each_necessary() {
     check_refuted(Rule::AsksNobody, 3, LEADER_COMPLETENESS);
     check_refuted(Rule::AsksMajority, 3, LEADER_COMPLETENESS);
@@ -349,7 +427,14 @@ fn query_floor_and_term_exclusion_are_each_necessary() {
 /// with replica 3 and the acknowledgement that replica 4 has forgotten. Then 2 and 4 elect 1.
 fn check_forgotten_acknowledgement(rule: Rule, queried_peers: &[usize]) {
     let handle = |sender, role, term, log| {
-        Transition::HandleRequest(Request { sender, incarnation: 0, role, term, log })
+        Transition::HandleRequest(Request {
+            sender,
+            incarnation: 0,
+            role,
+            term,
+            log,
+            is_position: false,
+        })
     };
     let collect_responses = |sender, request, peers: [usize; 2]| {
         peers.map(|peer| [(peer, request), (sender, Transition::CountResponse { peer })]).concat()
@@ -368,7 +453,7 @@ fn check_forgotten_acknowledgement(rule: Rule, queried_peers: &[usize]) {
         vec![(0, Transition::Flush), (1, Transition::Campaign)],
         collect_responses(1, handle(1, Role::Candidate, 2, 0), [2, 4]),
     ];
-    let shard = Shard { rule, replica_count: 5, max_campaign_count: 2, max_restart_count: 1 };
+    let shard = Shard::new(rule, 5, 2, 1);
     let path = Path::from_actions(&shard, shard.init_states().remove(0), &steps.concat());
     let state = path.expect("every step is enabled").last_state().clone();
     assert!(!(shard.property(LEADER_COMPLETENESS).condition)(&shard, &state));
