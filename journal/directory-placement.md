@@ -37,7 +37,7 @@ and rmdirs below the top levels are no longer transactions. Campaigns and `bench
 ## What remains
 
 - A shard that holds a common ancestor takes every path below it. That is all paths if the root has one subdirectory, and half if it has two.
-- A shard that died or filled up within the last second can still be chosen, and during an import at any time after its start.
+- A shard that died within the last second can still be chosen. One that has just filled up costs a mkdir a second attempt. An import notices neither after its start.
 - Processes that all read a parent before any has created its subdirectory each see an empty parent, and stay on its shard.
 - Directories never move, so files that are added later can still unbalance the shards.
 - A directory cannot be listed while a transaction that changes it is in doubt. A transaction changes the entries of at most two, and only

@@ -111,21 +111,28 @@ fn new_directories_avoid_a_full_shard() {
         let id = client.create_file(format!("/full/{index}"), 0o644).await?.value.id;
         client.setxattr(id, "user.value", vec![index as u8; 15_000], XattrMode::Create).await
     };
+    let create_directories = async |client: &Client, prefix: String| {
+        let calls =
+            (0..20).map(|index| client.create_directory(format!("/{prefix}-{index}"), 0o755, None));
+        let results = join_all(calls).await.into_iter();
+        BTreeSet::from_iter(results.map(|result| Some(result.ok()?.value.id.shard().0)))
+    };
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         // A checkpoint or a compaction can end the first refusals.
         for round in 0..1000 {
+            // These leave answers in the client that say that both shards have space.
+            create_directories(&client, format!("{round}-before")).await;
             join_all((round * 100..(round + 1) * 100).map(create_file)).await;
             if !is_full().await {
                 continue;
             }
-            let (client, mut shards) = (Client::connect(cluster.path()).unwrap(), BTreeSet::new());
-            for index in 0..20 {
-                let directory =
-                    client.create_directory(format!("/{round}-{index}"), 0o755, None).await;
-                shards.insert(directory.map(|it| it.value.id.shard().0).ok());
-            }
+            let new_client = Client::connect(cluster.path()).unwrap();
+            let shards = [
+                create_directories(&client, format!("{round}-old")).await,
+                create_directories(&new_client, format!("{round}-new")).await,
+            ];
             if is_full().await {
-                return assert_eq!(shards, [Some(0)].into());
+                return assert_eq!(shards, [[Some(0)].into(), [Some(0)].into()]);
             }
         }
         panic!("shard 1 never stayed full");

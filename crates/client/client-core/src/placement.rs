@@ -77,7 +77,6 @@ impl DirectoryPlacer {
             let mut candidates =
                 list_candidates(parent, name, stripe_count, shard_count).peekable();
             let hashed = *candidates.peek().expect("a cluster has a shard");
-            // The queries of the common case run concurrently.
             let is_staying =
                 stripe_count == 1 && self.stays_with_parent(start_time, parent, hashed)?;
             let local = select_shard(parent.find_stripe(name).shard());
@@ -105,6 +104,11 @@ impl DirectoryPlacer {
     /// Saves the query for the first subdirectories of a `directory` that the caller has just created.
     pub fn record_empty_directory(&mut self, now: Timestamp, directory: InodeId) {
         self.subdirectory_counts.insert(directory, Answer { value: 0, arrival_time: now });
+    }
+
+    /// Makes the next placement that considers a shard of `placeholder` wait for a new answer.
+    pub fn discard_answers(&mut self, placeholder: InodeId) {
+        list_shards(placeholder).for_each(|shard| _ = self.inode_counts.remove(&shard));
     }
 
     pub fn poll_query(&mut self) -> Option<PlacementQuery> {
@@ -155,6 +159,7 @@ impl DirectoryPlacer {
         if is_wide == Ok(true) {
             return Ok(false);
         }
+        // All three queries run concurrently.
         let [local_count, other_count] =
             [parent, candidate].map(|id| self.get_inode_count(start_time, id.shard()));
         is_wide?;
@@ -171,8 +176,8 @@ impl DirectoryPlacer {
     ) -> Result<Option<InodeId>, PlacementQuery> {
         let mut awaited = None;
         for (index, candidate) in candidates.enumerate() {
-            let shards = (candidate.shard().0..).take(candidate.stripe_count().into());
-            let counts = shards.map(|shard| self.get_inode_count(start_time, ShardId(shard)));
+            let counts =
+                list_shards(candidate).map(|shard| self.get_inode_count(start_time, shard));
             let counts = Vec::from_iter(counts);
             if counts.contains(&Ok(None)) {
                 continue;
@@ -222,6 +227,10 @@ impl DirectoryPlacer {
         }
         answer.filter(|_| age <= MAX_ANSWER_AGE).map(|answer| answer.value).ok_or(query)
     }
+}
+
+fn list_shards(id: InodeId) -> impl Iterator<Item = ShardId> {
+    (id.shard().0..).take(id.stripe_count().into()).map(ShardId)
 }
 
 /// Returns the placeholder `id` that a hash of `parent` and `name` selects, whatever the state of its shards.

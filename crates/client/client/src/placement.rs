@@ -43,6 +43,10 @@ impl PlacementState {
         self.queries.lock().expect("no placement panicked")
     }
 
+    pub(crate) fn discard_answers(&self, placeholder: InodeId) {
+        self.lock_queries().placer.discard_answers(placeholder);
+    }
+
     pub(crate) fn record_empty_directory(&self, directory: InodeId) {
         self.lock_queries().placer.record_empty_directory(read_clock(), directory);
     }

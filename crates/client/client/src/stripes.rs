@@ -7,7 +7,7 @@ use flushline_protocol::{
 };
 
 use crate::operations::execute_typed;
-use crate::{Client, Failure, Mutation, Result};
+use crate::{Client, Error, Failure, Mutation, Result};
 
 /// Where a new directory stores its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +48,19 @@ impl Client {
         let mut id = layout.to_placeholder()?;
         if layout.first_shard.is_none() {
             let place_and_create = |client: Self| async move {
+                let build_mkdir = |id| Operation::Mkdir { parent, name: name.clone(), id, mode };
                 let id = client.place_directory(parent, &name, layout.stripe_count).await;
-                client.execute_mkdir(Operation::Mkdir { parent, name, id, mode }).await
+                match client.execute_mkdir(build_mkdir(id)).await {
+                    // A shard has filled up since its last answer.
+                    Err(Error::Errno(Errno::ENOSPC))
+                        if id.is_striped() || id.shard() != parent.find_stripe(&name).shard() =>
+                    {
+                        client.placement_state().discard_answers(id);
+                        let id = client.place_directory(parent, &name, layout.stripe_count).await;
+                        client.execute_mkdir(build_mkdir(id)).await
+                    }
+                    result => result,
+                }
             };
             return self.run_call(place_and_create).await;
         }
