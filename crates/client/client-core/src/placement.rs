@@ -1,8 +1,8 @@
 //! The choice of the shards of a new directory.
 //!
 //! A path needs the shard of each of its directories, so a directory stays on its parent's shard. It moves
-//! to a shard that a hash selects if the parent is the root, is striped or has many subdirectories, or if the
-//! parent's shard is much larger than that one. `journal/directory-placement.md` compares the thresholds.
+//! to a shard that a hash selects if the parent is striped or has many subdirectories, which for the root means
+//! one, or if the parent's shard is much larger than that one. `journal/directory-placement.md` compares the thresholds.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::{RecentMap, select_shard};
 const MAX_LOCAL_SUBDIRECTORIES: u64 = 16;
 /// A shard is much larger than another if it has one and a half times its inodes, and this many more.
 const IMBALANCE_MARGIN_INODES: u64 = 2;
+/// The same for a parent's first subdirectory. It may be a prefix of most paths, which would all need its shard.
+const FIRST_SUBDIRECTORY_MARGIN_INODES: u64 = 32;
 /// The number of shards, or runs of shards, that one placement considers.
 const MAX_CANDIDATE_COUNT: u16 = 8;
 /// An older answer is not used, unless it says that a shard is unavailable.
@@ -152,20 +154,24 @@ impl DirectoryPlacer {
         parent: InodeId,
         candidate: InodeId,
     ) -> Result<bool, PlacementQuery> {
-        if parent == InodeId::ROOT || parent.is_striped() {
+        if parent.is_striped() {
             return Ok(false);
         }
-        let is_wide = self.has_many_subdirectories(start_time, parent);
-        if is_wide == Ok(true) {
+        let sibling_count = self.count_local_subdirectories(start_time, parent);
+        if sibling_count == Ok(None) {
             return Ok(false);
         }
         // All three queries run concurrently.
         let [local_count, other_count] =
             [parent, candidate].map(|id| self.get_inode_count(start_time, id.shard()));
-        is_wide?;
+        let margin = if sibling_count? == Some(0) {
+            FIRST_SUBDIRECTORY_MARGIN_INODES
+        } else {
+            IMBALANCE_MARGIN_INODES
+        };
         // If the parent's shard is full or unavailable, the mkdir fails wherever the directory is.
         let counts = local_count?.zip(other_count?);
-        Ok(counts.is_none_or(|(local, other)| local <= other + other / 2 + IMBALANCE_MARGIN_INODES))
+        Ok(counts.is_none_or(|(local, other)| local <= other + other / 2 + margin))
     }
 
     /// Returns the first of `candidates` whose shards are all available.
@@ -192,16 +198,18 @@ impl DirectoryPlacer {
         awaited.map_or(Ok(None), Err)
     }
 
-    fn has_many_subdirectories(
+    /// Returns `None` if no further subdirectory of `parent` may stay on its shard.
+    fn count_local_subdirectories(
         &mut self,
         start_time: Timestamp,
         parent: InodeId,
-    ) -> Result<bool, PlacementQuery> {
+    ) -> Result<Option<u64>, PlacementQuery> {
         let answer = self.subdirectory_counts.get(&parent);
-        if answer.is_some_and(|answer| answer.value >= MAX_LOCAL_SUBDIRECTORIES) {
-            return Ok(true);
+        let max_count = if parent == InodeId::ROOT { 1 } else { MAX_LOCAL_SUBDIRECTORIES };
+        if answer.is_some_and(|answer| answer.value >= max_count) {
+            return Ok(None);
         }
-        self.check_age(start_time, PlacementQuery::Parent(parent), answer).map(|_| false)
+        self.check_age(start_time, PlacementQuery::Parent(parent), answer).map(Some)
     }
 
     fn get_inode_count(

@@ -111,14 +111,20 @@ fn deep_paths_need_few_shards_and_files_stay_balanced() {
             let lost_count: usize =
                 (1..SHARD_COUNT).map(|shard| count_paths(&|path| path.contains(&shard))).sum();
             let lost_percent = 100 * lost_count / paths.len() / usize::from(SHARD_COUNT - 1);
+            let counts = (1..SHARD_COUNT).map(|shard| count_paths(&|path| path.contains(&shard)));
+            let max_lost_percent = 100 * counts.max().unwrap() / paths.len();
             let leaf_counts =
                 (0..SHARD_COUNT).map(|shard| count_paths(&|path| path.last() == Some(&shard)));
             let load_percent =
                 100 * leaf_counts.max().unwrap() * usize::from(SHARD_COUNT) / paths.len();
             println!(
-                "{fanouts:?}, {is_depth_first}: {lost_percent}% lost, largest {load_percent}%"
+                "{fanouts:?}, {is_depth_first}: {lost_percent}% lost, at most {max_lost_percent}%, largest {load_percent}%"
             );
-            assert!(lost_percent < 20 && load_percent <= 200);
+            assert!(
+                lost_percent < 20
+                    && (fanouts[0] != 1 || max_lost_percent < 20)
+                    && load_percent <= 200
+            );
         }
     }
 }
@@ -167,7 +173,9 @@ fn separate_processes_spread_the_subdirectories_of_a_wide_parent() {
 fn placement_waits_at_most_twice_and_falls_back_to_the_shard_of_the_entry() {
     for directory_count in 0..50 {
         let dead_shards = (1..SHARD_COUNT).collect();
-        let mut cluster = Cluster { dead_shards, directory_count, ..Cluster::default() };
+        let subdirectory_counts = [(InodeId::ROOT, 1)].into();
+        let mut cluster =
+            Cluster { dead_shards, directory_count, subdirectory_counts, ..Cluster::default() };
         assert_eq!(cluster.create_directory(InodeId::ROOT, 1).shard(), ShardId(0));
         assert!(cluster.round_count <= 2);
     }
