@@ -20,10 +20,19 @@ impl<'de> Decoder<'de> {
     /// Reads an unsigned integer of `bit_count` bits.
     #[inline(always)]
     fn read_varint(&mut self, bit_count: u32) -> Result<u64> {
-        if let [byte @ ..0x80, remainder @ ..] = self.0 {
-            self.0 = remainder;
-            return Ok((*byte).into());
-        }
+        let value;
+        (value, self.0) = match *self.0 {
+            [first @ ..0x80, ref remainder @ ..] => (first.into(), remainder),
+            [first, second @ ..0x80, ref remainder @ ..] => {
+                (u64::from(first & 0x7f) | u64::from(second) << 7, remainder)
+            }
+            _ => return self.read_long_varint(bit_count),
+        };
+        Ok(value)
+    }
+
+    #[inline(always)]
+    fn read_long_varint(&mut self, bit_count: u32) -> Result<u64> {
         let (value, length) = read_long_varint(self.0);
         let max_length = bit_count.div_ceil(7) as usize;
         match self.0.get(length..) {

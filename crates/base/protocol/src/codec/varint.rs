@@ -7,12 +7,20 @@ const WORD_BITS: u32 = 56;
 
 #[inline(always)]
 pub fn append_varint(value: u64, buffer: &mut Vec<u8>) {
-    if value < 0x80 { buffer.push(value as u8) } else { append_long_varint(value, buffer) }
+    if value < 0x80 {
+        buffer.push(value as u8)
+    } else if value < 1 << 14 {
+        buffer.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8])
+    } else {
+        append_long_varint(value, buffer)
+    }
 }
 
+#[inline(never)]
 fn append_long_varint(value: u64, buffer: &mut Vec<u8>) {
-    if value < 1 << 14 {
-        return buffer.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]);
+    if value < 1 << 21 {
+        let bytes = [value as u8 | 0x80, (value >> 7) as u8 | 0x80, (value >> 14) as u8];
+        return buffer.extend_from_slice(&bytes);
     }
     let mut word = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
     word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
@@ -36,6 +44,7 @@ fn append_long_varint(value: u64, buffer: &mut Vec<u8>) {
 
 /// Returns the integer at the start of `input` and its length, which is 0 if the integer is incomplete or
 /// exceeds 64 bits.
+#[inline(never)]
 pub fn read_long_varint(input: &[u8]) -> (u64, usize) {
     let Some(chunk) = input.first_chunk() else {
         let mut value = 0;
