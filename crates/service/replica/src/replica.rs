@@ -7,7 +7,7 @@ use flushline_consensus::{Node, NodeConfig, NodeOutput};
 use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_protocol::{
-    AdminReply, ClientMessage, ClusterConfig, ClusterMap, ConnectionId, EntryLabel, PeerMessage,
+    AdminReply, AppliedRange, ClientMessage, ClusterConfig, ClusterMap, ConnectionId, PeerMessage,
     Refusal, ReplicaId, ReplicaStatus, RunningClock, ServerEvent, Timestamp, TransactionMessage,
 };
 use rustc_hash::FxHashSet;
@@ -410,11 +410,12 @@ impl Replica {
                 ),
                 NodeOutput::Applied(entries) => {
                     let position = entries.last_position();
-                    if context.config.is_test {
-                        for (position, label) in entries.iter() {
-                            let entry = EntryLabel::from_bytes(label);
-                            context.record_event(ServerEvent::Applied { position, entry });
-                        }
+                    if context.config.is_test
+                        && let Some((first, _)) = entries.iter().next()
+                    {
+                        let range =
+                            AppliedRange::new(first, entries.iter().map(|(_, label)| label));
+                        context.record_event(ServerEvent::AppliedRange(range));
                     }
                     if position.term == context.node.term()
                         && context.node.leader().is_some()

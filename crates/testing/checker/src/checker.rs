@@ -17,7 +17,7 @@ use crate::final_checks::{FinalChecks, NodeSummary};
 use crate::final_state::{RunEnd, check_final_state};
 use crate::merge::take_batch;
 use crate::model::ShardState;
-use crate::partition::{END_OF_TIME, MAX_WINDOW_CLIENT_RECORDS, Partition, to_partition_key};
+use crate::partition::{END_OF_TIME, Partition, WINDOW_NS, to_partition_key};
 use crate::routing::Routing;
 use crate::scan::ScanDigester;
 use crate::shard::ShardChecker;
@@ -25,9 +25,6 @@ use crate::spill::{SpillConfig, SpillContext};
 use crate::workers::{Stage, Workers};
 use crate::{CheckReport, Progress};
 
-/// Windows end at the multiples of this, and after [`MAX_WINDOW_CLIENT_RECORDS`]. They depend only on the
-/// records, so the report does too.
-const WINDOW_NS: u64 = 128_000_000;
 /// Re-execution comes in bursts, since it waits briefly for slow operations. The earlier stages can
 /// run this far ahead meanwhile.
 const MAX_QUEUED_WINDOWS: usize = 3;
@@ -168,7 +165,7 @@ impl Checker {
         decoder.add_event(time, event);
         match (source, decoder.record_count) {
             (Source::Scan(_), MAX_PUSHED_SCAN_RECORDS) => self.start_window(time),
-            (Source::Clients(_), MAX_WINDOW_CLIENT_RECORDS) => {
+            (Source::Clients(_), count) if count == decoder.window_limit => {
                 self.window_end = Timestamp(time.0 + 1)
             }
             _ => {}

@@ -23,9 +23,11 @@ const MAX_WINDOW_SCAN_RECORDS: usize = 1 << 14;
 /// The same on several nodes, where each window costs exchanges.
 const MAX_DISTRIBUTED_SCAN_RECORDS: usize = 1 << 22;
 
-/// A window ends early once a load process has so many records in it. A backlog can release any number
-/// of notices at once.
-pub(crate) const MAX_WINDOW_CLIENT_RECORDS: u64 = 1 << 14;
+/// Windows end at the multiples of this, and at [`Decoder::window_limit`]. They depend only on the
+/// records, so the report does too.
+pub(crate) const WINDOW_NS: u64 = 128_000_000;
+const MIN_WINDOW_CLIENT_RECORDS: u64 = 1 << 12;
+const MAX_WINDOW_CLIENT_RECORDS: u64 = 1 << 14;
 
 /// Returns the source that names the partition of `source`.
 pub(crate) fn to_partition_key(source: Source) -> Source {
@@ -100,6 +102,12 @@ pub(crate) struct Decoder {
     /// Of the current window, without those that `audit` counts.
     pub record_count: u64,
     last_time: Timestamp,
+    /// For a load process: the window ends after the time at which `record_count` reaches this. It follows the
+    /// average rate, because a backlog can release any number of notices at once.
+    pub window_limit: u64,
+    /// The end of the first window with records, and the records of all ended windows.
+    first_time: Option<Timestamp>,
+    total_count: u64,
     /// Present for a load process.
     pub dispatcher: Option<Box<Dispatcher>>,
     pub outputs: Outputs,
@@ -157,6 +165,9 @@ impl Partition {
             is_repetition: false,
             record_count: 0,
             last_time: Timestamp(0),
+            window_limit: MIN_WINDOW_CLIENT_RECORDS,
+            first_time: None,
+            total_count: 0,
             dispatcher: match key {
                 Source::Clients(index) => Some(Dispatcher::new(index, config.shard_count).into()),
                 _ => None,
@@ -177,7 +188,7 @@ impl Partition {
         end: Timestamp,
         clock: &ClockMap,
     ) -> Result<[Timestamp; 2], StreamError> {
-        let count = MAX_WINDOW_CLIENT_RECORDS.saturating_sub(self.decoder.record_count);
+        let count = self.decoder.window_limit.saturating_sub(self.decoder.record_count);
         if self.decoder.dispatcher.is_none() || count == 0 {
             return Ok([end; 2]);
         }
@@ -268,6 +279,13 @@ impl Decoder {
             self.outputs.add_audit_event(time, replica, summary);
         }
         if self.record_count > 0 {
+            self.total_count += self.record_count;
+            let window_count =
+                (self.last_time.0.saturating_sub(self.first_time.get_or_insert(self.last_time).0))
+                    / WINDOW_NS
+                    + 1;
+            self.window_limit = (2 * self.total_count / window_count)
+                .clamp(MIN_WINDOW_CLIENT_RECORDS, MAX_WINDOW_CLIENT_RECORDS);
             let input = RouterInput::Decoded(self.key, std::mem::take(&mut self.record_count));
             self.outputs.router.push((self.last_time, input));
         }

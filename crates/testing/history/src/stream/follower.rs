@@ -69,8 +69,7 @@ impl StreamFollower {
     }
 
     /// Finds the time of the `count`th of the next events, if that is written and precedes `end`. Otherwise
-    /// it returns a lower bound on that time as the error. `count` must not be less than the events that
-    /// an earlier call found and that have not been read.
+    /// it returns a lower bound on that time as the error.
     pub fn look_ahead<T: DeserializeOwned>(
         &mut self,
         count: usize,
@@ -78,8 +77,14 @@ impl StreamFollower {
         clock: &ClockMap,
     ) -> Result<Result<Timestamp, Timestamp>, StreamError> {
         loop {
-            if let Some(last) = self.batches.back().filter(|_| self.buffered_count >= count) {
-                return Ok(if last.time < end { Ok(last.time) } else { Err(last.time) });
+            if self.buffered_count >= count {
+                let mut sum = 0;
+                let is_last = |batch: &&BufferedBatch| {
+                    sum += batch.event_count;
+                    sum >= count
+                };
+                let time = self.batches.iter().find(is_last).map_or(end, |batch| batch.time);
+                return Ok(if time < end { Ok(time) } else { Err(time) });
             }
             let (time, exists) = self.find_unbuffered_time(clock)?;
             let Some(reader) = self.reader.as_mut().filter(|_| exists && time < end) else {

@@ -18,16 +18,16 @@ pub struct AbortCounter {
 
 impl AbortCounter {
     pub fn check_event(&mut self, shard: ShardId, event: &ServerEvent) {
-        let ServerEvent::Applied { position, entry: EntryLabel::Decided { is_executed, .. } } =
-            event
-        else {
-            return;
-        };
-        // Every replica reports the entry.
+        let ServerEvent::AppliedRange(range) = event else { return };
+        // Every replica reports each entry.
         let last_decision = self.last_decisions.entry(shard).or_default();
-        if position > last_decision {
-            *last_decision = *position;
-            self.abort_count = if *is_executed { 0 } else { self.abort_count + 1 };
+        for (position, label) in range.iterate_entries() {
+            if let EntryLabel::Decided { is_executed, .. } = label
+                && position > *last_decision
+            {
+                *last_decision = position;
+                self.abort_count = if is_executed { 0 } else { self.abort_count + 1 };
+            }
         }
         assert!(
             self.abort_count < MAX_CONSECUTIVE_ABORTS,
@@ -38,7 +38,9 @@ impl AbortCounter {
 
 #[cfg(test)]
 mod tests {
-    use flushline_protocol::{ClientId, Lsn, RequestId, Sequence, Term, TransactionId};
+    use flushline_protocol::{
+        AppliedRange, ClientId, Lsn, RequestId, Sequence, Term, TransactionId,
+    };
 
     use super::*;
     use crate::catch_panic;
@@ -54,7 +56,8 @@ mod tests {
                     is_executed: Some(lsn.0) == committed_lsn,
                 };
                 let position = LogPosition { term: Term(1), lsn };
-                counter.check_event(shard, &ServerEvent::Applied { position, entry });
+                let range = AppliedRange::from_entry(position, &entry);
+                counter.check_event(shard, &ServerEvent::AppliedRange(range));
             }
         })
     }

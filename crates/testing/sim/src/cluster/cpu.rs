@@ -111,7 +111,9 @@ pub fn estimate_output_cost(output: &Output) -> Duration {
         Output::Client { .. } => MESSAGE_COST,
         Output::Peer { message, .. } => estimate_peer_message_cost(message, LISTED_ENTRY_COST),
         Output::Disk(_) => DISK_COMMAND_COST,
-        Output::Event(ServerEvent::Applied { .. }) => APPLIED_ENTRY_COST,
+        Output::Event(ServerEvent::AppliedRange(range)) => {
+            APPLIED_ENTRY_COST * range.iterate_entries().count() as u32
+        }
         Output::Event(ServerEvent::LockWaitStarted { .. }) => EXECUTION_COST,
         _ => Duration::ZERO,
     }

@@ -11,7 +11,7 @@ mod change_log;
 pub(super) mod subscriptions;
 mod waiting;
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -58,7 +58,7 @@ pub(crate) struct NoticeAudit {
     /// Of each directory from its first watch on, by position.
     changes: ChangeLog,
     /// Those of `changes` that follow an open prepare, by their first LSN.
-    unsettled_changes: BTreeMap<Lsn, Vec<(InodeId, Change)>>,
+    unsettled_changes: VecDeque<(InodeId, Change)>,
     /// The others, by their first LSN.
     settled_changes: ChangeLog,
 
@@ -72,7 +72,7 @@ impl NoticeAudit {
             subscriptions: Subscriptions::default(),
             clock_uncertainty,
             changes: ChangeLog::new(spill.clone(), |change| change.position.lsn),
-            unsettled_changes: BTreeMap::new(),
+            unsettled_changes: VecDeque::new(),
             settled_changes: ChangeLog::new(spill.clone(), |change| change.first_lsn),
 
             observations: WaitingItems::new(spill),
@@ -142,7 +142,9 @@ impl NoticeAudit {
                 digest: hash_change(name, child),
             };
             self.changes.add_change(parent, change);
-            self.unsettled_changes.entry(change.first_lsn).or_default().push((parent, change));
+            let index =
+                self.unsettled_changes.partition_point(|it| it.1.first_lsn <= change.first_lsn);
+            self.unsettled_changes.insert(index, (parent, change));
         }
     }
 
@@ -152,8 +154,9 @@ impl NoticeAudit {
 
     /// At `settled_lsn`, no prepare up to `resolved_lsn` is open.
     pub fn settle_changes(&mut self, settled_lsn: Lsn, resolved_lsn: Lsn) {
-        let settled = self.unsettled_changes.extract_if(..=resolved_lsn, |_, _| true);
-        for (directory, change) in settled.flat_map(|(_, changes)| changes) {
+        while let Some((directory, change)) =
+            self.unsettled_changes.pop_front_if(|it| it.1.first_lsn <= resolved_lsn)
+        {
             self.settled_changes.add_change(directory, Change { settled_lsn, ..change });
         }
     }
