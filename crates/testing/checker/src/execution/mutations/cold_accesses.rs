@@ -27,7 +27,7 @@ impl ColdAccesses {
         accesses: impl Iterator<Item = (Object, bool, Access)>,
         pages: impl Iterator<Item = PageRead>,
     ) {
-        // A deferred read can be older than one that was spilled before it.
+        // A slow read can be older than one that was spilled before it.
         let accesses = accesses.filter(|&(object, is_write, access)| {
             access > self.get_access(object, is_write).unwrap_or_default()
         });

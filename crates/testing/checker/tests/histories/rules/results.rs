@@ -82,7 +82,7 @@ fn get_deleted_inode_with_wrong_mode(history: &mut History, is_faulty: bool) {
     history.run_read(Operation::GetDeleted { inode: F }, result);
 }
 
-/// VERDICT-34: the read is deferred.
+/// VERDICT-34: the read completes after the model has passed its position.
 fn get_deleted_inode_with_wrong_mode_slowly(history: &mut History, is_faulty: bool) {
     history.run_mutation(build_unlink(A, "f"), REMOVED);
     let id = history.invoke_sync(Operation::GetDeleted { inode: F });

@@ -81,7 +81,7 @@ fn omit_hidden_stripe_from_size(history: &mut History, is_faulty: bool) {
     create_directory(history);
     let id = invoke_getattr(history);
     create_files(history, [S0, S1]);
-    // The read is deferred meanwhile.
+    // The model passes the position of the read meanwhile.
     history.drain_pipeline();
     complete_getattr(history, id, get_positions(history), 2 - u64::from(is_faulty));
 }
