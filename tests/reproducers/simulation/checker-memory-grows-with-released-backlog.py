@@ -1,8 +1,7 @@
 # Bug: CRASH-4
-# Expected failure: the backlog costs \d+ MiB
 # Seconds: 25
 # Cores: 1
-"""The checker holds all records of 128 ms at once, so its memory grows with a backlog that is released in that time.
+"""The checker held all records of 128 ms at once, so its memory grew with a backlog that was released in that time.
 
 One shard's decisions are dropped for 28 s, which holds back the notices for 200 watchers. Expected: the peak of `check`
 is within 32 MiB of that for a run without the fault. With --control the fault lasts 1 s.

@@ -270,7 +270,7 @@ impl AppliedRange {
         let mut input = &self.labels[..];
         (self.first.lsn.0..u64::MAX).map_while(move |lsn| {
             let label;
-            (label, input) = postcard::take_from_bytes(input).ok()?;
+            (label, input) = crate::codec::decode_prefix(input).ok()?;
             Some((LogPosition { lsn: Lsn(lsn), ..self.first }, label))
         })
     }

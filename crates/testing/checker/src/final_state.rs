@@ -120,8 +120,8 @@ pub(crate) fn check_final_state(
         parts.into_iter().flatten().chain([tree]).for_each(|part| findings.merge_findings(part));
     }
     let summaries = shards.iter_mut().map(|shard| summarize_shard(shard, end)).collect();
-    // Freeing a large model on one thread would delay the verdict.
-    workers.map_items(&mut Vec::from_iter(shards.into_iter().map(Some)), |shard| *shard = None);
+    // Freeing a large model would delay the verdict.
+    shards.into_iter().for_each(|shard| workers.drop_in_background(vec![shard]));
     (summaries, findings)
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::path::PathBuf;
 
-use flushline_protocol::Timestamp;
+use flushline_protocol::{Timestamp, codec};
 use serde::de::DeserializeOwned;
 
 use super::{StreamError, StreamReader};
@@ -147,16 +147,14 @@ impl StreamFollower {
 /// Returns `None` unless `bytes` holds exactly `event_count` events.
 #[inline]
 fn decode_batch<T: DeserializeOwned>(
-    bytes: &[u8],
+    mut bytes: &[u8],
     event_count: usize,
     mut handle_event: impl FnMut(T),
 ) -> Option<()> {
-    let mut deserializer = postcard::Deserializer::from_bytes(bytes);
     for _ in 0..event_count {
-        match T::deserialize(&mut deserializer) {
-            Ok(event) => handle_event(event),
-            Err(_) => return None,
-        }
+        let Ok((event, remainder)) = codec::decode_prefix(bytes) else { return None };
+        bytes = remainder;
+        handle_event(event);
     }
-    deserializer.finalize().ok()?.is_empty().then_some(())
+    bytes.is_empty().then_some(())
 }

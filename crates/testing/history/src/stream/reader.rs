@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use flushline_protocol::Timestamp;
+use flushline_protocol::{Timestamp, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Decompressor;
@@ -163,18 +163,16 @@ impl StreamReader {
     ) -> Result<(), StreamError> {
         let (event_count, end) = self.cursor.batch_remainder.expect("`peek_time` opened a batch");
         let bytes = self.block.get(self.cursor.record_offset..end).unwrap_or_default();
-        let mut deserializer = postcard::Deserializer::from_bytes(bytes);
-        let result = T::deserialize(&mut deserializer);
-        let remaining_bytes = deserializer.finalize().map_or(0, <[u8]>::len);
-        let is_length_wrong =
-            self.mapping.layout == Layout::Batches && (remaining_bytes == 0) != (event_count == 1);
-        match result {
-            Ok(event) if !is_length_wrong => handle_event(event),
-            _ => return Err(self.build_damage_error(self.cursor.block_offset)),
+        let is_exact = self.mapping.layout == Layout::Batches;
+        match codec::decode_prefix(bytes) {
+            Ok((event, remainder)) if !is_exact || remainder.is_empty() == (event_count == 1) => {
+                self.cursor.record_offset = end - remainder.len();
+                self.cursor.batch_remainder = (event_count > 1).then_some((event_count - 1, end));
+                handle_event(event);
+                Ok(())
+            }
+            _ => Err(self.build_damage_error(self.cursor.block_offset)),
         }
-        self.cursor.record_offset = end - remaining_bytes;
-        self.cursor.batch_remainder = (event_count > 1).then_some((event_count - 1, end));
-        Ok(())
     }
 
     /// Consumes the events of the batch that [`Self::peek_time`] has found, without decoding them if the

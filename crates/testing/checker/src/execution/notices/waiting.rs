@@ -44,7 +44,12 @@ impl<T: Serialize + DeserializeOwned> WaitingItems<T> {
                 *min_lsn = lsn.min(*min_lsn);
                 chunk.push((lsn, item));
             }
-            _ => self.push_chunk(vec![(lsn, item)]),
+            last => {
+                // Only a busy shard fills its chunks.
+                let mut chunk = Vec::with_capacity(if last.is_some() { CHUNK_SIZE } else { 1 });
+                chunk.push((lsn, item));
+                self.push_chunk(chunk)
+            }
         }
     }
 
