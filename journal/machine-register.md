@@ -41,6 +41,9 @@ the selected one existed. A machine that is removed and then added again at its 
 Uniformly random erasures detected `blank-acceptor-counts` in none of ten seeds. The simulation now erases a machine with
 the latest decision, stops another one, and starts a command from the oldest state. The model with one retry for both commands did not finish in 100 s with three voters, so only the second retries there.
 
+On five real agents, of which one to three were killed about once a second for 60 s, four operators ran `configure`, `drain-machine` and `add-machine`,
+and a quarter of the changes were killed. The 2,912 reads and writes of one setting were linearizable. That script is no test of the project, and has no control.
+
 The tests on real processes found one error: after a forced drain, `remove-machine` checked the failure domains again, and refused.
 
 ## What remains

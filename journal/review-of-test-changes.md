@@ -110,3 +110,16 @@ The [versioned memtable](versioned-memtable.md) changed the number of disk comma
 | The store's model test accepts an abandoned install, if the log was full during it. | `begin_install` documents that. It needs a refused reservation as well, which no seed had drawn. |
 | LOSS-8's script changes each file twice before its fault. | Otherwise the log's archive replaces the snapshot that it must interrupt. |
 | HANG-97's script is replaced by a test of the store. | Its seed no longer reached the bug. |
+
+The [register](machine-register.md) and the [stricter rule for effective faults](bugs/VERDICT-56-fault-without-effect.md) replaced behaviour that these tests
+relied on. Their author made the changes and wrote this table.
+
+| Change | Reason |
+|---|---|
+| `corruption_never_reaches_a_majority_of_a_shard` requires six effective faults with three or five replicas, and none with one. | A sole replica is never corrupted, so that run is now inconclusive by default. |
+| The scripts of HANG-77, 87 and 96 and of LOSS-10 and 34 interrupt `add-shards` between the steps of its decision. | The state lock and the placement on one machine no longer exist. They therefore no longer reach the code for conflicting placements or for members on removed machines. |
+| `failed-drain-overrides-later-return.py` and `failed-setting-overrides-its-reversal.py` interrupt the command instead of filling filesystems. | It now succeeds on full filesystems, which the other scripts of WRONG-50, 58, 66 and 73 check unchanged. |
+| HANG-60's script runs `force-drain` first. | The end of a drain needs a majority, which changes a documented promise. |
+| LOSS-52's script expects the advice to pass an id, and accepts that the removed machine's own name changes nothing. | It still requires that no repetition removes the second machine. |
+| WRONG-74's script counts one more column, and two scripts downgrade format version 3 instead of 2. | The output and the files have changed. |
+| `every_mutant_breaks_its_promise_within_500_seeds` does not check a history for the register's two mutants. | The simulation of a component has none. They must still be detected within 500 seeds. |

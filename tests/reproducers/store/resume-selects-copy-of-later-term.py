@@ -9,37 +9,7 @@ The remaining copy has the latest term, so it leads, and the current disks do no
 With --control the third current disk returns too.
 """
 
-from reproducer import IS_CONTROL, require, run_reproducer, run_shell, wait_until
-from store_support import print_event, start_cluster
+from reproducer import run_reproducer
+from stale_copy_support import has_lost_saved_file
 
-
-def shows_bug():
-    with start_cluster("--shards 2 --capacity-gib 1 --allow-faults") as cluster:
-        disks, copy, current = (cluster.directory / name for name in ("disks", "copy", "current"))
-        cluster.run_command("cluster down")
-        run_shell(f"mkdir {copy} {current}; cp --sparse=always {disks}/s0r*.disk {copy}")
-        cluster.run_command("cluster up --allow-faults")
-        cluster.run_command("fs create /saved")
-        cluster.inject_fault("kill", "all")
-        run_shell(f"mv {disks}/s0r*.disk {current}; mv {copy}/* {disks}")
-        for replica in (0, 1):
-            cluster.inject_fault("power-on", replica)
-            cluster.inject_fault("drop vote-request --count 2", replica)
-        cluster.inject_fault("power-on", 2)
-        require(wait_until(lambda: "restored from an older copy" in cluster.format_status(), 20), "shard 0 reports no rollback")
-
-        cluster.inject_fault("kill", "all")
-        run_shell(f"mv {current}/s0r{'*' if IS_CONTROL else '[01]'}.disk {disks}")
-        cluster.inject_fault("power-on", "all")
-        if not wait_until(cluster.is_healthy, 5):
-            print_event(cluster.format_status())
-            require(cluster.get_status(0)["replicas"][2]["term"] > 2, "the copy has no later term")
-            print_event(cluster.run_command("cluster resume --accept-data-loss", False).stdout)
-        result = cluster.run_command("fs ls /", False)
-        require(result.returncode == 0, "shard 0 does not serve")
-        is_lost = "saved" not in result.stdout.split()
-        print_event("the saved file is lost" if is_lost else "the saved file exists")
-        return is_lost
-
-
-run_reproducer(shows_bug)
+run_reproducer(lambda: has_lost_saved_file("[01]", lambda _: None))

@@ -8,38 +8,13 @@ The two copies have the latest term and a quorum. Expected: `cluster status` nam
 from the current disk. With --control all current disks return.
 """
 
-from reproducer import IS_CONTROL, require, run_reproducer, run_shell, wait_until
-from store_support import print_event, start_cluster
+from reproducer import run_reproducer
+from stale_copy_support import has_lost_saved_file
 
 
-def shows_bug():
-    with start_cluster("--shards 2 --capacity-gib 1 --allow-faults") as cluster:
-        disks, copy, current = (cluster.directory / name for name in ("disks", "copy", "current"))
-        cluster.run_command("cluster down")
-        run_shell(f"mkdir {copy} {current}; cp --sparse=always {disks}/s0r*.disk {copy}")
-        cluster.run_command("cluster up --allow-faults")
-        cluster.run_command("fs create /saved")
-        cluster.inject_fault("kill", "all")
-        run_shell(f"mv {disks}/s0r*.disk {current}; mv {copy}/* {disks}")
-        for replica in (0, 1):
-            cluster.inject_fault("power-on", replica)
-            cluster.inject_fault("drop vote-request --count 2", replica)
-        cluster.inject_fault("power-on", 2)
-        require(wait_until(lambda: "restored from an older copy" in cluster.format_status(), 20), "shard 0 reports no rollback")
-
-        cluster.inject_fault("kill", "all")
-        run_shell(f"mv {current}/s0r{'*' if IS_CONTROL else '0'}.disk {disks}")
-        cluster.inject_fault("power-on", "all")
-        if not wait_until(cluster.is_healthy, 5):
-            status = cluster.format_status()
-            print_event(status)
-            assert "s0r1: runs on a copy" in status and "s0r2: runs on a copy" in status, "the status names no copy"
-            print_event(cluster.run_command("cluster resume --accept-data-loss", False).stdout)
-        result = cluster.run_command("fs ls /", False)
-        require(result.returncode == 0, "shard 0 does not serve")
-        is_lost = "saved" not in result.stdout.split()
-        print_event("the saved file is lost" if is_lost else "the saved file exists")
-        return is_lost
+def check_status(cluster):
+    status = cluster.format_status()
+    assert "s0r1: runs on a copy" in status and "s0r2: runs on a copy" in status, "the status names no copy"
 
 
-run_reproducer(shows_bug)
+run_reproducer(lambda: has_lost_saved_file("0", check_status))
