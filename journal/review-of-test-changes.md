@@ -117,7 +117,7 @@ relied on. Their author made the changes and wrote this table.
 | Change | Reason |
 |---|---|
 | `corruption_never_reaches_a_majority_of_a_shard` requires six effective faults with three or five replicas, and none with one. | A sole replica is never corrupted, so that run is now inconclusive by default. |
-| The scripts of HANG-77, 87 and 96 and of LOSS-10 and 34 interrupt `add-shards` between the steps of its decision. | The state lock and the placement on one machine no longer exist. They therefore no longer reach the code for conflicting placements or for members on removed machines. |
+| The scripts of HANG-77, 87 and 96 and of LOSS-10 and 34 interrupt `add-shards` between the steps of its decision. | The state lock and the placement on one machine no longer exist. They therefore no longer reach the code for conflicting placements. `upgrade-keeps-member-on-removed-machine.py` writes a member on a removed machine. |
 | `failed-drain-overrides-later-return.py` and `failed-setting-overrides-its-reversal.py` interrupt the command instead of filling filesystems. | It now succeeds on full filesystems, which the other scripts of WRONG-50, 58, 66 and 73 check unchanged. |
 | HANG-60's script runs `force-drain` first. | The end of a drain needs a majority, which changes a documented promise. |
 | LOSS-52's script expects the advice to pass an id, and accepts that the removed machine's own name changes nothing. | It still requires that no repetition removes the second machine. |
