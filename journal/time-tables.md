@@ -51,3 +51,70 @@ Only separate machines with real disks can answer these questions:
 1. How many random reads do the servers' disks complete? That bounds a cold leader, and so the limit at ten times the load.
 2. What do the replay during the faults and the bulk load without barriers take off the nightly with 3 billion files?
 3. At which rate does that nightly fail now, and what is busy then?
+
+Commit `31f4caab` ran on 73 new machines of the same sizes. Their hosts were busier than before: they took 14% of the median server's cores during the
+load, and 57% of the worst one's. So `122832d0` ran between the two runs of the new commit, on the same machines. These are all the runs, one of each.
+
+### Random reads
+
+Each server read random 8 KiB blocks of its 11.8 GB image with `O_DIRECT`, for 2 s at each depth, while all others did the same.
+
+| Reads in flight | Slowest machine, reads/s | Fifth slowest | Median | Fastest | CPU time per read, µs |
+|---:|---:|---:|---:|---:|---:|
+| 1 | 4,800 | 7,600 | 13,100 | 20,500 | 28 |
+| 16 | 15,900 | 23,200 | 49,500 | 91,700 | 16 |
+| 64 | 20,500 | 30,700 | 77,900 | 121,400 | 14 |
+| 256 | 25,700 | 41,500 | 82,300 | 132,900 | 18 |
+
+At 240,000 operations/s the servers read 88 GiB, which is half a block per operation. At the same ratio, 800,000/s would need 25,000 reads/s on
+an average leader and about 40,000 on the busiest, before any backlog. The median disk has twice that, and a tenth of the disks have less. So at that load
+a slow disk is a limit by itself, unless a leader reads less or moves to another machine.
+
+### The nightly
+
+With seed 11 it passed in **153 s, where `122832d0` took 184 s.** The limit is still 81 s.
+
+| Phase | `122832d0`, s | Duration, s | Limit, s | Half, 90% and all finished after, s | Servers' cores: computing, kernel, network, disk, stolen, idle, % | Why the last were last |
+|---|---|---|---|---|---|---|
+| Bulk load and startup | 56.1 | 37.5 | 6.9 | 15.7, 29.0, 33.6 | 37, 7, 0, 3, 4, 48 | The last four used about as much CPU time as the median one, 52 s against 50. They lost 11 to 21% of their cores to the host, waited for their disks for 7 to 10%, and idled for about 30%. |
+| Load, faults and drain | 102.5 | 95.3 | 68.8 | Of the faults: 46.2, 80.5, 92.9 | 6, 13, 3, 1, 16, 61 | All wait for the schedule. A recovery takes 0.26 s on average, which is 15 s of the schedule. |
+| Final scan | 16.7 | 18.1 | 4.9 | 5.9, 13.6, 17.7 | 12, 15, 2, 8, 16, 47 | The hosts took 48 to 67% of the last four machines' cores. |
+| Crash replay | 8.8 | 0.0 | 0 | | | All 648 had been replayed during the faults. |
+| Check and the rest | 0.2 | 1.6 | 0 | | | |
+
+Requests took 25 ms at the median and 2,327 ms at the 99th percentile, against 31 and 2,408. Healthy ones took 15 and 582 ms, against 20 and 590.
+**The median stall rose from 261 to 347 ms,** and there were 3 spurious elections instead of none. One pair of runs on such hosts does not show whether the code caused that.
+
+The bulk load took 30.8 s in the next run, with half of the machines finished after 14.4 s. So its duration is set by the hosts, and these runs do not
+show a gain from removing its barriers or from the cheaper names: the median machine still needs 50 CPU seconds. A profile of it is flat over the
+generator, the varints, the block builder and the clearing of new pages.
+
+**What follows from this.** The tails are now 30 s of the run: 18 s in the bulk load and 12 s in the scan, from the median machine to the last. Making the
+machines' work cheaper would shorten them in proportion, but not remove them. The load could start once two replicas of each shard are loaded, and a
+slow machine could scan while the last faults run.
+
+### Three times the load
+
+`nightly-10x.toml` at 240,000 operations/s with seed 12 was `inconclusive` after 154 s: 1.3% refused, 6 timeouts, and a healthy p99 of 2,261 ms. That is no better
+than `122832d0` on quieter hosts, although a leader now needs far fewer instructions for a cached request.
+
+During the load the servers' cores were 9% computing, 14% in the kernel, 11% stolen and 63% idle. Yet the main threads of each shard were saturated for 11 to 41 s, at an
+average of only 13,000 to 23,000 operations/s. So the time of a new leader goes to something other than execution, and mostly to the kernel. The candidates are the reads of
+the base image that its main thread attempts itself, and the page faults of a process whose cache grows. No profile was taken on these machines. That comes first.
+
+### On one machine
+
+The nightly ran on 32 idle cores, alternately at `122832d0` and at `e1e03ad7`, with seeds 101 to 103.
+
+| | `122832d0` | `e1e03ad7` |
+|---|---|---|
+| Command to verdict, s | 89.7, 88.1, 87.8 | 86.3, 85.2, 85.7 |
+| Crashes replayed | None | All 648 |
+| From the start of a leader's power loss to its power-on, mean, s | 1.030, 1.029, 1.026 | 1.003, 1.003, 1.002 |
+| From a power-on until the shard has caught up, mean, s | 0.146, 0.140, 0.137 | 0.143, 0.136, 0.133 |
+
+The second without power used to begin only after the crash record was written. It now counts from the cut, which by itself saves 27 ms in each of
+about 360 fault slots, or 1.6 s of the schedule. With more writes between two crashes it saves more: records took up to 0.14 s at 20,000 operations/s on a shard.
+
+The recoveries are 8 s of the schedule, and no one step dominates them. On a busy machine, the new process starts 15 to 35 ms after the power-on and applies its first entry
+after 40 to 100 ms. The catch-up and the status polls take the rest.
