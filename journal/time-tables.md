@@ -99,8 +99,8 @@ slow machine could scan while the last faults run.
 than `122832d0` on quieter hosts, although a leader now needs far fewer instructions for a cached request.
 
 During the load the servers' cores were 9% computing, 14% in the kernel, 11% stolen and 63% idle. Yet the main threads of each shard were saturated for 11 to 41 s, at an
-average of only 13,000 to 23,000 operations/s. So the time of a new leader goes to something other than execution, and mostly to the kernel. The candidates are the reads of
-the base image that its main thread attempts itself, and the page faults of a process whose cache grows. No profile was taken on these machines. That comes first.
+average of only 13,000 to 23,000 operations/s. Execution alone cannot explain that. The kernel's share includes the tunnels, so it proves nothing. The candidates are the reads of
+the base image that the main thread attempts itself, the page faults of a process whose cache grows, and the small batches of a server that answers at once. No profile was taken on these machines. That comes first.
 
 ### On one machine
 
