@@ -32,6 +32,20 @@ The sum is 228 s on 32 cores, which is the limit for the tests. With a reservati
 Tests that shared no process before now run together, so each gets its own namespaces. Without a network namespace, the released clusters
 with fixed ports would collide. Without a mount namespace, a reproducer's namespace would keep another test's mount alive.
 
+## Result
+
+One run of `.ci/run` at `0f23d321`, from a fresh clone on 32 cores with little other load, took 618 s. One of its 1,947 tests failed, because of a change to the agents.
+
+| Phase | Wall time, s | CPU |
+|---|---|---|
+| Test build, lints and tools together | 165 | Saturated |
+| `cargo package`, and the release build of cargo-deny | 103 | About 10% busy |
+| Tests, until the last sweep ended | 255 | Saturated, apart from the last 50 s |
+| The remaining tests | 94 | 50 to 85% busy, limited by reservations |
+
+The tests used about 8,000 CPU-seconds, so their 349 s are 1.4 times the limit of 250 s. The second phase is since gone: cargo-deny is
+built without optimization, in 180 CPU-seconds, and packaging runs beside the build.
+
 ## Tests that failed now and then
 
 | Test | Cause | Change |
