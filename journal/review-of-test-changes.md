@@ -119,6 +119,8 @@ relied on. Their author made the changes and wrote this table.
 | `corruption_never_reaches_a_majority_of_a_shard` requires six effective faults with three or five replicas, and none with one. | A sole replica is never corrupted, so that run is now inconclusive by default. |
 | The scripts of HANG-77, 87 and 96 and of LOSS-10 and 34 interrupt `add-shards` between the steps of its decision. | The state lock and the placement on one machine no longer exist. They therefore no longer reach the code for conflicting placements. `upgrade-keeps-member-on-removed-machine.py` writes a member on a removed machine. |
 | `failed-drain-overrides-later-return.py` and `failed-setting-overrides-its-reversal.py` interrupt the command instead of filling filesystems. | It now succeeds on full filesystems, which the other scripts of WRONG-50, 58, 66 and 73 check unchanged. |
+| `change_that_nothing_can_store_fails` also makes the register unwritable, and then requires that the register alone keeps a change over a restart. | A change no longer needs `placement.toml`. |
+| WRONG-53's script begins its partition once the first machine has accepted the change. | A write of `placement.toml` now follows the decision. |
 | HANG-60's script runs `force-drain` first. | The end of a drain needs a majority, which changes a documented promise. |
 | LOSS-52's script expects the advice to pass an id, and accepts that the removed machine's own name changes nothing. | It still requires that no repetition removes the second machine. |
 | WRONG-74's script counts one more column, and two scripts downgrade format version 3 instead of 2. | The output and the files have changed. |

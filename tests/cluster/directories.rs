@@ -34,11 +34,18 @@ fn new_cluster_ignores_the_map_of_another_one() {
 #[test]
 fn change_that_nothing_can_store_fails() {
     let cluster = TestCluster::start("--shards 1");
-    let lock_path = cluster.path().join("placement.lock");
-    fs::remove_file(&lock_path).and_then(|()| fs::create_dir(&lock_path)).unwrap();
-    cluster.assert_fails("cluster configure --rebuild-delay 7", 4, "no file has it");
-    fs::remove_dir(lock_path).unwrap();
-    cluster.run("cluster configure --rebuild-delay 7");
+    let paths = ["register.bin", "placement.lock"].map(|name| cluster.path().join(name));
+    for path in &paths {
+        fs::remove_file(path).and_then(|()| fs::create_dir(path)).unwrap();
+    }
+    cluster.assert_fails("cluster configure --rebuild-delay 7", 4, "cannot write");
+    // The register alone keeps a change.
+    fs::remove_dir(&paths[0]).unwrap();
+    cluster.run("cluster configure --rebuild-delay 8");
+    cluster.run("cluster down");
+    fs::remove_dir(&paths[1]).unwrap();
+    cluster.run("cluster up");
+    assert!(cluster.run("cluster configure").starts_with("--rebuild-delay 8 "));
 }
 
 /// OTHER-38

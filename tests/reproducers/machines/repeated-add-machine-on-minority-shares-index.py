@@ -15,6 +15,7 @@ import shutil
 import subprocess
 import time
 
+from interrupted_growth_support import has_accepted_value
 from machines_support import run_test
 from reproducer import BINARY, IS_CONTROL, require, run_shell, wait_until
 
@@ -28,15 +29,13 @@ def test_partition(testbed):
     shutil.copytree("cluster", "minority")
     address = testbed.get_address(FIRST_NEW)
     command = f"nsenter --net=/run/netns/machines-0 {BINARY} cluster add-machine {address} --cluster minority".split()
-    (placement_path,) = glob.glob("agent0/deployments/*/placement.toml")
     # To widen the window, each send of the command and each fsync of the first machine's agent takes 100 ms.
     strace, sends = "strace -f -qq -o /dev/null", "sendto,sendmsg,writev"
     tracer = subprocess.Popen(f"{strace} -e trace=fsync -e inject=fsync:delay_exit=100000 -p {testbed.agents[0].pid}".split())
     run_shell("ip link add bridge1 type bridge; ip link set bridge1 up")
     time.sleep(1)
     process = subprocess.Popen(f"{strace} -e trace={sends} -e inject={sends}:delay_exit=100000".split() + command)
-    pattern = os.path.dirname(placement_path) + "/.tmp*"
-    require(wait_until(lambda: glob.glob(pattern), 30, 0), "no machine stored the change")
+    require(wait_until(lambda: has_accepted_value(0), 30, 0), "no machine stored the change")
     run_shell("for port in port0 port3; do ip link set $port master bridge1; done")
     tracer.terminate()
     require(process.wait() != 0, "the first command succeeded")
