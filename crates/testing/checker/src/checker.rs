@@ -28,6 +28,8 @@ use crate::{CheckReport, Progress};
 /// Re-execution comes in bursts, since it waits briefly for slow operations. The earlier stages can
 /// run this far ahead meanwhile.
 const MAX_QUEUED_WINDOWS: usize = 3;
+/// A pool has at most one thread per shard, or this many. More would only wait for the serial passes.
+const MAX_THREADS_FOR_FEW_SHARDS: usize = 8;
 /// Per window. A simulated scan takes no time, so a window would otherwise hold all scans at once.
 const MAX_PUSHED_SCAN_RECORDS: u64 = 4096;
 
@@ -151,8 +153,9 @@ impl Checker {
         if thread_count < 2 {
             return self;
         }
-        let [input_workers, workers] =
-            [thread_count / 2, thread_count.div_ceil(2)].map(Workers::new);
+        let limit = usize::from(self.config.shard_count).max(MAX_THREADS_FOR_FEW_SHARDS);
+        let [input_workers, workers] = [thread_count / 2, thread_count.div_ceil(2)]
+            .map(|count| Workers::new(count.min(limit)));
         Self { input_workers, workers, ..self }
     }
 

@@ -30,7 +30,7 @@ use super::verdicts::Verdicts;
 use crate::Rule;
 use crate::audit::{Entry, SentFacts};
 use crate::cluster::Horizon;
-use crate::model::{Effect, Footprint, ShardState, evaluate_call};
+use crate::model::{Effect, Footprint, PREFETCH_CALL_COUNT, ShardState, evaluate_call};
 use crate::partition::END_OF_TIME;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};
 use crate::spill::SpillTimer;
@@ -215,6 +215,9 @@ impl Executor {
             while let Some((_, cut)) = self.abandoned_cuts.pop_front_if(|cut| cut.0 <= lsn) {
                 self.execute_entry(cut, &mut footprint);
             }
+            if lsn.0.is_multiple_of(PREFETCH_CALL_COUNT as u64) {
+                self.prefetch_entries(0);
+            }
             let Some(entry) = self.take_ready_entry() else { break };
             self.execute_entry(entry, &mut footprint);
         }
@@ -227,6 +230,15 @@ impl Executor {
                 workers,
             );
         }
+    }
+
+    /// `index` is that of the first of the unexecuted entries to prefetch.
+    pub(super) fn prefetch_entries(&self, index: usize) {
+        let entries = self.log.entries.range(index..).take(PREFETCH_CALL_COUNT);
+        self.model.state.prefetch_records(entries.filter_map(|entry| match entry.label {
+            EntryLabel::Executed(id) => self.mutations.unexecuted.get(&id).map(Box::as_ref),
+            _ => None,
+        }));
     }
 
     /// Places the reads of the executed entry in the witness order.

@@ -63,7 +63,7 @@ pub(super) struct HotRecords {
     pub inodes: FxHashMap<InodeId, Option<CompactInode>>,
     pub entries: FxHashMap<InodeId, BTreeMap<Name, Option<Child>>>,
     /// The same as `entries`. A search by name would miss the cache at every comparison.
-    entries_by_hash: FxHashMap<Object, Option<Child>>,
+    pub entries_by_hash: FxHashMap<Object, Option<Child>>,
     pub parents: FxHashMap<InodeId, Option<InodeId>>,
 }
 
@@ -71,7 +71,7 @@ pub(crate) struct ShardState {
     pub shard: ShardId,
     pub initial: Arc<dyn InitialNamespace>,
     cold: ColdRecords,
-    hot: HotRecords,
+    pub(super) hot: HotRecords,
     /// A handle is named by the request that opened it.
     pub handles: FxHashSet<(InodeId, RequestId)>,
     pub inode_count: u64,

@@ -15,7 +15,7 @@ use crate::execution::mutations::accesses::{Access, Conflict};
 use crate::execution::results::{Mismatch, compare_replies, evaluate_on_states, to_completion};
 use crate::execution::transactions::{OpenPrepare, explain_conflict};
 use crate::execution::verdicts::Verdicts;
-use crate::model::{Footprint, Object};
+use crate::model::{Footprint, Object, PREFETCH_CALL_COUNT};
 use crate::request::Request;
 use crate::workers::Workers;
 
@@ -79,6 +79,9 @@ impl ReadChecker<'_> {
         };
         let mut footprint = Footprint::default();
         chunk.min_lsn = Lsn(u64::MAX);
+        for requests in chunk.requests.chunks(PREFETCH_CALL_COUNT) {
+            self.executor.model.state.prefetch_records(requests.iter());
+        }
         chunk.requests.retain(|request| {
             let Some(position) = find_checked_position(request) else { return false };
             if position.lsn > self.end {

@@ -24,7 +24,7 @@ use crate::cluster::Horizon;
 use crate::execution::Executor;
 use crate::execution::executor::{build_reclaim, is_overdue};
 use crate::execution::results::{Mismatch, can_add_bytes};
-use crate::model::{Excerpt, Footprint, Overlay, StateView, evaluate_call};
+use crate::model::{Excerpt, Footprint, Overlay, PREFETCH_CALL_COUNT, StateView, evaluate_call};
 use crate::request::Request;
 use crate::workers::Workers;
 
@@ -230,7 +230,10 @@ impl Pass<'_> {
             |entry: &Entry| self.lookahead.transactions.contains_key(&entry.position.lsn);
         let Some(last) = log.entries.range(..ready_count).rposition(needs_vote) else { return };
         let mut reads = reads.summaries.iter().peekable();
-        for entry in log.entries.range(..=last) {
+        for (index, entry) in log.entries.range(..=last).enumerate() {
+            if index % PREFETCH_CALL_COUNT == 0 {
+                self.executor.prefetch_entries(index);
+            }
             while let Some(read) = reads.next_if(|read| read.position.lsn < entry.position.lsn) {
                 self.order_after(read.invocation.0, read.invocation.1);
             }
