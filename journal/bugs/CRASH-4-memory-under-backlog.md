@@ -1,13 +1,17 @@
 # CRASH-4: the checker's memory grew under a backlog
 
 - **Found by** developers, when checks of large runs were killed for lack of memory.
-- **Cause.** While a prepare is unresolved, its shard keeps every later access to find conflicts, and every later notice to check its order.
-- **Fix.** From a prepare's age of 5 s on, both move to temporary files every 5 s. With the decisions of one shard dropped for 58 s under
-  4,000 operations/s, `check` needed 21 MiB more than without the fault, and now needs 9 MiB more.
-- **Tests.** `accesses_since_an_old_prepare_need_a_file`, `read_source_before_spill`, `list_source_before_spill` and
-  `spills_keep_the_order_by_lsn_and_arrival`.
-- **Cost.** A history of under 3 minutes can now need temporary files, and a shard up to two more descriptors.
-- **Open.** A window of 128 ms is in memory as a whole, and a deferred read keeps the results that it may return. Both grow with a backlog.
-  `checker-memory-grows-with-released-backlog.py` shows the first: 148 MiB for the notices that 28 s have held back.
-  `memory-grows-while-prepare-is-unresolved.py` still fails too, with 33 to 37 MiB against its limit of 32. It measures `sim`, so it includes the backlog
-  of the simulated servers and clients; `check` alone needs 8 MiB more for that history.
+- **Causes.** While a prepare is unresolved, its shard keeps every later access to find conflicts, and every later notice to check its order.
+  A slow read kept the results that it might return. A window of 128 ms was in memory as a whole, with all the notices that a backlog released in it.
+- **Fixes.** From a prepare's age of 5 s on, accesses and notices move to temporary files every 5 s. Slow reads share the
+  [versions of the model](../checker-batches.md), which move there at the same age. A window ends once a load process has twice its average number
+  of records in it, and the notices beyond four per waiting entry move to a file at once.
+- **Result.** The notices that 28 s had held back cost `check` 148 MiB. With a fixed limit of 16,384 records per window they cost 84 MiB, with
+  fewer notices in memory 67 MiB, and with a limit that follows the average rate 22 to 24 MiB.
+- **Tests.** `checker-memory-grows-with-released-backlog.py`, `accesses_since_an_old_prepare_need_a_file`, `versions_for_an_overdue_read_need_a_file`,
+  `read_source_before_spill`, `list_source_before_spill`, `each_item_is_taken_once_at_its_lsn_and_a_backlog_is_spilled` and
+  `burst_gives_one_report_whether_it_is_pushed_read_or_followed`.
+- **Cost.** A history of under 3 minutes can now need temporary files, and a shard up to three more descriptors.
+- **Open.** `memory-grows-while-prepare-is-unresolved.py` measures about 32 MiB against its limit of 32. It runs `sim`, so it includes the backlog
+  of the simulated servers and clients. The checker's heap grows by 12 MiB for that history, in many parts, of which the largest is 5 s of accesses.
+  The windows of a check on several machines have no limit on their records.
