@@ -15,7 +15,7 @@ one dead shard other than the root's, averaged over the shards. *Largest* is the
 | A hash for every directory | 48 to 51% | 1.1 to 1.8 |
 | A hash below the root, and the parent's shard otherwise | 83 to 94% | 1.3 to 15.5 |
 | The same, but a hash after 16 subdirectories, or if the parent's shard has 1.5 times the hashed one's inodes | 75 to 93% | 1.1 to 1.5 |
-| The same with a margin of 2 inodes (chosen) | 81 to 93% | 1.2 to 1.5 |
+| The same with a margin of 2 inodes | 81 to 93% | 1.2 to 1.5 |
 | The same with a margin of 32 inodes | 85 to 93% | 1.2 to 1.5 |
 | A margin of 2, and a hash after 4 subdirectories | 81 to 93%, and 5 points less for a wide tree | 1.1 to 1.4 |
 
@@ -25,9 +25,24 @@ one dead shard other than the root's, averaged over the shards. *Largest* is the
 - **Comparing with one hashed shard,** and not with the mean, needs two answers however many shards there are.
 - **The leader could decide,** which would be exact, but a call has no way to say that its shard is only a suggestion, and calls are stored.
 
+The margin of 2 was built first. An import into one new directory on a real cluster then lost *all* its paths with one shard, as it had before, because the
+averages hide the shard of a common prefix. So a parent's first subdirectory, also the root's, now stays unless the excess is 32 inodes. For 1,000 chains below a prefix
+of two directories the worst shard costs 7% instead of all. With a margin of 4,096, the largest shard of 200 chains had twice the mean, because no chain ever moved.
+
 The client gets its facts from ordinary reads: `statfs` of a shard, and `getattr` of the parent. So they pass the output gate, and a shard that cannot
 confirm its leadership or flush does not answer. A shard that is low on space now reports no free space, which `df` should have shown anyway.
 An import asks all shards once and then counts its own entries.
+
+## On a real cluster
+
+16 shards of three replicas on 32 cores, before and after the rule with a margin of 2, three runs each in turn:
+
+| | Before | After |
+|---|---|---|
+| Of 200 chains of depth 11 below the root, those that resolve without shard 5 | 101 to 105 | 174 to 180 |
+| Their 2,200 mkdirs, 200 at a time | 0.44 s | 0.18 to 0.21 s |
+| An import of 3.5 million files in 5,760 leaves | 7.6 to 8.3 s | 6.5 to 6.9 s |
+| Its largest shard, over the mean | 1.04 to 1.10 | 1.30 to 1.45 |
 
 ## Cost
 
@@ -36,9 +51,10 @@ and rmdirs below the top levels are no longer transactions. Campaigns and `bench
 
 ## What remains
 
-- A shard that holds a common ancestor takes every path below it. That is all paths if the root has one subdirectory, and half if it has two.
+- A shard takes every path below the directories that it holds. With a few large top-level directories, that is far more than its share.
 - A shard that died within the last second can still be chosen. One that has just filled up costs a mkdir a second attempt. An import notices neither after its start.
 - Processes that all read a parent before any has created its subdirectory each see an empty parent, and stay on its shard.
 - Directories never move, so files that are added later can still unbalance the shards.
 - A directory cannot be listed while a transaction that changes it is in doubt. A transaction changes the entries of at most two, and only
-  those that were prepared when their deciding shard stopped are in doubt. Placement makes them rarer, but does not bound their number.
+  those that were prepared when their deciding shard stopped are in doubt. So the bound is twice the transactions in flight with that shard.
+  Placement makes them rarer, but under renames between all of 8 shards, 21 in doubt still blocked 5 of 7 healthy directories.

@@ -56,12 +56,12 @@ One number for each replica, the expected latency of a request, was considered a
 guess from the same parts, and a shared slow disk would hide a lossy link in the sum. Instead each part now estimates what a client would see, and the
 members measure more while a leader suspects itself.
 
-| Change | Why the old measure failed | Result, in virtual time |
+| Change | Why the old measure failed | Result, in virtual time unless stated |
 |---|---|---|
 | Reports are numbered, and come every 10 ms after a gap | A lost report was no sample. Ten a second need 10 s to tell 5% from none. | 5% loss moves the leader after 2.9 s, and the p99 afterwards is 8.4 ms. Equal losses of 0.2 to 5% move nothing in 60 s. |
 | The same frequent reports after a long round trip, and an echo of the report that arrived last | The median of 15 samples was noisy. Echoing the newest report favours those that overtook others. | Delays of up to 60 ms: from 3.6 s and at most 9.1 s, to 1.7 s and at most 1.9 s. The discount for jitter went from a half to four sevenths in the same change. |
 | Stalls count by the time that they block, and followers probe their disks | A stall is one sample. And a follower that reads nothing had no value to compare. | Stalls of 1.2 s every 2 s move the leader during the third. |
-| The wait for a core against a peer's idle time | The timers of a starved leader are late by only a time slice, and it looks saturated. | Tested with given values, and the measurement on a shared core. |
+| The wait for a core against a peer's idle time | The timers of a starved leader are late by only a time slice, and it looks saturated. | Real processes on 8 of 32 cores, three runs each: with a third of a core, no handover in 40 s before, and one after 2.2 to 2.4 s now. Creates then recover to 157,000 to 162,000/s, where they stayed at 30,000. |
 | Heartbeats every four round trips while reports are lost | A lost append or response at the end of a burst waited 40 ms. | Not measured alone. |
 
 A follower's own wait for a core predicts nothing, because the scheduler prefers threads that mostly sleep. On a machine that is simply overloaded, every leader would
@@ -70,8 +70,8 @@ look worse than its followers. So the peer must have an idle core, and must not 
 A campaign whose fault hits "the leader" every 2 s follows each handover, so its p99 stays at 1,163 ms. The leadership moves twice, and the hold-down then keeps it.
 Only reading from a peer's disk could help there.
 
-**Cost.** A healthy shard sends as many reports as before, each about 15 bytes longer, and a server reads one line of `/proc` every 0.4 s. The nightly has no fault that
-makes reports frequent. While they are, a shard of three sends 600 a second.
+**Cost.** A healthy shard sends as many reports as before, each about 15 bytes longer, and a server reads one line of `/proc` every 0.4 s. No fault of the nightly
+loses or delays messages of a running replica, and the cost was not measured separately. While reports are frequent, a shard of three sends 600 a second.
 
 **Not detected.** Loss between a leader and its clients only, CPU time that a hypervisor takes, and a jitter of up to 40 ms, for which a test requires
 that no leader moves.

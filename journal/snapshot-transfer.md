@@ -22,7 +22,10 @@ Times are virtual, for 362 chunks and a round trip of 30 ms: `cargo test -p flus
 A response names a transmission and not a time, because several chunks leave at one instant. It does not name just the chunk, because the late
 answer to an original would then pass for that to its copy, and the whole window would count as lost (HANG-80).
 
-The nightly has no snapshots, so it pays nothing.
+A campaign on 32 cores that rebuilds a nearly idle shard of 20 million files ended in a violation in all three runs before. It now passes, and the rebuild takes 4.5 to 5.3 s.
+At that rate 187 million files would take about 50 s. That was not run, nor was a rebuild under load.
+
+The nightly has no fault that erases a disk or fills a cache of 1 GiB. Its cost was not measured separately.
 
 ## Destaging
 

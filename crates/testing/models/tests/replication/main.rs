@@ -5,5 +5,6 @@ mod membership;
 mod register;
 mod restart_rule;
 mod resumption;
+mod roles;
 mod safety;
 mod witnesses;

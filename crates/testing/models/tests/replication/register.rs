@@ -6,6 +6,7 @@
 
 use stateright::{Model, Property};
 
+use crate::roles::{MemberSet, Role};
 use crate::safety::{Log, SAFETY, Terms, check_correct, check_refuted};
 
 const REPLICA_COUNT: usize = 3;
@@ -14,9 +15,6 @@ const ALL_REPLICAS: MemberSet = 0b111;
 const MAX_TERM_COUNT: usize = 8;
 
 const AVAILABILITY: &str = "after a power loss of three voters, any two elect a leader";
-
-/// Bit `i` is replica or node `i`.
-type MemberSet = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -53,15 +51,6 @@ struct Value {
 }
 
 const INITIAL_VALUE: Value = Value { version: 0, term: 0, voters: ALL_REPLICAS };
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-enum Role {
-    #[default]
-    Follower,
-    Candidate,
-    Leader,
-    Restarting,
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Replica {

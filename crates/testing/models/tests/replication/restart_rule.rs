@@ -9,14 +9,11 @@ use std::collections::BTreeSet;
 
 use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 
+use crate::roles::{MemberSet, RestartSet, Role};
 use crate::safety::check_correct;
 
 /// Bit `t` is the entry of term `t`, so integer order is Raft's "at least as up to date".
 type Log = u8;
-/// Bit `i` is replica `i`.
-type ReplicaSet = u8;
-/// Bit `i` is the restart with number `i` in the whole shard.
-type RestartSet = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -43,15 +40,6 @@ struct Shard {
     max_restart_count: u8,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Role {
-    #[default]
-    Follower,
-    Candidate,
-    Leader,
-    Restarting,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Replica {
     term: u8,
@@ -63,7 +51,7 @@ struct Replica {
     known_restarts: RestartSet,
     role: Role,
     /// The votes, acknowledgements or restart responses that the current role has received.
-    counted: ReplicaSet,
+    counted: MemberSet,
     /// By sender: a vote or acknowledgement in the network that carries a valid nonce, with the
     /// restarts that it reveals.
     in_flight: [Option<RestartSet>; 5],
@@ -155,17 +143,17 @@ impl Shard {
         self.replica_count + self.witness_count
     }
 
-    fn count_replicas(&self, members: ReplicaSet) -> usize {
+    fn count_replicas(&self, members: MemberSet) -> usize {
         (members & ((1 << self.replica_count) - 1)).count_ones() as usize
     }
 
-    fn is_quorum(&self, members: ReplicaSet) -> bool {
+    fn is_quorum(&self, members: MemberSet) -> bool {
         members.count_ones() as usize > self.count_members() / 2
             && self.count_replicas(members) > self.replica_count / 2
     }
 
     /// With the querier, every quorum has two members among those that answered.
-    fn has_enough_answers(&self, answers: ReplicaSet) -> bool {
+    fn has_enough_answers(&self, answers: MemberSet) -> bool {
         let required_count = match self.rule {
             Rule::AsksNobody => 0,
             Rule::AsksMajority => self.count_members() / 2,

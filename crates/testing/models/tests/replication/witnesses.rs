@@ -6,6 +6,7 @@
 
 use stateright::{Model, Property};
 
+use crate::roles::{MemberSet, RestartSet, Role};
 use crate::safety::{Log, SAFETY, Terms, check_correct, check_refuted};
 
 const REPLICA_COUNT: usize = 3;
@@ -16,11 +17,6 @@ const BITS_PER_TERM: u8 = 5;
 const FIRST_ENTRIES: Log = 0b00001_00001_00001;
 
 const AVAILABILITY: &str = "after a power loss of all members, all but any one commit an entry";
-
-/// Bit `i` is member `i`.
-type MemberSet = u8;
-/// Bit `i` is the restart with number `i` in the whole shard.
-type RestartSet = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum WitnessKind {
@@ -69,15 +65,6 @@ struct Shard {
     max_restart_count: u8,
     max_old_disk_count: u32,
     checks_availability: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-enum Role {
-    #[default]
-    Follower,
-    Candidate,
-    Leader,
-    Restarting,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
