@@ -65,7 +65,9 @@ members measure more while a leader suspects itself.
 | Heartbeats every four round trips while reports are lost | A lost append or response at the end of a burst waited 40 ms. | Not measured alone. |
 
 A follower's own wait for a core predicts nothing, because the scheduler prefers threads that mostly sleep. On a machine that is simply overloaded, every leader would
-look worse than its followers. So the peer must have an idle core, and must not share the leader's cores and quota.
+look worse than its followers. So the peer must have an idle core, and must not share the leader's cores and quota. A first
+version overlooked that a busy leader on a small machine waits for its own threads, so the peer's idle time must also be twice what the leader gets. The
+times in the table precede that condition.
 
 A campaign whose fault hits "the leader" every 2 s follows each handover, so its p99 stays at 1,163 ms. The leadership moves twice, and the hold-down then keeps it.
 Only reading from a peer's disk could help there.

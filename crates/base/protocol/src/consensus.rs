@@ -131,9 +131,11 @@ pub struct CpuPressure {
     pub domain: u64,
     /// The share of the time in which the thread was runnable, but did not run.
     pub wait_percent: u8,
-    /// The idle time of all cores that the thread may use, as a share of one core, up to 100.
-    /// It is measured only while a peer is short of CPU time.
-    pub idle_percent: Option<u8>,
+    /// The CPU time of all threads of the process, as a share of one core.
+    pub used_percent: u16,
+    /// The idle time of all cores that the thread may use, as a share of one core. It is measured only
+    /// while a peer is short of CPU time.
+    pub idle_percent: Option<u16>,
 }
 
 /// Each is `None` without enough recent samples.

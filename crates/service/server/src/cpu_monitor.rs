@@ -7,6 +7,7 @@ use flushline_protocol::{CpuPressure, Timestamp};
 use procfs::process::Schedstat;
 use procfs::{CurrentSI, FromRead, KernelStats};
 use rustix::thread::{CpuSet, sched_getaffinity};
+use rustix::time::{ClockId, clock_gettime};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -17,6 +18,7 @@ pub(crate) struct CpuMonitor {
     quota_hash: Option<u64>,
     /// The totals at `sample_time`.
     wait_time: Option<Duration>,
+    used_time: Duration,
     idle_time: Option<(CpuSet, Duration)>,
 }
 
@@ -31,8 +33,7 @@ impl CpuMonitor {
         let interval =
             Some(now - self.sample_time).filter(|interval| *interval >= SAMPLE_INTERVAL)?;
         self.sample_time = now;
-        let to_percent =
-            |time: Duration| (100.0 * time.div_duration_f64(interval)).min(100.0) as u8;
+        let to_percent = |time: Duration| (100.0 * time.div_duration_f64(interval)) as u16;
         let cores = sched_getaffinity(None).ok()?;
         let idle_time = is_idle_time_needed().then(|| read_idle_time(&cores)).flatten();
         let previous = std::mem::replace(&mut self.idle_time, idle_time.map(|time| (cores, time)));
@@ -40,10 +41,13 @@ impl CpuMonitor {
             previous.filter(|(previous_cores, _)| *previous_cores == cores).zip(idle_time);
         let statistics = Schedstat::from_file("/proc/thread-self/schedstat").ok();
         let wait_time = statistics.map(|statistics| Duration::from_nanos(statistics.run_delay));
+        let used_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok()?;
+        let previous_used_time = std::mem::replace(&mut self.used_time, used_time);
         let previous_wait_time = std::mem::replace(&mut self.wait_time, wait_time)?;
         Some(CpuPressure {
             domain: compute_hash((*self.quota_hash.get_or_insert_with(read_quota_hash), cores)),
-            wait_percent: to_percent(wait_time?.saturating_sub(previous_wait_time)),
+            wait_percent: to_percent(wait_time?.saturating_sub(previous_wait_time)).min(100) as u8,
+            used_percent: to_percent(used_time.saturating_sub(previous_used_time)),
             idle_percent: idle_times.map(|((_, start), end)| to_percent(end.saturating_sub(start))),
         })
     }

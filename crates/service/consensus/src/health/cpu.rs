@@ -2,11 +2,14 @@
 //!
 //! Both are slow and saturated, but only the first waits for a core. A scheduler favours a follower because
 //! it mostly sleeps, so a follower's own waits say little. What it would get as the leader is its idle time.
+//! A leader may also wait for its own threads, so that must be much more than the leader gets now.
 
 use flushline_protocol::CpuPressure;
 
 const MIN_STARVED_WAIT_PERCENT: u8 = 30;
-const MIN_SPARE_IDLE_PERCENT: u8 = 75;
+const MIN_IDLE_PERCENT: u16 = 75;
+/// The successor's idle time must be this multiple of the leader's CPU time.
+const MIN_GAIN_FACTOR: u16 = 2;
 
 /// Whether `first` waits much for cores or a quota that `second` does not share.
 pub fn is_starved_elsewhere(first: Option<CpuPressure>, second: Option<CpuPressure>) -> bool {
@@ -17,8 +20,10 @@ pub fn is_starved_elsewhere(first: Option<CpuPressure>, second: Option<CpuPressu
 
 pub fn has_much_less_time(first: Option<CpuPressure>, second: Option<CpuPressure>) -> bool {
     is_starved_elsewhere(first, second)
-        && second.is_some_and(|second| {
+        && first.zip(second).is_some_and(|(first, second)| {
+            let min_idle_percent =
+                first.used_percent.saturating_mul(MIN_GAIN_FACTOR).max(MIN_IDLE_PERCENT);
             second.wait_percent < MIN_STARVED_WAIT_PERCENT / 2
-                && second.idle_percent >= Some(MIN_SPARE_IDLE_PERCENT)
+                && second.idle_percent >= Some(min_idle_percent)
         })
 }

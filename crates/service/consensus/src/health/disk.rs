@@ -6,8 +6,8 @@ use std::time::Duration;
 use flushline_device::{IoCommand, IoId, IoRequest};
 use flushline_protocol::Timestamp;
 
-use super::REPORT_INTERVAL;
 use super::window::LatencyWindow;
+use super::{REPORT_INTERVAL, SLOWNESS_FACTOR};
 
 /// The reads that a disk file serves at once.
 const CONCURRENT_READ_COUNT: usize = 64;
@@ -29,6 +29,8 @@ pub struct DiskHealth {
     /// Also of a stall that was discarded.
     last_stall_time: Option<Timestamp>,
     last_read_time: Timestamp,
+    /// The longest recent delay of the process's timers.
+    pub timer_delay: Duration,
 }
 
 /// Times one command of a kind at a time.
@@ -79,7 +81,9 @@ impl DiskHealth {
     /// Returns whether the command was a probe, of which the store does not know.
     pub fn record_completion(&mut self, now: Timestamp, id: IoId) -> bool {
         self.flushes.record_completion(now, id);
-        if let Some(latency) = self.reads.record_completion(now, id).filter(|it| *it >= MIN_STALL) {
+        // In a busy process a read waits for several iterations, which says nothing about the disk.
+        let min_stall = MIN_STALL + SLOWNESS_FACTOR * self.timer_delay;
+        if let Some(latency) = self.reads.record_completion(now, id).filter(|it| *it >= min_stall) {
             self.stalls.push_back((now, latency));
             self.last_stall_time = Some(now);
         }
@@ -148,5 +152,20 @@ fn read_latency_depends_on_neither_the_queue_nor_the_length() {
         health.record_request(Timestamp(0), &request, pending_read_count);
         health.record_completion(Timestamp(0) + latency, request.id);
         assert_eq!(health.read_latencies().get_latest(), Some(expected));
+    }
+}
+
+#[test]
+fn read_of_a_busy_process_is_no_stall() {
+    for (timer_delay_ms, expected) in [(0, true), (50, false)] {
+        let mut health = DiskHealth {
+            timer_delay: Duration::from_millis(timer_delay_ms),
+            ..DiskHealth::default()
+        };
+        let (start_time, end_time) =
+            (Timestamp(0) + REPORT_INTERVAL, Timestamp(0) + 3 * REPORT_INTERVAL);
+        let probe = health.start_due_probe(start_time).unwrap();
+        assert!(health.record_completion(end_time, probe.id));
+        assert_eq!(health.has_recent_stall(end_time), expected);
     }
 }

@@ -157,6 +157,12 @@ impl Health {
         // An unfit replica keeps measuring, or the lack of samples would make it fit again.
         let is_measuring = is_leader || !health.is_fit(now);
         if is_measuring && health.suspects_links(now, membership) {
+            if now >= health.suspects_links_until {
+                tracing::debug!(
+                    has_loss = health.has_recent_loss(now),
+                    "asking for frequent health reports"
+                );
+            }
             health.suspects_links_until =
                 health.suspects_links_until.max(now + LINK_SUSPICION_TIME);
         }
@@ -204,6 +210,7 @@ impl Health {
             }
         }
         self.disk.expire_samples(now);
+        self.disk.timer_delay = self.scheduling_delays.compute_percentile(100).unwrap_or_default();
         self.latencies = self.estimate_latencies(membership, |it| it.compute_percentile(50), 1);
         self.latencies.quorum =
             self.estimate_quorum_latency(membership, LatencyWindow::compute_without_jitter);

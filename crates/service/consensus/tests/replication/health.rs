@@ -214,20 +214,30 @@ fn leader_whose_reads_stall_hands_over_unless_those_of_its_peers_do() {
 
 #[test]
 fn saturated_leader_hands_over_at_once_only_if_it_waits_for_cores_and_a_peer_has_idle_ones() {
-    for (wait_percent, peer_domain, peer_idle_percent, expected_count) in
-        [(60, 1, 100, 1), (5, 1, 100, 0), (60, 0, 100, 0), (60, 1, 20, 0)]
-    {
+    for (wait_percent, used_percent, peer_domain, peer_idle_percent, expected_count) in [
+        (60, 33, 1, 100, 1),
+        (5, 33, 1, 100, 0),
+        (60, 33, 0, 100, 0),
+        (60, 5, 1, 20, 0),
+        (60, 300, 1, 380, 0),
+    ] {
         let mut cluster = Cluster::start_serving(1, 3);
         let count = run_steps(&mut cluster, 2, |cluster| {
             let leader = cluster.get_node(0);
             leader.report_saturation();
-            leader.report_cpu_pressure(CpuPressure { domain: 0, wait_percent, idle_percent: None });
+            leader.report_cpu_pressure(CpuPressure {
+                domain: 0,
+                wait_percent,
+                used_percent,
+                idle_percent: None,
+            });
             for index in [1, 2] {
                 let node = cluster.get_node(index);
                 let idle_percent = node.is_idle_time_needed().then_some(peer_idle_percent);
                 node.report_cpu_pressure(CpuPressure {
                     domain: peer_domain,
                     wait_percent: 2,
+                    used_percent: 5,
                     idle_percent,
                 });
             }
