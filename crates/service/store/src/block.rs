@@ -35,8 +35,9 @@ pub struct BlockBuilder {
 
 impl BlockBuilder {
     /// `key` must be greater than the previous key. A `value` of `None` is a tombstone.
+    /// Returns the length that `key` shares with the previous key, or 0 at a restart.
     #[inline]
-    pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {
+    pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) -> usize {
         let mut shared_length = 0;
         if self.record_count.is_multiple_of(RESTART_INTERVAL) {
             if self.restarts.is_empty() {
@@ -52,6 +53,7 @@ impl BlockBuilder {
         self.last_key.truncate(shared_length);
         self.last_key.extend_from_slice(suffix);
         self.record_count += 1;
+        shared_length
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -92,18 +94,20 @@ impl BlockBuilder {
 }
 
 #[inline(always)]
-pub fn append_record(
-    records: &mut Vec<u8>,
-    shared_length: usize,
-    suffix: &[u8],
-    value: Option<&[u8]>,
-) {
+fn append_record(records: &mut Vec<u8>, shared_length: usize, suffix: &[u8], value: Option<&[u8]>) {
     write_varints(records, [shared_length, suffix.len(), value.map_or(0, |value| value.len() + 1)]);
     records.extend_from_slice(suffix);
     records.extend_from_slice(value.unwrap_or_default());
 }
 
-/// Returns the key and the value of a valid record that shares no part of its key.
+/// Appends a *complete record*, whose suffix is its whole key. `shared_length` only saves a comparison with the
+/// previous key, and is 0 if it is unknown.
+#[inline(always)]
+pub fn append_complete_record(records: &mut Vec<u8>, shared_length: usize, (key, value): Write) {
+    append_record(records, if shared_length < 0x80 { shared_length } else { 0 }, key, value);
+}
+
+/// Returns the key and the value of a valid complete record.
 #[inline(always)]
 pub fn decode_complete_record(records: &[u8], offset: usize) -> Write<'_> {
     read_write(&mut &records[offset + 1..]).expect("the record is valid")
@@ -299,6 +303,7 @@ pub struct BlockCursor {
     record: Record,
     /// Valid only if `record` shares a part of its key.
     key: Vec<u8>,
+    has_complete_records: bool,
 }
 
 impl BlockCursor {
@@ -312,13 +317,18 @@ impl BlockCursor {
             0 => Vec::new(),
             length => [&target[..length], &block[record.suffix.clone()]].concat(),
         };
-        Ok(Some(Self { records: block, record, key }))
+        Ok(Some(Self { records: block, record, key, has_complete_records: false }))
     }
 
-    /// Requires a valid record at `offset` that shares no part of its key.
-    pub fn from_complete_record(records: Bytes, offset: usize) -> Self {
+    /// Requires that `records` are complete ones, and that one starts at `offset`.
+    pub fn from_complete_records(records: Bytes, offset: usize) -> Self {
         let record = Record::decode(&records, offset).expect("the record is valid");
-        Self { records, record, key: Vec::new() }
+        Self {
+            records,
+            record: Record { shared_length: 0, ..record },
+            key: Vec::new(),
+            has_complete_records: true,
+        }
     }
 
     #[inline(always)]
@@ -338,14 +348,38 @@ impl BlockCursor {
     /// Returns false, without moving, on the last record.
     #[inline(always)]
     pub fn advance(&mut self) -> Result<bool, MalformedData> {
+        let next = self.decode_next_record()?;
+        Ok(next.map(|next| self.move_to(next)).is_some())
+    }
+
+    /// Like [`Self::advance`], and returns the length that the new key shares with the previous one.
+    #[inline(always)]
+    pub fn advance_and_compare(&mut self) -> Result<Option<usize>, MalformedData> {
+        let Some(next) = self.decode_next_record()? else { return Ok(None) };
+        let shared_length = match next.shared_length {
+            0 => count_shared_bytes(self.key(), &self.records[next.suffix.clone()]),
+            length => length,
+        };
+        self.move_to(next);
+        Ok(Some(shared_length))
+    }
+
+    #[inline(always)]
+    fn decode_next_record(&self) -> Result<Option<Record>, MalformedData> {
         if self.record.end == self.records.len() {
-            return Ok(false);
+            return Ok(None);
         }
-        let next = Record::decode(&self.records, self.record.end).ok_or(MALFORMED)?;
-        if next.shared_length > 0 {
-            if next.shared_length > self.record.shared_length + self.record.suffix.len() {
-                return Err(MALFORMED);
-            }
+        let key_length =
+            self.record.shared_length + (self.record.suffix.end - self.record.suffix.start);
+        let next = Record::decode(&self.records, self.record.end);
+        next.filter(|next| next.shared_length <= key_length).map(Some).ok_or(MALFORMED)
+    }
+
+    #[inline(always)]
+    fn move_to(&mut self, mut next: Record) {
+        if self.has_complete_records {
+            next.shared_length = 0;
+        } else if next.shared_length > 0 {
             if self.record.shared_length == 0 {
                 self.records[self.record.suffix.clone()].clone_into(&mut self.key);
             }
@@ -353,7 +387,6 @@ impl BlockCursor {
             self.key.extend_from_slice(&self.records[next.suffix.clone()]);
         }
         self.record = next;
-        Ok(true)
     }
 }
 
@@ -378,7 +411,7 @@ mod tests {
             };
             let keys = BTreeSet::from_iter((0..key_count).map(|_| draw_key(prefix_length)));
             let (mut builder, mut block) = (BlockBuilder::default(), Vec::new());
-            keys.iter().for_each(|key| builder.add_record(key, Some(key)));
+            keys.iter().for_each(|key| _ = builder.add_record(key, Some(key)));
             builder.finish_into(&mut block);
 
             let targets = (0..100).map(|index| draw_key(prefix_length.saturating_sub(index % 3)));

@@ -12,8 +12,9 @@ use std::sync::Arc;
 use flushline_faults::{CrashPoint, Limit, LimitName, Mutant};
 
 use crate::block::BlockBuilder;
+use crate::cursors::{Cursor, merge_cursors};
 use crate::memtable::{Memtable, Visibility};
-use crate::merge::{Cursor, Merge, SEQUENTIAL_READ_AHEAD_COUNT, merge_cursors};
+use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
 use crate::pruning::{PruningPass, Rewrite, RewriteProgress, collect_damaged_extents};
 use crate::residency::fits_budget;
@@ -518,11 +519,12 @@ fn measure_merged_bytes<'a>(
         .map(Cursor::Memtable);
     let mut block = BlockBuilder::default();
     let advance_run = |_: &mut _, run: &mut Infallible| Err(*run);
-    let Ok(flow) = merge_cursors(cursors.collect(), &mut Vec::new(), advance_run, |key, value| {
-        block.add_record(key, value);
-        let fits = block.size_bytes() as u64 <= max_bytes;
-        if fits { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    });
+    let Ok(flow) =
+        merge_cursors(cursors.collect(), &mut Vec::new(), advance_run, |(key, value), _| {
+            block.add_record(key, value);
+            let fits = block.size_bytes() as u64 <= max_bytes;
+            if fits { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
     flow.is_continue().then(|| block.size_bytes() as u64)
 }
 

@@ -32,15 +32,24 @@ pub fn read_varint(input: &mut &[u8]) -> Option<usize> {
 #[inline(always)]
 pub fn read_varints<const N: usize>(input: &mut &[u8]) -> Option<[usize; N]> {
     let (bytes, rest) = input.split_first_chunk::<N>()?;
-    let mut values = bytes.map(usize::from);
-    if bytes.iter().fold(0, |all, byte| all | byte) < 0x80 {
+    let values = bytes.map(usize::from);
+    if values.iter().fold(0, |all, value| all | value) < 0x80 {
         *input = rest;
-    } else {
-        for value in &mut values {
-            *value = read_varint(input)?;
-        }
+        return Some(values);
     }
+    let (values, length) = read_long_varints(input)?;
+    *input = &input[length..];
     Some(values)
+}
+
+/// Also returns their encoded length.
+#[cold]
+fn read_long_varints<const N: usize>(mut input: &[u8]) -> Option<([usize; N], usize)> {
+    let (mut values, length) = ([0; N], input.len());
+    for value in &mut values {
+        *value = read_varint(&mut input)?;
+    }
+    Some((values, length - input.len()))
 }
 
 /// Appends `N` LEB128 values, with one branch if each has one byte.

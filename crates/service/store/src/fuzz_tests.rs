@@ -27,7 +27,7 @@ fn write_batch_decoder_survives_mutations() {
 #[test]
 fn block_decoder_survives_mutations() {
     let (mut builder, mut block) = (BlockBuilder::default(), Vec::new());
-    (0..100u32).for_each(|key| builder.add_record(&key.to_be_bytes(), Some(b"v")));
+    (0..100u32).for_each(|key| _ = builder.add_record(&key.to_be_bytes(), Some(b"v")));
     builder.finish_into(&mut block);
     fuzz_decoder(&block, |data| {
         let (block, target) = (Bytes::from(data), 40u32.to_be_bytes());

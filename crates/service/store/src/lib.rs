@@ -14,6 +14,7 @@ mod checkpoint_reader;
 mod compaction;
 mod config;
 mod cpu_cache;
+mod cursors;
 mod empty_ranges;
 mod encoding;
 mod filter;

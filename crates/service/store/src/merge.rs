@@ -1,6 +1,5 @@
 //! The ordered merge of memtables and runs behind scans, checkpoints, compactions and snapshots.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -9,12 +8,12 @@ use bytes::Bytes;
 use flushline_protocol::KeyRange;
 
 use crate::CacheMiss;
-use crate::batch::Write;
 use crate::block::BlockCursor;
 use crate::cache::{BlockHandle, BlockId, BlockSet};
+use crate::cursors::{Cursor, merge_cursors};
 use crate::filter::KeyHash;
-use crate::key::{KeyPrefix, compare_keys};
-use crate::memtable::{Memtable, MemtableCursor, Visibility};
+use crate::key::count_shared_bytes;
+use crate::memtable::{Memtable, Visibility};
 use crate::table::{Run, Table};
 use crate::tree::iter_candidate_tables;
 use crate::volume::{Volume, decode_handle};
@@ -60,18 +59,23 @@ impl Merge<'_> {
             .filter_map(|memtable| memtable.seek(next_key, end, self.visibility));
         cursors.extend(memtables.map(Cursor::Memtable));
         self.seek_runs(volume, next_key, |block, run| cursors.push(Cursor::Run(block, run)))?;
-        let is_past_end = |key: &[u8]| end.is_some_and(|end| compare_keys(key, end).is_ge());
+        // A key that shares more than this with the previous one differs from `end` as that does.
+        let mut end_length = usize::MAX;
         let (advance_run, mut flow) = (
             |block: &mut _, run: &mut RunCursor| run.advance(block, self, volume),
             ControlFlow::Continue(()),
         );
-        let result = merge_cursors(cursors, next_key, advance_run, |key, value| {
-            if is_past_end(key) {
-                return ControlFlow::Break(());
-            }
-            flow = visit(key, value);
-            flow
-        });
+        let result =
+            merge_cursors(cursors, next_key, advance_run, |(key, value), shared_length| {
+                if let Some(end) = end.filter(|_| shared_length <= end_length) {
+                    end_length = count_shared_bytes(key, end);
+                    if key.get(end_length) >= end.get(end_length) {
+                        return ControlFlow::Break(());
+                    }
+                }
+                flow = visit(key, value);
+                flow
+            });
         result.map(|_| flow)
     }
 
@@ -145,124 +149,6 @@ impl Merge<'_> {
             }
         }
         result
-    }
-}
-
-/// Implements [`Merge::visit_records`] on `cursors`, which are ordered newest first and are not below
-/// `next_key`. `advance_run` is called if a block has no valid next record, and returns false at the end of
-/// its run.
-#[inline(always)]
-pub fn merge_cursors<R, E>(
-    cursors: Vec<Cursor<'_, R>>,
-    next_key: &mut Vec<u8>,
-    mut advance_run: impl FnMut(&mut BlockCursor, &mut R) -> Result<bool, E>,
-    mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
-) -> Result<ControlFlow<()>, E> {
-    let mut queue = CursorQueue::new(cursors);
-    let Some(&(_, mut first)) = queue.order.last() else { return Ok(ControlFlow::Continue(())) };
-    let result = loop {
-        let (key, value) = queue.cursors[first].get_record();
-        if visit(key, value).is_break() {
-            break Ok(ControlFlow::Break(()));
-        }
-        // An error leaves the first cursor on the visited key.
-        if let Err(error) = queue.skip_first_key(&mut advance_run) {
-            break Err(error);
-        }
-        match queue.order.last() {
-            Some(&(_, index)) => first = index,
-            None => break Ok(ControlFlow::Continue(())),
-        }
-    };
-    queue.cursors[first].key().clone_into(next_key);
-    next_key.push(0);
-    result
-}
-
-struct CursorQueue<'a, R> {
-    cursors: Vec<Cursor<'a, R>>,
-    /// The key prefixes and the indexes of the cursors that have records. The last has the smallest key, and
-    /// is the newest with that key. The prefix of a sole cursor is not updated.
-    order: Vec<(KeyPrefix, usize)>,
-}
-
-impl<'a, R> CursorQueue<'a, R> {
-    fn new(cursors: Vec<Cursor<'a, R>>) -> Self {
-        let prefixes = cursors.iter().map(|cursor| KeyPrefix::new(cursor.key()));
-        let mut order = Vec::from_iter(prefixes.zip(0..));
-        order.sort_unstable_by_key(|&(prefix, index)| {
-            Reverse((prefix, cursors[index].key(), index))
-        });
-        Self { cursors, order }
-    }
-
-    /// Advances every cursor on the smallest key, the newest one last.
-    #[inline(always)]
-    fn skip_first_key<E>(
-        &mut self,
-        advance_run: &mut impl FnMut(&mut BlockCursor, &mut R) -> Result<bool, E>,
-    ) -> Result<(), E> {
-        loop {
-            let is_repeated = matches!(self.order[..], [.., (prefix, older), (other, newest)]
-                if prefix == other && self.cursors[older].key() == self.cursors[newest].key());
-            self.advance_cursor(self.order.len() - 1 - usize::from(is_repeated), advance_run)?;
-            if !is_repeated {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Consecutive keys tend to come from one source, so the reinsertion usually takes one comparison.
-    #[inline(always)]
-    fn advance_cursor<E>(
-        &mut self,
-        mut rank: usize,
-        advance_run: &mut impl FnMut(&mut BlockCursor, &mut R) -> Result<bool, E>,
-    ) -> Result<(), E> {
-        let index = self.order[rank].1;
-        let has_record = match &mut self.cursors[index] {
-            Cursor::Memtable(cursor) => cursor.advance(),
-            Cursor::Run(block, run) => block.advance() == Ok(true) || advance_run(block, run)?,
-        };
-        if !has_record {
-            self.order.remove(rank);
-        } else if self.order.len() > 1 {
-            let (cursors, order) = (&self.cursors, &mut self.order[..]);
-            let key = cursors[index].key();
-            let prefix = KeyPrefix::new(key);
-            while let Some(&(other_prefix, other)) = order.get(rank.wrapping_sub(1))
-                && other_prefix.is_below(prefix, || (cursors[other].key(), other) < (key, index))
-            {
-                order[rank] = (other_prefix, other);
-                rank -= 1;
-            }
-            order[rank] = (prefix, index);
-        }
-        Ok(())
-    }
-}
-
-/// `R` provides the later blocks of a run.
-pub enum Cursor<'a, R> {
-    Memtable(MemtableCursor<'a>),
-    Run(BlockCursor, R),
-}
-
-impl<R> Cursor<'_, R> {
-    #[inline(always)]
-    fn key(&self) -> &[u8] {
-        match self {
-            Self::Memtable(cursor) => cursor.key,
-            Self::Run(block, _) => block.key(),
-        }
-    }
-
-    #[inline(always)]
-    fn get_record(&self) -> Write<'_> {
-        match self {
-            Self::Memtable(cursor) => (cursor.key, cursor.value),
-            Self::Run(block, _) => (block.key(), block.value()),
-        }
     }
 }
 

@@ -10,8 +10,9 @@ use flushline_faults::Mutant;
 
 use crate::StoreError;
 use crate::block::BlockCursor;
+use crate::cursors::{Cursor, merge_cursors};
 use crate::memtable::{Memtable, Visibility};
-use crate::merge::{CachedBlocks, Cursor, merge_cursors};
+use crate::merge::CachedBlocks;
 use crate::table::{EncodedTable, TableBuilder};
 
 /// What passes from each step of a job to the next.
@@ -85,7 +86,7 @@ impl StepInput {
             .filter_map(|memtable| memtable.seek(next_key, None, Visibility::Saved));
         let runs = runs.into_iter().map(|(block, later_blocks)| Cursor::Run(block, later_blocks));
         let cursors = memtables.map(Cursor::Memtable).chain(runs).collect();
-        let result = merge_cursors(cursors, next_key, advance_run, |key, value| {
+        let result = merge_cursors(cursors, next_key, advance_run, |(key, value), _| {
             if builder.try_add_record(key, value) {
                 ControlFlow::Continue(())
             } else {

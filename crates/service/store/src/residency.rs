@@ -128,13 +128,12 @@ fn decode_table(table: &Table, data: &bytes::Bytes) -> Option<Residency> {
         (ResidentTableBuilder::new(data.len()), Vec::with_capacity(data.len() / 16));
     loop {
         let mut block = open_block(decode_handle(index.value())?)?;
-        loop {
+        let mut next_shared_length = Some(0);
+        while let Some(shared_length) = next_shared_length {
             let key = block.key();
             hashes.push(KeyHash::new(key));
-            builder.add_record(key, block.value());
-            if !block.advance().ok()? {
-                break;
-            }
+            builder.add_record(key, block.value(), shared_length);
+            next_shared_length = block.advance_and_compare().ok()?;
         }
         if !index.advance().ok()? {
             return Some(builder.finish(&hashes, table.extent.length as usize));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::block::{BlockCursor, append_record, decode_complete_record};
+use crate::block::{BlockCursor, append_complete_record, decode_complete_record};
 use crate::cpu_cache::prefetch_line;
 use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
@@ -28,7 +28,7 @@ pub enum Residency {
 }
 
 pub struct ResidentTable {
-    /// The records of a block, none of which shares a part of its key.
+    /// Complete records; see [`append_complete_record`].
     records: Bytes,
     /// Zero, or a record's offset plus 1 in the bits of `offset_mask` and its hash in the others. Half of
     /// them are used, with linear probing.
@@ -54,15 +54,15 @@ impl ResidentTableBuilder {
         }
     }
 
-    /// `key` must be greater than the previous key.
+    /// `key` must be greater than the previous key. `shared_length` is what they share, or 0.
     #[inline(always)]
-    pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {
+    pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>, shared_length: usize) {
         let offset = self.records.len() as u32;
         if self.offsets.len().is_multiple_of(SAMPLE_INTERVAL) {
             self.samples.push((KeyPrefix::new(key), offset));
         }
         self.offsets.push(offset);
-        append_record(&mut self.records, 0, key, value);
+        append_complete_record(&mut self.records, shared_length, (key, value));
     }
 
     /// `hashes` are those of the added keys, and `table_bytes` is the size of their table on the disk.
@@ -158,7 +158,7 @@ impl ResidentTable {
             })
         });
         let offset = self.samples[count.saturating_sub(1)].1 as usize;
-        let mut cursor = BlockCursor::from_complete_record(self.records.clone(), offset);
+        let mut cursor = BlockCursor::from_complete_records(self.records.clone(), offset);
         while compare_keys(cursor.key(), key).is_lt() {
             if cursor.advance() != Ok(true) {
                 return None;
@@ -181,7 +181,7 @@ fn lookups_and_seeks_match_a_sorted_map() {
         let keys = std::collections::BTreeSet::from_iter((0..key_count).map(|_| draw_key()));
         let get_value = |key: &[u8]| (!key.len().is_multiple_of(3)).then(|| key.repeat(2));
         let mut builder = ResidentTableBuilder::new(0);
-        keys.iter().for_each(|key| builder.add_record(key, get_value(key).as_deref()));
+        keys.iter().for_each(|key| builder.add_record(key, get_value(key).as_deref(), 0));
         let hashes = Vec::from_iter(keys.iter().map(|key| KeyHash::new(key)));
         let Residency::Present(table) = builder.finish(&hashes, 1 << 20) else { unreachable!() };
         for key in (0..100).map(|_| draw_key()).chain(keys.clone()) {

@@ -37,17 +37,19 @@ impl Tree {
         // The first key and the number of the tombstones since the last live record.
         let (mut streak_start, mut streak_length) = (Vec::new(), 0);
         let (mut empty_ranges, mut last_key) = (Vec::new(), None);
+        let min_streak_length = MIN_SKIPPED_TOMBSTONES.get();
         let result = loop {
             let (mut skip_end, mut is_yielding) = (None, false);
-            let min_yield_count =
-                TOMBSTONES_PER_ROUND.get().max(round_count + MIN_SKIPPED_TOMBSTONES.get());
+            let min_yield_count = TOMBSTONES_PER_ROUND.get().max(round_count + min_streak_length);
             let result = merge.visit_range(volume, &mut next_key, end, |key, value| {
                 if let Some(value) = value {
-                    if std::mem::take(&mut streak_length) >= MIN_SKIPPED_TOMBSTONES.get() {
+                    if std::mem::take(&mut streak_length) >= min_streak_length {
                         empty_ranges.push(streak_start.clone()..key.to_vec());
                     }
                     let flow = visit(key, value);
-                    last_key = flow.is_break().then(|| key.to_vec());
+                    if flow.is_break() {
+                        last_key = Some(key.to_vec());
+                    }
                     return flow;
                 }
                 if streak_length == 0 {
@@ -55,8 +57,7 @@ impl Tree {
                 }
                 (streak_length, round_count) = (streak_length + 1, round_count + 1);
                 skip_end = known_ranges.find_end(key);
-                is_yielding =
-                    round_count >= min_yield_count && streak_length >= MIN_SKIPPED_TOMBSTONES.get();
+                is_yielding = round_count >= min_yield_count && streak_length >= min_streak_length;
                 let should_stop = skip_end.is_some() || is_yielding;
                 if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             });
@@ -65,12 +66,12 @@ impl Tree {
                 None if is_yielding => break Err(CacheMiss(ReadToken::NEXT_ROUND)),
                 None => break result.map(drop),
             }
-            streak_length += MIN_SKIPPED_TOMBSTONES.get();
+            streak_length += min_streak_length;
         };
         self.scanned_tombstone_count = round_count;
         self.last_read_key = last_key.unwrap_or_default();
         if result.is_err() {
-            let is_long = streak_length >= MIN_SKIPPED_TOMBSTONES.get();
+            let is_long = streak_length >= min_streak_length;
             empty_ranges.extend(is_long.then_some(streak_start..next_key));
             let known_ranges = match visibility {
                 Visibility::Saved => &mut self.saved_empty_ranges,

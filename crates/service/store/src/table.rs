@@ -208,11 +208,11 @@ impl TableBuilder {
         if !self.is_oldest_run || self.resident.is_some() {
             self.hashes.push(KeyHash::new(key));
         }
-        if let Some(resident) = &mut self.resident {
-            resident.add_record(key, value);
-        }
         (self.has_records, self.size_bytes) = (true, size_bytes);
-        self.block.add_record(key, value);
+        let shared_length = self.block.add_record(key, value);
+        if let Some(resident) = &mut self.resident {
+            resident.add_record(key, value, shared_length);
+        }
         if self.block.size_bytes() >= self.config.block_bytes {
             self.finish_data_block();
         }

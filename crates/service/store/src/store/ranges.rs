@@ -44,8 +44,8 @@ impl Store {
         max_bytes: usize,
     ) -> Result<RangeContent, CacheMiss> {
         let (mut block, mut data) = (BlockBuilder::default(), Vec::new());
-        let keys =
-            self.visit_prefix(keys, max_bytes, |key, value| block.add_record(key, Some(value)))?;
+        let keys = self
+            .visit_prefix(keys, max_bytes, |key, value| _ = block.add_record(key, Some(value)))?;
         let lsn = self.applied_position().lsn;
         block.finish_into(&mut data);
         append_checksum(&mut data, 0, lsn.0);
