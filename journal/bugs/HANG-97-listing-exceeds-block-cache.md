@@ -11,5 +11,5 @@ The scan then needed the evicted blocks again, without end. In production it tak
 
 **Fix.** The ranges are discarded at most once per second. Until then a further range is not remembered, so the scan keeps using its blocks.
 
-**Test.** `scan_with_more_deleted_ranges_than_the_store_remembers_finishes` in the store, which fails without the fix. It replaces the
-script with the seed, which no longer reached the bug.
+**Test.** `scan_with_more_deleted_ranges_than_the_store_remembers_finishes` in the store, which fails without the fix. The seed of
+`tests/reproducers/simulation/listing-exceeds-block-cache.py` no longer reaches the bug.

@@ -17,7 +17,7 @@ use crate::memtable::{Memtable, Visibility};
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
 use crate::pruning::{PruningPass, Rewrite, RewriteProgress, collect_damaged_extents};
-use crate::residency::fits_budget;
+use crate::residency::count_fitting_runs;
 use crate::table::{Run, Table, TableBuilder};
 use crate::tree::Tree;
 use crate::volume::Volume;
@@ -197,7 +197,7 @@ impl Compactor {
             return;
         };
         let is_oldest_run = inputs.end == tree.runs.len();
-        let is_resident = fits_budget(config.cache_bytes, &tree.runs, inputs.end);
+        let is_resident = inputs.end <= count_fitting_runs(config.cache_bytes, &tree.runs);
         let inputs = &tree.runs[inputs];
         let progress = Box::new(MergeProgress {
             builder: TableBuilder::new(*config, &mut volume.allocator, is_oldest_run)
@@ -540,11 +540,10 @@ fn find_similar_runs(
     runs: &[Arc<Run>],
     sizes: &[u64],
 ) -> Option<Range<usize>> {
+    // The budget decides and not the actual residency, so that a restart causes no compaction.
+    let resident_count = count_fitting_runs(config.cache_bytes, runs);
     (0..sizes.len()).find_map(|start| {
-        // The budget decides and not the actual residency, so that a restart causes no compaction.
-        let end_index = runs.len().min(start + MIN_INPUT_COUNT);
-        let is_lazy =
-            runs.len() < MAX_LAZY_RUN_COUNT && fits_budget(config.cache_bytes, runs, end_index);
+        let is_lazy = runs.len() < MAX_LAZY_RUN_COUNT && start + MIN_INPUT_COUNT <= resident_count;
         let min_count = if is_lazy { MIN_RESIDENT_INPUT_COUNT } else { MIN_INPUT_COUNT };
         (start + min_count..=sizes.len()).rev().map(|end| start..end).find(|range| {
             let sizes = &sizes[range.clone()];

@@ -37,10 +37,13 @@ fn compute_budget(cache_bytes: usize, runs: &[Arc<Run>]) -> u64 {
         .clamp(cache_bytes / 4, max_bytes.max(cache_bytes / 4))
 }
 
-/// Whether the run that replaces `runs[..end_index]`, or a part of them, should be resident.
-pub fn fits_budget(cache_bytes: usize, runs: &[Arc<Run>], end_index: usize) -> bool {
-    let newer_bytes: u64 = runs[..end_index].iter().map(|run| run.size_bytes()).sum();
-    TYPICAL_EXPANSION_FACTOR * newer_bytes < compute_budget(cache_bytes, runs)
+/// Counts the newest runs that fit in the budget. The output of their compaction should be resident.
+pub fn count_fitting_runs(cache_bytes: usize, runs: &[Arc<Run>]) -> usize {
+    let fitting = runs.iter().scan(compute_budget(cache_bytes, runs), |free_bytes, run| {
+        *free_bytes = free_bytes.checked_sub(TYPICAL_EXPANSION_FACTOR * run.size_bytes())?;
+        Some(())
+    });
+    fitting.count()
 }
 
 /// Does nothing if no run has the table.

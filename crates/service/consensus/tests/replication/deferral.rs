@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, millis};
+
+const STEP: Duration = Duration::from_micros(100);
 
 /// Returns a cluster under load, and its leader.
 fn start_cluster(replica_count: u8, is_batching: bool) -> (Cluster, usize) {
@@ -38,12 +40,20 @@ fn commits_do_not_wait_for_a_heartbeat_when_either_follower_fails() {
         cluster.isolate_replica((leader + offset) % 3);
         let position = cluster.get_node(leader).next_position();
         cluster.submit_write(leader);
-        // The commit also awaits two durable writes, whose latency is random.
-        cluster.run_for(Duration::from_millis(9));
-        let appended = cluster.get_node((leader + 3 - offset) % 3).get_status().appended;
-        assert_eq!(appended, position.lsn, "phase_ms {phase_ms}");
-        cluster.wait_until("the entry is committed", |cluster| {
-            *cluster.get_node(leader).frontier() == position
-        });
+        // The latency of the disks is random, so only the time in which none of them works is bounded.
+        let (start, follower) = (cluster.now, (leader + 3 - offset) % 3);
+        let mut idle_time = Duration::ZERO;
+        while *cluster.get_node(leader).frontier() != position {
+            let is_flushing = [leader, follower].into_iter().any(|index| {
+                let status = cluster.get_node(index).get_status();
+                let is_busy = cluster.replicas[index].drive.next_deadline().is_some();
+                is_busy && status.flushed < status.appended
+            });
+            let is_deferred = cluster.get_node(follower).get_status().appended < position.lsn;
+            assert!(!is_deferred || cluster.now - start < millis(9), "phase_ms {phase_ms}");
+            idle_time += if is_flushing || is_deferred { Duration::ZERO } else { STEP };
+            assert!(idle_time < millis(1), "phase_ms {phase_ms}");
+            cluster.run_for(STEP);
+        }
     }
 }

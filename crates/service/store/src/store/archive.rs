@@ -57,6 +57,8 @@ pub struct LogArchive {
     queued_bytes: usize,
     /// By extent id, least recently requested first.
     contents: VecDeque<(u64, SegmentContent)>,
+    /// Set by new entries and by each tick, because the check of the limits visits every table.
+    is_check_due: bool,
 }
 
 fn measure_range(range: &EntryRange) -> usize {
@@ -70,6 +72,7 @@ impl LogArchive {
 
     /// Takes over `ranges`, which the log has dropped and which follow `previous`.
     pub fn add_ranges(&mut self, previous: LogPosition, ranges: Vec<EntryRange>) {
+        self.is_check_due = true;
         if self.bounds.is_empty() {
             self.bounds.push_back(previous);
         }
@@ -128,6 +131,7 @@ impl LogArchive {
     }
 
     pub fn handle_tick(&mut self) {
+        self.is_check_due = true;
         let mut expired_ids = Vec::new();
         for (extent_id, content) in &mut self.contents {
             if let SegmentContent::Reading { tick_count, .. } = content {
@@ -232,9 +236,18 @@ impl Store {
 
     /// Enforces the limits, and writes the queued entries.
     pub(super) fn advance_archive(&mut self) {
-        if self.archive.find_oldest_end().is_none() {
-            return;
+        if std::mem::take(&mut self.archive.is_check_due)
+            && self.archive.find_oldest_end().is_some()
+        {
+            self.limit_archive();
         }
+        while self.write_segment() {}
+        while self.archive.queued_bytes > MAX_QUEUED_BYTES.get() {
+            self.archive.drop_oldest();
+        }
+    }
+
+    fn limit_archive(&mut self) {
         let max_bytes = self.estimate_snapshot_bytes().min(self.config.archived_log_bytes);
         // The space that a compaction takes while a snapshot pins its inputs returns by itself.
         let needs_space = self.volume.allocator.spare_bytes() == 0
@@ -246,10 +259,6 @@ impl Store {
                     && archive.retention.required.is_none_or(|lsn| end.lsn <= lsn))
         {
             archive.drop_oldest();
-        }
-        while self.write_segment() {}
-        while self.archive.queued_bytes > MAX_QUEUED_BYTES.get() {
-            self.archive.drop_oldest();
         }
     }
 

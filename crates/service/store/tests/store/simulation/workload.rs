@@ -217,7 +217,7 @@ impl Workload {
             if let Some(chunk) = chunks.pop_front_if(|_| store.can_install_chunk())
                 && let Err(error) = store.install_chunk(chunk)
             {
-                assert!(self.has_full_log_met_install, "{error}");
+                assert!(self.has_full_log_met_install && error.0 == "snapshot chunk", "{error}");
                 self.install = None;
             }
         } else if self.random.sample_bool(0.05) {
