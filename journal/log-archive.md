@@ -25,5 +25,10 @@ member that is being rebuilt, or it would loop on snapshots again. A first versi
 A delayed rejection lowers that during a transfer, and the leader then dropped exactly the entries after its snapshot.
 `follower_needs_no_second_snapshot_after_a_leader_restart` caught it.
 
+A follower on a full filesystem used to refuse its snapshot. With the archive it accepted entries until its disk was full, reported that, and so
+stopped the mutations of its healthy shard (the script of HANG-1). A member that is low on space therefore gets no archived entries.
+
+The tree's size includes overwritten records, so the bound is higher than a snapshot until the next compaction of all runs.
+
 A compaction during a transfer takes all spare space, because the snapshot pins its inputs. Dropping the archive then would repeat the
 transfer forever, so it is dropped only once checkpoints wait for space, or when no snapshot is pinned.

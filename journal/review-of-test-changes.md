@@ -108,7 +108,7 @@ The [versioned memtable](versioned-memtable.md) changed the number of disk comma
 | `commits_do_not_wait_for_a_heartbeat_when_either_follower_fails` requires the entry on the other follower within 9 ms, and less than 1 ms after that in which no disk works on it, instead of its commit within 15 ms. | The commit awaits two durable writes with a p99 of 8 ms each, and took 17 ms with the new draws. The new bounds have no random part. The second was added after a review found the first alone too weak. |
 | The consensus tests compare a replica's records once it has the oracle's position, not only its LSN. | A fenced disk had reached the same LSN in an abandoned term, and was still waiting for its snapshot. |
 | The store's model test accepts an abandoned install, if the log was full during it. | `begin_install` documents that. It needs a refused reservation as well, which no seed had drawn. |
-| LOSS-8's script changes each file twice before its fault. | Otherwise the log's archive replaces the snapshot that it must interrupt. |
+| LOSS-8's script rewrites one file 5,000 times before its fault. | Otherwise the log's archive replaces the snapshot that it must interrupt. |
 | HANG-97's script is an ordinary test. | Its seed no longer reaches the bug, so the store has a test that does. |
 
 The [register](machine-register.md) and the [stricter rule for effective faults](bugs/VERDICT-56-fault-without-effect.md) replaced behaviour that these tests

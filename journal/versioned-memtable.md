@@ -22,6 +22,13 @@ buffers, and a key's versions form a chain.
 raft-rs numbers entries one by one, so it cannot hold a range whose entries keep their LSNs. We already counted quorums, ran the timers and
 sent snapshots outside it. What remained (votes, log matching and the progress of a peer) is about as long as its adapter was.
 
+## What it gained
+
+By `scripts/count-instructions`, a leader needed 44,276 instructions per create at `122832d0`, and 40,559 afterwards. The mix went from 21,468
+to 20,031 and a lookup from 16,857 to 14,407, partly by changes of other layers. The second run had half the rate and twice the duration. Consensus
+and the log now take about 1,400 instructions of a create, of which the leader's apply is 280. The gain is smaller than their 35% of the time had suggested, because most
+instructions were in searches and merges ([resident-tables.md](resident-tables.md)).
+
 ## What went wrong
 
 - A checkpoint can overtake the log's write queue, and then replaces the queued entries. It must split a range at the checkpoint, or the
