@@ -32,3 +32,8 @@ The tree's size includes overwritten records, so the bound is higher than a snap
 
 A compaction during a transfer takes all spare space, because the snapshot pins its inputs. Dropping the archive then would repeat the
 transfer forever, so it is dropped only once checkpoints wait for space, or when no snapshot is pinned.
+
+## Result
+
+A follower of a shard with 15 million files was paused for 2 s under 80,000 creates/s, which was all that four shared cores gave. It caught up
+without a snapshot. A rebuild of 187 million files under load was not run.

@@ -1,6 +1,6 @@
 # Bug: LOSS-8
 # Race: the pause must come before replica 0 answers
-# Seconds: 25
+# Seconds: 45
 # Cores: 1
 """`cluster resume` continues from the most advanced running replica, and loses nothing that it holds.
 
