@@ -88,9 +88,9 @@ fn idle_store_frees_deleted_records_sooner_the_more_there_are() {
 #[test]
 fn scan_with_more_deleted_ranges_than_the_store_remembers_finishes() {
     let config = StoreConfig { checkpoint_bytes: 200 << 10, ..StoreConfig::tiny(9 << 20, 512) };
-    let mut store = BlockingStore::open(load_image_with_config(2000, config), config).unwrap();
+    let mut store = BlockingStore::open(load_image_with_config(8000, config), config).unwrap();
     let mut batch = WriteBatchBuilder::default();
-    (0..2000u64).filter(|key| key % 100 != 0).for_each(|key| batch.delete(&key.to_be_bytes()));
+    (0..8000u64).filter(|key| key % 1000 != 0).for_each(|key| batch.delete(&key.to_be_bytes()));
     apply_batch(&mut store.store, batch);
     let limits = [(LimitName::EmptyRanges, NonZeroU16::new(2).unwrap())].into();
     let keys = LimitName::shrink_during(&limits, || {
@@ -99,5 +99,5 @@ fn scan_with_more_deleted_ranges_than_the_store_remembers_finishes() {
             scan_from_start(&mut store).ok()
         })
     });
-    assert_eq!(keys, Some(Vec::from_iter((0..2000).step_by(100))));
+    assert_eq!(keys, Some(Vec::from_iter((0..8000).step_by(1000))));
 }
