@@ -51,6 +51,10 @@ The shipped examples, with a development build on three cores of a busy machine.
 
 With seeds 1 to 3, NATS 2.9.10 and Valkey 9.1.0 failed at the first power loss, and etcd without `fsync` at the first, first and third.
 
+The etcd example with four times its counts passed all 400 failovers twice: with `--jobs 10 --seed 101`, 749 of 920 disk crashes had a
+pending write, and with `--jobs 16 --seed 102`, 743. A failover cost about 0.8 CPU seconds, with etcd and its clients included. Those runs
+shared three cores with other work, so they do not show whether 400 failovers fit into three minutes on 32 cores. That is still to be measured.
+
 ## Wrong guesses
 
 - `sync -f` does not leave the disk clean: its last writes follow its flush. The first crash of an idle service therefore had pending
