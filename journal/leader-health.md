@@ -67,13 +67,14 @@ members measure more while a leader suspects itself.
 A follower's own wait for a core predicts nothing, because the scheduler prefers threads that mostly sleep. On a machine that is simply overloaded, every leader would
 look worse than its followers. So the peer must have an idle core, and must not share the leader's cores and quota. A first
 version overlooked that a busy leader on a small machine waits for its own threads, so the peer's idle time must also be twice what the leader gets. The
-times in the table precede that condition.
+times in the table precede that condition. So does a nightly on 48 four-core machines with a cold cache, which had three spurious handovers. In one, no latency was above
+the threshold, which leaves the wait for a core. The other two had median flushes of 46 and 51 ms, and round trips that the earlier rule would have judged the same. That run was not repeated.
 
 A campaign whose fault hits "the leader" every 2 s follows each handover, so its p99 stays at 1,163 ms. The leadership moves twice, and the hold-down then keeps it.
 Only reading from a peer's disk could help there.
 
 **Cost.** A healthy shard sends as many reports as before, each about 15 bytes longer, and a server reads one line of `/proc` every 0.4 s. No fault of the nightly
-loses or delays messages of a running replica, and the cost was not measured separately. While reports are frequent, a shard of three sends 600 a second.
+loses or delays messages of a running replica: in a nightly of 4 shards and 52 failovers on real processes, no replica asked for frequent reports. The cost was not measured separately. While reports are frequent, a shard of three sends 600 a second.
 
 **Not detected.** Loss between a leader and its clients only, CPU time that a hypervisor takes, and a jitter of up to 40 ms, for which a test requires
 that no leader moves.
