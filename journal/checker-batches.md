@@ -65,8 +65,9 @@ shrink it, but an explanation could no longer show the wrong field.
 
 A program linked the old and the new checker, and compared their rules and gaps, and for passing histories their counts and latencies.
 
-- **Mutants:** every seed of the embedded campaign up to the first that detects each mutant, 1,354 histories. None differed. 87 of 90 mutants were
-  detected. The comparison was stopped before the other three, two of them in a seed whose simulation ran for minutes.
+- **Mutants:** for 87 of the 90, every seed of the embedded campaign up to the first that detects it, and for the other three one detecting seed.
+  None of the 1,357 histories differed. The sweep was stopped early, because the simulation of seed 122 ran for minutes with
+  `prepares-exhaust-reserve` and with `stale-rejection-counts`. A later build of the service did not repeat that.
 - **Distorted histories:** correct seeds with moved positions, invocations and completions, and with changed notices and labels. In 804 histories of 101 seeds
   the new checker never lacked a rule. In 6 it added `in-doubt-conflict` to other violations: the old one
   stopped at the wrong result of a slow read.
@@ -90,8 +91,9 @@ Shares of one thread's time on the simulated hot history, before change 6:
 | Execution of mutations | 21% | **Shard** |
 | Reads and notices | 14% | Chunk |
 
-The three stages in bold bound one directory at about 300,000 operations/s, and the barriers between them bound 16 shards at about
-1.5 million. No function has more than 7%. The next steps, by their expected gain:
+Summing the slowest task of each step gives a critical path. By that estimate the three stages in bold bound one directory at about 350,000
+operations/s, and with the barriers between them 16 shards at about 1.5 million. No function has more than 7%. Threads also cost CPU time: the nightly history took 25 s of it on one thread, 31 to 34 s on 8, and
+46 to 48 s on 32. The next steps, by their expected gain:
 
 1. **Evaluate each mutation once.** The lookahead evaluates it on an overlay, and the execution again. The lookahead could write the model itself,
    since the versions are an undo log, and keep each footprint. The audits of dependencies, notices and results would then leave the serial pass.
