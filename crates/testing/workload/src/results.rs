@@ -1,6 +1,5 @@
 //! What the clients of one named phase or group observed.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_client_core::Failure;
@@ -8,13 +7,14 @@ use serde::{Deserialize, Serialize};
 
 /// A latency is rounded up by less than 1%.
 const SIGNIFICANT_BITS: u32 = 8;
+const BUCKETS_PER_DOUBLING: u64 = 1 << (SIGNIFICANT_BITS - 1);
 
 /// An operation counts for the phase in which it was due.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadResults {
     pub counts: ResultCounts,
-    /// The number of operations by their latency in microseconds. A refused one has none.
-    latency_counts: BTreeMap<u64, u64>,
+    /// The number of operations by the [bucket](find_bucket) of their latency. A refused one has none.
+    latency_counts: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,9 +37,14 @@ impl LoadResults {
             Some(TimedOut) => self.counts.timed_out += 1,
             Some(QueueFull | Unavailable | NoSuchShard) => return self.counts.refused += 1,
         }
-        let latency_us = latency.as_micros() as u64;
-        let precision_us = (latency_us.next_power_of_two() >> SIGNIFICANT_BITS).max(1);
-        *self.latency_counts.entry(latency_us.next_multiple_of(precision_us)).or_default() += 1;
+        self.add_latencies(find_bucket(latency.as_micros() as u64), 1);
+    }
+
+    fn add_latencies(&mut self, bucket: usize, count: u64) {
+        if bucket >= self.latency_counts.len() {
+            self.latency_counts.resize(bucket + 1, 0);
+        }
+        self.latency_counts[bucket] += count;
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -48,29 +53,50 @@ impl LoadResults {
         self.counts.timed_out += other.counts.timed_out;
         self.counts.refused += other.counts.refused;
         self.counts.finished_workers += other.counts.finished_workers;
-        for (latency_us, count) in other.latency_counts {
-            *self.latency_counts.entry(latency_us).or_default() += count;
+        for (bucket, count) in other.latency_counts.into_iter().enumerate() {
+            self.add_latencies(bucket, count);
         }
     }
 
     pub fn count_latencies(&self) -> u64 {
-        self.latency_counts.values().sum()
+        self.latency_counts.iter().sum()
     }
 
     /// Uses the nearest rank. Returns zero if there is no latency.
     pub fn compute_percentile(&self, percent: u64) -> Duration {
         let mut remaining_count = (self.count_latencies() * percent).div_ceil(100);
-        let bucket = self.latency_counts.iter().find(|&(_, &count)| {
+        let bucket = self.latency_counts.iter().position(|&count| {
             remaining_count = remaining_count.saturating_sub(count);
-            remaining_count == 0
+            remaining_count == 0 && count > 0
         });
-        Duration::from_micros(bucket.map_or(0, |(&latency_us, _)| latency_us))
+        Duration::from_micros(bucket.map_or(0, get_bucket_limit))
     }
+}
+
+fn find_bucket(latency_us: u64) -> usize {
+    let shift = latency_us.next_power_of_two().ilog2().saturating_sub(SIGNIFICANT_BITS);
+    (u64::from(shift) * BUCKETS_PER_DOUBLING + latency_us.div_ceil(1 << shift)) as usize
+}
+
+/// Returns the highest latency of `bucket`, in microseconds.
+fn get_bucket_limit(bucket: usize) -> u64 {
+    let shift = ((bucket as u64).saturating_sub(1) / BUCKETS_PER_DOUBLING).saturating_sub(1);
+    (bucket as u64 - shift * BUCKETS_PER_DOUBLING) << shift
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_latency_has_the_first_bucket_whose_limit_is_not_below_it() {
+        for latency_us in (1..5000).chain([1 << 24, (1 << 24) + 1, 30_000_000]) {
+            let bucket = find_bucket(latency_us);
+            assert!(
+                (get_bucket_limit(bucket - 1) + 1..=get_bucket_limit(bucket)).contains(&latency_us)
+            );
+        }
+    }
 
     #[test]
     fn merged_percentiles_are_rounded_up_by_less_than_one_percent() {
