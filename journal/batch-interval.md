@@ -21,6 +21,12 @@ The full nightly ran on 32 idle AMD EPYC cores with seeds 101 to 103, alternatin
 With one target, nothing is batched until the machine is nearly full. The first millisecond of an interval saves the most, so the target now rises from 3% at
 an interval of zero to 20% at 9 ms.
 
+That gained little. A nightly of 88 failovers used 323 to 333 s of CPU time, against 349 to 354 s with the single target and 145 to 185 s at `122832d0`, and its
+healthy p50 rose from 0.7 to between 1.1 and 1.4 ms. The two ran on different VMs, and the later build had other changes. At 640,000 operations/s it did halve the
+[load's time in the kernel](client-batches.md#what-each-step-gained). A minimum interval would save more, but would delay calls on a machine with idle cores.
+
+With the rising target, 200 light clients get a p50 of 1.5 ms instead of 6.2, and the full nightly passes on 8 cores in 99.5 s, with a healthy p50 of 26 ms. Each is one run.
+
 ## The delays that remain
 
 - `epoll` rounds a timeout up to a millisecond. A load process without input therefore submits an arrival up to that late, which counts as latency.

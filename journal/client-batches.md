@@ -34,6 +34,20 @@ batches, and so on the machine's load, by a few percent. It cannot show cache mi
 
 A lookup of `flushline bench --interface driver` fell from 9,300 instructions to 5,900.
 
+On 32 idle cores, 40,000 clients offered 640,000 operations/s to 16 shards, which nearly fills the machine. Each pair ran alternately on its own VM, and the
+candidates also have the changes of the servers. The times are µs per operation in the load processes.
+
+| Build | User | Kernel |
+|---|---|---|
+| `122832d0` | 7.7, 7.5, 7.4 | 2.2, 2.7, 2.5 |
+| The third row, with a batch interval that aimed at a wait of 15% | 6.8, 7.0, 6.8 | 5.1, 5.0, 4.9 |
+| `122832d0` | 8.0, 8.0, 7.8 | 1.8, 2.8, 2.9 |
+| The fourth row, with the final batch interval | 6.4, 7.5, 6.8 | 2.3, 1.8, 2.5 |
+
+**So the time fell by only about an eighth.** The kernel's part follows the size of the batches: a process writes to 16 connections. With three threads, `flushline bench` used
+9.0 to 11.0 s of CPU time instead of 12.9 to 13.9 for two million creates, lookups and removals. It reached 253,000 to 308,000 creates/s and 1.0 to 1.1 million lookups/s.
+We did not measure its own limit, which needs a faster shard.
+
 Valgrind does not provide the vDSO that `rustix` finds through `prctl`, so a process crashes when it first reads the clock. We counted a copy of
 the executable in which `check_elf_base` returns null.
 
@@ -54,6 +68,9 @@ the executable in which `check_elf_base` returns null.
 The history alone exceeds the aim. A call is encoded twice, for the request and for its record, and a result is decoded and encoded again. Recording the
 bytes of the wire would save both, but the record would then come from the code under test. The generator's draws are unchanged, so it
 gained nothing; [load-cost.md](load-cost.md) has the earlier attempts.
+
+A load process takes 80,000 arrivals/s, and so about 70% of a core. In one run of `nightly-10x.toml` on a saturated machine, the processes fell behind and dropped
+11% of the arrivals. More processes would get more of the machine, but send smaller batches. That was not tried.
 
 ## Wrong guesses
 
