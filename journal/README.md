@@ -136,9 +136,10 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Where the time goes](time-tables.md)
 - [A run measures where its time went](time-report.md)
 - [Interfaces of the batch data path](batch-path-interfaces.md)
+- [The leader's path of a request, in batches](leader-batches.md)
 - [The speed targets that remain missed](speed-targets.md)
 - [Throughput](throughput.md)
-- [Taking work off the core thread](core-thread.md)
+- [Taking work off the core thread](core-thread.md). **Partly superseded** by [leader-batches.md](leader-batches.md), which replaced the search threads.
 - [The nightly's CPU time and healthy latency](nightly-cost.md)
 - [The nightly on half the cores](half-the-cores.md). **Partly superseded** by [batch-interval.md](batch-interval.md): an idle server does not wait.
 - [Batches only when cores are short](batch-interval.md)
