@@ -51,7 +51,9 @@ That is the gain of the wider merges, and of not compacting all runs of a growin
 
 - The width of a merge first depended on whether its inputs were resident. After a restart none is, so every start began a compaction.
   It now depends on the budget.
-- Loading at the first tick competed with recovery, so it starts at the second.
+- A restarted replica first indexed its tables on the core thread, one right after another. The stall of a short nightly rose from 134 ms to
+  between 168 and 211, and its healthy p99 from 19 ms to over 140. The merge thread now does it, at 8 MiB/s and from the second tick on. The
+  counts above precede that change, so a run of a few seconds now searches blocks for most of its time.
 - Our estimates of instructions were low by half throughout. Bounds checks, a second parse of each write and calls of `memcpy` for 20 bytes
   add up. Callgrind also counts a large `memcpy` as one instruction per byte.
 

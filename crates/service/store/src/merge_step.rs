@@ -13,6 +13,7 @@ use crate::block::BlockCursor;
 use crate::cursors::{Cursor, merge_cursors};
 use crate::memtable::{Memtable, Visibility};
 use crate::merge::CachedBlocks;
+use crate::residency::LoadStep;
 use crate::table::{EncodedTable, TableBuilder};
 
 /// What passes from each step of a job to the next.
@@ -36,9 +37,16 @@ pub struct StepOutput {
     pub is_exhausted: bool,
 }
 
-/// Merges records until a table is full or a run needs a block that the step does not have.
+/// Merges records until a table is full or a run needs a block that the step does not have. Or it indexes a
+/// table that is to be resident.
 #[derive(Clone)]
-pub struct MergeStep(Arc<Mutex<StepState>>);
+pub struct MergeStep(Work);
+
+#[derive(Clone)]
+enum Work {
+    Merge(Arc<Mutex<StepState>>),
+    Load(Arc<LoadStep>),
+}
 
 struct StepState {
     input: Option<StepInput>,
@@ -47,12 +55,22 @@ struct StepState {
 
 impl MergeStep {
     pub(crate) fn new(input: StepInput) -> Self {
-        Self(Arc::new(Mutex::new(StepState { input: Some(input), output: None })))
+        Self(Work::Merge(Arc::new(Mutex::new(StepState { input: Some(input), output: None }))))
+    }
+
+    pub(crate) fn from_load(step: Arc<LoadStep>) -> Self {
+        Self(Work::Load(step))
     }
 
     /// Computes the result, unless an earlier call did. It takes some milliseconds.
     pub fn run(&self) {
-        let mut state = self.0.lock().expect("a merge step has panicked");
+        let mut state = match &self.0 {
+            Work::Merge(state) => state.lock().expect("a merge step has panicked"),
+            Work::Load(step) => {
+                step.run();
+                return;
+            }
+        };
         if let Some(input) = state.input.take() {
             state.output = Some(input.merge_records());
         }
@@ -60,7 +78,8 @@ impl MergeStep {
 
     pub(crate) fn into_output(self) -> Result<StepOutput, StoreError> {
         self.run();
-        let mut state = self.0.lock().expect("a merge step has panicked");
+        let Work::Merge(state) = self.0 else { unreachable!("a job has only merge steps") };
+        let mut state = state.lock().expect("a merge step has panicked");
         state.output.take().expect("only the step's job takes its output")
     }
 }

@@ -2,8 +2,13 @@
 //!
 //! The newest tables come first: every lookup and scan passes them, and the next compaction reads them. If
 //! the cache can hold the whole tree, all become resident. Followers do the same, so a new leader is warm.
+//!
+//! Indexing a table takes milliseconds, which would delay heartbeats and so lengthen the failure timeouts.
+//! It is therefore a [`crate::MergeStep`].
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
 
 use crate::block::BlockCursor;
 use crate::cache::{BlockHandle, BlockId};
@@ -11,11 +16,14 @@ use crate::encoding::verify_checksum;
 use crate::filter::KeyHash;
 use crate::io::Purpose;
 use crate::resident::{MAX_EXPANSION_FACTOR, Residency, ResidentTableBuilder};
-use crate::table::{Run, Table};
+use crate::space::Extent;
+use crate::table::Run;
 use crate::volume::{Volume, decode_handle};
 
 /// An estimate of the size of a resident table, as a multiple of its size on the disk.
 const TYPICAL_EXPANSION_FACTOR: u64 = 2;
+/// Spreads the work of replicas that start together.
+const LOADED_BYTES_PER_TICK: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct ResidencyManager {
@@ -23,8 +31,26 @@ pub struct ResidencyManager {
     pub resident_bytes: usize,
     has_ticked: bool,
     /// Set at each tick but the first, because a replica that has just restarted has more urgent reads.
-    is_load_due: bool,
-    is_reading: bool,
+    loadable_bytes: usize,
+    state: LoadState,
+}
+
+#[derive(Default)]
+enum LoadState {
+    #[default]
+    Idle,
+    Reading,
+    /// The step waits until the compactor has none.
+    Read(Arc<LoadStep>),
+    Prepared(Arc<LoadStep>),
+}
+
+/// Indexes one table, on any thread.
+pub struct LoadStep {
+    extent_id: u64,
+    index: BlockHandle,
+    data: Bytes,
+    result: OnceLock<Residency>,
 }
 
 /// Returns how much memory the resident tables may take. If the blocks of the others would fit in the cache
@@ -57,7 +83,8 @@ pub fn set_residency(runs: &mut [Arc<Run>], extent_id: u64, residency: Residency
 
 impl ResidencyManager {
     pub fn handle_tick(&mut self) {
-        self.is_load_due = std::mem::replace(&mut self.has_ticked, true);
+        let is_due = std::mem::replace(&mut self.has_ticked, true);
+        self.loadable_bytes = if is_due { LOADED_BYTES_PER_TICK } else { 0 };
     }
 
     /// Evicts the oldest resident tables that exceed the budget. Call it when the runs have changed.
@@ -79,9 +106,10 @@ impl ResidencyManager {
 
     /// Starts to read the newest table that is absent, if it fits beside the newer ones at any expansion.
     pub fn submit_read(&mut self, cache_bytes: usize, runs: &[Arc<Run>], volume: &mut Volume) {
-        if self.is_reading || !std::mem::take(&mut self.is_load_due) {
+        if !matches!(self.state, LoadState::Idle) || self.loadable_bytes == 0 {
             return;
         }
+        let loadable_bytes = std::mem::take(&mut self.loadable_bytes);
         let mut free_bytes = compute_budget(cache_bytes, runs) as usize;
         for table in runs.iter().flat_map(|run| &run.tables) {
             match &table.residency {
@@ -91,9 +119,11 @@ impl ResidencyManager {
                 Residency::Refused => {}
                 Residency::Absent => {
                     let extent = &table.extent;
-                    self.is_reading = MAX_EXPANSION_FACTOR * extent.length as usize <= free_bytes
-                        && volume.io.find_extent_write(extent.id).is_none();
-                    if self.is_reading {
+                    if MAX_EXPANSION_FACTOR * extent.length as usize <= free_bytes
+                        && volume.io.find_extent_write(extent.id).is_none()
+                    {
+                        self.state = LoadState::Reading;
+                        self.loadable_bytes = loadable_bytes.saturating_sub(extent.length as usize);
                         let purpose = Purpose::TableRead(extent.clone());
                         volume.io.submit_extent_read(extent, 0..extent.length.into(), purpose);
                     }
@@ -103,30 +133,61 @@ impl ResidencyManager {
         }
     }
 
-    /// `data` is empty if the read has failed. Damage is left to the scrub and to the reads of blocks.
-    pub fn complete_read(
-        &mut self,
-        runs: &mut [Arc<Run>],
-        volume: &Volume,
-        extent_id: u64,
-        data: &bytes::Bytes,
-    ) {
-        (self.is_reading, self.is_load_due) = (false, true);
+    /// `data` is empty if the read has failed.
+    pub fn complete_read(&mut self, runs: &[Arc<Run>], extent: &Extent, data: Bytes) {
         let mut tables = runs.iter().flat_map(|run| &run.tables);
-        let Some(table) = tables.find(|table| table.extent.id == extent_id) else { return };
-        let is_intact = volume.cache.bad_blocks.iter().all(|id| id.extent_id != extent_id);
-        let residency = is_intact.then(|| decode_table(table, data)).flatten();
-        set_residency(runs, extent_id, residency.unwrap_or(Residency::Refused));
+        self.state =
+            tables.find(|table| table.extent.id == extent.id).map_or(LoadState::Idle, |table| {
+                let data = data.slice(..data.len().min(extent.length as usize));
+                let step = LoadStep {
+                    extent_id: extent.id,
+                    index: table.index,
+                    data,
+                    result: OnceLock::new(),
+                };
+                LoadState::Read(Arc::new(step))
+            });
+    }
+
+    pub fn prepare_step(&mut self) {
+        if let LoadState::Read(step) = &self.state {
+            self.state = LoadState::Prepared(step.clone());
+        }
+    }
+
+    pub fn get_prepared_step(&self) -> Option<&Arc<LoadStep>> {
+        if let LoadState::Prepared(step) = &self.state { Some(step) } else { None }
+    }
+
+    /// Uses the result of the prepared step, and first computes it if no other thread has. Returns whether
+    /// there was one.
+    pub fn finish_step(&mut self, runs: &mut [Arc<Run>], volume: &Volume) -> bool {
+        let Some(step) = self.get_prepared_step() else { return false };
+        let is_intact = volume.cache.bad_blocks.iter().all(|id| id.extent_id != step.extent_id);
+        set_residency(
+            runs,
+            step.extent_id,
+            if is_intact { step.run().clone() } else { Residency::Refused },
+        );
+        self.state = LoadState::Idle;
+        true
     }
 }
 
-fn decode_table(table: &Table, data: &bytes::Bytes) -> Option<Residency> {
+impl LoadStep {
+    /// Damage is left to the scrub and to the reads of blocks.
+    pub fn run(&self) -> &Residency {
+        self.result.get_or_init(|| decode_table(self).unwrap_or(Residency::Refused))
+    }
+}
+
+fn decode_table(LoadStep { extent_id, index, data, .. }: &LoadStep) -> Option<Residency> {
     let open_block = |handle: BlockHandle| {
-        let seed = BlockId::new(&table.extent, handle).to_checksum_seed();
+        let seed = BlockId { extent_id: *extent_id, offset: handle.offset }.to_checksum_seed();
         let block = verify_checksum(data.get(handle.to_range())?, seed)?;
         BlockCursor::seek(data.slice_ref(block), &[]).ok()?
     };
-    let mut index = open_block(table.index)?;
+    let mut index = open_block(*index)?;
     let (mut builder, mut hashes) =
         (ResidentTableBuilder::new(data.len()), Vec::with_capacity(data.len() / 16));
     loop {
@@ -139,7 +200,7 @@ fn decode_table(table: &Table, data: &bytes::Bytes) -> Option<Residency> {
             next_shared_length = block.advance_and_compare().ok()?;
         }
         if !index.advance().ok()? {
-            return Some(builder.finish(&hashes, table.extent.length as usize));
+            return Some(builder.finish(&hashes, data.len()));
         }
     }
 }

@@ -163,9 +163,7 @@ impl Store {
                 self.archive.complete_read(id, &extent, &result.unwrap_or_default())
             }
             (Purpose::TableRead(extent), result) => {
-                let data = result.unwrap_or_default();
-                self.residency.complete_read(&mut self.tree.runs, &self.volume, extent.id, &data);
-                self.tree.has_new_tables = true;
+                self.residency.complete_read(&self.tree.runs, &extent, result.unwrap_or_default())
             }
             (Purpose::StructureRead, result) => self.verify_structure(&result.unwrap_or_default()),
             (Purpose::Reservation { end_offset }, result) => {
@@ -271,6 +269,10 @@ impl Store {
         }
         self.abort_competing_install();
         self.advance_archive();
+        if !self.is_merge_running {
+            self.tree.has_new_tables |=
+                self.residency.finish_step(&mut self.tree.runs, &self.volume);
+        }
         let is_yielding = self.install.is_some() && !self.is_log_awaiting_checkpoint();
         if self.can_run_merge_step() {
             let Self { config, tree, volume, compactor, committer, .. } = self;
@@ -289,13 +291,19 @@ impl Store {
         }
         self.run_repair_step();
         self.index_loader.submit_reads(&self.tree.runs, &mut self.volume);
-        let Self { config, tree, volume, compactor, committer, .. } = self;
+        let Self { config, tree, volume, compactor, committer, residency, .. } = self;
         compactor.is_idle = false;
         if !committer.is_reclaiming_space() && !is_yielding && !self.fullness.is_exhausted {
             compactor.schedule_job(config, tree, volume, is_low_on_space);
             compactor.is_idle = !compactor.has_job() && !tree.is_pinned();
         }
-        compactor.prepare_step(tree, volume);
+        // The caller runs one step at a time, and `advance` would run a second one itself.
+        if residency.get_prepared_step().is_none() {
+            compactor.prepare_step(tree, volume);
+        }
+        if compactor.get_prepared_step().is_none() {
+            residency.prepare_step();
+        }
         self.maintain_caches();
         self.fullness.is_exhausted |= self.begin_commit().is_err();
     }
@@ -324,6 +332,7 @@ impl Store {
         let is_running = self.is_open() && !self.volume.io.has_failed();
         is_running
             && (self.can_run_merge_step()
+                || self.can_run_load_step()
                 || self.has_repair_work()
                 || self.tree.is_scan_budget_exhausted())
     }
@@ -334,12 +343,21 @@ impl Store {
             && self.compactor.can_run_step(&self.volume)
     }
 
+    fn can_run_load_step(&self) -> bool {
+        !self.is_merge_running && self.residency.get_prepared_step().is_some()
+    }
+
     /// Returns the step that the next `advance` would run. The caller runs it instead, on any thread,
     /// and then calls [`Self::handle_merge_completion`].
     pub fn take_merge_step(&mut self) -> Option<MergeStep> {
-        let step = self.compactor.get_prepared_step().filter(|_| self.can_run_merge_step())?;
+        let step = match self.residency.get_prepared_step() {
+            Some(step) => self.can_run_load_step().then(|| MergeStep::from_load(step.clone()))?,
+            None => {
+                self.compactor.get_prepared_step().filter(|_| self.can_run_merge_step())?.clone()
+            }
+        };
         self.is_merge_running = self.is_open() && !self.volume.io.has_failed();
-        self.is_merge_running.then(|| step.clone())
+        self.is_merge_running.then_some(step)
     }
 
     /// Allowed at any time. If the step has not run, a later `advance` runs it, with the same result.

@@ -88,7 +88,14 @@ fn a_tree_that_fits_in_the_cache_is_loaded_without_any_lookup() {
         let config = StoreConfig { cache_bytes, ..build_config() };
         let mut store = BlockingStore::open(load_image(2000), config).unwrap();
         (0..2).for_each(|_| store.store.handle_tick());
-        store.run_until_idle().unwrap();
+        while store.run_step().unwrap() {
+            // As the merge thread does.
+            if let Some(step) = store.store.take_merge_step() {
+                assert!(store.store.take_merge_step().is_none());
+                step.run();
+                store.store.handle_merge_completion();
+            }
+        }
         let results = (0..2000u64).map(|key| store.store.get(&key.to_be_bytes()));
         let found_count =
             results.flatten().filter(|value| value.as_deref() == Some(&VALUE)).count();
