@@ -3,12 +3,14 @@
 mod common;
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use common::{TIMEOUT, TestCluster};
 use flushline_protocol::*;
 use flushline_random::Random;
 use flushline_transport::{
-    BlockingConnection, CallError, CloseReason, ClusterDirectory, Connector, Identity,
+    BlockingConnection, CallError, CloseReason, ClusterDirectory, Connector, DatagramKind,
+    DatagramSession, DatagramSocket, Endpoint, Event, Identity, MAX_DATAGRAM_BYTES, Payload,
 };
 use serde::ser::{Serialize, SerializeTuple, Serializer};
 use serde_json::json;
@@ -145,6 +147,58 @@ fn invalid_name_is_rejected() {
     *payload.last_mut().unwrap() = b'/';
     let reason = get_rejection(&mut connect_as(&cluster, Identity::Client), &RawPayload(payload));
     assert!(reason.starts_with("invalid message"), "{reason}");
+}
+
+#[test]
+fn truncated_request_in_a_datagram_is_ignored() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let directory = ClusterDirectory::new(cluster.path());
+    let address = directory.load_topology().unwrap().get_address(Default::default()).unwrap();
+    let mut endpoint = Endpoint::new().unwrap();
+    let connection =
+        endpoint.connect(address, &directory.load_connector(Identity::Client).unwrap());
+    endpoint.send(connection, &ClientMessage::OpenDatagrams);
+    endpoint.flush();
+    let deadline = Instant::now() + TIMEOUT;
+    let wait_for_input = |endpoint: &mut Endpoint| {
+        assert!(Instant::now() < deadline, "the server did not answer");
+        endpoint.wait(Some(Duration::from_millis(100))).unwrap();
+    };
+    let offer = loop {
+        wait_for_input(&mut endpoint);
+        if let Some(Event::Frame { payload, .. }) = endpoint.next_event()
+            && let Ok(ServerMessage::Datagrams(offer)) = codec::decode(payload)
+        {
+            break offer;
+        }
+    };
+    let mut session = endpoint.create_datagram_session(connection, offer.session).unwrap();
+    let socket = DatagramSocket::open(&endpoint, session.local_ip(), 0).unwrap();
+    let encode_request =
+        |client| codec::encode(&build_request(client, Operation::Getattr { inode: InodeId::ROOT }));
+    let send_payload = |session: &mut DatagramSession, message: &[u8]| {
+        let mut payload = Payload::default();
+        assert!(payload.append_encoded(session, message));
+        socket.send_datagram(session, offer.udp_port, DatagramKind::Frames, &mut payload);
+    };
+    let truncated = encode_request(1);
+    (1..truncated.len()).for_each(|length| send_payload(&mut session, &truncated[..length]));
+
+    // A datagram may be dropped with the invalid one before it, so the request is repeated as by a client.
+    let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+    let answer = loop {
+        send_payload(&mut session, &encode_request(2));
+        wait_for_input(&mut endpoint);
+        assert!(!matches!(endpoint.next_event(), Some(Event::Closed { .. })));
+        if let Some(datagram) = socket.receive_datagram(&mut buffer) {
+            let (_, mut frames) = session.open_datagram(datagram).unwrap();
+            break codec::decode::<ServerMessage>(frames.next().unwrap()).unwrap();
+        }
+    };
+    assert!(
+        matches!(&answer, ServerMessage::Reply(reply) if reply.id.client == ClientId(2)),
+        "{answer:?}"
+    );
 }
 
 fn list_sample_operations(random: &mut Random) -> Vec<Operation> {
