@@ -28,6 +28,8 @@ changed at the same time, so only the first two rows differ by one change alone.
 | Versioned memtable and ranges (`7388981c`) | 40,559 | 20,031 | 14,407 |
 | With resident tables, and a merge that copies no key | 35,155 | 18,763 | 12,302 |
 | With all steps below, and the leader's request batches | 28,862 | 15,090 | 11,034 |
+| With the loading paced, so that part of the run searches blocks (the creates ran at 82% of the rate) | 28,971 | 14,221 | 10,702 |
+| The same over 30 s | | | 8,452 |
 
 The other steps were counted in a loop over the store alone: 300,000 creates with long names among 625,000 files, in batches of 64.
 
@@ -52,14 +54,15 @@ That is the gain of the wider merges, and of not compacting all runs of a growin
 - The width of a merge first depended on whether its inputs were resident. After a restart none is, so every start began a compaction.
   It now depends on the budget.
 - A restarted replica first indexed its tables on the core thread, one right after another. The stall of a short nightly rose from 134 ms to
-  between 168 and 211, and its healthy p99 from 19 ms to over 140. The merge thread now does it, at 8 MiB/s and from the second tick on. The
-  counts above precede that change, so a run of a few seconds now searches blocks for most of its time.
+  between 168 and 211, and its healthy p99 from 19 ms to over 140. The merge thread now does it, at 8 MiB/s and from the second tick on.
+  On 32 idle cores, three short nightlies then had a median stall of 133, 130 and 133 ms and a healthy p99 of 27 ms. `0b89b9c7`, which has no
+  resident tables, had 142, 135 and 135 ms, and 70, 45 and 50 ms.
 - Our estimates of instructions were low by half throughout. Bounds checks, a second parse of each write and calls of `memcpy` for 20 bytes
   add up. Callgrind also counts a large `memcpy` as one instruction per byte.
 
 ## What stands in the way
 
-The store and consensus still take 17,900 instructions of a create, 7,600 of an operation of the mix and 5,500 of a lookup.
+Before the loading was paced, the store and consensus took 17,900 instructions of a create, 7,600 of an operation of the mix and 5,500 of a lookup.
 
 | Part of a create | Instructions | Next step |
 |---|---|---|
