@@ -46,6 +46,12 @@ One run of `.ci/run` at `0f23d321`, from a fresh clone on 32 cores with little o
 The tests used about 8,000 CPU-seconds, so their 349 s are 1.4 times the limit of 250 s. The second phase is since gone: cargo-deny is
 built without optimization, in 180 CPU-seconds, and packaging runs beside the build.
 
+The next run, at `d6778aca`, passed all 1,952 tests in 525 s: 167 s for the checks and the build, and 357 s for the tests. Its only missed race was
+`simulation/memory-grows-while-prepare-is-unresolved.py`. A whole run on two cores has not been timed.
+
+A missed race can also hide a lost test: after the log got its archive, LOSS-8's script never reached its snapshot, and still passed.
+So read the lines `MISSED RACE` after a change of the service.
+
 ## Tests that failed now and then
 
 | Test | Cause | Change |
