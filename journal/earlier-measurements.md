@@ -90,3 +90,43 @@ timed out.
 | `reordered-overwrite` | `reachability` | 97% | 1 | 3 |
 | `late-copy-executes` | `exactly_once` | 6% | 13 | 47 |
 | `unsaved-retirement` | `atomicity` | 8% | 8 | 33 |
+
+## Before the batch data path
+
+### The nightly
+
+Commit `981b79dc` ran `flushline run campaigns/nightly.toml` three times with seed 1. It took 87 to 88 s from command to verdict, with a
+stall of 131 to 134 ms (p50) and a healthy latency of 28 to 29 ms (p99). The other configurations were last measured on an earlier, faster build.
+
+Commit `01eba3d` ran that campaign with seeds 9001 to 9010, and with seeds 9021 to 9030 on ten VMs of 8 cores.
+Seed 9031 ran with `--set load.connections=isolated`. The figures are those of the runs that passed, each with 400 verified failovers.
+
+| Measure | 32 cores | 32 cores, isolated clients | 8 cores |
+|---|---|---|---|
+| Runs that passed | 10 of 10 | 1 of 1 | 7 of 10 |
+| Command to verdict | 83 to 85 s | 99 s | 111 to 164 s |
+| Stall after a power loss | p50 120 to 123 ms, p99 144 to 162 ms | p50 197 ms, p99 413 ms | p50 221 to 376 ms, p99 442 to 744 ms |
+| Healthy latency | p50 7.4 to 8.0 ms, p99 23 to 25 ms | p50 10 ms, p99 746 ms | p50 79 to 152 ms, p99 224 to 1,229 ms |
+| Slowest operation | 3.9 to 6.5 s | 6.6 s | 7.2 to 15.2 s |
+| CPU per operation, load and checker included | 101 to 126 µs | 262 µs | 93 to 117 µs |
+
+Eight cores are marginal. The other three runs were on slower VMs, where they needed over 1,100 s of CPU time, refused
+operations and ended `inconclusive`. Two of them had timeouts.
+
+### 3 billion files
+
+Commit `4e5fc22` ran `flushline run campaigns/nightly.toml --inventory FILE` with
+`--set namespace.files=3000000000 --set namespace.seed=1 --set disk.cold_cache=true` and seed 2, on 48 servers and 24 load machines,
+once for each size of server. All traffic was encrypted, every operation was checked, the final scan read every record of every replica,
+and every crash was replayed. A server stores 63 bytes per file.
+
+| Measure | Four-core servers | Two-core servers |
+|---|---|---|
+| Command to `pass` | 145 s | 169 s |
+| Bulk load; load and faults; final scan; replay | 25 s; 89 s; 9 s; 21 s | 43 s; 96 s; 10 s; 20 s |
+| Healthy latency | p50 13 ms, p99 92 ms | p50 46 ms, p99 918 ms |
+| Slowest operation; net of the outages of its shards | 9.4 s; 3.2 s | 18.5 s; 9.2 s |
+| CPU time; in servers | 5,259 s; 1,244 s | 4,858 s; 1,061 s |
+
+Commit `f2d8045` passed once with seed 3 on other four-core servers, several of which lost over 30% of their time to their hosts. It took 173 s, of which
+the bulk load had 56, and its healthy p99 was 301 ms.

@@ -53,7 +53,7 @@ With seeds 1 to 3, NATS 2.9.10 and Valkey 9.1.0 failed at the first power loss, 
 
 The etcd example with four times its counts passed all 400 failovers twice: with `--jobs 10 --seed 101`, 749 of 920 disk crashes had a
 pending write, and with `--jobs 16 --seed 102`, 743. A failover cost about 0.8 CPU seconds, with etcd and its clients included. Those runs
-shared three cores with other work, so they do not show whether 400 failovers fit into three minutes on 32 cores. That is still to be measured.
+shared three cores with other work, and took longer for that. On 32 idle cores with `--jobs 32`, seeds 111 to 113 passed in 45.5, 45.2 and 44.9 s, and 808, 819 and 828 crashes had a pending write.
 
 ## Wrong guesses
 

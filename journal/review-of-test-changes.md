@@ -125,3 +125,12 @@ relied on. Their author made the changes and wrote this table.
 | LOSS-52's script expects the advice to pass an id, and accepts that the removed machine's own name changes nothing. | It still requires that no repetition removes the second machine. |
 | WRONG-74's script counts one more column, and two scripts downgrade format version 3 instead of 2. | The output and the files have changed. |
 | `every_mutant_breaks_its_promise_within_500_seeds` does not check a history for the register's two mutants. | The simulation of a component has none. They must still be detected within 500 seeds. |
+
+These changes came with the [test runner](test-scheduling.md), the leader's batches and the checker's batches.
+
+| Change | Finding |
+|---|---|
+| The scripts of HANG-36 and HANG-52 keep their disks on a private tmpfs, instead of running alone on real files. | A second reader found their workloads and limits unchanged. Faster flushes make the limit easier, but their author saw each still fail 3 of 3 times without its fix. |
+| `only_valid_requests_are_queued` no longer passes a truncated request, because the core now decodes requests. | That was weaker. `truncated_request_in_a_datagram_is_ignored` restores the case against a real server. |
+| The browser test has 180 s for each browser instead of 60 s for each page. A test in `tests/` reserves one to four cores by its measured use, instead of four. | Not yet checked by a second reader. |
+| The test of damaged streams accepts format version 3. The unit tests of the checker's deferred reads are replaced by tests of its versions. On one machine too, final scans are compared by a sum first. | Not yet checked by a second reader. |

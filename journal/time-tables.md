@@ -84,6 +84,7 @@ With seed 11 it passed in **153 s, where `122832d0` took 184 s.** The limit is s
 
 Requests took 25 ms at the median and 2,327 ms at the 99th percentile, against 31 and 2,408. Healthy ones took 15 and 582 ms, against 20 and 590.
 **The median stall rose from 261 to 347 ms,** and there were 3 spurious elections instead of none. One pair of runs on such hosts does not show whether the code caused that.
+On one machine the same commit had a longer stall too, because it indexed [resident tables](resident-tables.md) on the main thread. That is fixed, but was not measured on these machines again.
 
 The bulk load took 30.8 s in the next run, with half of the machines finished after 14.4 s. So its duration is set by the hosts, and these runs do not
 show a gain from removing its barriers or from the cheaper names: the median machine still needs 50 CPU seconds. A profile of it is flat over the
@@ -118,3 +119,19 @@ about 360 fault slots, or 1.6 s of the schedule. With more writes between two cr
 
 The recoveries are 8 s of the schedule, and no one step dominates them. On a busy machine, the new process starts 15 to 35 ms after the power-on and applies its first entry
 after 40 to 100 ms. The catch-up and the status polls take the rest.
+
+Commit `d6778aca`, which has all these first steps, then ran alternately with `122832d0` on seeds 111 to 113. All six runs passed.
+
+| | `122832d0` | `d6778aca` |
+|---|---|---|
+| Command to verdict, s | 89.2, 88.7, 88.1 | 84.8, 85.0, 85.7 |
+| Load and faults, s | | 81.3, 81.6, 82.5 |
+| Cores during the load: computing, kernel, network, idle, % | | 32 to 33, 16, 9, 41 to 42 |
+| Stall p50, ms | 137.1, 134.4, 132.0 | 136.6, 133.8, 136.1 |
+| Healthy p50, ms | 7.9, 8.0, 7.7 | 1.0, 1.0, 1.1 |
+| Healthy p99, ms | 29.6, 29.2, 28.3 | 32.0, 31.4, 31.9 |
+| CPU time, s | 809, 807, 746 | 1,547, 1,543, 1,557 |
+| Largest server, MiB | 127, 126, 126 | 224, 232, 217 |
+| Spurious elections | 0, 0, 0 | 0, 0, 1 |
+
+Answering at once has doubled the CPU time at this load, and resident tables have nearly doubled the memory. The spurious election was not examined.
