@@ -134,3 +134,5 @@ These changes came with the [test runner](test-scheduling.md), the leader's batc
 | `only_valid_requests_are_queued` no longer passes a truncated request, because the core now decodes requests. | That was weaker. `truncated_request_in_a_datagram_is_ignored` restores the case against a real server. |
 | The browser test has 180 s for each browser instead of 60 s for each page. A test in `tests/` reserves one to four cores by its measured use, instead of four. | Not yet checked by a second reader. |
 | The test of damaged streams accepts format version 3. The unit tests of the checker's deferred reads are replaced by tests of its versions. On one machine too, final scans are compared by a sum first. | Not yet checked by a second reader. |
+| Five tests that disturb a snapshot transfer set its window to the former 8 chunks, because a transfer is now too short for them. Their assertions are unchanged. | Not yet checked by a second reader. |
+| OTHER-11's row was removed when its script passed at delays of 60 ms. | The bug remains at 50 ms, so the row is restored with a second script. |

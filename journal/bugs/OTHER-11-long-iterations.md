@@ -15,3 +15,4 @@ held no election.
 **A late handover** had the same id. With delays of up to 60 ms, 3 of 8 seeds handed over after more than 3 s, because 15 samples gave a noisy median
 and each estimate below the threshold restarted the 0.8 s. With [more samples](../leader-health.md#loss-stalls-and-cpu-time) all 40 seeds of
 `simulation/slightly-slow-leader-hands-over-late.py` take less than 3 s. The range of delays with a late handover is narrower but not empty: at 50 ms, 5 of 16 seeds are late.
+`simulation/barely-slow-leader-hands-over-late.py` is an expected failure for that.

@@ -6,33 +6,7 @@
 Expected: a leader that hands over within 20 s does so within 3 s. With --control the delay is up to 200 ms.
 """
 
-import pathlib
-import tempfile
+from handover_support import has_late_handover
+from reproducer import run_reproducer
 
-from harness_support import run_flushline
-from reproducer import IS_CONTROL, run_reproducer
-
-SEEDS = range(1, 41)
-
-
-def has_successor(seed, timeout_s):
-    pathlib.Path("slow.scenario").write_text(f"""s0r0: lead
-sleep 2s
-s0r0: degrade-network --max-delay-ms {200 if IS_CONTROL else 60}
-within {timeout_s}s
-s0r1,s0r2: wait serving
-""")
-    result = run_flushline("scenario", "slow.scenario", "--seed", seed, "--output", tempfile.mkdtemp())
-    assert result.returncode == 0 or "scenario-timeout" in result.stdout, result.stdout
-    return result.returncode == 0
-
-
-def shows_bug():
-    for seed in SEEDS:
-        if not has_successor(seed, 3) and has_successor(seed, 20):
-            print(f"seed {seed}: the leader handed over, but only after more than 3 s")
-            return True
-    return False
-
-
-run_reproducer(shows_bug)
+run_reproducer(lambda: has_late_handover(max_delay_ms=60))
