@@ -135,3 +135,25 @@ Commit `d6778aca`, which has all these first steps, then ran alternately with `1
 | Spurious elections | 0, 0, 0 | 0, 0, 1 |
 
 Answering at once has doubled the CPU time at this load, and resident tables have nearly doubled the memory. The spurious election was not examined.
+
+### Ten times the load on one machine
+
+`nightly-10x.toml` ran once at `d6778aca` with seed 121, and was `inconclusive` after 185 s. It completed 532,000 operations/s, and 30% of the scheduled ones were refused or dropped.
+
+| Phase | Duration, s | Limit, s | Cores: computing, kernel, network, idle, % |
+|---|---|---|---|
+| Load and faults | 90.4 | 68.8 | 74, 17, 2, 7 |
+| Drain | 7.1 | 0 | 60, 10, 2, 27 |
+| Check | 81.6 | 0 | 29, 4, 0, 67 |
+
+| Process | CPU time, s | Per completed operation, µs |
+|---|---|---|
+| Servers | 1,614 | 32 |
+| Load | 838 | 17 |
+| Agent, with the simulated drives and the crash records | 359 | 7 |
+| Checker | 978 | 19 |
+
+**What stands in the way.** 32 cores have 40 µs for each of 800,000 operations/s, and this run used 75. The load and the checker cost two to three times what they do
+without faults and a backlog, which is 9 and 6 µs. The load's figure includes the refused calls. The checker pauses on busy cores, so most of its work followed the load, and it then left two thirds of the cores idle.
+
+The three scale failures passed with seed 123: 4,000 parked waiters in 77 s, a lock chain of depth 14 in 37 s, and 10,000 pending writes in 19 s.
