@@ -133,6 +133,8 @@ These changes came with the [test runner](test-scheduling.md), the leader's batc
 | The scripts of HANG-36 and HANG-52 keep their disks on a private tmpfs, instead of running alone on real files. | A second reader found their workloads and limits unchanged. Faster flushes make the limit easier, but their author saw each still fail 3 of 3 times without its fix. |
 | `only_valid_requests_are_queued` no longer passes a truncated request, because the core now decodes requests. | That was weaker. `truncated_request_in_a_datagram_is_ignored` restores the case against a real server. |
 | The browser test has 180 s for each browser instead of 60 s for each page. A test in `tests/` reserves one to four cores by its measured use, instead of four. | Not yet checked by a second reader. |
-| The test of damaged streams accepts format version 3. The unit tests of the checker's deferred reads are replaced by tests of its versions. On one machine too, final scans are compared by a sum first. | Not yet checked by a second reader. |
-| Five tests that disturb a snapshot transfer set its window to the former 8 chunks, because a transfer is now too short for them. Their assertions are unchanged. | Not yet checked by a second reader. |
+| The test of damaged streams accepts format version 3. The unit tests of the checker's deferred reads are replaced by tests of its versions. On one machine too, final scans are compared by a sum first. | A second reader found that the test of streams still requires every flipped bit to be detected. The rest is not yet checked by a second reader. |
+| Five tests that disturb a snapshot transfer set its window to the former 8 chunks, because a transfer is now too short for them. Their assertions are unchanged. | A second reader accepted this. Those five cases do not run at the default window. |
+| The test of deferred appends bounds the time in which no disk works. | A second reader found that it still detects a wait for a heartbeat, but no longer bounds the whole commit at 15 ms. |
 | OTHER-11's row was removed when its script passed at delays of 60 ms. | The bug remains at 50 ms, so the row is restored with a second script. |
+| WRONG-5's script damages its marker only in a data block. | It failed once in CI with `ENOENT` for its directory. Blocks end near the marked name, at a position that depends on the order of the creates, and the index of a table repeats the last name of each block. Damaging the index on purpose gave the same failure twice, and `discard-damage` reported the lost names of `/` correctly. Not yet checked by a second reader. |

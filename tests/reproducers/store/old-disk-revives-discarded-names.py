@@ -16,6 +16,10 @@ import time
 from reproducer import IS_CONTROL, require, run_reproducer, wait_until
 from store_support import Session, create_files, damage_marker, print_event, start_cluster
 
+# A table's index repeats the last name of each block, and its damage would cost the whole table, /d included.
+# Only in a data block does the next name follow.
+DATA_BLOCK_MARKER = rb"(?s)-entry-1000(?=.{0,400}-entry-1001)"
+
 
 def list_names(cluster, path):
     reply = Session(cluster).execute_request("readdir", path=path)
@@ -34,7 +38,7 @@ def main():
         path = cluster.get_disk_path(1)
         subprocess.run(["cp", path, f"{path}.old"], check=True)
         for index in range(3):
-            damage_marker(cluster.get_disk_path(index), b"-entry-1000")
+            damage_marker(cluster.get_disk_path(index), DATA_BLOCK_MARKER)
         cluster.inject_fault("power-on", "all")
         assert wait_until(cluster.is_healthy, 20), "the shard did not restart"
         print_event(cluster.run_command("cluster discard-damage --shard 0 --accept-data-loss").stdout)
