@@ -261,6 +261,11 @@ impl NetworkFilter {
         }
     }
 
+    /// Like [`Self::filter_message`], for a packet of another protocol.
+    pub fn filter_packet(&mut self, from: Endpoint, to: Endpoint) -> Delivery {
+        self.apply_rules(from, to, Content::default(), true)
+    }
+
     fn has_typed_rules(&self) -> bool {
         self.rules.iter().any(|(rule, _)| rule.message_type.is_some())
     }

@@ -314,11 +314,8 @@ impl Drive {
         self.is_powered = true;
     }
 
-    pub(crate) fn spill_deltas(
-        &mut self,
-        file: &SpillFile,
-        max_resident_bytes: u64,
-    ) -> io::Result<()> {
+    /// See [`Image::spill_deltas`].
+    pub fn spill_deltas(&mut self, file: &SpillFile, max_resident_bytes: u64) -> io::Result<()> {
         self.model.spill_deltas(file, max_resident_bytes)
     }
 

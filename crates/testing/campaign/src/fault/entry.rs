@@ -152,7 +152,7 @@ impl FaultConfig {
         self.count.unwrap_or(1)
     }
 
-    pub(crate) fn is_background(&self) -> bool {
+    pub fn is_background(&self) -> bool {
         self.background == Some(true)
     }
 
@@ -222,7 +222,7 @@ impl FaultConfig {
     }
 
     /// Rejects every key that would have no effect.
-    fn check_combination(&self) -> Result<(), ConfigError> {
+    pub fn check_combination(&self) -> Result<(), ConfigError> {
         use Fault::*;
         let Self { kind, target, .. } = self;
         let loss = self.get_power_loss();

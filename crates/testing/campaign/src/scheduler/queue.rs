@@ -10,11 +10,14 @@ use flushline_random::Random;
 use super::interpreter::Context;
 use super::target::{list_shards, select_fixed_targets, select_targets_by_role};
 use super::{Placement, Scheduler};
-use crate::{Campaign, ClusterConfig, FaultConfig};
+use crate::{Campaign, ClusterConfig, FaultConfig, ScheduleConfig};
 
-pub(super) struct QueuedFault {
+/// One occurrence of a fault.
+#[derive(Clone)]
+pub struct QueuedFault<T = Option<Vec<ReplicaId>>> {
     pub config: Arc<FaultConfig>,
-    fixed_targets: Option<Vec<ReplicaId>>,
+    /// What was chosen in advance. In a campaign, that is the targets, unless they depend on roles.
+    pub choice: T,
     /// From the start of the load. A timed fault, which has one, ignores the limits of `[schedule]`.
     pub due_offset: Option<Duration>,
     /// False for a repeated attempt, and for an occurrence that shares its due time with another.
@@ -25,7 +28,7 @@ pub(super) struct QueuedFault {
 
 impl QueuedFault {
     fn list_candidate_shards(&self, cluster: ClusterConfig) -> Vec<ShardId> {
-        match &self.fixed_targets {
+        match &self.choice {
             Some(targets) => list_shards(targets),
             None => {
                 cluster.list_shards().filter(|&shard| self.config.is_candidate(shard)).collect()
@@ -34,24 +37,35 @@ impl QueuedFault {
     }
 }
 
-/// Returns the timed faults by due time, then the others in seeded order, then those with `runs_last`.
 pub(super) fn build_queue(
     campaign: &Campaign,
     placement: &Placement,
     random: &mut Random,
 ) -> VecDeque<QueuedFault> {
+    let faults = campaign.faults.iter().flat_map(FaultConfig::expand_crash_points);
+    queue_faults(faults, &campaign.schedule, random, |_, config, random| {
+        select_fixed_targets(config, campaign.cluster, placement, random)
+    })
+}
+
+/// Returns the timed faults by due time, then the others in seeded order, then those with `runs_last`.
+/// `make_choice` is called for each occurrence, with the index of its entry in `faults`.
+pub fn queue_faults<T>(
+    faults: impl Iterator<Item = FaultConfig>,
+    schedule: &ScheduleConfig,
+    random: &mut Random,
+    mut make_choice: impl FnMut(usize, &FaultConfig, &mut Random) -> T,
+) -> VecDeque<QueuedFault<T>> {
     let mut queue = Vec::new();
-    for config in campaign.faults.iter().flat_map(FaultConfig::expand_crash_points).map(Arc::new) {
+    for (index, config) in faults.map(Arc::new).enumerate() {
         let mut due_offset = config.at_s.map(Duration::from_secs_f64);
         for occurrence in 0..config.occurrence_count() {
             queue.push(QueuedFault {
-                fixed_targets: select_fixed_targets(&config, campaign.cluster, placement, random),
+                choice: make_choice(index, &config, random),
                 due_offset,
                 has_own_due_time: occurrence == 0 || config.every_s.is_some(),
-                duration: config.apply_jitter(
-                    config.duration_s.unwrap_or(campaign.schedule.power_off_s),
-                    random,
-                ),
+                duration: config
+                    .apply_jitter(config.duration_s.unwrap_or(schedule.power_off_s), random),
                 config: config.clone(),
                 attempt_count: 0,
             });
@@ -61,11 +75,11 @@ pub(super) fn build_queue(
     }
     let mut last_faults = Vec::from_iter(queue.extract_if(.., |fault| fault.config.is_last()));
     random.shuffle(&mut queue);
-    queue.truncate(campaign.schedule.sampled_faults.map_or(usize::MAX, |count| count as usize));
+    queue.truncate(schedule.sampled_faults.map_or(usize::MAX, |count| count as usize));
     queue.sort_by_key(|fault| {
         (fault.due_offset.is_none(), fault.due_offset, !fault.has_own_due_time)
     });
-    if campaign.schedule.sampled_faults != Some(0) {
+    if schedule.sampled_faults != Some(0) {
         queue.append(&mut last_faults);
     }
     queue.into()
@@ -116,7 +130,7 @@ impl Scheduler {
             |timed: &&QueuedFault| timed.due_offset.is_some_and(|offset| offset < end_offset);
         self.queue.iter().take_while(is_due).any(|timed| {
             let mut candidates = timed.list_candidate_shards(self.cluster).into_iter();
-            match timed.fixed_targets {
+            match timed.choice {
                 Some(_) => candidates.any(|shard| shards.contains(&shard)),
                 None => candidates.all(|shard| shards.contains(&shard)),
             }
@@ -140,7 +154,7 @@ impl Scheduler {
                 && load_time.min(self.now - shard.stable_since) >= min_healthy
                 && !awaited_shards.contains(&id)
         };
-        if let Some(targets) = &fault.fixed_targets {
+        if let Some(targets) = &fault.choice {
             return targets.iter().all(|target| is_available(target.shard)).then(|| {
                 targets.iter().map(|&target| monitor.find_current_member(target)).collect()
             });
