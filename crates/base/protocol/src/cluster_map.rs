@@ -7,6 +7,9 @@
 //!
 //! Shards are only ever added. A new shard first exists, so that servers accept its messages, and is
 //! later *opened* for inodes. Both counts only grow, so they merge in the same way.
+//!
+//! A witness neither serves nor relays requests, so a listing omits witnesses unless its name has
+//! `witnesses` or `all`.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -48,6 +51,22 @@ impl ClusterConfig {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MemberKind {
+    /// Holds a copy of the shard.
+    #[default]
+    Replica,
+    /// Holds only the shard's highest term and log position.
+    Witness,
+}
+
+impl MemberKind {
+    pub fn is_replica(&self) -> bool {
+        *self == Self::Replica
+    }
+}
+
 /// The order is that of a merge: the greater record wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MemberRecord {
@@ -55,6 +74,15 @@ pub struct MemberRecord {
     /// Counts the changes of `address`.
     pub version: u32,
     pub address: SocketAddr,
+    /// Never changes. The `register.bin` of a release without witnesses lacks it.
+    #[serde(default)]
+    pub kind: MemberKind,
+}
+
+impl MemberRecord {
+    pub fn new(kind: MemberKind, address: SocketAddr) -> Self {
+        Self { is_removed: false, version: 0, address, kind }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,7 +166,7 @@ impl ClusterMap {
         self.config.replicas
     }
 
-    /// Returns the number of changes since the cluster was created that this copy contains.
+    /// Returns the number of changes to replicas since the cluster was created that this copy contains.
     pub fn get_epoch(&self) -> u64 {
         self.list_records().map(|(replica, record)| self.count_changes(replica, record)).sum()
     }
@@ -158,6 +186,14 @@ impl ClusterMap {
         &self,
         shard: ShardId,
     ) -> impl Iterator<Item = (ReplicaId, MemberRecord)> + Clone {
+        self.list_all_shard_records(shard).filter(|(_, record)| record.kind.is_replica())
+    }
+
+    /// Includes removed members.
+    pub fn list_all_shard_records(
+        &self,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (ReplicaId, MemberRecord)> + Clone {
         let [first, last] =
             [0, u8::MAX].map(|index| ReplicaId { shard, index: ReplicaIndex(index) });
         self.records.range(first..=last).map(|(&replica, &record)| (replica, record))
@@ -172,7 +208,23 @@ impl ClusterMap {
         self.records.get(&replica).is_some_and(|record| record.is_removed)
     }
 
-    /// Lists the current members of `shard` in ascending order, voters and learners alike.
+    /// Also holds for a removed witness.
+    pub fn is_witness(&self, member: ReplicaId) -> bool {
+        self.records.get(&member).is_some_and(|record| record.kind == MemberKind::Witness)
+    }
+
+    /// Lists the current replicas and witnesses of `shard` in ascending order.
+    pub fn list_all_members(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> + Clone {
+        let records = self.list_all_shard_records(shard);
+        records.filter(|(_, record)| !record.is_removed).map(|(member, _)| member)
+    }
+
+    /// Lists the current witnesses of `shard` in ascending order, voters and learners alike.
+    pub fn list_witnesses(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> + Clone {
+        self.list_all_members(shard).filter(|&member| self.is_witness(member))
+    }
+
+    /// Lists the current replicas of `shard` in ascending order, voters and learners alike.
     pub fn list_members(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> + Clone {
         let records = self.list_shard_records(shard);
         records.filter(|(_, record)| !record.is_removed).map(|(replica, _)| replica)
@@ -191,23 +243,36 @@ impl ClusterMap {
         newest.flatten().unwrap_or(original)
     }
 
-    /// Lists the current members of all shards.
+    /// Lists the current replicas of all shards.
     pub fn list_replicas(&self) -> impl Iterator<Item = (ReplicaId, SocketAddr)> {
         let records = self.list_records().filter(|(_, record)| !record.is_removed);
         records.map(|(replica, record)| (replica, record.address))
     }
 
-    /// Includes removed members.
+    /// Includes removed replicas.
     pub fn list_records(&self) -> impl Iterator<Item = (ReplicaId, MemberRecord)> {
+        self.list_all_records().filter(|(_, record)| record.kind.is_replica())
+    }
+
+    /// Includes removed members.
+    pub fn list_all_records(&self) -> impl Iterator<Item = (ReplicaId, MemberRecord)> {
         self.records.iter().map(|(&replica, &record)| (replica, record))
     }
 
-    /// Adds `replica` or moves it. Has no effect on a removed member.
+    /// Has no effect on a member that the map has.
+    pub fn add_witness(&mut self, witness: ReplicaId, address: SocketAddr) {
+        if !self.records.contains_key(&witness) {
+            self.merge_record(witness, MemberRecord::new(MemberKind::Witness, address));
+        }
+    }
+
+    /// Moves a member, or adds an unknown one as a replica. Has no effect on a removed member.
     pub fn set_address(&mut self, replica: ReplicaId, address: SocketAddr) {
         let previous = self.records.get(&replica).filter(|record| record.address.port() != 0);
         let version = previous
             .map_or(0, |record| record.version.saturating_add((record.address != address).into()));
-        self.merge_record(replica, MemberRecord { is_removed: false, version, address });
+        let kind = self.records.get(&replica).map(|record| record.kind).unwrap_or_default();
+        self.merge_record(replica, MemberRecord { version, ..MemberRecord::new(kind, address) });
     }
 
     /// Call it only once the shard has committed the removal.
@@ -218,7 +283,7 @@ impl ClusterMap {
     /// Takes every record that is newer in `other`. Returns whether there was one.
     pub fn merge(&mut self, other: &Self) -> bool {
         let has_grown = self.merge_added_shards(other);
-        let records = other.list_records();
+        let records = other.list_all_records();
         records.filter(|&(replica, record)| self.merge_record(replica, record)).count() > 0
             || has_grown
     }
@@ -231,7 +296,7 @@ impl ClusterMap {
             for shard in (self.config.shards..other.config.shards.min(MAX_SHARD_COUNT)).map(ShardId)
             {
                 self.config.shards += 1;
-                self.records.extend(other.list_shard_records(shard));
+                self.records.extend(other.list_all_shard_records(shard));
             }
             self.open_shards(open_count);
         }
@@ -276,6 +341,25 @@ mod tests {
         assert!(map.merge(&opened) && !map.merge(&starting) && !map.merge(&initial));
         assert_eq!((map.shard_count(), map.open_shard_count()), (6, 5));
         assert_eq!(map, opened);
+    }
+
+    #[test]
+    fn witnesses_merge_and_move_but_are_no_route_for_a_request() {
+        let initial = ClusterMap::new(ClusterConfig::default(), |_| ([10; 4], 1).into());
+        let (mut source, witness) = (initial.clone(), get_replica(255));
+        source.add_witness(witness, ([10; 4], 2).into());
+        source.set_address(witness, ([10; 4], 3).into());
+        let mut map = initial.clone();
+        assert!(map.merge(&source));
+        assert_eq!(map.get_address(witness), Some(([10; 4], 3).into()));
+        assert!(map.list_witnesses(witness.shard).eq([witness]));
+        assert!(map.list_all_members(witness.shard).eq([0, 1, 2, 255].map(get_replica)));
+        assert!(map.list_records().eq(initial.list_records()));
+        assert_eq!(map.list_changes(witness.shard), []);
+        assert_eq!(map.get_next_member(get_replica(2)), get_replica(0));
+        map.remove_member(witness);
+        map.add_witness(witness, ([10; 4], 4).into());
+        assert!(map.is_witness(witness) && map.list_witnesses(witness.shard).next().is_none());
     }
 
     #[test]

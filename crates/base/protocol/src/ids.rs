@@ -59,6 +59,14 @@ impl ShardId {
     }
 }
 
+impl ReplicaIndex {
+    /// The index of a shard's witness with this number, counted from 0. Witnesses count down from the
+    /// highest index, so that replacing them uses up none of the indexes that replicas get next.
+    pub const fn from_witness_number(number: u8) -> Self {
+        Self(u8::MAX - number)
+    }
+}
+
 impl Era {
     /// Decimal, so that the last six digits of a term count the elections of its era.
     const TERM_COUNT: u64 = 1_000_000;

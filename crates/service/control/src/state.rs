@@ -72,6 +72,8 @@ pub struct ClusterSettings {
     pub max_concurrent_rebuilds: NonZeroU32,
     /// A smaller disk file is extended before its server starts.
     pub capacity_bytes: u64,
+    /// An operator's limit on the witnesses of each shard.
+    pub max_witnesses: Option<u8>,
 }
 
 impl ClusterSettings {
@@ -81,6 +83,7 @@ impl ClusterSettings {
             rebuild_delay_s: const { NonZeroU32::new(300).unwrap() },
             max_concurrent_rebuilds: const { NonZeroU32::new(2).unwrap() },
             capacity_bytes,
+            max_witnesses: None,
         }
     }
 

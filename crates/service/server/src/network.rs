@@ -135,7 +135,7 @@ impl Network {
     pub fn merge_cluster_map(&mut self, map: &ClusterMap) {
         self.topology.map.merge_added_shards(map);
         self.is_grouped = self.endpoint.adapt_pacing(self.topology.open_shard_count());
-        for (peer, record) in map.list_records() {
+        for (peer, record) in map.list_all_records() {
             if self.topology.map.merge_record(peer, record)
                 && let Some(PeerLink::Open(connection)) = self.peer_links.remove(&peer)
             {

@@ -4,8 +4,8 @@ pub use flushline_protocol::Topology;
 use std::net::SocketAddr;
 
 use flushline_protocol::{
-    ClusterConfig, ClusterId, ClusterMap, MAX_SHARD_COUNT, MemberRecord, ReplicaId, ReplicaIndex,
-    ShardId,
+    ClusterConfig, ClusterId, ClusterMap, MAX_SHARD_COUNT, MemberKind, MemberRecord, ReplicaId,
+    ReplicaIndex, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,19 +37,28 @@ struct MemberChange {
     address: SocketAddr,
     version: u32,
     is_removed: bool,
+    #[serde(default, skip_serializing_if = "MemberKind::is_replica")]
+    kind: MemberKind,
 }
 
 impl TopologyFile {
     pub fn new(topology: &Topology) -> Self {
         let mut shards = vec![Vec::new(); topology.shard_count().into()];
         let mut changes = Vec::new();
-        for (replica @ ReplicaId { shard, index }, record) in topology.list_records() {
-            let MemberRecord { is_removed, version, address } = record;
+        for (replica @ ReplicaId { shard, index }, record) in topology.list_all_records() {
+            let MemberRecord { is_removed, version, address, kind } = record;
             if index.0 < topology.replica_count() {
                 shards[usize::from(shard.0)].push(address);
             }
             if topology.count_changes(replica, record) > 0 {
-                changes.push(MemberChange { shard, replica: index, address, version, is_removed });
+                changes.push(MemberChange {
+                    shard,
+                    replica: index,
+                    address,
+                    version,
+                    is_removed,
+                    kind,
+                });
             }
         }
         let open_shard_count = topology.has_added_shards().then(|| topology.open_shard_count());
@@ -84,13 +93,15 @@ impl TopologyFile {
             map.open_shards(open_count);
             map.add_shards(config.shards, get_address);
         }
-        for MemberChange { shard, replica: index, address, version, is_removed } in self.changes {
+        for MemberChange { shard, replica: index, address, version, is_removed, kind } in
+            self.changes
+        {
             if shard.0 >= config.shards {
                 return Err(format!("`changes` names shard {shard}, which `shards` does not have"));
             }
             map.merge_record(
                 ReplicaId { shard, index },
-                MemberRecord { is_removed, version, address },
+                MemberRecord { is_removed, version, address, kind },
             );
         }
         Ok(Topology { cluster_id: self.cluster_id, map })

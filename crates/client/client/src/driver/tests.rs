@@ -236,7 +236,10 @@ fn a_server_at_the_old_address_of_another_supplies_the_map() {
     let config = ClusterConfig { shards: 1, replicas: 3 };
     cluster.topology.map = ClusterMap::new(config, get_old_address);
     fixture.map = cluster.topology.map.clone();
-    fixture.map.merge_record(leader, MemberRecord { is_removed: false, version: 1, address });
+    fixture.map.merge_record(
+        leader,
+        MemberRecord { is_removed: false, version: 1, address, kind: Default::default() },
+    );
     fixture.driver = Driver::new(cluster.create_config(), cluster).unwrap();
     fixture.driver.core_mut().open_session(CLIENT, GROUP);
     fixture.call(GETATTR, 1);

@@ -142,7 +142,7 @@ impl MachineContext {
         let ports = agent.first_server_port.into_iter().flat_map(|first| first..=u16::MAX);
         let ip = agent.address.ip();
         let mut addresses = ports.map(|port| SocketAddr::new(ip, port)).filter(|&address| {
-            state.topology.list_records().all(|(_, record)| record.address != address)
+            state.topology.list_all_records().all(|(_, record)| record.address != address)
         });
         let any_port = PortReservation::new((ip, 0).into())
             .with_context(|| format!("cannot reserve a port on {ip}"))?;
