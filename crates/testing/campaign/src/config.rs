@@ -5,16 +5,17 @@ use std::num::{NonZeroU16, NonZeroU32};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use flushline_control::get_witness_limit;
 use flushline_dataset::{ConfigError, NamespaceConfig, check_range};
 use flushline_faults::LimitName;
 pub use flushline_protocol::ClusterConfig;
-use flushline_protocol::{Errno, MAX_SHARD_COUNT, OperationKind};
+use flushline_protocol::{Errno, MAX_SHARD_COUNT, OperationKind, ReplicaId};
 use flushline_store::StoreConfig;
 use flushline_workload::{LoadConfig, PhaseConfig, RenamePattern};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smart_default::SmartDefault;
 
-use crate::{BackupConfig, CoverageGroup, FaultConfig, LoadRequirements};
+use crate::{BackupConfig, CoverageGroup, FaultConfig, LoadRequirements, Placement};
 
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=1_000_000.0;
 pub(crate) const PERCENT: RangeInclusive<f64> = 0.0..=100.0;
@@ -52,10 +53,20 @@ pub struct Campaign {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PlacementConfig {
-    /// By default, one for each replica.
+    /// By default, one for each replica, and at least one for each member of a shard.
     pub machines: Option<usize>,
-    /// By default, one for each replica of a shard.
+    /// By default, one for each replica of a shard, and one for a sole witness.
     pub domains: Option<usize>,
+    /// The most that a shard has. By default it has as many as `machines` or an inventory allow, and none
+    /// without either.
+    pub witnesses: Option<u8>,
+}
+
+impl PlacementConfig {
+    pub(crate) fn count_machines(self, cluster: ClusterConfig) -> usize {
+        let member_count = cluster.replicas + self.witnesses.unwrap_or(0);
+        self.machines.unwrap_or(cluster.list_replicas().count().max(member_count.into()))
+    }
 }
 
 /// A log-normal distribution, in milliseconds.
@@ -332,6 +343,11 @@ impl Campaign {
         ClusterConfig { shards: shards.try_into().unwrap_or(u16::MAX), ..self.cluster }
     }
 
+    /// Lists the witnesses with which a run without an inventory starts.
+    pub fn list_witnesses(&self) -> Vec<ReplicaId> {
+        Placement::new(self.cluster, self.placement).witnesses
+    }
+
     /// Whether a run starts servers that the initial cluster does not have.
     pub fn adds_servers(&self) -> bool {
         self.replaces_members() || self.get_final_cluster() != self.cluster
@@ -398,8 +414,12 @@ impl Campaign {
         check_range("cluster.shards", self.cluster.shards, 1..=MAX_SHARD_COUNT)?;
         check_choice("cluster.replicas", self.cluster.replicas.into(), &[1, 3, 5])?;
         check_choice("disk.atomic_write_bytes", self.disk.atomic_write_bytes, &[512, 4096])?;
-        let server_count = self.cluster.list_replicas().count();
-        let machine_count = self.placement.machines.unwrap_or(server_count);
+        let witness_count = self.placement.witnesses.map_or(0, usize::from);
+        let max_count = get_witness_limit(self.cluster.replicas, None);
+        check_range("placement.witnesses", witness_count, 0..=max_count)?;
+        let server_count =
+            self.cluster.list_replicas().count() + witness_count * usize::from(self.cluster.shards);
+        let machine_count = self.placement.count_machines(self.cluster);
         check_range("placement.machines", machine_count, 1..=server_count)?;
         check_range("placement.domains", self.placement.domains.unwrap_or(1), 1..=machine_count)?;
         self.disk.flush_latency_ms.validate("disk.flush_latency_ms")?;

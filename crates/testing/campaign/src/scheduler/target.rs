@@ -1,30 +1,59 @@
 //! Chooses the replicas that a fault hits.
 
+use std::collections::BTreeMap;
+
+use flushline_control::{assign_witnesses, get_witness_limit};
 use flushline_protocol::{ReplicaId, ShardId};
 use flushline_random::Random;
 
 use super::monitor::ClusterMonitor;
 use crate::{ClusterConfig, Fault, FaultConfig, PlacementConfig, Target};
 
-/// The replicas of each machine and of each failure domain. No group is empty.
+/// The members of each machine and of each failure domain, replicas first. No group is empty.
 #[derive(Clone, Debug)]
 pub struct Placement {
     pub machines: Vec<Vec<ReplicaId>>,
     pub domains: Vec<Vec<ReplicaId>>,
+    /// Each shard's are in the order in which it adds them.
+    pub witnesses: Vec<ReplicaId>,
 }
 
 impl Placement {
     /// Assigns the replicas to machines in turn, and the machines to domains in turn.
     pub fn new(cluster: ClusterConfig, config: PlacementConfig) -> Self {
-        let machine_count = config.machines.unwrap_or(cluster.list_replicas().count());
-        let domain_count = config.domains.unwrap_or(machine_count.min(cluster.replicas.into()));
+        let (machine_count, replica_count) =
+            (config.count_machines(cluster), cluster.replicas.into());
+        let max_witnesses = config.witnesses.or(Some(0));
+        let witness_count = get_witness_limit(cluster.replicas, max_witnesses)
+            .min(machine_count.saturating_sub(replica_count));
+        let default_count = machine_count.min(replica_count + usize::from(witness_count == 1));
+        let domain_count = config.domains.unwrap_or(default_count);
+        let domains = Vec::from_iter((0..machine_count).map(|it| Some(it % domain_count)));
+        let assignment = (0..machine_count).cycle().take(cluster.list_replicas().count());
+        let assignment = Vec::from_iter(assignment);
+        let witnesses = assign_witnesses(cluster, &assignment, &domains, max_witnesses);
+        Self::from_hosts(cluster.list_replicas().zip(assignment), witnesses, |machine| {
+            domains[machine]
+        })
+    }
+
+    /// Each member is paired with its machine.
+    pub fn from_hosts<Domain: Ord>(
+        replicas: impl Iterator<Item = (ReplicaId, usize)>,
+        witnesses: Vec<(ReplicaId, usize)>,
+        get_domain: impl Fn(usize) -> Domain,
+    ) -> Self {
         let (mut machines, mut domains) =
-            (vec![Vec::new(); machine_count], vec![Vec::new(); domain_count]);
-        for (machine, replica) in (0..machine_count).cycle().zip(cluster.list_replicas()) {
-            machines[machine].push(replica);
-            domains[machine % domain_count].push(replica);
+            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for (member, machine) in replicas.chain(witnesses.iter().copied()) {
+            machines.entry(machine).or_default().push(member);
+            domains.entry(get_domain(machine)).or_default().push(member);
         }
-        Self { machines, domains }
+        Self {
+            machines: machines.into_values().collect(),
+            domains: domains.into_values().collect(),
+            witnesses: witnesses.into_iter().map(|(witness, _)| witness).collect(),
+        }
     }
 }
 

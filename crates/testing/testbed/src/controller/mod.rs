@@ -150,6 +150,7 @@ impl Testbed {
         (!self.has_private_agent()).then(|| Placement {
             machines: machines.into_values().collect(),
             domains: domains.into_values().collect(),
+            witnesses: Vec::new(),
         })
     }
 
