@@ -135,6 +135,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 - [Where the time goes](time-tables.md)
 - [A run measures where its time went](time-report.md)
+- [The cost of simulated drives and crash records](crash-record-cost.md)
 - [Interfaces of the batch data path](batch-path-interfaces.md)
 - [The leader's path of a request, in batches](leader-batches.md)
 - [The speed targets that remain missed](speed-targets.md)

@@ -157,3 +157,8 @@ Answering at once has doubled the CPU time at this load, and resident tables hav
 without faults and a backlog, which is 9 and 6 µs. The load's figure includes the refused calls. The checker pauses on busy cores, so most of its work followed the load, and it then left two thirds of the cores idle.
 
 The three scale failures passed with seed 123: 4,000 parked waiters in 77 s, a lock chain of depth 14 in 37 s, and 10,000 pending writes in 19 s.
+
+## A cold leader on separate machines
+
+The main threads' saturation at 15,000 operations/s has no profile, and one machine has neither those disks nor that network. Two shards with the
+full 187 million files each answer the question: what do a leader's threads do there at 50,000 operations/s per shard?

@@ -1,26 +1,30 @@
 //! The file layout of crash records and saved images.
 //!
-//! An 8-byte magic, a version, a Zstandard stream, and the CRC-32C of all preceding bytes. The
+//! An 8-byte magic, a version, a compressed stream, and the CRC-32C of all preceding bytes. The
 //! stream holds a length-prefixed postcard header and then extents (offset, length, bytes), ended
 //! by an empty extent. Integers are little-endian; the version and the checksum have 32 bits, the
-//! others 64. In version 2, an offset in an archive replaces the extents.
+//! others 64. The stream is an LZ4 frame in version 3, and otherwise a Zstandard frame. In version 2,
+//! an offset in an archive replaces the extents.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use crc32c::{Crc32cReader, Crc32cWriter};
+use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::archive::ArchiveReader;
 use crate::{BlockDevice, Image, ImageDigest, IoCommand};
 
-const INLINE_VERSION: u32 = 1;
+const ZSTD_INLINE_VERSION: u32 = 1;
 const ARCHIVED_VERSION: u32 = 2;
+/// Written while the load runs, so speed matters more than size (journal/crash-record-cost.md).
+const LZ4_INLINE_VERSION: u32 = 3;
 const PREAMBLE_BYTES: u64 = 12;
 const CHECKSUM_BYTES: u64 = 4;
-const COMPRESSION_LEVEL: i32 = 1;
+const ZSTD_LEVEL: i32 = 1;
 /// A header holds at most the cache's payloads and their descriptions.
 const MAX_FIELD_BYTES: u64 = crate::MAX_PENDING_BYTES + crate::DEFAULT_CACHE_BYTES / 2;
 
@@ -39,7 +43,7 @@ pub enum RecordErrorKind {
     Io(#[from] io::Error),
     #[error("the file does not start with the magic {}", .0.escape_ascii())]
     WrongMagic(Magic),
-    #[error("the format version is {0}; this build reads versions 1 and 2")]
+    #[error("the format version is {0}; this build reads versions 1 to 3")]
     UnsupportedVersion(u32),
     #[error("the file is damaged: its checksum does not match")]
     ChecksumMismatch,
@@ -65,9 +69,13 @@ pub fn write_container(
     image: &Image,
     origin: &Image,
 ) -> io::Result<()> {
-    write_file(file, magic, INLINE_VERSION, header, |stream| {
-        image.visit_changes(origin, |offset, data| write_extent(stream, offset, data))?;
-        write_extent(stream, 0, &[])
+    write_file(file, magic, LZ4_INLINE_VERSION, |output| {
+        let frame_info = FrameInfo::new().block_size(BlockSize::Max256KB);
+        let mut stream = FrameEncoder::with_frame_info(frame_info, output);
+        write_header(&mut stream, header)?;
+        image.visit_changes(origin, |offset, data| write_extent(&mut stream, offset, data))?;
+        write_extent(&mut stream, 0, &[])?;
+        Ok(stream.try_finish()?)
     })
 }
 
@@ -78,8 +86,11 @@ pub fn write_archived_container(
     header: &impl Serialize,
     offset: u64,
 ) -> io::Result<()> {
-    write_file(file, magic, ARCHIVED_VERSION, header, |stream| {
-        stream.write_all(&offset.to_le_bytes())
+    write_file(file, magic, ARCHIVED_VERSION, |output| {
+        let mut stream = zstd::Encoder::new(output, ZSTD_LEVEL)?;
+        write_header(&mut stream, header)?;
+        stream.write_all(&offset.to_le_bytes())?;
+        stream.do_finish()
     })
 }
 
@@ -87,16 +98,16 @@ fn write_file(
     file: &mut File,
     magic: Magic,
     version: u32,
-    header: &impl Serialize,
-    write_body: impl FnOnce(&mut zstd::Encoder<Crc32cWriter<&mut File>>) -> io::Result<()>,
+    write_stream: impl FnOnce(&mut Crc32cWriter<&mut File>) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut output = Crc32cWriter::new(file);
     output.write_all(&[&magic[..], &version.to_le_bytes()].concat())?;
-    let mut stream = zstd::Encoder::new(output, COMPRESSION_LEVEL)?;
-    write_field(&mut stream, &postcard::to_stdvec(header).map_err(io::Error::other)?)?;
-    write_body(&mut stream)?;
-    let mut output = stream.finish()?;
+    write_stream(&mut output)?;
     output.write_all(&output.crc32c().to_le_bytes())
+}
+
+fn write_header(stream: &mut impl Write, header: &impl Serialize) -> io::Result<()> {
+    write_field(stream, &postcard::to_stdvec(header).map_err(io::Error::other)?)
 }
 
 pub fn write_extent(stream: &mut impl Write, offset: u64, data: &[u8]) -> io::Result<()> {
@@ -111,7 +122,7 @@ fn write_field(stream: &mut impl Write, data: &[u8]) -> io::Result<()> {
 
 /// The extents that follow a header.
 pub enum Extents {
-    Inline(zstd::Decoder<'static, BufReader<File>>),
+    Inline(Box<dyn Read>),
     Archived { offset: u64 },
 }
 
@@ -129,7 +140,7 @@ pub fn open_container<H: DeserializeOwned>(
         return Err(RecordErrorKind::WrongMagic(magic));
     }
     let version = u32::from_le_bytes(read_array(&mut file)?);
-    if ![INLINE_VERSION, ARCHIVED_VERSION].contains(&version) {
+    if ![ZSTD_INLINE_VERSION, ARCHIVED_VERSION, LZ4_INLINE_VERSION].contains(&version) {
         return Err(RecordErrorKind::UnsupportedVersion(version));
     }
     file.rewind()?;
@@ -139,7 +150,11 @@ pub fn open_container<H: DeserializeOwned>(
         return Err(RecordErrorKind::ChecksumMismatch);
     }
     file.seek(SeekFrom::Start(PREAMBLE_BYTES))?;
-    let mut stream = zstd::Decoder::with_buffer(file)?.single_frame();
+    let frame = file.take(length - PREAMBLE_BYTES - CHECKSUM_BYTES);
+    let mut stream: Box<dyn Read> = match version {
+        LZ4_INLINE_VERSION => Box::new(FrameDecoder::new(frame)),
+        _ => Box::new(zstd::Decoder::with_buffer(frame)?),
+    };
     let header = postcard::from_bytes(&read_field(&mut stream)?)
         .map_err(|error| RecordErrorKind::Malformed(format!("header: {error}")))?;
     if version == ARCHIVED_VERSION {

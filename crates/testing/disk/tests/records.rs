@@ -251,3 +251,17 @@ fn golden_archive_pins_the_packed_format() {
         assert!(read_image(&actual.image) == read_image(&expected.image));
     }
 }
+
+/// A failure here means that stored runs no longer replay. Do not replace the files.
+#[test]
+fn golden_chain_pins_the_lz4_format() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/lz4");
+    let mut model = DiskModel::new(Image::new(CAPACITY_BYTES), AtomicUnit::Bytes512);
+    for id in 1..=2 {
+        write_sectors(&mut model, 120, id);
+        let expected = model.power_off(id, id, Some(Strategy::Uniform)).unwrap();
+        let path = get_crash_path(&directory, id);
+        assert_eq!(fs::read(&path).unwrap()[8..12], 3u32.to_le_bytes());
+        assert!(read_image(&read_crash(&path).unwrap().image) == read_image(&expected.image));
+    }
+}

@@ -93,12 +93,23 @@ impl Base {
     }
 
     pub fn read_at(&self, chunk_index: u64, start: usize, buffer: &mut [u8]) -> io::Result<()> {
-        let Some(base) = self.as_file().filter(|base| base.allocated_chunks.contains(&chunk_index))
-        else {
+        let Some(base) = self.find_file(chunk_index) else {
             buffer.fill(0);
             return Ok(());
         };
         base.read_at(chunk_index * CHUNK_BYTES as u64 + start as u64, buffer)
+    }
+
+    pub fn hash_chunk(&self, chunk_index: u64) -> io::Result<u128> {
+        let Some(base) = self.find_file(chunk_index) else { return Ok(0) };
+        let mut buffer = vec![0; CHUNK_BYTES];
+        base.read_at(chunk_index * CHUNK_BYTES as u64, &mut buffer)?;
+        Ok(hash_chunk(chunk_index, &buffer))
+    }
+
+    /// Returns `None` if the chunk is a hole.
+    fn find_file(&self, chunk_index: u64) -> Option<&BaseFile> {
+        self.as_file().filter(|base| base.allocated_chunks.contains(&chunk_index))
     }
 
     fn as_file(&self) -> Option<&BaseFile> {

@@ -1,6 +1,7 @@
 //! The deltas of one aligned 64 KiB range. Resident sectors override spilled sectors, which
 //! override the base.
 
+use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -31,11 +32,14 @@ impl Chunk {
 
     pub fn write_at(&mut self, start: usize, data: &[u8]) {
         let end = start + data.len();
-        if let Some(growth) = end.checked_sub(self.resident_data.len()) {
-            self.resident_data.reserve_exact(end.next_power_of_two() - end + growth);
-            self.resident_data.extend_from_slice(&super::digest::ZERO_CHUNK[..growth]);
+        let buffer = &mut self.resident_data;
+        if end < buffer.len() {
+            buffer[start..end].copy_from_slice(data);
+        } else {
+            buffer.reserve_exact(end.next_power_of_two() - buffer.len());
+            buffer.resize(start, 0);
+            buffer.extend_from_slice(data);
         }
-        self.resident_data[start..end].copy_from_slice(data);
         self.resident_mask |= build_mask(start, data.len());
         self.hash_difference.take();
     }
@@ -58,19 +62,32 @@ impl Chunk {
         if let Some(difference) = self.hash_difference.get() {
             return Ok(*difference);
         }
+        let hash = hash_chunk(index, &self.read_content(base, index)?);
+        let difference = hash.wrapping_sub(base.hash_chunk(index)?);
+        Ok(*self.hash_difference.get_or_init(|| difference))
+    }
+
+    /// Whether two versions of one chunk are known to be equal without reading them.
+    pub fn is_known_equal(&self, other: &Self) -> bool {
+        let hash = self.hash_difference.get();
+        std::ptr::eq(self, other) || (hash.is_some() && hash == other.hash_difference.get())
+    }
+
+    pub fn read_content(&self, base: &Base, index: u64) -> io::Result<Cow<'_, [u8]>> {
+        if self.resident_mask == SectorMask::MAX {
+            return Ok(Cow::Borrowed(&self.resident_data));
+        }
         let mut buffer = vec![0; CHUNK_BYTES];
-        base.read_at(index, 0, &mut buffer)?;
-        let base_hash = hash_chunk(index, &buffer);
-        self.apply_deltas(0, &mut buffer)?;
-        Ok(*self.hash_difference.get_or_init(|| hash_chunk(index, &buffer).wrapping_sub(base_hash)))
+        self.read_at(base, index, 0, &mut buffer)?;
+        Ok(Cow::Owned(buffer))
     }
 
     /// Returns a chunk with the same content and no resident sector.
     pub fn spill_to(&self, file: &SpillFile) -> io::Result<Self> {
-        let mut buffer = vec![0; CHUNK_BYTES];
-        self.apply_deltas(0, &mut buffer)?;
+        // The mask hides the sectors that would come from the base.
+        let slot = file.store_chunk(&self.read_content(&Base::Zeros, 0)?)?;
         Ok(Self {
-            spilled: Some((self.written_mask(), Arc::new(file.store_chunk(&buffer)?))),
+            spilled: Some((self.written_mask(), Arc::new(slot))),
             hash_difference: self.hash_difference.clone(),
             ..Self::default()
         })

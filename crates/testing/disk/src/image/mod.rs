@@ -8,6 +8,7 @@ mod chunk;
 mod digest;
 mod spill;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::io;
@@ -198,7 +199,8 @@ impl Image {
         assert!(self.has_same_base(previous), "previous has another base");
         let (new_chunks, old_chunks) = (&self.deltas.chunks, &previous.deltas.chunks);
         for index in new_chunks.keys().chain(old_chunks.keys()).collect::<BTreeSet<_>>() {
-            if new_chunks.get(index).map(Arc::as_ptr) == old_chunks.get(index).map(Arc::as_ptr) {
+            let versions = new_chunks.get(index).zip(old_chunks.get(index));
+            if versions.is_some_and(|(new, old)| new.is_known_equal(old)) {
                 continue;
             }
             let (new, old) = (self.read_chunk(*index)?, previous.read_chunk(*index)?);
@@ -209,11 +211,15 @@ impl Image {
         Ok(())
     }
 
-    fn read_chunk(&self, index: u64) -> io::Result<Vec<u8>> {
+    fn read_chunk(&self, index: u64) -> io::Result<Cow<'_, [u8]>> {
         let offset = index * CHUNK_BYTES as u64;
-        let mut buffer = vec![0; (self.capacity_bytes - offset).min(CHUNK_BYTES as u64) as usize];
+        let length = (self.capacity_bytes - offset).min(CHUNK_BYTES as u64) as usize;
+        if let Some(chunk) = self.deltas.chunks.get(&index).filter(|_| length == CHUNK_BYTES) {
+            return chunk.read_content(&self.base, index);
+        }
+        let mut buffer = vec![0; length];
         self.read_at(offset, &mut buffer)?;
-        Ok(buffer)
+        Ok(Cow::Owned(buffer))
     }
 
     /// Yields the chunk index, the offset in the chunk and the range in the buffer of each piece.
