@@ -179,6 +179,8 @@ pub enum Role {
     Foreign,
     /// The shard has committed the removal of this member.
     Removed,
+    /// It holds no data, and records the shard's term and position.
+    Witness,
 }
 
 /// The state of consensus and storage on one replica.

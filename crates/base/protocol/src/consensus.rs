@@ -1,4 +1,4 @@
-//! Messages between the replicas of one shard. Any may be lost, repeated or reordered.
+//! Messages between the members of one shard. Any may be lost, repeated or reordered.
 //!
 //! `docs/replication.md` gives the rules that connect them.
 
@@ -90,6 +90,24 @@ pub enum ConsensusMessage {
     /// The shard has committed the removal of the receiver. The era is as in `Integrity`.
     Removed(Era),
     HealthReport(Box<HealthReport>),
+    RecordRequest(RecordRequest),
+    /// The highest term and position that a witness has durably recorded.
+    RecordResponse {
+        term: Term,
+        nonce: Nonce,
+        position: LogPosition,
+    },
+}
+
+/// A leader or a candidate asks a witness to raise its term and position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordRequest {
+    pub term: Term,
+    pub nonce: Nonce,
+    /// An entry of `term` that a quorum of replicas has flushed, or 0:0.
+    pub position: LogPosition,
+    /// The last one up to `position`, unless that is 0:0.
+    pub configuration: Box<Configuration>,
 }
 
 /// What every member tells every other about ten times a second, and more often on request.
@@ -263,7 +281,8 @@ impl ConsensusMessage {
             Self::VoteResponse(VoteResponse { term, is_granted: true, .. }) => {
                 ConsensusClaim::Vote { term }
             }
-            Self::RestartResponse(RestartResponse { term, position, .. }) => {
+            Self::RestartResponse(RestartResponse { term, position, .. })
+            | Self::RecordResponse { term, position, .. } => {
                 ConsensusClaim::FlushedState { term, position }
             }
             Self::AppendRejection { .. }
@@ -274,6 +293,7 @@ impl ConsensusMessage {
             | Self::RestartQuery { .. }
             | Self::Integrity(..)
             | Self::HealthReport(_)
+            | Self::RecordRequest(_)
             | Self::Superseded
             | Self::Removed(_)
             | Self::SnapshotRequest { .. }
@@ -291,7 +311,7 @@ pub enum ConsensusClaim {
     Vote { term: Term },
     /// An append or heartbeat: the sender has flushed `term`, in which it leads.
     Leadership { term: Term },
-    /// The answer to a restarted replica: the sender has flushed `term` and a log up to `position`.
+    /// The sender has flushed `term`, and a log or a witness's record up to `position`.
     FlushedState { term: Term, position: LogPosition },
     /// Asserts nothing about the disk.
     Nothing,

@@ -57,6 +57,13 @@ pub enum Received {
     ClockJump(Duration),
     /// An operator has forced this process to start its shard. It follows `Started` directly.
     ForcedStart,
+    /// A witness has durably recorded `term` and `position`.
+    PositionRecorded {
+        from: ReplicaIndex,
+        nonce: Fingerprint,
+        term: Term,
+        position: LogPosition,
+    },
 }
 
 impl Received {
@@ -111,6 +118,9 @@ impl Received {
             ConsensusMessage::VoteResponse(VoteResponse {
                 term, nonce, is_granted: true, ..
             }) => Some(Self::Vote { from, nonce: nonce.into(), term }),
+            ConsensusMessage::RecordResponse { term, nonce, position } => {
+                Some(Self::PositionRecorded { from, nonce: nonce.into(), term, position })
+            }
             ConsensusMessage::SnapshotChunk(ref chunk) => Some(Self::Frontier(chunk.position.lsn)),
             ConsensusMessage::Integrity(ref message, _) => {
                 matches!(**message, IntegrityMessage::VerificationResponse(_))

@@ -2,9 +2,9 @@
 
 use crate::{
     Append, ClientId, ConsensusClaim, ConsensusMessage, EncodeOutcome, InodeId, LogPosition, Lsn,
-    Nonce, PeerMessage, ProcessId, ReadRound, ReplicaId, ReplicaIndex, RequestId, RestartResponse,
-    ServerMessage, ShardId, SnapshotId, StripeResponse, StripeResult, Term, TransactionId,
-    TransactionMessage, VoteRequest,
+    Nonce, PeerMessage, ProcessId, ReadRound, RecordRequest, ReplicaId, ReplicaIndex, RequestId,
+    RestartResponse, ServerMessage, ShardId, SnapshotId, StripeResponse, StripeResult, Term,
+    TransactionId, TransactionMessage, VoteRequest,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -92,6 +92,12 @@ pub enum Sent {
     PreparesResolvedFor {
         to: ShardId,
         lsn: Lsn,
+        position: LogPosition,
+    },
+    /// See [`RecordRequest`].
+    RecordRequest {
+        stamp: Stamp,
+        term: Term,
         position: LogPosition,
     },
 }
@@ -185,6 +191,9 @@ impl Sent {
             }
             ConsensusMessage::RestartResponse(RestartResponse { term, position, .. }) => {
                 Self::RestartResponse { stamp: build_stamp(None), term, position }
+            }
+            ConsensusMessage::RecordRequest(RecordRequest { term, nonce, position, .. }) => {
+                Self::RecordRequest { stamp: build_stamp(Some(nonce)), term, position }
             }
             ConsensusMessage::RestartQuery { nonce } => Self::RestartQuery { nonce: nonce.into() },
             _ => Self::Consensus { to, claim: message.to_claim() },

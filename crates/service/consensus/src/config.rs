@@ -15,6 +15,8 @@ pub struct NodeConfig {
     pub replica_count: u8,
     /// Set by a driver whose cluster map names no other member, so that nothing can rebuild this replica.
     pub is_sole_member: bool,
+    /// The member is a witness. Of `store` it uses only the sizes of the disk and of a sector.
+    pub is_witness: bool,
     /// Wins an election among equal logs. Vary it by shard to spread the leaders.
     pub preferred_leader: ReplicaIndex,
     /// Nonces derive from the seed and the start time, so no two starts may share both.
@@ -42,6 +44,7 @@ impl NodeConfig {
             index,
             replica_count,
             is_sole_member: false,
+            is_witness: false,
             preferred_leader: ReplicaIndex(0),
             seed,
             store,

@@ -151,7 +151,7 @@ impl Context {
         self.applied_era() < self.forced_era
     }
 
-    /// Returns every other member, whether it votes or not.
+    /// Returns every other replica, whether it votes or not.
     pub fn list_peers(&self) -> Vec<ReplicaIndex> {
         let members = self.configuration().list_members().into_iter();
         members.filter(|&index| index != self.config.index).collect()
@@ -186,6 +186,7 @@ impl Context {
             // These say nothing about the current term.
             ConsensusMessage::RestartQuery { .. }
             | ConsensusMessage::RestartResponse(_)
+            | ConsensusMessage::RecordResponse { .. }
             | ConsensusMessage::Integrity(..)
             | ConsensusMessage::HealthReport(_)
             | ConsensusMessage::Superseded
@@ -229,8 +230,12 @@ impl Context {
     /// Also drops the held vote requests, whose answers would echo the old nonce and not count.
     pub fn renew_nonce(&mut self) {
         self.nonce = Nonce(self.random.next_u64());
-        self.held_messages
-            .retain(|(.., message)| !matches!(message, ConsensusMessage::VoteRequest(_)));
+        self.held_messages.retain(|(.., message)| {
+            !matches!(
+                message,
+                ConsensusMessage::VoteRequest(_) | ConsensusMessage::RecordRequest(_)
+            )
+        });
     }
 
     /// Withdraws all votes and acknowledgements of this process, as a restart would.

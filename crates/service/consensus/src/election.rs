@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ConsensusMessage, Membership, ReplicaIndex, Term, Timestamp, VoteRequest, VoteResponse,
+    ConsensusMessage, Lsn, Membership, Nonce, ReplicaIndex, Term, Timestamp, VoteRequest,
+    VoteResponse,
 };
 
 use crate::context::Context;
+use crate::leader::send_record_request;
 use crate::membership::{include_all, promote_member};
 use crate::raft::{ElectionPhase, StateRole};
 use crate::restart::{RestartQuery, VoteRestriction};
@@ -88,6 +90,8 @@ impl Election {
             epoch: include_all(known).epoch,
             voters: members.clone(),
             index_count: index_count.max(known.index_count),
+            excluded_witnesses: known.iter_witnesses().collect(),
+            witness_index_count: known.witness_index_count,
             ..Membership::default()
         })
     }
@@ -205,6 +209,9 @@ impl Election {
                 context.config.timeouts.heartbeat
             }
             ElectionPhase::Vote => {
+                for witness in context.configuration().list_witnesses() {
+                    send_record_request(context, witness, Lsn(0));
+                }
                 self.vote_time = Some(context.now());
                 let exponent = self.election_count;
                 self.election_count = (exponent + 1).min(MAX_BACKOFF_EXPONENT);
@@ -319,6 +326,21 @@ impl Election {
         }
     }
 
+    /// A witness that has recorded the candidate's term, or a later one, counts as its third voter.
+    pub fn handle_record_response(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaIndex,
+        recorded_term: Term,
+        nonce: Nonce,
+    ) {
+        let term = context.raft.term();
+        if recorded_term >= term && context.configuration().list_witnesses().contains(&from) {
+            let response = VoteResponse { term, nonce, is_granted: true, is_forced: false };
+            self.handle_response(context, from, ElectionPhase::Vote, response);
+        }
+    }
+
     fn has_grant_from(&self, peer: ReplicaIndex) -> bool {
         self.responses.get(&peer).is_some_and(|response| response.is_granted)
     }
@@ -339,14 +361,16 @@ impl Election {
         };
         let has_granted = |index| index == context.config.index || self.has_grant_from(index);
         let configuration = context.configuration();
+        let has_quorum = match phase {
+            ElectionPhase::PreVote => configuration.has_replica_quorum(has_granted),
+            ElectionPhase::Vote => configuration.has_quorum(has_granted),
+        };
         let mut forced_membership = self.find_replacement_membership(context);
         if let Some(membership) = &forced_membership {
             if !membership.has_quorum(has_granted) {
                 return;
             }
-        } else if !configuration.has_quorum(has_granted)
-            || !configuration.is_voter(context.config.index)
-        {
+        } else if !has_quorum || !configuration.is_voter(context.config.index) {
             // Only a forced replica that supports this candidate has compared it with the floor.
             let is_forced = self.is_forced || self.has_forced_grant();
             let membership = is_forced

@@ -27,6 +27,7 @@ mod restart;
 mod restore_evidence;
 mod snapshot;
 mod validation;
+mod witness;
 
 pub use config::{NodeConfig, Timeouts};
 pub use flushline_protocol::ReadRound;
@@ -37,3 +38,4 @@ pub use node::Node;
 pub use output::{AppliedEntries, NodeError, NodeOutput, TransferError};
 pub use payload::MAX_PROPOSAL_BYTES;
 pub use position::{ExecutedPosition, FlushedLsn, SavedPosition};
+pub use witness::WITNESS_DISK_BYTES;

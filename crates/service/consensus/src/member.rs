@@ -123,7 +123,16 @@ impl Member {
                     query.handle_response(context.now(), from, response);
                 }
             }
+            ConsensusMessage::RecordResponse { term, nonce, position } => match &mut self.leader {
+                // Only another leader can have reached that position.
+                Some(_) if position > context.raft.last_position() => {
+                    context.raft.become_follower(term.max(context.raft.term()), None)
+                }
+                Some(leader) => leader.handle_record_response(context, from, nonce, position),
+                None => self.election.handle_record_response(context, from, term, nonce),
+            },
             ConsensusMessage::RestartQuery { .. }
+            | ConsensusMessage::RecordRequest(_)
             | ConsensusMessage::Integrity(..)
             | ConsensusMessage::HealthReport(_)
             | ConsensusMessage::Superseded
@@ -213,7 +222,7 @@ impl Member {
 
     pub fn advance(&mut self, context: &mut Context) -> Result<(), NodeError> {
         context.report_configuration();
-        self.leader.iter().for_each(|leader| leader.advance_frontier(context));
+        self.leader.iter_mut().for_each(|leader| leader.advance_frontier(context));
         let max_lsn = context.raft.applied_lsn().0 + MAX_APPLIED_PER_ADVANCE.get();
         while context.raft.applied_lsn().0 < context.raft.committed_lsn().0.min(max_lsn) {
             let entries = context.raft.apply_next_range(max_lsn - context.raft.applied_lsn().0)?;

@@ -1,6 +1,8 @@
 //! The changes that lead from one membership to the next.
 
-use flushline_protocol::{MAX_MEMBER_COUNT, Membership, MembershipChange, ReplicaIndex};
+use flushline_protocol::{
+    MAX_MEMBER_COUNT, MAX_WITNESS_COUNT, Membership, MembershipChange, ReplicaIndex,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MembershipError {
@@ -24,6 +26,12 @@ pub enum MembershipError {
     NoQuorum,
     #[error("replica {0} is absent or has not caught up")]
     LaggingMember(ReplicaIndex),
+    #[error("{0} is not the next unused witness index of the shard")]
+    NotNextWitnessIndex(ReplicaIndex),
+    #[error("the shard already has {MAX_WITNESS_COUNT} witnesses")]
+    TooManyWitnesses,
+    #[error("only a shard of 3 replicas can have witnesses, and this one has {0}")]
+    WitnessesUnsupported(u8),
 }
 
 /// `replica_count` is the number of copies that the shard must keep.
@@ -53,6 +61,23 @@ pub fn apply_change(
             }
             next.learners.insert(member, replaces);
             next.index_count += 1;
+        }
+        MembershipChange::AddWitness(member) => {
+            if replica_count != 3 {
+                return Err(MembershipError::WitnessesUnsupported(replica_count));
+            }
+            if Some(member) != current.next_witness_index() {
+                return Err(MembershipError::NotNextWitnessIndex(member));
+            }
+            if current.iter_witnesses().count() >= MAX_WITNESS_COUNT {
+                return Err(MembershipError::TooManyWitnesses);
+            }
+            next.excluded_witnesses.insert(member);
+            next.witness_index_count += 1;
+        }
+        MembershipChange::Remove(member) if current.is_witness(member) => {
+            next.witnesses.remove(&member);
+            next.excluded_witnesses.remove(&member);
         }
         MembershipChange::Remove(member) => {
             if next.learners.remove(&member).is_none() {
@@ -102,9 +127,11 @@ pub fn exclude_voter(current: &Membership, voter: ReplicaIndex) -> Membership {
     next
 }
 
-/// What `force-start` counts with. The epoch exceeds that of any change which was in progress.
+/// What `force-start` counts with: all replicas and no witness. The epoch exceeds that of any change
+/// which was in progress.
 pub fn include_all(current: &Membership) -> Membership {
     let mut next = Membership { epoch: current.epoch + 2, ..current.clone() };
     next.voters.append(&mut next.excluded);
+    next.excluded_witnesses.append(&mut next.witnesses);
     next
 }

@@ -1,9 +1,10 @@
-//! The public interface of a replica.
+//! The public interface of a member.
 
 mod life_cycle;
 mod senders;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use flushline_device::IoCompletion;
@@ -11,7 +12,7 @@ use flushline_protocol::{
     ConsensusMessage, CpuPressure, Era, IntegrityMessage, Invalidation, LogPosition, LogStatus,
     Lsn, MembershipChange, Nonce, ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
 };
-use flushline_store::{CacheMiss, Store, WriteBatchBuilder};
+use flushline_store::{CacheMiss, Store, StoreError, WriteBatchBuilder};
 
 use crate::context::Context;
 use crate::health::{HandoverReason, Health};
@@ -22,9 +23,13 @@ use crate::payload::{encode_invalidation, split_payload};
 use crate::position::{ExecutedPosition, SavedPosition};
 use crate::restart::{RestartQuery, SpaceQuery};
 use crate::validation::is_well_formed;
+use crate::witness::Witness;
 use crate::{MembershipError, NodeConfig, NodeOutput, TransferError};
 
-/// One replica of a replicated store.
+/// A witness has no timers, so it need not keep its clock running.
+const IDLE_WITNESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One replica of a replicated store, or one of its witnesses.
 ///
 /// Call order: any inputs, `advance`, then `poll_output` until `None`; and `advance` again at
 /// `next_deadline`. Entries are applied only inside `advance`. Any input can end `is_serving`
@@ -51,6 +56,8 @@ enum State {
     Joined(Box<Member>),
     /// The disk is not this replica's. It only answers restart queries, as a member without data.
     Foreign,
+    /// The store is never opened.
+    Witness(Box<Witness>),
     Removed,
     Failed,
 }
@@ -62,9 +69,13 @@ impl Node {
     /// without data copies it from a peer and never leads, so a shard that has lost all its disks
     /// does not start afresh.
     pub fn new(config: NodeConfig, now: Timestamp) -> Self {
+        let mut context = Context::new(config, now);
         Self {
-            context: Context::new(config, now),
-            state: State::Opening,
+            state: match config.is_witness {
+                true => State::Witness(Box::new(Witness::new(&mut context))),
+                false => State::Opening,
+            },
+            context,
             query_nonces: BTreeMap::new(),
             renewal_time: None,
             space_query: SpaceQuery::default(),
@@ -86,6 +97,9 @@ impl Node {
             return;
         }
         match (&mut self.state, message) {
+            (State::Witness(witness), message) => {
+                witness.handle_message(&mut self.context, from, message)
+            }
             (_, ConsensusMessage::RestartQuery { nonce }) => self.answer_restart_query(from, nonce),
             (_, ConsensusMessage::HealthReport(report)) => {
                 self.context.health.handle_report(&mut self.context.clock, from, *report)
@@ -151,6 +165,14 @@ impl Node {
 
     pub fn handle_io(&mut self, now: Timestamp, completion: IoCompletion) {
         self.context.clock.advance_to(now);
+        if self.context.config.is_witness {
+            if let State::Witness(witness) = &mut self.state
+                && let Err(error) = witness.handle_io(&mut self.context, completion)
+            {
+                self.report_fatal_error(StoreError::Io(error).into());
+            }
+            return;
+        }
         let is_probe = self
             .context
             .health
@@ -180,6 +202,10 @@ impl Node {
     /// becomes one log write and, up to 64 KiB, one append per follower.
     pub fn advance(&mut self, now: Timestamp) {
         self.context.clock.advance_to(now);
+        if let State::Witness(witness) = &mut self.state {
+            witness.advance(&mut self.context);
+            return self.renew_process_if_due();
+        }
         self.drain_store();
         self.advance_restart();
         if let State::Joined(member) = &mut self.state
@@ -246,6 +272,10 @@ impl Node {
     pub fn next_deadline(&self) -> Timestamp {
         let deadline = match &self.state {
             State::Foreign | State::Removed | State::Failed => None,
+            State::Witness(witness) => match witness.next_deadline().or(self.renewal_time) {
+                None => return self.context.clock.driver_time() + IDLE_WITNESS_INTERVAL,
+                deadline => deadline,
+            },
             _ if self.store().has_pending_work() => Some(self.context.now()),
             _ if self.has_data() && self.integrity.has_pending_work(&self.context) => {
                 Some(self.context.now())
@@ -434,6 +464,7 @@ impl Node {
 
     pub fn get_status(&self) -> LogStatus {
         let (role, awaited_replicas) = match &self.state {
+            State::Witness(witness) => return witness.get_status(),
             State::Opening | State::Failed => (Role::Recovering, Vec::new()),
             State::Removed => (Role::Removed, Vec::new()),
             State::Foreign => (Role::Foreign, Vec::new()),

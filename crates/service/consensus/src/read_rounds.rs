@@ -128,7 +128,7 @@ impl ReadRounds {
             index == self.own_index
                 || self.followers.get(&index).is_some_and(|follower| follower.confirmed >= round)
         };
-        if round <= self.confirmed || !configuration.has_quorum(has_confirmed) {
+        if round <= self.confirmed || !configuration.has_replica_quorum(has_confirmed) {
             return None;
         }
         for follower in self.followers.values_mut() {

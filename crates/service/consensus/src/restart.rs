@@ -12,6 +12,7 @@
 //! - A voter that was not asked learns of the restart from the next response of one that was.
 //! - An old disk names old voters. But a quorum of those flushed the change that replaced them, so an
 //!   answer names the next voters, and the rule applies to them too.
+//! - A witness answers like a voter whose log ends at the position that it has recorded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,6 +40,8 @@ pub struct RestartQuery {
     response_times: BTreeMap<ReplicaIndex, Timestamp>,
     /// The floor that the operator of a forced start has set, which needs no peer's answer.
     min_position: LogPosition,
+    /// A forced start abandons the entries that only a witness knows of.
+    ignores_witnesses: bool,
     has_reported_divergence: bool,
 }
 
@@ -56,6 +59,7 @@ impl RestartQuery {
             responses: BTreeMap::new(),
             response_times: BTreeMap::new(),
             min_position: forced_start.map(|start| start.min_position).unwrap_or_default(),
+            ignores_witnesses: context.config.override_restart_rule,
             has_reported_divergence: false,
         }
     }
@@ -76,7 +80,9 @@ impl RestartQuery {
         self.retry_deadline = context.now() + context.config.timeouts.heartbeat;
         // A blank disk names only the first members, which may all be gone.
         let senders = context.processes.iter_peers();
-        let members = self.iter_memberships().flat_map(Membership::iter_members).chain(senders);
+        let members =
+            self.iter_memberships().flat_map(|it| it.iter_members().chain(it.iter_witnesses()));
+        let members = members.chain(senders);
         for peer in BTreeSet::from_iter(members.filter(|&index| index != self.own_index)) {
             context.send_message(peer, ConsensusMessage::RestartQuery { nonce: self.nonce });
         }
@@ -119,7 +125,7 @@ impl RestartQuery {
         // A peer can apply a configuration before it flushes the term of that entry.
         response.term = response.term.max(configuration.position.term);
         if let Some(earlier) = self.responses.get(&from) {
-            // The peer may have been the only witness of an entry that an absent voter still has.
+            // The peer's answer may be the only one that names an entry which an absent voter still has.
             if response.has_lost_data
                 && response.position < earlier.position
                 && !self.list_awaited_voters().is_empty()
@@ -153,10 +159,19 @@ impl RestartQuery {
             .collect()
     }
 
-    /// Counts the `members` that have answered and are not known to have lost data.
-    fn count_intact_peers(&self, members: &BTreeSet<ReplicaIndex>) -> usize {
-        let responses = members.iter().filter_map(|member| self.responses.get(member));
-        responses.filter(|response| !response.has_lost_data).count()
+    /// Whether `peer` has answered, and is not known to have lost data.
+    fn is_intact(&self, peer: ReplicaIndex) -> bool {
+        self.responses.get(&peer).is_some_and(|response| !response.has_lost_data)
+    }
+
+    /// Yields the other voting replicas that are known to have lost data.
+    fn iter_lost_peers(&self, membership: &Membership) -> impl Iterator<Item = ReplicaIndex> {
+        let voters = membership.voters.iter().copied();
+        voters.filter(|voter| self.responses.get(voter).is_some_and(|peer| peer.has_lost_data))
+    }
+
+    fn is_witness(&self, peer: ReplicaIndex) -> bool {
+        self.iter_memberships().any(|membership| membership.is_witness(peer))
     }
 
     /// Whether the local disk is empty, or behind what it acknowledged to the current leader.
@@ -205,15 +220,28 @@ impl RestartQuery {
         membership: &Membership,
         has_lost_data: bool,
     ) -> bool {
-        let voters = &membership.voters;
-        let is_own_intact = voters.contains(&self.own_index) && !has_lost_data;
-        let other_count =
-            voters.len() - self.count_intact_peers(voters) - usize::from(is_own_intact);
-        let witness_count = if Mutant::RestartWithMajority.is_active() { 1 } else { 2 };
-        // All answers together tolerate more old disks, so they get one timeout to arrive.
-        !voters.iter().any(|&voter| self.is_awaited(voter))
-            || other_count + witness_count <= membership.quorum_size()
-                && self.has_timed_out(context)
+        let have_answered =
+            |members: &BTreeSet<ReplicaIndex>| !members.iter().any(|&it| self.is_awaited(it));
+        // All answers together reveal more old disks, so they get one timeout to arrive.
+        if have_answered(&membership.voters) {
+            return have_answered(&membership.witnesses)
+                || self.has_found_leader()
+                || self.has_timed_out(context);
+        }
+        // Witnesses keep an absent replica from being excluded, so its answer may never come. If only one
+        // replica has lost data, that is the one bad disk, and the other member of each quorum is intact.
+        let lost_count = self.iter_lost_peers(membership).count()
+            + usize::from(has_lost_data && membership.voters.contains(&self.own_index));
+        let counts_lost_replica = membership.needs_third_voter() && lost_count == 1;
+        let is_counted = |member| {
+            self.is_intact(member)
+                || member == self.own_index && !has_lost_data
+                || counts_lost_replica
+                    && membership.voters.contains(&member)
+                    && !self.is_awaited(member)
+        };
+        let min_count = if Mutant::RestartWithMajority.is_active() { 1 } else { 2 };
+        membership.count_in_every_quorum(is_counted) >= min_count && self.has_timed_out(context)
     }
 
     pub fn has_current_disk_in_every_quorum(&self, context: &Context) -> bool {
@@ -267,7 +295,9 @@ impl RestartQuery {
     }
 
     fn iter_peers_ahead_of(&self, position: LogPosition) -> impl Iterator<Item = ReplicaIndex> {
-        let responses = self.iter_voter_responses();
+        let witnesses = (self.responses.iter().map(|(&peer, response)| (peer, response)))
+            .filter(|&(peer, _)| self.is_witness(peer) && !self.ignores_witnesses);
+        let responses = self.iter_voter_responses().chain(witnesses);
         responses.filter(move |(_, response)| response.position > position).map(|(peer, _)| peer)
     }
 
@@ -275,15 +305,14 @@ impl RestartQuery {
         position < self.min_position || self.iter_peers_ahead_of(position).next().is_some()
     }
 
-    /// Whether the intact voters hold every saved entry, and yet cannot elect without this replica,
-    /// as after an exclusion.
+    /// Whether the floor covers every saved entry, no majority of the replicas has lost data, and yet the
+    /// intact members cannot elect without this replica, as after an exclusion.
     fn is_vote_required(&self) -> bool {
-        let count_intact = |membership: &Membership| self.count_intact_peers(&membership.voters);
+        let is_intact = |member| self.is_intact(member);
         self.iter_memberships().all(|membership| {
-            count_intact(membership) + membership.quorum_size() > membership.voters.len()
-        }) && self
-            .iter_memberships()
-            .any(|membership| count_intact(membership) < membership.quorum_size())
+            membership.count_in_every_quorum(is_intact) > 0
+                && !(membership.needs_third_voter() && self.iter_lost_peers(membership).count() > 0)
+        }) && self.iter_memberships().any(|membership| !membership.has_quorum(is_intact))
     }
 }
 
@@ -354,7 +383,9 @@ impl SpaceQuery {
                 && context.raft.last_position() == self.log_end
                 && query.has_timed_out(context)
                 && query.responses.contains_key(&leader)
-                && query.responses.values().all(|peer| has_flushed_data(context, peer))
+                && (query.responses.iter()).all(|(&index, peer)| {
+                    query.is_witness(index) || has_flushed_data(context, peer)
+                })
         })
     }
 }

@@ -1,7 +1,8 @@
 //! Stateless checks of peer messages. The rules of Raft assume consistent input.
 
 use flushline_protocol::{
-    Append, Configuration, ConsensusMessage, ForcedStart, LogPosition, MAX_MEMBER_COUNT, Term,
+    Append, Configuration, ConsensusMessage, ForcedStart, LogPosition, MAX_MEMBER_COUNT,
+    MAX_WITNESS_COUNT, Term,
 };
 use flushline_store::{MAX_RANGE_BYTES, MAX_SAMPLE_COUNT};
 
@@ -32,10 +33,15 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
         | ConsensusMessage::Superseded
         | ConsensusMessage::Removed(_) => true,
         ConsensusMessage::RestartResponse(response) => {
-            response.term.0 < COUNTER_BOUND
-                && is_valid_position(response.position, response.term)
+            is_valid_state(response.term, response.position)
                 && is_valid_configuration(&response.configuration)
         }
+        ConsensusMessage::RecordRequest(request) => {
+            is_valid_term(request.term)
+                && is_valid_position(request.position, request.term)
+                && is_valid_configuration(&request.configuration)
+        }
+        ConsensusMessage::RecordResponse { term, position, .. } => is_valid_state(*term, *position),
         ConsensusMessage::SnapshotChunk(chunk) => {
             is_valid_term(chunk.term)
                 && is_valid_position(chunk.position, chunk.term)
@@ -58,8 +64,15 @@ pub fn is_valid_configuration(configuration: &Configuration) -> bool {
         && configuration.iter_memberships().all(|membership| {
             membership.epoch < COUNTER_BOUND
                 && membership.iter_members().count() <= MAX_MEMBER_COUNT
+                && membership.iter_witnesses().count() <= MAX_WITNESS_COUNT
+                && membership.iter_members().all(|index| !membership.is_witness_index(index))
                 && membership.has_quorum(|_| true)
         })
+}
+
+/// Whether a disk can hold `term` and `position`.
+pub fn is_valid_state(term: Term, position: LogPosition) -> bool {
+    term.0 < COUNTER_BOUND && is_valid_position(position, term)
 }
 
 /// No replica leads or campaigns in term 0.

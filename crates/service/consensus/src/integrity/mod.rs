@@ -157,7 +157,8 @@ fn send_message(context: &mut Context, to: ReplicaIndex, message: IntegrityMessa
 fn broadcast_message(context: &mut Context, message: &IntegrityMessage) {
     // A disk that does not open names no members.
     let mut peers = std::collections::BTreeSet::from_iter(context.list_peers());
-    peers.extend(context.processes.iter_peers());
+    let others = context.processes.iter_peers();
+    peers.extend(others.filter(|&index| !context.membership().is_witness_index(index)));
     for peer in peers {
         send_message(context, peer, message.clone());
     }

@@ -5,10 +5,11 @@ mod flush_stall;
 mod handover;
 mod peer;
 mod reconfiguration;
+mod witnesses;
 
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{
-    ConsensusMessage, FollowerStatus, LogPosition, Lsn, ReplicaIndex, Term, Timestamp,
+    ConsensusMessage, FollowerStatus, LogPosition, Lsn, Nonce, ReplicaIndex, Term, Timestamp,
 };
 use flushline_store::{LogRetention, ReadToken, WriteBatchBuilder};
 
@@ -16,6 +17,8 @@ use self::deferral::AppendDeferral;
 use self::flush_stall::{FlushStallDetector, StallAction};
 use self::peer::Peer;
 use self::reconfiguration::Reconfiguration;
+use self::witnesses::WitnessPeers;
+pub use self::witnesses::send_record_request;
 use crate::NodeOutput;
 use crate::context::Context;
 use crate::health::HandoverReason;
@@ -41,10 +44,14 @@ pub enum ProposalPriority {
 
 pub struct Leader {
     pub term: Term,
+    /// Of the first entry of `term`.
+    first_lsn: Lsn,
     election_time: Timestamp,
     phase: Phase,
+    /// The other replicas.
     peers: Vec<Peer>,
-    /// The position of the configuration whose members `peers` holds.
+    witnesses: WitnessPeers,
+    /// The position of the configuration whose members `peers` and `witnesses` hold.
     peers_position: Option<LogPosition>,
     reconfiguration: Reconfiguration,
     /// The log space of the mutations that were proposed since the last `advance`.
@@ -81,9 +88,11 @@ impl Leader {
     pub fn new(context: &mut Context) -> Self {
         let mut leader = Self {
             term: context.raft.term(),
+            first_lsn: context.raft.last_position().lsn,
             election_time: context.now(),
             phase: Phase::Starting,
             peers: Vec::new(),
+            witnesses: WitnessPeers::default(),
             peers_position: None,
             reconfiguration: Reconfiguration::default(),
             queued_bytes: 0,
@@ -105,6 +114,7 @@ impl Leader {
             return;
         }
         context.report_configuration();
+        self.witnesses.update_peers(context);
         let indexes = context.list_peers();
         self.peers.retain(|peer| indexes.contains(&peer.index));
         for index in indexes {
@@ -159,8 +169,11 @@ impl Leader {
         {
             return context.now();
         }
-        let fallback_deadlines =
-            [context.read_rounds.next_deadline(), self.deferral.next_deadline()];
+        let fallback_deadlines = [
+            context.read_rounds.next_deadline(),
+            self.deferral.next_deadline(),
+            self.witnesses.next_deadline(),
+        ];
         fallback_deadlines.into_iter().flatten().fold(self.heartbeat_deadline, Ord::min)
     }
 
@@ -184,7 +197,8 @@ impl Leader {
                     as u64
             }),
         };
-        self.peers.iter().map(describe_peer).collect()
+        let witnesses = self.witnesses.iter().map(|witness| witness.get_status(context));
+        self.peers.iter().map(describe_peer).chain(witnesses).collect()
     }
 
     pub fn get_discarded_lsn(&self, index: ReplicaIndex) -> Lsn {
@@ -192,27 +206,32 @@ impl Leader {
     }
 
     /// Commits the longest prefix of the log that a quorum has flushed.
-    pub fn advance_frontier(&self, context: &mut Context) {
+    pub fn advance_frontier(&mut self, context: &mut Context) {
         let committed = context.raft.committed_lsn();
         let own = (context.config.index, *context.raft.flushed_lsn());
-        let flushed = self.peers.iter().map(|peer| (peer.index, peer.counted)).chain([own]);
-        let is_saved = |&lsn: &Lsn| {
-            let holders = flushed.clone().filter(|(_, end)| *end >= lsn).map(|(index, _)| index);
-            let has_flushed = |index| holders.clone().any(|holder| holder == index);
-            match &context.configuration().next {
-                _ if Mutant::NonVoterCounts.is_active() => {
-                    holders.count() >= context.membership().quorum_size()
-                }
-                Some(next) if Mutant::JointQuorumIgnored.is_active() => {
-                    next.has_quorum(has_flushed)
-                }
-                _ => context.configuration().has_quorum(has_flushed),
+        let peers = (self.peers.iter().map(|peer| (peer.index, peer.counted)))
+            .chain(self.witnesses.iter().map(|witness| (witness.index, witness.counted)));
+        let flushed = peers.clone().chain([own]);
+        let has_flushed = |member, lsn| flushed.clone().any(|it| it.0 == member && it.1 >= lsn);
+        let is_replicated = |&lsn: &Lsn| {
+            context.configuration().has_replica_quorum(|index| has_flushed(index, lsn))
+        };
+        let is_saved = |&lsn: &Lsn| match &context.configuration().next {
+            _ if Mutant::NonVoterCounts.is_active() => {
+                let holders = flushed.clone().filter(|(_, end)| *end >= lsn);
+                holders.count() >= context.membership().quorum_size()
             }
+            Some(next) if Mutant::JointQuorumIgnored.is_active() => {
+                next.has_quorum(|index| has_flushed(index, lsn))
+            }
+            _ => context.configuration().has_quorum(|index| has_flushed(index, lsn)),
         };
         let candidates = flushed.clone().map(|(_, lsn)| lsn).filter(|&lsn| lsn > committed);
+        let replicated = (!self.witnesses.is_empty())
+            .then(|| candidates.clone().filter(is_replicated).max().unwrap_or(committed));
         if let Some(lsn) = candidates.filter(is_saved).max() {
-            for peer in self.peers.iter().filter(|peer| peer.counted >= lsn) {
-                context.processes.assert_response_is_current(peer.index);
+            for (index, _) in peers.filter(|(_, end)| *end >= lsn) {
+                context.processes.assert_response_is_current(index);
             }
             let has_flushed = |index| self.find_peer(index).is_some_and(|peer| peer.counted >= lsn);
             if context.is_batching {
@@ -225,6 +244,20 @@ impl Leader {
                 "a quorum of copies has committed entry {lsn}, which is of an earlier term"
             );
         }
+        // An entry of an earlier term can still be replaced, so its position may be unreachable as a floor.
+        self.witnesses.replicated =
+            replicated.filter(|&lsn| lsn >= self.first_lsn).unwrap_or_default();
+    }
+
+    /// Requires that `position` is not beyond the log.
+    pub fn handle_record_response(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaIndex,
+        nonce: Nonce,
+        position: LogPosition,
+    ) {
+        self.witnesses.handle_response(context, from, nonce, position);
     }
 
     /// Handles a follower's message of this term.
@@ -280,6 +313,7 @@ impl Leader {
     /// Asks every follower to acknowledge again: `index` may have forgotten another member's restart.
     pub fn handle_peer_restart(&mut self, context: &mut Context, index: ReplicaIndex) {
         self.peers.iter_mut().for_each(|peer| peer.counted = Lsn(0));
+        self.witnesses.discard_responses();
         self.heartbeat_deadline = context.now();
         if let Some(peer) = self.find_peer_mut(index) {
             peer.discarded = peer.discarded.max(context.raft.get_acknowledged_lsn(index));
@@ -321,7 +355,19 @@ impl Leader {
             }
             peer.send_appends(context, may_defer);
         }
+        if !self.witnesses.is_empty() {
+            let is_third_replica_due = !may_defer && self.have_voters_flushed_frontier(context);
+            self.witnesses.send_due_requests(context, is_heartbeat, is_third_replica_due);
+        }
         self.advance_phase(context)
+    }
+
+    fn have_voters_flushed_frontier(&self, context: &Context) -> bool {
+        let frontier = context.raft.committed_lsn().max(self.first_lsn);
+        *context.raft.flushed_lsn() >= frontier
+            && (self.peers.iter()).all(|peer| {
+                peer.counted >= frontier || !context.configuration().is_voter(peer.index)
+            })
     }
 
     fn may_defer_appends(&mut self, context: &Context) -> bool {
@@ -342,9 +388,13 @@ impl Leader {
 
     fn check_quorum(&self, context: &Context) -> Result<(), StepDownReason> {
         let timeout = QUORUM_TIMEOUT_FACTOR * context.compute_failure_timeout();
-        let has_quorum = context.configuration().has_quorum(|index| {
-            self.find_peer(index).is_none_or(|peer| peer.has_responded_within(context, timeout))
-        });
+        let has_quorum =
+            context.configuration().has_quorum(|index| match self.witnesses.find_peer(index) {
+                Some(witness) => witness.has_responded_within(context, timeout),
+                None => self
+                    .find_peer(index)
+                    .is_none_or(|peer| peer.has_responded_within(context, timeout)),
+            });
         if has_quorum { Ok(()) } else { Err(StepDownReason::QuorumLost) }
     }
 

@@ -79,10 +79,13 @@ impl Peer {
             || self.is_abandoned(context)
     }
 
-    /// Whether the peer is absent, and either an operator has resumed the shard without it or it is
-    /// excluded. A shard commits without an excluded member whether or not its copies have damage.
+    /// Whether the peer is absent, and either an operator has resumed the shard without it, it is excluded,
+    /// or witnesses vote instead. Such a shard commits without it whether or not its copies have damage.
     fn is_abandoned(&self, context: &Context) -> bool {
-        (context.is_resuming() || context.membership().excluded.contains(&self.index))
+        let membership = context.membership();
+        (context.is_resuming()
+            || membership.excluded.contains(&self.index)
+            || membership.needs_third_voter() && membership.voters.contains(&self.index))
             && !self.has_responded_within(context, context.config.timeouts.exclusion)
     }
 

@@ -10,6 +10,7 @@ use flushline_faults::Mutant;
 use flushline_protocol::{Lsn, Membership, MembershipChange, Timestamp};
 
 use super::Leader;
+use super::witnesses::WitnessPeer;
 use crate::context::Context;
 use crate::membership::{MembershipError, apply_change, exclude_voter, promote_member};
 use crate::payload::encode_configuration;
@@ -114,10 +115,39 @@ impl Leader {
             .filter(|peer| !current.voters.contains(&peer.index) && self.may_promote(context, peer))
             .map(|peer| promote_member(current, peer.index));
         let exclusions = (self.peers.iter())
-            .filter(|peer| current.voters.contains(&peer.index))
+            .filter(|peer| current.voters.contains(&peer.index) && !current.needs_third_voter())
             .filter(|peer| !peer.has_responded_within(context, timeout))
             .map(|peer| exclude_voter(current, peer.index));
-        promotions.chain(exclusions).find(|next| self.has_active_quorum(context, next))
+        let mut changes = promotions.chain(self.regroup_witnesses(context)).chain(exclusions);
+        changes.find(|next| self.has_active_quorum(context, next))
+    }
+
+    /// Includes the witnesses that respond, and excludes the silent ones. Returns `None` if there are none.
+    fn regroup_witnesses(&self, context: &Context) -> Option<Membership> {
+        let current = context.membership();
+        let is_voting = |peer: &WitnessPeer| match current.witnesses.contains(&peer.index) {
+            true => peer.has_responded_within(context, context.config.timeouts.exclusion),
+            false => {
+                self.is_witness_current(context, peer)
+                    && peer.counted >= context.configuration().position.lsn
+            }
+        };
+        let list_witnesses = |expected| {
+            let peers = self.witnesses.iter().filter(|peer| is_voting(peer) == expected);
+            BTreeSet::from_iter(peers.map(|peer| peer.index))
+        };
+        let [witnesses, excluded_witnesses] = [true, false].map(list_witnesses);
+        (witnesses != current.witnesses).then(|| Membership {
+            witnesses,
+            excluded_witnesses,
+            ..current.clone()
+        })
+    }
+
+    /// A witness has caught up with its first record, and gets few requests while no commit needs it.
+    fn is_witness_current(&self, context: &Context, peer: &WitnessPeer) -> bool {
+        peer.counted > Lsn(0)
+            && peer.has_responded_within(context, context.compute_failure_timeout())
     }
 
     /// An acknowledgement from before the last change may be that of a disk which is about to be erased.
@@ -139,6 +169,8 @@ impl Leader {
         membership.has_quorum(|index| {
             index == context.config.index
                 || self.find_peer(index).is_some_and(|peer| self.is_current(context, peer))
+                || (self.witnesses.find_peer(index))
+                    .is_some_and(|peer| self.is_witness_current(context, peer))
         })
     }
 
@@ -155,8 +187,9 @@ impl Leader {
         next: Option<&Membership>,
     ) {
         let latest = next.unwrap_or(membership);
+        let members = Vec::from_iter(latest.iter_members().chain(latest.iter_witnesses()));
         assert!(
-            BTreeSet::from_iter(latest.iter_members()).len() == latest.iter_members().count(),
+            BTreeSet::from_iter(&members).len() == members.len(),
             "a member has two roles in {latest}"
         );
         let header = [&encode_configuration(membership, next)[..], &[]];

@@ -22,7 +22,10 @@ impl Node {
     pub fn force_start(&mut self, now: Timestamp, start: &ForcedStart) -> bool {
         self.context.clock.advance_to(now);
         if !is_valid_forced_start(start)
-            || matches!(self.state, State::Foreign | State::Removed | State::Failed)
+            || matches!(
+                self.state,
+                State::Foreign | State::Witness(_) | State::Removed | State::Failed
+            )
         {
             return false;
         }
@@ -83,7 +86,7 @@ impl Node {
     }
 
     pub(super) fn drain_store(&mut self) {
-        while !matches!(self.state, State::Removed | State::Failed)
+        while !matches!(self.state, State::Witness(_) | State::Removed | State::Failed)
             && let Some(output) = self.store_mut().poll_output()
         {
             match output {

@@ -14,6 +14,7 @@ fn get_proven_era(message: &ConsensusMessage) -> Era {
     match message {
         ConsensusMessage::Append(append) => append.term.era(),
         ConsensusMessage::SnapshotChunk(chunk) => chunk.term.era(),
+        ConsensusMessage::RecordRequest(request) => request.position.term.era(),
         ConsensusMessage::RestartResponse(response) => response.position.term.era(),
         _ => Era(0),
     }
@@ -29,7 +30,11 @@ impl Node {
     ) -> bool {
         let context = &mut self.context;
         let sender = find_process(processes, from);
-        let is_running = !matches!(self.state, State::Opening | State::Removed | State::Failed);
+        let is_running = match &self.state {
+            State::Opening | State::Removed | State::Failed => false,
+            State::Witness(witness) => !witness.is_opening(),
+            _ => true,
+        };
         if !is_running || sender.is_none() || from == context.config.index {
             return false;
         }

@@ -10,7 +10,7 @@ use flushline_drive::{Drive, DriveConfig, DriveFault, Latency};
 use flushline_faults::{CrashPoint, LimitName};
 use flushline_protocol::{
     ConsensusClaim, ConsensusMessage, LogPosition, MembershipChange, ProcessList, ReplicaIndex,
-    Term, Timestamp,
+    Role, Term, Timestamp,
 };
 use flushline_random::Random;
 use flushline_store::{BulkLoader, StoreConfig};
@@ -71,6 +71,7 @@ pub struct Cluster {
     pub network: Network,
     pub oracle: Oracle,
     config: NodeConfig,
+    witnesses: BTreeSet<ReplicaIndex>,
     pub initial_image: Image,
     /// At this interval, every serving node gets one proposal and one read.
     pub load_interval: Option<Duration>,
@@ -103,6 +104,7 @@ impl Cluster {
             replicas: Vec::new(),
             random: Random::new(seed),
             config: NodeConfig::new(ReplicaIndex(0), replica_count, seed, store),
+            witnesses: BTreeSet::new(),
             initial_image: image.clone(),
             network: Network {
                 latency: Latency::from_millis(0.2, 0.2),
@@ -138,7 +140,11 @@ impl Cluster {
             seed: self.random.next_u64(),
         };
         self.replicas.push(Replica {
-            config: NodeConfig { index: member, ..self.config },
+            config: NodeConfig {
+                index: member,
+                is_witness: self.witnesses.contains(&member),
+                ..self.config
+            },
             node: None,
             drive: Drive::new(drive_config, image),
             paused_until: Timestamp(0),
@@ -158,14 +164,37 @@ impl Cluster {
     pub fn add_learner(&mut self, replaces: Option<usize>) -> Result<(), MembershipError> {
         let leader = self.find_leader().ok_or(MembershipError::NotServing)?;
         let member = self.get_node(leader).get_status().membership.next_index().unwrap();
-        let replaces = replaces.map(|index| ReplicaIndex(index as u8));
+        let replaces = replaces.map(|index| self.replicas[index].config.index);
         self.get_node(leader)
             .change_membership(MembershipChange::AddLearner { member, replaces })?;
         // The machine exists if an earlier attempt did not commit.
-        if usize::from(member.0) == self.replicas.len() {
+        if self.replicas.iter().all(|replica| replica.config.index != member) {
             self.add_blank_replica(member);
         }
         Ok(())
+    }
+
+    /// Like [`Self::add_learner`].
+    pub fn add_witness(&mut self) -> Result<(), MembershipError> {
+        let leader = self.find_leader().ok_or(MembershipError::NotServing)?;
+        let member = self.get_node(leader).get_status().membership.next_witness_index().unwrap();
+        self.get_node(leader).change_membership(MembershipChange::AddWitness(member))?;
+        if self.witnesses.insert(member) {
+            self.add_blank_replica(member);
+        }
+        Ok(())
+    }
+
+    /// Returns once the leader has applied their inclusion.
+    pub fn add_voting_witnesses(&mut self, witness_count: usize) {
+        self.wait_until("the witnesses vote", |cluster| {
+            let Some(leader) = cluster.find_leader() else { return false };
+            let status = cluster.get_node(leader).get_status();
+            if status.membership.iter_witnesses().count() < witness_count {
+                _ = cluster.add_witness();
+            }
+            status.membership.witnesses.len() == witness_count
+        });
     }
 
     /// Returns a bulk-loaded cluster in which replica 0 has served for a while.
@@ -213,8 +242,9 @@ impl Cluster {
     pub fn kill_process(&mut self, index: usize) {
         self.stop_node(index);
         self.replicas[index].drive.fence_process();
+        let member = self.replicas[index].config.index;
         for node in self.replicas.iter_mut().filter_map(|replica| replica.node.as_mut()) {
-            node.handle_peer_reset(self.now, ReplicaIndex(index as u8));
+            node.handle_peer_reset(self.now, member);
         }
     }
 
@@ -282,7 +312,7 @@ impl Cluster {
                 let membership = cluster.get_node(leader).get_status().membership;
                 let member = cluster.replicas[index].config.index;
                 if !membership.voters.contains(&member) {
-                    return !membership.contains(member);
+                    return !membership.contains(member) || membership.witnesses.contains(&member);
                 }
                 let Some(records) = cluster.scan_current_records(index) else { return false };
                 assert!(
@@ -477,6 +507,14 @@ impl Replica {
 /// Compares a message with the sender's flushed state, unless that is already of a later term.
 fn check_claim(sender: &Node, to: ReplicaIndex, claim: ConsensusClaim) {
     if !sender.is_store_open() {
+        if let ConsensusClaim::FlushedState { term, position } = claim {
+            let status = sender.get_status();
+            let is_durable = status.term >= term && status.flushed_position >= position;
+            assert!(
+                is_durable || status.role != Role::Witness,
+                "safety: {claim:?} is not recorded"
+            );
+        }
         return;
     }
     let flushed = sender.store().flushed_state();

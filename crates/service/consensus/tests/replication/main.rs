@@ -16,3 +16,4 @@ mod restores;
 mod resumption;
 mod retransmission;
 mod throttle;
+mod witnesses;

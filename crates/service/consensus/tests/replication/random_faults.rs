@@ -7,7 +7,7 @@ use std::time::Duration;
 use flushline_drive::SectorDamage::{FlippedBit, Inverted, Unreadable};
 use flushline_drive::{DriveFault, Latency};
 use flushline_faults::CrashPoint;
-use flushline_protocol::{Lsn, MembershipChange, ReplicaIndex, Role};
+use flushline_protocol::{Lsn, MembershipChange, Role};
 
 use crate::cluster::{Cluster, millis};
 
@@ -15,6 +15,7 @@ const FAULTS_PER_SEED: usize = 40;
 
 struct FaultInjector {
     cluster: Cluster,
+    has_witnesses: bool,
     /// The replicas that have lost data, each with the LSN that it must pass to count as repaired,
     /// and whether its disk is old. Corruption can stay undetected, so it counts until the end.
     damaged: Vec<(usize, Lsn, bool)>,
@@ -29,6 +30,7 @@ impl FaultInjector {
         for node in cluster.replicas.iter_mut().filter_map(|replica| replica.node.as_mut()) {
             node.set_batching(peer % 2 == 0);
         }
+        let member = cluster.replicas[peer].config.index;
         match cluster.random.sample_below(29) {
             0..=2 => cluster.power_off(index),
             3 => cluster.kill_process(index),
@@ -49,17 +51,18 @@ impl FaultInjector {
             }
             12 => {
                 if let Some(node) = &mut cluster.replicas[index].node {
-                    let _ = node.transfer_leadership(cluster.now, ReplicaIndex(peer as u8));
+                    let _ = node.transfer_leadership(cluster.now, member);
                 }
             }
             13..=15 => self.damage_disk(index),
             16..=18 => cluster.start_all(),
             19 => cluster.start_replica(index),
             20 | 21 => drop(cluster.add_learner(Some(index))),
+            22 if self.has_witnesses && peer % 3 > 0 => drop(cluster.add_witness()),
             22 => drop(cluster.add_learner(None)),
             23 => {
                 if let Some(leader) = cluster.find_leader() {
-                    let change = MembershipChange::Remove(ReplicaIndex(peer as u8));
+                    let change = MembershipChange::Remove(member);
                     let _ = cluster.get_node(leader).change_membership(change);
                 }
             }
@@ -71,10 +74,11 @@ impl FaultInjector {
         let cluster = &mut self.cluster;
         self.damaged.retain(|&(index, lsn, _)| {
             let status = cluster.replicas[index].node.as_ref().map(|node| node.get_status());
-            status.is_none_or(|status| {
-                status.role == Role::Learner
-                    || status.role != Role::Removed
-                        && status.flushed.min(status.frontier.lsn) <= lsn
+            status.is_none_or(|status| match status.role {
+                Role::Learner => true,
+                Role::Removed => false,
+                Role::Witness => status.flushed <= lsn,
+                _ => status.flushed.min(status.frontier.lsn) <= lsn,
             })
         });
         let (fault, repaired_lsn) = match cluster.random.sample_below(9) {
@@ -113,12 +117,21 @@ fn end_faults(cluster: &mut Cluster) {
 
 fn run_seed(seed: u64) -> Cluster {
     let replica_count = [3, 3, 3, 3, 5, 5, 1][seed as usize % 7];
-    let mut cluster = Cluster::new(seed, replica_count, 100);
+    inject_faults(Cluster::new(seed, replica_count, 100), false)
+}
+
+fn run_seed_with_witnesses(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed, 3, 100);
+    cluster.add_voting_witnesses([2, 2, 1][seed as usize % 3]);
+    inject_faults(cluster, true)
+}
+
+fn inject_faults(mut cluster: Cluster, has_witnesses: bool) -> Cluster {
     let random = &mut cluster.random;
     cluster.network.latency = Latency::from_millis(0.3, [0.3, 3.0, 30.0][random.sample_index(3)]);
     cluster.network.loss_probability = [0.0, 0.02, 0.2][random.sample_index(3)];
     cluster.network.duplicate_probability = [0.0, 0.02, 0.2][random.sample_index(3)];
-    let mut injector = FaultInjector { cluster, damaged: Vec::new() };
+    let mut injector = FaultInjector { cluster, has_witnesses, damaged: Vec::new() };
     for _ in 0..FAULTS_PER_SEED {
         injector.inject_fault();
         let interval =
@@ -148,8 +161,17 @@ fn run_seed(seed: u64) -> Cluster {
 }
 
 #[test]
-#[expect(clippy::disallowed_methods, reason = "the environment only selects the seeds")]
 fn applied_entries_survive_and_progress_resumes() {
+    run_selected_seeds(run_seed);
+}
+
+#[test]
+fn applied_entries_survive_and_progress_resumes_with_witnesses() {
+    run_selected_seeds(run_seed_with_witnesses);
+}
+
+#[expect(clippy::disallowed_methods, reason = "the environment only selects the seeds")]
+fn run_selected_seeds(run_seed: fn(u64) -> Cluster) {
     let range = std::env::var("SEEDS").unwrap_or("0..300".into());
     let (first, end) = range.split_once("..").expect("SEEDS has the form FIRST..END");
     let seeds = first.parse().unwrap()..end.parse().unwrap();

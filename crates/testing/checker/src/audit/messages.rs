@@ -106,6 +106,9 @@ pub(super) fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -
         Sent::VoteRequest { stamp: Stamp { to, .. }, term, .. } => {
             (Some(to_peer(replica, to)), format!("a request for votes in term {term}"))
         }
+        Sent::RecordRequest { stamp: Stamp { to, .. }, term, position } => {
+            (Some(to_peer(replica, to)), format!("a request to record term {term} and {position}"))
+        }
         Sent::Fetch { to, request } => (Some(Actor::Shard(to)), format!("a fetch for {request}")),
         Sent::Refusal => (None, "a refusal".into()),
         Sent::Advisory | Sent::RestartQuery { .. } => (None, "a query or a hint".into()),

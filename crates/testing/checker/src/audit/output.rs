@@ -155,7 +155,9 @@ impl OutputAudit {
                 (process.is_starting_by_force, process.counts_excluded_members) = (true, true);
                 process.restart = RestartAudit::default();
             }
-            Received::EvictionRequest(_) | Received::ClockJump(_) => {}
+            Received::EvictionRequest(_)
+            | Received::ClockJump(_)
+            | Received::PositionRecorded { .. } => {}
         }
     }
 
@@ -463,6 +465,7 @@ impl OutputAudit {
             | Sent::Advisory
             | Sent::Fetch { .. }
             | Sent::VoteRequest { .. }
+            | Sent::RecordRequest { .. }
             | Sent::Retired { .. } => return None,
             Sent::RestartQuery { nonce } => {
                 self.process.restart.send_query(nonce);

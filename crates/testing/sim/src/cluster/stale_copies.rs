@@ -53,7 +53,9 @@ fn get_term(message: &ConsensusMessage) -> Option<Term> {
         PreVoteRequest(request) | VoteRequest(request) => request.term,
         PreVoteResponse(response) | VoteResponse(response) => response.term,
         RestartResponse(response) => response.term,
+        RecordRequest(request) => request.term,
         AppendResponse { term, .. }
+        | RecordResponse { term, .. }
         | AppendRejection { term, .. }
         | TimeoutNow { term }
         | SnapshotRequest { term, .. }

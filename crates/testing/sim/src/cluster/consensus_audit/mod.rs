@@ -102,7 +102,9 @@ impl ConsensusAudit {
         let (_, change) = self.unanswered_changes.swap_remove(index);
         let status = core.get_status(false).log;
         let is_saved = match change {
-            MembershipChange::AddLearner { member, .. } => status.membership.contains(member),
+            MembershipChange::AddLearner { member, .. } | MembershipChange::AddWitness(member) => {
+                status.membership.contains(member)
+            }
             MembershipChange::Remove(member) => !status.membership.contains(member),
             MembershipChange::Exclude(member) => !status.membership.voters.contains(&member),
         };
