@@ -29,7 +29,7 @@ impl DatagramReader {
             if !self.is_readable || self.inputs.frame_count() >= MAX_INPUTS_PER_ITERATION {
                 break;
             }
-            self.is_readable = listener.receive_datagram(|event| self.push_event(event));
+            self.is_readable = listener.receive_datagrams(|event| self.push_event(event));
         }
     }
 
@@ -59,7 +59,7 @@ mod tests {
         Call, ClientMessage, ConnectionId, InodeId, Operation, ReplyMode, Request, RequestId,
         Sequence, codec,
     };
-    use flushline_replica::MAX_OFFLOADED_ITERATION_COST;
+    use flushline_replica::MAX_EXTENDED_ITERATION_COST;
     use flushline_transport::{
         DatagramKind, DatagramSocket, Endpoint, Event, Identity, Payload, Secrets,
     };
@@ -110,7 +110,7 @@ mod tests {
         let mut session = client.create_datagram_session(connection, offer.session).unwrap();
         let socket = DatagramSocket::open(&client, session.local_ip(), 0).unwrap();
         let mut sent_count = 0;
-        while sent_count < 2 * MAX_OFFLOADED_ITERATION_COST {
+        while sent_count < 2 * MAX_EXTENDED_ITERATION_COST {
             let mut payload = Payload::default();
             while payload.append_message(&session, &build_request()) {
                 sent_count += 1;

@@ -1,4 +1,4 @@
-//! Measures how long the calling thread is runnable without a core, and derives a batch interval from that.
+//! Derives a batch interval from how long the calling thread works, and how long it is runnable without a core.
 
 use std::time::Duration;
 
@@ -12,6 +12,11 @@ pub(crate) const MAX_INTERVAL: Duration = Duration::from_millis(100);
 /// of these at an interval of zero to the second at `LONG_INTERVAL`, since short batches save the most per delay.
 const TARGET_RUN_QUEUE_FRACTIONS: [f64; 2] = [0.03, 0.2];
 pub(crate) const LONG_INTERVAL: Duration = Duration::from_millis(9);
+/// Work counts as a wait of this fraction of its duration. So a thread that works for less than 9% of its
+/// time delays nothing, and one that works for 20% gets an interval of 2 ms.
+const BUSY_TIME_WEIGHT: f64 = 1.0 / 3.0;
+/// Work alone causes an interval of at most 6.4 ms, because longer batches would not reduce it.
+const MAX_WEIGHTED_BUSY_FRACTION: f64 = 0.15;
 /// The bounds of the factor by which a sample changes the interval.
 const MIN_FACTOR: f64 = 0.8;
 const MAX_FACTOR: f64 = 2.0;
@@ -28,13 +33,15 @@ pub fn read_run_queue_time() -> Duration {
 }
 
 /// How long a thread lets input accumulate. That buys CPU time with latency, so it is zero unless the
-/// thread waits for cores.
+/// thread is busy or waits for cores.
 #[derive(Default)]
 pub struct BatchInterval {
     interval: Duration,
     sample_start: Timestamp,
     /// The thread's total at `sample_start`.
     run_queue_time: Option<Duration>,
+    /// Since `sample_start`.
+    busy_time: Duration,
 }
 
 impl BatchInterval {
@@ -44,6 +51,10 @@ impl BatchInterval {
 
     pub fn get_client_interval(&self) -> Duration {
         self.interval / CLIENT_POLLS_PER_BATCH
+    }
+
+    pub(crate) fn add_busy_time(&mut self, duration: Duration) {
+        self.busy_time += duration;
     }
 
     /// Returns the duration of the current sample if [`Self::finish_sample`] is due. A sample always
@@ -57,10 +68,12 @@ impl BatchInterval {
     pub fn finish_sample(&mut self, now: Timestamp, run_queue_time: Option<Duration>) {
         let elapsed = now - std::mem::replace(&mut self.sample_start, now);
         let previous_time = std::mem::replace(&mut self.run_queue_time, run_queue_time);
+        let busy_fraction = std::mem::take(&mut self.busy_time).div_duration_f64(elapsed);
+        let min_fraction = (BUSY_TIME_WEIGHT * busy_fraction).min(MAX_WEIGHTED_BUSY_FRACTION);
         // The wakeups, and so the waits, are inversely proportional to the interval. The square root
         // damps the correction, because all threads of the machine make it at once.
         let factor = run_queue_time.zip(previous_time).map_or(UNMEASURED_FACTOR, |(end, start)| {
-            let fraction = end.saturating_sub(start).div_duration_f64(elapsed);
+            let fraction = end.saturating_sub(start).div_duration_f64(elapsed).max(min_fraction);
             (fraction / self.get_target_fraction()).sqrt().clamp(MIN_FACTOR, MAX_FACTOR)
         });
         let interval = if factor > 1.0 {
@@ -100,6 +113,19 @@ mod tests {
         {
             run_samples(&mut batches, |_| fraction);
             assert_eq!(batches.get_server_interval(), expected, "fraction {fraction}");
+        }
+    }
+
+    #[test]
+    fn work_without_a_wait_for_cores_causes_a_bounded_interval() {
+        let mut batches = BatchInterval::default();
+        for (busy_fraction, expected_ms) in [(0.08, 0.0), (0.2, 1.9), (1.0, 6.4), (0.08, 0.0)] {
+            for _ in 0..100 {
+                batches.add_busy_time(SAMPLE_INTERVAL.mul_f64(busy_fraction));
+                batches.finish_sample(batches.sample_start + SAMPLE_INTERVAL, Some(Duration::ZERO));
+            }
+            let interval_ms = 1000.0 * batches.get_server_interval().as_secs_f64();
+            assert!((interval_ms - expected_ms).abs() < 0.1, "{busy_fraction}: {interval_ms} ms");
         }
     }
 

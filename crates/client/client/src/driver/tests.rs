@@ -65,7 +65,7 @@ impl Fixture {
     fn poll_server(&mut self) {
         self.server.wait(Some(Duration::ZERO)).unwrap();
         let mut messages = Vec::new();
-        while self.listener.receive_datagram(|event| match event {
+        while self.listener.receive_datagrams(|event| match event {
             _ if self.lost_datagram_count > 0 => {}
             DatagramEvent::Frame { channel, payload } => {
                 messages.push((channel, codec::decode(payload).unwrap()))

@@ -6,8 +6,9 @@ use flushline_faults::{Limit, LimitName};
 use flushline_protocol::{Operation, Timestamp};
 
 const MAX_ITERATION_COST: usize = 256;
-/// With threads for I/O and reads, a request takes this thread far less time.
-pub const MAX_OFFLOADED_ITERATION_COST: usize = 2048;
+/// With threads for I/O and reads, a request takes this thread far less time. And each iteration has its own
+/// append, read round and packets, so a batch for which the driver has waited should take only one.
+pub const MAX_EXTENDED_ITERATION_COST: usize = 2048;
 /// An iteration exceeds `MAX_ITERATION_COST` only as far as it takes this long at the rate of its
 /// predecessor. On a slow CPU it would otherwise outlast the election timeout.
 const TARGET_ITERATION_TIME: Duration = Duration::from_millis(20);
@@ -47,8 +48,8 @@ impl IterationBudget {
         self.cost += cost;
     }
 
-    pub fn can_admit_request(&self, is_offloaded: bool) -> bool {
-        let max_cost = if is_offloaded { MAX_OFFLOADED_ITERATION_COST } else { MAX_ITERATION_COST };
+    pub fn can_admit_request(&self, is_extended: bool) -> bool {
+        let max_cost = if is_extended { MAX_EXTENDED_ITERATION_COST } else { MAX_ITERATION_COST };
         let limit = self.affordable_cost.clamp(MAX_ITERATION_COST, max_cost);
         self.cost < Limit::new(LimitName::IterationCost, limit).get()
     }

@@ -28,7 +28,7 @@ use self::admission::AdmissionQueue;
 use self::backlog::{Backlog, ReceivedBatch};
 use self::delivery::DeliveryMonitor;
 use self::held_requests::HeldRequests;
-pub use self::iteration_budget::MAX_OFFLOADED_ITERATION_COST;
+pub use self::iteration_budget::MAX_EXTENDED_ITERATION_COST;
 use self::iteration_budget::{IterationBudget, estimate_cost};
 use self::read_tasks::ReadQueue;
 pub use self::read_tasks::ReadTask;
@@ -106,6 +106,8 @@ pub struct ServerCore {
     /// Admitted requests, which execute together before any other input; at most `MAX_BATCH_REQUESTS`.
     batch: Vec<Attempt>,
     batch_mutation_count: u32,
+    /// See [`ServerInput::SetBatching`].
+    is_batching: bool,
 }
 
 impl ServerCore {
@@ -130,6 +132,7 @@ impl ServerCore {
             reads: ReadQueue::default(),
             batch: Vec::new(),
             batch_mutation_count: 0,
+            is_batching: false,
         }
     }
 
@@ -174,6 +177,7 @@ impl ServerCore {
             }
             ServerInput::OffloadReads { batch_size } => self.reads.batch_size = batch_size,
             ServerInput::SetBatching(is_batching) => {
+                self.is_batching = is_batching;
                 self.replica.context.node.set_batching(is_batching)
             }
             ServerInput::CpuPressure(pressure) => {
@@ -296,7 +300,7 @@ impl ServerCore {
     }
 
     fn has_iteration_budget(&self) -> bool {
-        self.iteration_budget.can_admit_request(self.reads.batch_size.is_some())
+        self.iteration_budget.can_admit_request(self.is_batching || self.reads.batch_size.is_some())
     }
 
     /// Accounts for the request that has just been added to `batch`, and executes that if it is full.

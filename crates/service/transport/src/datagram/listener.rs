@@ -9,6 +9,7 @@ use flushline_protocol::{ConnectionId, DatagramOffer, DatagramSessionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
+use super::vectored::{DatagramReceiver, send_datagrams};
 use super::{DatagramKind, DatagramSession, MAX_DATAGRAM_BYTES, Payload};
 use crate::secrets::generate_random_bytes;
 use crate::{Endpoint, socket};
@@ -48,10 +49,9 @@ pub struct DatagramBatch {
 impl DatagramBatch {
     pub fn send_datagrams(self) {
         let mut start = 0;
-        for (address, end) in self.datagrams {
-            socket::send_datagram(&self.socket, &self.bytes[start..end], address);
-            start = end;
-        }
+        let datagrams = (self.datagrams.into_iter())
+            .map(|(address, end)| (address, &self.bytes[std::mem::replace(&mut start, end)..end]));
+        send_datagrams(&self.socket, datagrams);
     }
 }
 
@@ -67,7 +67,7 @@ pub struct DatagramListener {
     udp_port: u16,
     sessions: FxHashMap<ConnectionId, AcceptedSession>,
     parents: FxHashMap<DatagramSessionId, ConnectionId>,
-    read_buffer: Vec<u8>,
+    receiver: DatagramReceiver,
     /// Consecutive messages to one channel share a datagram.
     payload: Payload,
     payload_channel: (ConnectionId, u16),
@@ -88,7 +88,7 @@ impl DatagramListener {
             socket: Arc::new(socket),
             sessions: FxHashMap::default(),
             parents: FxHashMap::default(),
-            read_buffer: vec![0; MAX_DATAGRAM_BYTES],
+            receiver: DatagramReceiver::new(),
             payload: Payload::default(),
             payload_channel: (ConnectionId(0), 0),
             batches: vec![None],
@@ -121,39 +121,39 @@ impl DatagramListener {
         })
     }
 
-    /// Reads one datagram, and returns false if the socket was drained. Nothing answers a datagram
-    /// that is not authentic.
-    pub fn receive_datagram(&mut self, mut handler: impl FnMut(DatagramEvent<'_>)) -> bool {
-        let Ok((length, source)) = self.socket.recv_from(&mut self.read_buffer) else {
-            return false;
-        };
-        let (datagram, port) = (&mut self.read_buffer[..length], source.port());
-        let mut pinged_channel = None;
-        // The address check keeps a forged source from directing replies at a third party.
-        if let Some(&parent) =
-            DatagramSession::parse_id(datagram).and_then(|id| self.parents.get(&id))
-            && let Some(AcceptedSession { session, ports }) = self.sessions.get_mut(&parent)
-            && source.ip() == session.remote_ip()
-            && let Some((kind, frames)) = session.open_datagram(datagram)
-        {
-            let channel = build_channel_id(parent, port);
-            match kind {
-                DatagramKind::Frames => {
-                    ports.insert(port);
-                    frames.for_each(|payload| handler(DatagramEvent::Frame { channel, payload }));
+    /// Reads some datagrams, and returns false if the socket had none. Nothing answers a datagram that is
+    /// not authentic.
+    pub fn receive_datagrams(&mut self, mut handler: impl FnMut(DatagramEvent<'_>)) -> bool {
+        let datagrams = self.receiver.receive_datagrams(&self.socket);
+        let (has_datagrams, mut pinged_channels) = (!datagrams.is_empty(), Vec::new());
+        for (source, datagram) in datagrams {
+            // The address check keeps a forged source from directing replies at a third party.
+            if let Some(&parent) =
+                DatagramSession::parse_id(datagram).and_then(|id| self.parents.get(&id))
+                && let Some(AcceptedSession { session, ports }) = self.sessions.get_mut(&parent)
+                && source.ip() == session.remote_ip()
+                && let Some((kind, frames)) = session.open_datagram(datagram)
+            {
+                let (port, channel) = (source.port(), build_channel_id(parent, source.port()));
+                match kind {
+                    DatagramKind::Frames => {
+                        ports.insert(port);
+                        frames
+                            .for_each(|payload| handler(DatagramEvent::Frame { channel, payload }));
+                    }
+                    DatagramKind::Ping => pinged_channels.push((parent, port)),
+                    DatagramKind::Close if ports.remove(&port) => {
+                        handler(DatagramEvent::Closed { channel })
+                    }
+                    DatagramKind::Close => {}
                 }
-                DatagramKind::Ping => pinged_channel = Some((parent, port)),
-                DatagramKind::Close if ports.remove(&port) => {
-                    handler(DatagramEvent::Closed { channel })
-                }
-                DatagramKind::Close => {}
             }
         }
-        if let Some(channel) = pinged_channel {
+        for channel in pinged_channels {
             self.finish_datagram();
             self.seal_payload(channel);
         }
-        true
+        has_datagrams
     }
 
     /// Queues `message`, or returns the TCP connection that has to carry it: `id` itself if that is

@@ -11,6 +11,7 @@ mod replay_window;
 mod session;
 #[cfg(test)]
 mod tests;
+mod vectored;
 
 pub use client::DatagramSocket;
 pub use listener::{DatagramBatch, DatagramEvent, DatagramListener, get_channel_parent};

@@ -55,7 +55,7 @@ impl Fixture {
     fn deliver_datagram(&mut self, datagram: &[u8]) -> Vec<(ConnectionId, Option<String>)> {
         self.socket.send_to(datagram, self.address).unwrap();
         let mut events = Vec::new();
-        while !self.listener.receive_datagram(|event| {
+        while !self.listener.receive_datagrams(|event| {
             events.push(match event {
                 DatagramEvent::Frame { channel, payload } => (channel, codec::decode(payload).ok()),
                 DatagramEvent::Closed { channel } => (channel, None),

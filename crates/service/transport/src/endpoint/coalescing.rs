@@ -3,7 +3,7 @@
 //! Thousands of mostly idle sessions never form a batch by themselves, so each message pays for a
 //! wakeup, and on a leader for its own read round or append. A session that sends again as soon
 //! as it has its reply would lose throughput to any delay, so only sparse traffic is coalesced.
-//! Even that is delayed only while the thread waits for cores.
+//! Even that is delayed only while the thread waits for cores, or is that of a busy server.
 
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
@@ -81,6 +81,10 @@ impl Coalescer {
     /// the first one after a batch does, for which all the reads of that batch wait.
     pub fn is_delay_interruptible(&self) -> bool {
         self.batches.get_server_interval() <= LONG_INTERVAL || !self.is_interrupted
+    }
+
+    pub fn add_busy_time(&mut self, duration: Duration) {
+        self.batches.add_busy_time(duration);
     }
 
     pub fn record_interruption(&mut self) {

@@ -288,7 +288,7 @@ impl Endpoint {
         self.coalescer.is_sparse()
     }
 
-    /// Whether [`Self::wait`] delays input, because the traffic is sparse and the thread waits for cores.
+    /// Whether [`Self::wait`] delays input, because the traffic is sparse and CPU time is scarce.
     pub fn is_batching(&self) -> bool {
         self.coalescer.is_active()
     }
@@ -349,6 +349,9 @@ impl Endpoint {
     /// may wait for the next batch.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.flush();
+        if self.listener.is_some() {
+            self.coalescer.add_busy_time(read_clock() - self.input.poll_time);
+        }
         let has_client_backlog = self.input.has_client_backlog();
         let mut timeout = timeout.into_iter().chain(self.get_timeout()).min();
         self.is_descriptor_ready = false;
