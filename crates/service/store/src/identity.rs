@@ -24,6 +24,8 @@ use crate::upgrade::read_disk;
 use crate::{StoreConfig, StoreError};
 
 const MAGIC: [u8; 8] = *b"FLIDENT\0";
+/// Precedes the identity on the disk of a witness, which has no store.
+pub const WITNESS_MAGIC: [u8; 8] = *b"FLWITNS1";
 /// The smallest sector, so that overwriting one is atomic.
 pub const SECTOR_RECORD_BYTES: usize = 512;
 /// Covers the signatures of partition tables and filesystems, many of which leave sector 0 zero.
@@ -87,9 +89,12 @@ impl DiskIdentity {
         Err(StoreError::Foreign(ForeignContent::OtherOwner(found)))
     }
 
-    /// Returns the identity in the first 512 bytes of a disk, if they are an intact superblock.
+    /// Returns the identity in the first 512 bytes of a disk, if they are intact.
     pub fn from_first_sector(sector: &[u8]) -> Option<Self> {
-        Superblock::decode(sector).ok()?.identity
+        match decode_sector(&WITNESS_MAGIC, sector) {
+            Some(fields) => postcard::from_bytes(fields).ok(),
+            None => Superblock::decode(sector).ok()?.identity,
+        }
     }
 
     pub(crate) fn encode_copy(self) -> Vec<u8> {

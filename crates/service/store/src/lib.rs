@@ -56,7 +56,8 @@ pub use bulk::{BulkLoader, TableBatch, measure_table};
 pub use checkpoint_reader::CheckpointReader;
 pub use config::{MAX_ENTRY_BYTES, MAX_RANGE_BYTES, StoreConfig};
 pub use identity::{
-    BLANK_PREFIX_BYTES, DiskIdentity, ForeignContent, decode_sector, encode_sector, is_zeroed,
+    BLANK_PREFIX_BYTES, DiskIdentity, ForeignContent, WITNESS_MAGIC, decode_sector, encode_sector,
+    is_zeroed,
 };
 pub use log::{Log, MAX_SAMPLE_COUNT};
 pub use merge_step::MergeStep;

@@ -69,10 +69,12 @@ impl Simulation<'_> {
     fn poll_statuses(&mut self, events: &mut Vec<ClusterEvent>) {
         for (&shard, interval) in &self.poll_intervals {
             if self.next_poll_time.0.is_multiple_of(interval.as_nanos() as u64) {
-                events.extend(self.cluster.list_members(shard).into_iter().filter_map(|replica| {
-                    let status = Box::new(self.get_status(replica)?);
-                    Some(ClusterEvent::Observation(Observation::Status { replica, status }))
-                }));
+                events.extend(self.cluster.list_all_members(shard).into_iter().filter_map(
+                    |replica| {
+                        let status = Box::new(self.get_status(replica)?);
+                        Some(ClusterEvent::Observation(Observation::Status { replica, status }))
+                    },
+                ));
             }
         }
         self.schedule_next_poll();

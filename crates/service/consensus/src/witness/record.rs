@@ -6,7 +6,9 @@
 
 use flushline_faults::Mutant;
 use flushline_protocol::{Configuration, LogPosition, Term, codec};
-use flushline_store::{DiskIdentity, ForeignContent, decode_sector, encode_sector, is_zeroed};
+use flushline_store::{
+    DiskIdentity, ForeignContent, WITNESS_MAGIC, decode_sector, encode_sector, is_zeroed,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::validation::{is_valid_configuration, is_valid_state};
@@ -15,7 +17,6 @@ use crate::validation::{is_valid_configuration, is_valid_state};
 pub const WITNESS_DISK_BYTES: u64 = 2 * RECORD_OFFSET;
 pub const RECORD_OFFSET: u64 = 4096;
 
-const IDENTITY_MAGIC: &[u8] = b"FLWITNS1";
 /// A record starts with the header of a log frame, from which a drive learns what the write states.
 const FRAME_MAGIC: &[u8] = b"\0FLLOG/1";
 const FRAME_HEADER_BYTES: usize = 64;
@@ -38,7 +39,7 @@ pub struct WriteNumber {
 }
 
 pub fn encode_identity(owner: DiskIdentity) -> Vec<u8> {
-    encode_sector(IDENTITY_MAGIC, &owner)
+    encode_sector(&WITNESS_MAGIC, &owner)
 }
 
 impl WitnessRecord {
@@ -48,22 +49,19 @@ impl WitnessRecord {
         let mut header =
             [FRAME_MAGIC, words.map(u64::to_le_bytes).as_flattened(), &[0; 4]].concat();
         header.extend(crc32c::crc32c(&header).to_le_bytes());
-        header.extend(IDENTITY_MAGIC);
+        header.extend(WITNESS_MAGIC);
         encode_sector(&header, &(owner, self))
     }
 
     /// `prefix` is the start of a disk, at least [`WITNESS_DISK_BYTES`] long. Returns `None` if the disk
     /// is blank, or belongs to `owner` and has no intact record.
     pub fn decode(prefix: &[u8], owner: DiskIdentity) -> Result<Option<Self>, ForeignContent> {
-        let identity = decode_sector(IDENTITY_MAGIC, prefix)
-            .and_then(|fields| codec::decode_prefix::<DiskIdentity>(fields).ok());
         let record = decode_sector(&[], &prefix[RECORD_OFFSET as usize..])
-            .and_then(|content| content[FRAME_HEADER_BYTES..].strip_prefix(IDENTITY_MAGIC))
+            .and_then(|content| content[FRAME_HEADER_BYTES..].strip_prefix(&WITNESS_MAGIC))
             .and_then(|fields| codec::decode_prefix::<(DiskIdentity, Self)>(fields).ok())
             .map(|(value, _)| value);
-        let owners = [identity.map(|it| it.0), record.as_ref().map(|it| it.0)];
-        let replica = DiskIdentity::from_first_sector(prefix);
-        if let Some(other) = owners.into_iter().flatten().find(|&it| it != owner).or(replica)
+        let owners = [DiskIdentity::from_first_sector(prefix), record.as_ref().map(|it| it.0)];
+        if let Some(other) = owners.into_iter().flatten().find(|&it| it != owner)
             && !Mutant::ForeignDiskAccepted.is_active()
         {
             return Err(ForeignContent::OtherOwner(other));

@@ -126,7 +126,7 @@ impl<T> Cluster<T> {
             revision: Default::default(),
             topology: Topology { cluster_id: None, map: (*self.map).clone() },
             machines: (0..self.config.replicas).map(create_machine).collect(),
-            settings: ClusterSettings::new(self.machines[0][0].config.node.store.capacity_bytes),
+            settings: ClusterSettings::new(self.store_config.capacity_bytes),
         };
         for agent in state.list_server_machines() {
             let core = self.create_control_core(agent);
@@ -137,7 +137,7 @@ impl<T> Cluster<T> {
     }
 
     fn create_control_core(&mut self, machine_index: usize) -> ControlCore {
-        let log_bytes = self.machines[0][0].config.node.store.log_bytes;
+        let log_bytes = self.store_config.log_bytes;
         let config = ControlConfig {
             machine_index,
             log_bytes,

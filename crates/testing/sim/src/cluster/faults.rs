@@ -199,7 +199,11 @@ impl<T> Cluster<T> {
             DiskContent::Same => {}
             DiskContent::Empty => self.inject_drive_fault(replica, DriveFault::Erase),
             DiskContent::Foreign => {
-                let Ok(image) = select_foreign_image(replica, self.list_replicas(), |other| {
+                // The disks of replicas and of witnesses differ in size.
+                let members = self.config.list_shards().flat_map(|it| self.list_all_members(it));
+                let others =
+                    members.filter(|&it| self.map.is_witness(it) == self.map.is_witness(replica));
+                let Ok(image) = select_foreign_image(replica, others.collect(), |other| {
                     Ok::<_, Infallible>(
                         self.get_machine(other).drive.model().durable_image().clone(),
                     )
@@ -241,7 +245,7 @@ impl<T> Cluster<T> {
         {
             self.send_packet(Packet::ClientReset(connection));
         }
-        for to in self.list_members(replica.shard).into_iter().filter(|&peer| peer != replica) {
+        for to in self.list_all_members(replica.shard).into_iter().filter(|&peer| peer != replica) {
             self.send_packet(Packet::PeerReset { from: replica, to });
         }
     }

@@ -81,7 +81,6 @@ impl<T> Cluster<T> {
             let namespace = NamespaceConfig { files: USED_DISK_FILE_COUNT, ..Default::default() };
             dataset = Dataset::new(&namespace, self.config.shards, self.random.next_u64()).into();
         }
-        let store = self.machines[0][0].config.node.store;
-        self.add_shard_machines(&dataset, shard, store).expect("a new shard fits its disk");
+        self.add_shard_machines(&dataset, shard).expect("a new shard fits its disk");
     }
 }

@@ -16,7 +16,7 @@ use flushline_store::StartRecord;
 use super::consensus_audit::ConsensusAudit;
 use super::cpu::{Iteration, estimate_input_cost, estimate_output_cost, estimate_reply_cost};
 use super::network::Packet;
-use super::{Cluster, ClusterEvent, Event, MIN_STEP};
+use super::{Cluster, ClusterEvent, Event, MIN_STEP, find_machine_mut};
 use crate::failures::OutputCounter;
 use crate::panics::catch_panic;
 use crate::queue::Timer;
@@ -155,8 +155,7 @@ impl<T> Cluster<T> {
             }
             self.fire_triggers(replica);
         }
-        let machine =
-            &mut self.machines[usize::from(replica.shard.0)][usize::from(replica.index.0)];
+        let machine = find_machine_mut(&mut self.machines, replica);
         let process_deadline = machine.process.as_ref().and_then(|process| process.next_deadline());
         if let Some(deadline) =
             process_deadline.into_iter().chain(machine.drive.next_deadline()).min()

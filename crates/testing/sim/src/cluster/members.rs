@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use flushline_consensus::WITNESS_DISK_BYTES;
 use flushline_disk::Image;
 use flushline_drive::{Drive, DriveConfig};
 use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
@@ -13,7 +14,7 @@ use super::machine::Machine;
 use crate::queue::Timer;
 
 impl<T> Cluster<T> {
-    /// Lists the members of all shards according to the latest map.
+    /// Lists the replicas of all shards according to the latest map.
     pub fn list_replicas(&self) -> Vec<ReplicaId> {
         self.map.list_replicas().map(|(replica, _)| replica).collect()
     }
@@ -22,20 +23,34 @@ impl<T> Cluster<T> {
         self.map.list_members(shard).collect()
     }
 
-    /// `config` must be that of the next index of its shard.
+    /// Lists the replicas and the witnesses of `shard`.
+    pub fn list_all_members(&self, shard: ShardId) -> Vec<ReplicaId> {
+        self.map.list_all_members(shard).collect()
+    }
+
+    /// Provides a blank drive, and adds `witness` to the map. It starts no process.
+    pub(super) fn add_witness_machine(&mut self, witness: ReplicaId) {
+        let mut config = self.get_machine(ReplicaId { index: ReplicaIndex(0), ..witness }).config;
+        (config.node.index, config.node.is_witness) = (witness.index, true);
+        config.node.store.capacity_bytes = WITNESS_DISK_BYTES;
+        self.add_machine(config, Image::new(WITNESS_DISK_BYTES));
+        Arc::make_mut(&mut self.map).add_witness(witness, NO_ADDRESS);
+    }
+
     pub(super) fn add_machine(&mut self, config: ReplicaConfig, image: Image) {
         let drive =
             Drive::new(DriveConfig { seed: self.random.next_u64(), ..self.drive_config }, image);
         let machine =
             Machine { drive, config, process: None, process_number: 0, timer: Timer::default() };
-        self.machines[usize::from(config.shard.0)].push(machine);
+        self.machines[usize::from(config.shard.0)].insert(config.node.index, machine);
     }
 
     /// Provides a blank drive, on which the agents then start the successor. The process of `replaced`
     /// keeps running, so it must be harmless.
     pub(super) fn start_replacement(&mut self, replaced: ReplicaId) {
         let mut state = self.fetch_cluster_state();
-        let index = ReplicaIndex(self.machines[usize::from(replaced.shard.0)].len() as u8);
+        let machines = self.machines[usize::from(replaced.shard.0)].values();
+        let index = ReplicaIndex(machines.filter(|it| !it.config.node.is_witness).count() as u8);
         let replica = ReplicaId { index, ..replaced };
         let mut config = self.get_machine(replaced).config;
         config.node.index = replica.index;

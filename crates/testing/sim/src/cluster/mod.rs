@@ -22,7 +22,7 @@ mod network;
 mod probe;
 mod stale_copies;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,8 +36,8 @@ use flushline_disk::{AtomicUnit, Image};
 use flushline_drive::{DriveConfig, Latency};
 use flushline_history::{Event as HistoryEvent, HarnessEvent, RunDirectory, Source};
 use flushline_protocol::{
-    AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, ReplicaStatus, ServerMessage,
-    ShardId, Timestamp,
+    AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, ReplicaIndex, ReplicaStatus,
+    ServerMessage, ShardId, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use flushline_replica::{Input, ReplicaConfig};
@@ -83,8 +83,9 @@ pub struct Cluster<T> {
     queue: EventQueue<Event>,
     random: Random,
     network: Network,
-    /// By shard and member index, including removed members.
-    machines: Vec<Vec<Machine>>,
+    /// By shard, including removed members.
+    machines: Vec<BTreeMap<ReplicaIndex, Machine>>,
+    store_config: StoreConfig,
     agents: agents::Agents,
     drive_config: DriveConfig,
     cpu: Cpu,
@@ -103,8 +104,9 @@ pub struct Cluster<T> {
 }
 
 impl<T> Cluster<T> {
-    /// Loads `dataset` and starts every replica. Of the resolved `campaign` it uses the seed and the
-    /// sections `[cluster]`, `[disk]`, `[store]`, `[network]` and `[cpu]`. `output_directory` must exist.
+    /// Loads `dataset` and starts every member. Of the resolved `campaign` it uses the seed and the
+    /// sections `[cluster]`, `[placement]`, `[disk]`, `[store]`, `[network]` and `[cpu]`.
+    /// `output_directory` must exist.
     pub fn new(
         campaign: &Campaign,
         dataset: Arc<Dataset>,
@@ -120,6 +122,7 @@ impl<T> Cluster<T> {
             queue: EventQueue::new(),
             network: Network::new(campaign, &mut random),
             machines: Vec::new(),
+            store_config: campaign.build_store_config(),
             agents: Default::default(),
             drive_config: build_drive_config(campaign),
             random,
@@ -137,13 +140,13 @@ impl<T> Cluster<T> {
             server_messages: None,
         };
         for shard in campaign.cluster.list_shards() {
-            cluster.add_shard_machines(
-                &cluster.dataset.clone(),
-                shard,
-                campaign.build_store_config(),
-            )?;
+            cluster.add_shard_machines(&cluster.dataset.clone(), shard)?;
         }
-        campaign.cluster.list_replicas().for_each(|id| cluster.start_process(id, Vec::new()));
+        let witnesses = campaign.list_witnesses();
+        witnesses.iter().for_each(|&witness| cluster.add_witness_machine(witness));
+        for member in campaign.cluster.list_replicas().chain(witnesses) {
+            cluster.start_process(member, Vec::new());
+        }
         Ok(cluster)
     }
 
@@ -196,15 +199,15 @@ impl<T> Cluster<T> {
     /// A message to any other replica is lost, as it is in a process that lacks the address.
     fn has_machine(&self, replica: ReplicaId) -> bool {
         let members = self.machines.get(usize::from(replica.shard.0));
-        members.is_some_and(|members| usize::from(replica.index.0) < members.len())
+        members.is_some_and(|members| members.contains_key(&replica.index))
     }
 
     fn get_machine(&self, replica: ReplicaId) -> &Machine {
-        &self.machines[usize::from(replica.shard.0)][usize::from(replica.index.0)]
+        &self.machines[usize::from(replica.shard.0)][&replica.index]
     }
 
     fn get_machine_mut(&mut self, replica: ReplicaId) -> &mut Machine {
-        &mut self.machines[usize::from(replica.shard.0)][usize::from(replica.index.0)]
+        find_machine_mut(&mut self.machines, replica)
     }
 
     fn get_process_mut(&mut self, replica: ReplicaId) -> Option<&mut Process> {
@@ -298,6 +301,13 @@ impl<T> Cluster<T> {
     }
 }
 
+fn find_machine_mut(
+    machines: &mut [BTreeMap<ReplicaIndex, Machine>],
+    member: ReplicaId,
+) -> &mut Machine {
+    machines[usize::from(member.shard.0)].get_mut(&member.index).expect("the member has a machine")
+}
+
 fn to_latency(config: LatencyConfig) -> Latency {
     Latency::from_millis(config.median, config.p99)
 }
@@ -308,10 +318,10 @@ impl<T> Cluster<T> {
         &mut self,
         dataset: &Dataset,
         shard: ShardId,
-        store: StoreConfig,
     ) -> Result<(), SimulationError> {
         let ClusterConfig { shards: shard_count, replicas: replica_count } = self.config;
-        self.machines.push(Vec::new());
+        let store = self.store_config;
+        self.machines.push(BTreeMap::new());
         let mut image = Image::new(store.capacity_bytes);
         load_shard(dataset, shard, &mut image, store, Default::default())?;
         for replica in self.config.list_shard_replicas(shard) {
