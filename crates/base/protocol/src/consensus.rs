@@ -97,6 +97,12 @@ pub enum ConsensusMessage {
         nonce: Nonce,
         position: LogPosition,
     },
+    /// The sender has flushed the leader's log up to `flushed`, and acknowledges that after one more write.
+    /// Meanwhile the leader may ask a witness to record it.
+    FlushReport {
+        term: Term,
+        flushed: Lsn,
+    },
 }
 
 /// A leader or a candidate asks a witness to raise its term and position.
@@ -275,7 +281,7 @@ impl ConsensusMessage {
             Self::Append(Append { term, .. })
             | Self::SnapshotChunk(SnapshotChunk { term, .. })
             | Self::TimeoutNow { term } => ConsensusClaim::Leadership { term },
-            Self::AppendResponse { term, flushed, .. } => {
+            Self::AppendResponse { term, flushed, .. } | Self::FlushReport { term, flushed } => {
                 ConsensusClaim::Acknowledgement { term, lsn: flushed }
             }
             Self::VoteResponse(VoteResponse { term, is_granted: true, .. }) => {

@@ -64,6 +64,12 @@ pub enum Received {
         term: Term,
         position: LogPosition,
     },
+    /// Lets the leader ask a witness to record `lsn`, but counts toward no commit.
+    FlushReport {
+        from: ReplicaIndex,
+        term: Term,
+        lsn: Lsn,
+    },
 }
 
 impl Received {
@@ -120,6 +126,9 @@ impl Received {
             }) => Some(Self::Vote { from, nonce: nonce.into(), term }),
             ConsensusMessage::RecordResponse { term, nonce, position } => {
                 Some(Self::PositionRecorded { from, nonce: nonce.into(), term, position })
+            }
+            ConsensusMessage::FlushReport { term, flushed: lsn } => {
+                Some(Self::FlushReport { from, term, lsn })
             }
             ConsensusMessage::SnapshotChunk(ref chunk) => Some(Self::Frontier(chunk.position.lsn)),
             ConsensusMessage::Integrity(ref message, _) => {

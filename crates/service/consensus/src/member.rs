@@ -95,6 +95,7 @@ impl Member {
                 }
             }
             ConsensusMessage::AppendResponse { term, .. }
+            | ConsensusMessage::FlushReport { term, .. }
             | ConsensusMessage::AppendRejection { term, .. }
             | ConsensusMessage::SnapshotRequest { term, .. }
             | ConsensusMessage::SnapshotResponse { term, .. } => {

@@ -24,6 +24,7 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
             is_valid_term(response.term)
         }
         ConsensusMessage::AppendResponse { term, .. }
+        | ConsensusMessage::FlushReport { term, .. }
         | ConsensusMessage::TimeoutNow { term }
         | ConsensusMessage::SnapshotRequest { term, .. }
         | ConsensusMessage::SnapshotResponse { term, .. } => is_valid_term(*term),

@@ -138,6 +138,7 @@ impl OutputAudit {
                     time,
                 });
             }
+            Received::FlushReport { .. } => {}
             Received::Verification { from } => _ = self.process.verified_peers.insert(from),
             Received::Frontier(lsn) => *saved_lsn = lsn.max(*saved_lsn),
             Received::VoteRequest { from, term, last } => {

@@ -55,6 +55,7 @@ fn get_term(message: &ConsensusMessage) -> Option<Term> {
         RestartResponse(response) => response.term,
         RecordRequest(request) => request.term,
         AppendResponse { term, .. }
+        | FlushReport { term, .. }
         | RecordResponse { term, .. }
         | AppendRejection { term, .. }
         | TimeoutNow { term }
