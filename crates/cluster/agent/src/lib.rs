@@ -20,7 +20,7 @@ pub use config::DeploymentConfig;
 pub use deployment::{Deployment, PendingReply, RemovedDisk};
 pub use flushline_control::{
     AgentEntry, AgentRole, ClusterSettings, ClusterState, MachineId, MachineRecord, MachineStatus,
-    RebuildBlocker,
+    RebuildBlocker, assign_witnesses,
 };
 pub use inventory::{Inventory, resolve_agent};
 pub use message::{

@@ -38,7 +38,7 @@ pub struct MachineRecord {
     pub version: u32,
     pub status: MachineStatus,
     pub agent: AgentEntry,
-    /// Every member that was ever placed here. The map says which of them are removed.
+    /// Every replica and witness that was ever placed here. The map says which of them are removed.
     pub replicas: BTreeSet<ReplicaId>,
     /// Members elsewhere that an operator wants replaced by one here. It only grows.
     #[serde(default)]
@@ -259,10 +259,23 @@ impl ClusterState {
         (0..self.machines.len()).filter(|&machine| self.machines[machine].is_server())
     }
 
-    /// Lists the current members on `machine`.
+    /// Lists the current replicas and witnesses on `machine`.
+    pub fn list_hosted_members(&self, machine: usize) -> impl Iterator<Item = ReplicaId> {
+        let members = self.machines[machine].replicas.iter().copied();
+        members.filter(|&member| !self.topology.is_removed(member))
+    }
+
     pub fn list_hosted_replicas(&self, machine: usize) -> impl Iterator<Item = ReplicaId> {
-        let replicas = self.machines[machine].replicas.iter().copied();
-        replicas.filter(|&replica| !self.topology.is_removed(replica))
+        self.list_hosted_members(machine).filter(|&member| !self.topology.is_witness(member))
+    }
+
+    pub fn list_hosted_witnesses(&self, machine: usize) -> impl Iterator<Item = ReplicaId> {
+        self.list_hosted_members(machine).filter(|&member| self.topology.is_witness(member))
+    }
+
+    pub fn place_witness(&mut self, witness: ReplicaId, machine: usize, address: SocketAddr) {
+        self.machines[machine].replicas.insert(witness);
+        self.topology.map.add_witness(witness, address);
     }
 
     pub fn find_host(&self, replica: ReplicaId) -> Option<usize> {
@@ -338,7 +351,7 @@ impl ClusterState {
 
     /// The servers of `machine` keep their ports and move to the IP address of `address`.
     pub fn move_machine(&mut self, machine: usize, address: SocketAddr) {
-        for replica in Vec::from_iter(self.list_hosted_replicas(machine)) {
+        for replica in Vec::from_iter(self.list_hosted_members(machine)) {
             if let Some(previous) = self.topology.get_address(replica) {
                 self.topology.map.set_address(replica, (address.ip(), previous.port()).into());
             }

@@ -89,6 +89,7 @@ impl Server {
         let node = NodeConfig {
             cluster: cluster_id,
             is_sole_member,
+            is_witness: map.is_witness(replica),
             preferred_leader: replica.shard.get_preferred_leader(replica_count),
             override_restart_rule: config.override_restart_rule,
             start_record: start_record_file.read_record(),

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 
 pub use event_loop::Server;
 use flushline_consensus::NodeError;
+pub use flushline_consensus::WITNESS_DISK_BYTES;
 use flushline_protocol::{ClusterMap, ReplicaId, ServerEvent, ServerFault, Timestamp};
 use flushline_replica::{Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_transport::FileError;

@@ -34,6 +34,14 @@ impl CatchUpTarget {
         self.0.is_some_and(|target| status.log.frontier < target || status.log.flushed < target.lsn)
     }
 
+    /// Whether a witness with `status` has recorded the target, in the term of `leader`.
+    pub(crate) fn is_recorded(&self, status: &ReplicaStatus, leader: &ReplicaStatus) -> bool {
+        status.log.role == Role::Witness
+            && !status.is_frozen
+            && status.log.term == leader.log.term
+            && self.0.is_some_and(|target| status.log.flushed_position >= target)
+    }
+
     /// Whether the shard has a serving leader with which every replica has caught up. `statuses` is
     /// as for [`is_shard_idle`].
     pub fn is_shard_recovered<'a>(

@@ -13,6 +13,7 @@ mod restores;
 mod run;
 mod scheduler;
 mod vary;
+mod witnesses;
 
 pub use action::*;
 pub use backups::{BackupConfig, BackupOutcome, BackupStep, sample_coordinator_delay};
@@ -26,3 +27,4 @@ pub use restores::RestoreInspector;
 pub use run::drive_campaign;
 pub use scheduler::*;
 pub use vary::PROFILES_KEY;
+pub use witnesses::admit_witnesses;

@@ -12,7 +12,7 @@ use flushline_workload::LoadRequest;
 use crate::backups::BackupSchedule;
 use crate::{
     Campaign, ClusterEvent, Driver, IDLE_TIMEOUT, Observation, Placement, Scheduler,
-    SchedulerOutput, find_busy_shard,
+    SchedulerOutput, admit_witnesses, find_busy_shard,
 };
 
 const FAULTED_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -68,7 +68,10 @@ struct CampaignRun<'a, D> {
 impl<D: Driver> CampaignRun<'_, D> {
     fn run_stages(&mut self) -> anyhow::Result<()> {
         // The scheduler ends this wait if a shard elects no leader.
-        self.wait_until(Duration::MAX, |run| Ok(run.scheduler.is_cluster_healthy()))?;
+        self.wait_until(Duration::MAX, |run| {
+            let has_witnesses = admit_witnesses(run.driver, &run.scheduler.placement().witnesses);
+            Ok(has_witnesses && run.scheduler.is_cluster_healthy())
+        })?;
         self.wait_until_idle()?;
         self.driver.spawn_load()?;
         self.wait_until_drained()?;

@@ -122,6 +122,10 @@ impl LiveCheck<'_> {
                 sources.extend([Source::Server(replica), Source::Disk(replica)]);
             }
         }
+        if !self.campaign.schedule.external_faults {
+            let witnesses = self.campaign.list_witnesses().into_iter();
+            sources.extend(witnesses.flat_map(|id| [Source::Server(id), Source::Disk(id)]));
+        }
         sources
     }
 }

@@ -83,6 +83,17 @@ impl Deployment {
         deployment.reserve_ports().map(|()| deployment)
     }
 
+    /// Gives a cluster that [`Self::create`] has returned the servers of `witnesses`, each on the paired
+    /// agent. The caller must add them to their shards once those serve.
+    pub fn place_witnesses(&self, witnesses: &[(ReplicaId, usize)]) -> Result<(), AgentError> {
+        let mut state = (*self.get_state()).clone();
+        for &(witness, agent) in witnesses {
+            state.place_witness(witness, agent, ([0; 4], 0).into());
+        }
+        self.merge_state(&state)?;
+        self.reserve_ports()
+    }
+
     /// Starts whatever is not running of the cluster in `directory`, on its existing disks and
     /// without the [absent agents](Self::absent_agents).
     /// `config` replaces the stored one, but has no effect on agents that still run the cluster.
@@ -403,7 +414,8 @@ impl Deployment {
             .keys()
             .chain(failures.keys())
             .flat_map(|&agent| state.list_hosted_replicas(agent));
-        let replicas = existing.into_iter().flatten().chain(absent);
+        let existing = existing.into_iter().flatten().filter(|&id| !state.topology.is_witness(id));
+        let replicas = existing.chain(absent);
         let shards: BTreeSet<_> = replicas.map(|replica| replica.shard).collect();
         match (0..state.topology.open_shard_count())
             .map(ShardId)

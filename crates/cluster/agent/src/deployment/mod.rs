@@ -14,7 +14,7 @@ mod restore;
 mod servers;
 mod synchronization;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,10 +107,9 @@ impl Deployment {
 
     /// Sets how often the statuses of `shard` are streamed, initially 100 ms. Does not block.
     pub fn set_poll_interval(&self, shard: ShardId, interval: Duration) {
-        let replicas = self.config().cluster.list_shard_replicas(shard);
-        let mut agents: Vec<_> = replicas.flat_map(|replica| self.find_agent(replica)).collect();
-        agents.dedup();
-        for agent in agents {
+        let state = self.get_state();
+        let members = state.topology.list_all_members(shard);
+        for agent in BTreeSet::from_iter(members.filter_map(|member| state.find_host(member))) {
             // The subscription reports an unreachable agent.
             let _ = self.start_call(agent, SetPollInterval { shard, interval });
         }

@@ -101,7 +101,7 @@ impl MachineContext {
         self.store_state().or_else(|error| {
             let state = self.get_state();
             let has_addresses = self.directory.load_topology().is_ok_and(|stored| {
-                let mut replicas = state.list_hosted_replicas(self.machine_index);
+                let mut replicas = state.list_hosted_members(self.machine_index);
                 replicas.all(|id| {
                     stored
                         .get_address(id)

@@ -48,7 +48,7 @@ impl MachineContext {
             return Ok(());
         }
         let state = self.get_state();
-        let mut replicas = state.list_hosted_replicas(self.machine_index);
+        let mut replicas = state.list_hosted_members(self.machine_index);
         let has_run = |replica| {
             get_log_path(self, replica).exists()
                 || self.directory.start_record_path(replica).exists()

@@ -18,6 +18,7 @@ use flushline_namespace::value::{encode_counters, encode_record};
 use flushline_protocol::{
     Attributes, FileKind, FileTime, InodeId, NamespaceRecord, ReplicaId, ShardId,
 };
+use flushline_server::WITNESS_DISK_BYTES;
 use flushline_store::upgrade::{DiskSummary, inspect_disk, upgrade_disk};
 use flushline_store::{BulkLoader, DiskIdentity, StoreConfig, StoreError};
 use flushline_transport::ClusterDirectory;
@@ -56,7 +57,7 @@ impl Machine {
         let servers = self.list_servers().into_iter();
         run_in_parallel(servers.filter(|server| server.lacks_disk()), |server| {
             // With the initial namespace, a replica that lost its file would count as having data.
-            if !is_new_cluster {
+            if !is_new_cluster || server.is_witness() {
                 return server.create_missing_disk();
             }
             self.create_formatted_disk(server.replica)
@@ -103,9 +104,7 @@ impl Machine {
 
     /// The shard must have confirmed the removal of `replica`.
     pub(super) fn delete_removed_disk(&self, replica: ReplicaId) -> anyhow::Result<()> {
-        let path = self.context.directory.disk_path(replica);
-        if self.context.is_disk_deletable(replica) {
-            fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+        if self.context.delete_disk(replica)? {
             tracing::info!(%replica, "deleted the disk of a removed member");
         }
         Ok(())
@@ -134,6 +133,16 @@ impl Machine {
 }
 
 impl MachineContext {
+    /// Returns whether the disk was deletable.
+    fn delete_disk(&self, replica: ReplicaId) -> anyhow::Result<bool> {
+        let (path, is_deletable) =
+            (self.directory.disk_path(replica), self.is_disk_deletable(replica));
+        if is_deletable {
+            fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        Ok(is_deletable)
+    }
+
     /// A link, a block device and a file that may be foreign are never deleted.
     pub(super) fn is_disk_deletable(&self, replica: ReplicaId) -> bool {
         self.directory.disk_path(replica).symlink_metadata().is_ok_and(|file| file.is_file())
@@ -142,6 +151,10 @@ impl MachineContext {
 
     fn is_disk_own_or_blank(&self, replica: ReplicaId) -> bool {
         let path = self.directory.disk_path(replica);
+        if self.get_state().topology.is_witness(replica) {
+            // No store fits in such a file.
+            return path.metadata().is_ok_and(|file| file.len() <= WITNESS_DISK_BYTES);
+        }
         match read_identity(&path) {
             Some(found) => self.get_disk_identity(replica).is_ok_and(|own| own.may_use(found)),
             None => {
@@ -235,16 +248,30 @@ impl ManagedServer {
         if !self.lacks_disk() {
             return Ok(());
         }
-        let capacity_bytes = self.context.get_state().settings.capacity_bytes;
-        create_disk_file(&self.disk_path(), capacity_bytes, |_| Ok(()))
+        // The blocks of a witness are allocated now, so that it never needs free space.
+        let allocated_bytes = if self.is_witness() { WITNESS_DISK_BYTES } else { 0 };
+        create_disk_file(&self.disk_path(), self.get_capacity_bytes(), |file| {
+            write_zeros(file, allocated_bytes)
+        })
+    }
+
+    /// Returns the size that the disk should have.
+    pub fn get_capacity_bytes(&self) -> u64 {
+        match self.is_witness() {
+            true => WITNESS_DISK_BYTES,
+            false => self.context.get_state().settings.capacity_bytes,
+        }
     }
 
     /// Makes the file or block device to which the disk path leads blank. The replica must have no
     /// process. The permission covers only its own data. So a file that is neither provably its own
     /// nor blank is renamed, and such a block device is refused.
     pub(super) fn erase_disk(&self) -> anyhow::Result<()> {
-        let path = resolve_links(self.disk_path())?;
-        let capacity_bytes = self.context.get_state().settings.capacity_bytes;
+        if self.is_witness() {
+            self.context.delete_disk(self.replica)?;
+            return self.create_missing_disk();
+        }
+        let (path, capacity_bytes) = (resolve_links(self.disk_path())?, self.get_capacity_bytes());
         // The target of a link is among the user's own files.
         let temporary_path = match path == self.disk_path() {
             true => path.with_extension("new"),
@@ -303,8 +330,7 @@ impl ManagedServer {
     /// Extends a regular file to the cluster's capacity, after a growth or a truncation. A file that
     /// may be foreign stays untouched. The replica must have no process.
     pub(super) fn extend_disk(&self) -> anyhow::Result<()> {
-        let (path, capacity_bytes) =
-            (self.disk_path(), self.context.get_state().settings.capacity_bytes);
+        let (path, capacity_bytes) = (self.disk_path(), self.get_capacity_bytes());
         if path.metadata().is_ok_and(|file| file.is_file() && file.len() < capacity_bytes)
             && self.context.is_disk_own_or_blank(self.replica)
         {

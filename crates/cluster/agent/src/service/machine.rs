@@ -66,7 +66,7 @@ impl Machine {
     /// Lists what the cluster state places on this machine.
     pub(super) fn list_placed_replicas(&self) -> ServerAddresses {
         let state = self.context.get_state();
-        let replicas = state.list_hosted_replicas(self.context.machine_index);
+        let replicas = state.list_hosted_members(self.context.machine_index);
         replicas
             .filter_map(|replica| Some((replica, state.topology.get_address(replica)?)))
             .collect()

@@ -106,7 +106,7 @@ impl Machine {
     fn start_new_server(&self, server: &ManagedServer) -> anyhow::Result<()> {
         let (extension, mut mode) = (&self.context.extension, RestartMode::KeepDisk);
         let result = if extension.has_volatile_disks() {
-            // A simulated drive starts with the initial content of its shard, like an original member.
+            // The audit of a recorded server must know that its disk is blank.
             if server.lacks_disk() && server.replica.index.0 >= self.context.config.cluster.replicas
             {
                 mode = RestartMode::EraseDisk;

@@ -155,6 +155,10 @@ impl ManagedServer {
         (read_clock() - time < MAX_STATUS_AGE && !status.is_frozen).then_some(status)
     }
 
+    pub fn is_witness(&self) -> bool {
+        self.context.get_state().topology.is_witness(self.replica)
+    }
+
     pub fn disk_path(&self) -> PathBuf {
         self.context.directory.disk_path(self.replica)
     }

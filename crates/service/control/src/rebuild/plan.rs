@@ -163,7 +163,8 @@ fn count_cancellations(
     newest_member: Option<ReplicaIndex>,
 ) -> usize {
     let replicas = state.machines[machine].replicas.iter();
-    replicas.filter(|id| id.shard == shard && Some(id.index) > newest_member).count()
+    let newer = replicas.filter(|id| id.shard == shard && Some(id.index) > newest_member);
+    newer.filter(|&&member| !state.topology.is_witness(member)).count()
 }
 
 /// Many machines rarely fail together for good, and rebuilding them all would overload the rest. A

@@ -38,6 +38,8 @@ pub enum Target {
     Servers,
     Machine,
     Domain,
+    /// A witness; in a shard without one, the same as `Follower`.
+    Witness,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -328,8 +328,9 @@ impl RunningFault {
             }
             PlanStep::PowerOnStopped => {
                 let shards = self.terms.keys().map(|&shard| context.monitor.get_shard(shard));
-                let stopped =
-                    shards.flat_map(|shard| &shard.replicas).filter(|replica| replica.is_held_down);
+                let stopped = shards
+                    .flat_map(ShardMonitor::iter_members)
+                    .filter(|replica| replica.is_held_down);
                 let actions = stopped.map(|replica| Action::build_restart(replica.id)).collect();
                 self.steps.push_front(PlanStep::Apply(actions));
             }

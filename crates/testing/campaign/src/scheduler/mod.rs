@@ -101,6 +101,8 @@ pub struct ScheduleReport {
 
 pub struct Scheduler {
     cluster: ClusterConfig,
+    /// At the start of the run.
+    placement: Placement,
     config: ScheduleConfig,
     has_started: bool,
     /// The sum of the phases of the load.
@@ -131,8 +133,15 @@ impl Scheduler {
             ScheduleReport { planned_fault_count: queue.len() as u64, ..ScheduleReport::default() };
         let hop_time = campaign.build_checker_config(Duration::ZERO).hop_time;
         let expects_elections = hop_time >= flushline_checker::UNSTABLE_HOP_TIME;
-        let create_monitor =
-            |shard| ShardMonitor::new(cluster.list_shard_replicas(shard), now, expects_elections);
+        let create_monitor = |shard| {
+            let mut monitor =
+                ShardMonitor::new(cluster.list_shard_replicas(shard), now, expects_elections);
+            // The observer of external faults polls only the replicas.
+            monitor.min_witness_count.take_if(|_| campaign.schedule.external_faults);
+            monitor
+        };
+        let mut monitor = ClusterMonitor(cluster.list_shards().map(create_monitor).collect());
+        placement.witnesses.iter().for_each(|&id| monitor.get_shard_mut(id.shard).add_witness(id));
         Self {
             cluster,
             config: campaign.schedule.clone(),
@@ -147,7 +156,7 @@ impl Scheduler {
             started_fault_count: 0,
             outages: OutageTracker::new(&placement),
             context: Context {
-                monitor: ClusterMonitor(cluster.list_shards().map(create_monitor).collect()),
+                monitor,
                 random,
                 outputs: VecDeque::new(),
                 network_rules: BTreeMap::new(),
@@ -155,7 +164,12 @@ impl Scheduler {
                 recovery_paths: BTreeMap::new(),
             },
             report,
+            placement,
         }
+    }
+
+    pub fn placement(&self) -> &Placement {
+        &self.placement
     }
 
     /// `now` is the start of the load.
@@ -184,6 +198,14 @@ impl Scheduler {
         match observation {
             Observation::Unreachable { .. } | Observation::Restarted { .. }
                 if !self.has_started => {}
+            // An agent has started it, and no other member has reported its addition yet.
+            Observation::Status { replica, .. }
+                if self
+                    .context
+                    .monitor
+                    .get_shard(replica.shard)
+                    .find_member(replica.index)
+                    .is_none() => {}
             Observation::Status { replica, status } => {
                 for fault in &mut self.running {
                     fault.handle_status(now, replica, &status);
@@ -198,7 +220,7 @@ impl Scheduler {
                     self.context.count_recovery_path(RecoveryPath::MemberExclusion);
                 }
                 let shard = self.context.monitor.get_shard_mut(replica.shard);
-                shard.handle_status(now, replica.index, status);
+                shard.handle_status(now, replica, status);
                 self.outages.mark_reachable(replica);
             }
             Observation::Unreachable { replica } => self.handle_unreachable(now, replica),
@@ -387,7 +409,7 @@ impl Scheduler {
     }
 
     fn restart_exited_replicas(&mut self) {
-        let replicas = self.context.monitor.0.iter().flat_map(|shard| &shard.replicas);
+        let replicas = self.context.monitor.0.iter().flat_map(ShardMonitor::iter_members);
         for replica in Vec::from_iter(replicas.map(|replica| replica.id)) {
             let monitor = self.context.monitor.get_replica(replica);
             if monitor.restart_time.is_some_and(|time| time <= self.now) && !monitor.is_held_down {

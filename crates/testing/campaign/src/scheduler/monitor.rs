@@ -82,13 +82,17 @@ impl ReplicaMonitor {
 #[derive(Debug)]
 pub(super) struct ShardMonitor {
     pub replicas: Vec<ReplicaMonitor>,
+    pub witnesses: Vec<ReplicaMonitor>,
     /// A running fault may still act on these.
     removed_replicas: Vec<ReplicaMonitor>,
+    removed_witnesses: Vec<ReplicaMonitor>,
+    /// How many witnesses a healthy shard has at least. `None` if they report no statuses.
+    pub min_witness_count: Option<usize>,
     /// Whether a fault has exclusive use of the shard.
     pub is_reserved: bool,
     /// The running faults that involve the shard, background ones included.
     pub fault_count: u32,
-    /// Whether the shard has a serving leader with which every other replica has caught up.
+    /// Whether the shard has a serving leader with which every other member has caught up.
     pub is_healthy: bool,
     /// When `is_healthy` last changed or a fault last ended.
     pub stable_since: Timestamp,
@@ -108,7 +112,10 @@ impl ShardMonitor {
         Self {
             expects_elections,
             replicas: replicas.map(|id| ReplicaMonitor { id, ..Default::default() }).collect(),
+            witnesses: Vec::new(),
             removed_replicas: Vec::new(),
+            removed_witnesses: Vec::new(),
+            min_witness_count: Some(0),
             is_reserved: false,
             fault_count: 0,
             is_healthy: false,
@@ -118,9 +125,46 @@ impl ShardMonitor {
         }
     }
 
+    /// Yields the current replicas, and then the current witnesses.
+    pub fn iter_members(&self) -> impl Iterator<Item = &ReplicaMonitor> {
+        self.replicas.iter().chain(&self.witnesses)
+    }
+
+    pub fn list_witnesses(&self) -> Vec<ReplicaId> {
+        self.witnesses.iter().map(|witness| witness.id).collect()
+    }
+
+    /// Also finds a removed member.
+    pub fn find_member(&self, index: ReplicaIndex) -> Option<&ReplicaMonitor> {
+        let removed = self.removed_replicas.iter().chain(&self.removed_witnesses);
+        self.iter_members().chain(removed).find(|member| member.id.index == index)
+    }
+
     pub fn get_replica_mut(&mut self, index: ReplicaIndex) -> &mut ReplicaMonitor {
-        let mut replicas = self.replicas.iter_mut().chain(&mut self.removed_replicas);
-        replicas.find(|replica| replica.id.index == index).expect("the replica is or was a member")
+        let Self { replicas, witnesses, removed_replicas, removed_witnesses, .. } = self;
+        let mut members =
+            [replicas, witnesses, removed_replicas, removed_witnesses].into_iter().flatten();
+        members.find(|member| member.id.index == index).expect("the replica is or was a member")
+    }
+
+    pub fn add_witness(&mut self, id: ReplicaId) {
+        self.witnesses.push(ReplicaMonitor { id, ..Default::default() });
+    }
+
+    /// Follows the changes that agents make by themselves.
+    fn update_members(&mut self, shard: ShardId, status: &ReplicaStatus) {
+        let membership = &status.log.membership;
+        let is_removed = |member: &mut ReplicaMonitor| membership.is_removed(member.id.index);
+        self.removed_replicas.extend(self.replicas.extract_if(.., is_removed));
+        self.removed_witnesses.extend(self.witnesses.extract_if(.., is_removed));
+        for index in membership.iter_members().chain(membership.iter_witnesses()) {
+            if self.find_member(index).is_none() {
+                let is_witness = membership.is_witness(index);
+                let members = if is_witness { &mut self.witnesses } else { &mut self.replicas };
+                members
+                    .push(ReplicaMonitor { id: ReplicaId { shard, index }, ..Default::default() });
+            }
+        }
     }
 
     pub fn add_successor(&mut self, replaced: ReplicaId) {
@@ -133,7 +177,7 @@ impl ShardMonitor {
     pub fn handle_status(
         &mut self,
         now: Timestamp,
-        index: ReplicaIndex,
+        ReplicaId { shard, index }: ReplicaId,
         status: Box<ReplicaStatus>,
     ) {
         let expects_elections = self.expects_elections;
@@ -142,24 +186,21 @@ impl ShardMonitor {
         {
             self.progress_time = now;
         }
-        let removed = self
-            .replicas
-            .extract_if(.., |replica| status.log.membership.is_removed(replica.id.index));
-        self.removed_replicas.extend(removed);
+        self.update_members(shard, &status);
         self.get_replica_mut(index).set_status(now, status);
         self.update_health(now);
     }
 
     pub fn start_recovery(&mut self, now: Timestamp) {
-        for replica in &mut self.replicas {
+        for replica in self.replicas.iter_mut().chain(&mut self.witnesses) {
             (replica.max_progress, replica.transfer_count) = ([0; 3], 0);
         }
         self.discard_statuses(now);
     }
 
-    /// Makes the shard unhealthy until every replica has reported again.
+    /// Makes the shard unhealthy until every member has reported again.
     pub fn discard_statuses(&mut self, now: Timestamp) {
-        self.replicas.iter_mut().for_each(|replica| replica.status = None);
+        self.replicas.iter_mut().chain(&mut self.witnesses).for_each(|member| member.status = None);
         self.catch_up_target = CatchUpTarget::default();
         self.update_health(now);
     }
@@ -193,10 +234,27 @@ impl ShardMonitor {
         self.replicas.iter().filter_map(|replica| Some((replica.id, replica.status.as_deref()?)))
     }
 
+    /// Whether the shard has enough witnesses, and all of them vote and have caught up.
+    fn are_witnesses_recovered(&self) -> bool {
+        let (Some(min_count), Some((_, leader))) = (self.min_witness_count, self.find_leader())
+        else {
+            return true;
+        };
+        let has_recovered = |witness: &ReplicaMonitor| {
+            leader.log.membership.witnesses.contains(&witness.id.index)
+                && witness
+                    .status
+                    .as_ref()
+                    .is_some_and(|it| self.catch_up_target.is_recorded(it, leader))
+        };
+        self.witnesses.len() >= min_count && self.witnesses.iter().all(has_recovered)
+    }
+
     fn update_health(&mut self, now: Timestamp) {
         let statuses = self.replicas.iter().map(|replica| replica.status.as_deref());
         let is_healthy = self.catch_up_target.is_shard_recovered(statuses)
-            && self.replicas.iter().all(|replica| replica.successor.is_none());
+            && self.replicas.iter().all(|replica| replica.successor.is_none())
+            && self.are_witnesses_recovered();
         if is_healthy != self.is_healthy {
             (self.is_healthy, self.stable_since) = (is_healthy, now);
         }
@@ -217,9 +275,8 @@ impl ClusterMonitor {
     }
 
     pub fn get_replica(&self, replica: ReplicaId) -> &ReplicaMonitor {
-        let shard = self.get_shard(replica.shard);
-        let mut replicas = shard.replicas.iter().chain(&shard.removed_replicas);
-        replicas.find(|other| other.id == replica).expect("the replica is or was a member")
+        let member = self.get_shard(replica.shard).find_member(replica.index);
+        member.expect("the replica is or was a member")
     }
 
     /// Returns `replica`, or the member that has taken its place.

@@ -48,7 +48,12 @@ pub struct OutageWithoutRestart {
 
 impl OutageTracker {
     pub fn new(placement: &Placement) -> Self {
-        Self { machines: placement.machines.clone(), ..Self::default() }
+        let mut machines = placement.machines.clone();
+        // Nothing observes the restarts of a witness.
+        machines
+            .iter_mut()
+            .for_each(|members| members.retain(|id| !placement.witnesses.contains(id)));
+        Self { machines, ..Self::default() }
     }
 
     pub fn has_outage(&self) -> bool {

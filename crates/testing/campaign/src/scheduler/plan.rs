@@ -272,9 +272,9 @@ impl Planner<'_> {
         let others = replicas.iter().rev().copied().filter(|&replica| replica != target);
         let minority: Vec<_> = others.take(replicas.len() / 2).collect();
         if self.random.sample_bool(0.5) {
-            let is_witness =
+            let has_entries =
                 |replica: &&ReplicaId| **replica != target && !minority.contains(replica);
-            self.targets.extend(replicas[1..].iter().filter(is_witness));
+            self.targets.extend(replicas[1..].iter().filter(has_entries));
         }
         let peers = [EndpointSet::ReplicasExcept(minority.clone())];
         let partition = NetworkRule { loss_percent: 100, ..NetworkRule::default() };
@@ -296,6 +296,12 @@ impl Planner<'_> {
         let mut shards = BTreeSet::new();
         let assign_disk = |replica: ReplicaId| match disk {
             DiskContent::Old if !shards.insert(replica.shard) => (replica, DiskContent::Empty),
+            // The disk of no replica fits in place of that of a witness.
+            DiskContent::Foreign
+                if self.monitor.get_shard(replica.shard).list_witnesses().contains(&replica) =>
+            {
+                (replica, DiskContent::Empty)
+            }
             _ => (replica, disk),
         };
         select_redundant_replicas(&self.targets, self.monitor)

@@ -8,6 +8,7 @@ use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 
 use super::Scheduler;
 use super::interpreter::RunningFault;
+use super::monitor::ReplicaMonitor;
 use crate::{Campaign, ExitVerdict, RecoveryPath, judge_exit};
 
 /// The delay before a process that exited after a disk fault is started again.
@@ -30,10 +31,10 @@ impl Scheduler {
         for record in self.running.iter_mut().map(|fault| &mut fault.record) {
             record.exit_count += u64::from(record.targets.contains(&replica));
         }
-        let monitor = self.context.monitor.get_replica_mut(replica);
-        monitor.status = None;
-        match judge_exit(replica, &exit, monitor.has_reason_to_exit()) {
+        let member = self.context.monitor.get_shard(replica.shard).find_member(replica.index);
+        match judge_exit(replica, &exit, member.is_some_and(ReplicaMonitor::has_reason_to_exit)) {
             ExitVerdict::Expected => {
+                let monitor = self.context.monitor.get_replica_mut(replica);
                 monitor.has_pending_flush_failure = false;
                 monitor.restart_time = Some(now + RESTART_DELAY);
                 self.context.count_recovery_path(RecoveryPath::IoErrorRestart);
@@ -110,7 +111,7 @@ impl Scheduler {
             first.occurrence_count += 1;
             return;
         }
-        let evidence = self.context.monitor.get_shard(shard).replicas.iter().map(|replica| Step {
+        let evidence = self.context.monitor.get_shard(shard).iter_members().map(|replica| Step {
             time,
             actor: Actor::Server(replica.id),
             peer: None,

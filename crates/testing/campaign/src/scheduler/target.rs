@@ -72,7 +72,10 @@ pub(super) fn select_fixed_targets(
         groups[random.sample_index(groups.len())].clone()
     };
     Some(match fault.target {
-        Target::Cluster => list_candidates(),
+        Target::Cluster => {
+            let witnesses = placement.witnesses.iter().copied().filter(is_candidate);
+            list_candidates().into_iter().chain(witnesses).collect()
+        }
         Target::Machine => select_group(&placement.machines),
         Target::Domain => select_group(&placement.domains),
         Target::Servers => {
@@ -94,12 +97,19 @@ pub(super) fn select_targets_by_role(
     random: &mut Random,
 ) -> Option<Vec<ReplicaId>> {
     random.shuffle(&mut shards);
-    let mut replicas = monitor.get_shard(shards.pop()?).rank_replicas();
+    let shard = monitor.get_shard(shards.pop()?);
+    let (mut replicas, witnesses) = (shard.rank_replicas(), shard.list_witnesses());
     match fault.target {
+        Target::Shard if matches!(fault.kind, Fault::RandomSequence { .. }) => {
+            replicas.extend(witnesses)
+        }
         Target::Shard => {}
+        Target::Witness if !witnesses.is_empty() => {
+            replicas = vec![random.sample_choice(&witnesses)]
+        }
         Target::Quorum => replicas.truncate(replicas.len() / 2 + 1),
         Target::Transaction => replicas.extend(monitor.get_shard(shards.pop()?).rank_replicas()),
-        Target::Follower if replicas.len() > 1 => {
+        Target::Follower | Target::Witness if replicas.len() > 1 => {
             replicas = vec![replicas[1 + random.sample_index(replicas.len() - 1)]];
         }
         _ => replicas.truncate(1),
@@ -108,7 +118,7 @@ pub(super) fn select_targets_by_role(
     if matches!(fault.kind, Fault::CorruptBlock {} | Fault::BitFlip {} | Fault::ReadError {})
         && select_redundant_replicas(&replicas, monitor).is_empty()
         && let Some(damaged) =
-            monitor.get_shard(replicas[0].shard).replicas.iter().find(|other| other.is_corrupted)
+            monitor.get_shard(replicas[0].shard).iter_members().find(|other| other.is_corrupted)
     {
         return Some(vec![damaged.id]);
     }
@@ -116,7 +126,7 @@ pub(super) fn select_targets_by_role(
 }
 
 /// Returns those of `targets` whose data can be destroyed while a majority of each shard keeps an
-/// intact copy.
+/// intact copy. The disk of a witness counts like that of a replica.
 pub(super) fn select_redundant_replicas(
     targets: &[ReplicaId],
     monitor: &ClusterMonitor,
@@ -124,11 +134,11 @@ pub(super) fn select_redundant_replicas(
     let mut redundant = Vec::new();
     for &target in targets {
         redundant.push(target);
-        let replicas = &monitor.get_shard(target.shard).replicas;
-        let destroyed = replicas
-            .iter()
-            .filter(|replica| replica.is_corrupted || redundant.contains(&replica.id));
-        if destroyed.count() > replicas.len() / 2 {
+        let shard = monitor.get_shard(target.shard);
+        let destroyed = shard
+            .iter_members()
+            .filter(|member| member.is_corrupted || redundant.contains(&member.id));
+        if destroyed.count() > shard.replicas.len() / 2 {
             redundant.pop();
         }
     }

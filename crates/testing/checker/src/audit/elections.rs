@@ -14,7 +14,7 @@ pub(super) struct Elections {
     /// For each candidacy, the end of its log, unless that was at least the flushed log of the
     /// process when a request arrived.
     requests: FxHashMap<(Term, ReplicaIndex), Option<LogPosition>>,
-    /// The latest term in which each peer voted for the process.
+    /// The latest term in which each peer voted for the process, or that a witness has recorded.
     received_votes: FxHashMap<ReplicaIndex, (Term, Fingerprint)>,
     /// The latest term in which the process has voted or acknowledged.
     latest_term: Term,

@@ -38,6 +38,8 @@ pub(super) struct FlushedLog {
     /// The highest durable position of this incarnation; a new leader may truncate the log.
     highest_position: LogPosition,
     recent_flushes: VecDeque<Flush>,
+    /// The highest term and position that a witness has confirmed, in any process on this disk.
+    confirmed_record: (Term, LogPosition),
     /// After a labelled fault, recovery may find anything, however much later.
     pub is_damaged: bool,
     /// Takes effect at the next incarnation, because the last messages that relied on the old log
@@ -180,6 +182,30 @@ impl FlushedLog {
             }
             ConsensusClaim::Nothing => true,
         }
+    }
+
+    /// Returns why a witness may not report `term` and `position`, if it may not. Unlike a log, its record
+    /// is never truncated. `is_confirmation` tells the answer to a leader or a candidate from that to a
+    /// restarted replica.
+    pub fn report_record(
+        &mut self,
+        (term, position): (Term, LogPosition),
+        is_confirmation: bool,
+    ) -> Option<String> {
+        if self.is_damaged || self.is_discarded {
+            return None;
+        }
+        let (confirmed_term, confirmed_position) = self.confirmed_record;
+        if term < confirmed_term || position < confirmed_position {
+            return Some(format!(
+                "although it has confirmed term {confirmed_term} and position {confirmed_position}, \
+                 and no fault damaged its disk"
+            ));
+        }
+        if is_confirmation {
+            self.confirmed_record = (term, position);
+        }
+        None
     }
 
     /// Shows the last durable frame, the last volatile one and the flushes around them.

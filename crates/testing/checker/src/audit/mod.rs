@@ -23,6 +23,7 @@ pub(crate) use self::disk::DiskAudit;
 pub(crate) use self::facts::SentFacts;
 pub(crate) use self::freezes::FreezeAudit;
 pub(crate) use self::log::{CommittedLog, Entry};
+pub(crate) use self::membership::is_witness_index;
 pub(crate) use self::output::ProvisionalSend;
 pub(crate) use self::replica::{AuditEvent, AuditSummary, ClusterEvent, ReplicaAudit, ShardEvent};
 pub(crate) use self::resolutions::{ResolutionAudit, ResolutionReport};

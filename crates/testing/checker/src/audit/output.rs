@@ -16,7 +16,10 @@ use smallvec::SmallVec;
 
 use super::DiskAudit;
 use super::elections::Elections;
-use super::membership::{find_change_error, find_quorum_value, get_quorum_size};
+use super::membership::{
+    find_change_error, find_quorum_value, find_replica_value, get_quorum_size, is_witness_index,
+    list_new_voters,
+};
 use super::messages::{UnverifiedSend, describe_claim, explain_message, to_peer};
 use super::nonces::Nonces;
 use super::read_rounds::{ReadId, ReadRounds};
@@ -59,6 +62,8 @@ pub(crate) struct Process {
     term_start: LogPosition,
     /// What a quorum had flushed of the log of `led_term` when it was last counted.
     earlier_quorum: LogPosition,
+    /// The most that a quorum of replicas has ever flushed of that log, while the shard had witnesses.
+    replica_quorum: LogPosition,
     /// The highest LSN that the evidence has ever shown to be saved.
     frontier: Lsn,
     elections: Elections,
@@ -80,6 +85,11 @@ pub(crate) struct Process {
     read_rounds: ReadRounds,
     /// Those to mutations, the latest first.
     provisional_replies: VecDeque<(ClientId, LogPosition)>,
+}
+
+/// Returns the LSN of `position` if it is in `term`, and else 0.
+fn get_lsn(position: LogPosition, term: Term) -> Lsn {
+    if position.term == term { position.lsn } else { Lsn(0) }
 }
 
 impl Process {
@@ -156,9 +166,36 @@ impl OutputAudit {
                 (process.is_starting_by_force, process.counts_excluded_members) = (true, true);
                 process.restart = RestartAudit::default();
             }
-            Received::EvictionRequest(_)
-            | Received::ClockJump(_)
-            | Received::PositionRecorded { .. } => {}
+            Received::PositionRecorded { from, nonce, term, position } => {
+                self.receive_record(time, from, nonce, term, position)
+            }
+            Received::EvictionRequest(_) | Received::ClockJump(_) => {}
+        }
+    }
+
+    /// What a witness has recorded is both a vote up to `term` and an acknowledgement of `flushed`.
+    fn receive_record(
+        &mut self,
+        time: Timestamp,
+        from: ReplicaIndex,
+        nonce: Fingerprint,
+        term: Term,
+        flushed: LogPosition,
+    ) {
+        let process = &mut self.process;
+        if term >= process.led_term {
+            process.acknowledged_terms.insert(from, process.led_term);
+        }
+        if !process.nonces.is_retired(nonce) {
+            process.elections.receive_vote(from, term, nonce);
+            let (read_round, nonce) = (ReadRound(0), Some(nonce));
+            self.receive_acknowledgement(Acknowledgement {
+                from,
+                flushed,
+                read_round,
+                nonce,
+                time,
+            });
         }
     }
 
@@ -202,6 +239,13 @@ impl OutputAudit {
         let (term, (candidate_term, inherited)) = (self.process.led_term, self.process.candidacy);
         let lsn = self.find_quorum_lsn(term);
         self.process.earlier_quorum = LogPosition { term, lsn };
+        let configuration = &self.process.configuration;
+        if configuration.iter_memberships().any(|membership| membership.witness_index_count > 0) {
+            let lsn =
+                find_replica_value(configuration, |it| self.get_flushed_lsn(it, term)).max(lsn);
+            self.process.replica_quorum =
+                self.process.replica_quorum.max(LogPosition { term, lsn });
+        }
         if let Some(saved) = &mut self.saved_lsn
             && term > Term(0)
             && (lsn > inherited || term != candidate_term)
@@ -319,10 +363,11 @@ impl OutputAudit {
         if self.process.counts_excluded_members {
             for membership in std::iter::once(&mut new.membership).chain(&mut new.next) {
                 membership.voters.append(&mut membership.excluded);
+                membership.excluded_witnesses.append(&mut membership.witnesses);
             }
         } else if new.position.term == term && new.position > self.process.latest_configuration {
             let mut new_voters =
-                new.next.iter().flat_map(|next| next.voters.difference(&old.membership.voters));
+                new.next.iter().flat_map(|next| list_new_voters(&old.membership, next));
             let is_silent = |voter| self.process.acknowledged_terms.get(voter) != Some(&term);
             let reason = find_change_error(old, &new, self.replica_count)
                 .or((flushed.lsn < old.position.lsn).then_some("before the previous one is saved"))
@@ -350,18 +395,22 @@ impl OutputAudit {
         self.disk.as_ref().map(|disk| disk.log.get_position()).unwrap_or_default()
     }
 
+    /// Returns how far `member` has flushed or recorded the log of the leader of `term`.
+    fn get_flushed_lsn(&self, member: ReplicaIndex, term: Term) -> Lsn {
+        if member != self.replica.index {
+            let acknowledgements = self.process.iter_acknowledgements(member);
+            acknowledgements.map(|latest| get_lsn(latest.flushed, term)).max().unwrap_or_default()
+        } else if self.disk.is_some() {
+            get_lsn(self.get_flushed_position(), term)
+        } else {
+            Lsn(u64::MAX)
+        }
+    }
+
     /// Returns how far a quorum has flushed the log of the leader of `term`.
     fn find_quorum_lsn(&self, term: Term) -> Lsn {
-        let process = &self.process;
-        let to_lsn = |flushed: LogPosition| if flushed.term == term { flushed.lsn } else { Lsn(0) };
-        let own =
-            if self.disk.is_some() { to_lsn(self.get_flushed_position()) } else { Lsn(u64::MAX) };
-        let lsn = find_quorum_value(&process.configuration, |voter| {
-            let peer =
-                process.iter_acknowledgements(voter).map(|latest| to_lsn(latest.flushed)).max();
-            if voter == self.replica.index { own } else { peer.unwrap_or_default() }
-        });
-        lsn.max(to_lsn(process.earlier_quorum))
+        find_quorum_value(&self.process.configuration, |member| self.get_flushed_lsn(member, term))
+            .max(get_lsn(self.process.earlier_quorum, term))
     }
 
     /// Returns the frontier, after bringing it up to date if it is below `needed`. As in Raft, a
@@ -382,7 +431,7 @@ impl OutputAudit {
     fn confirm_read_rounds(&mut self) -> ReadRound {
         let process = &mut self.process;
         let own = ReadRound(process.read_rounds.sent.0.saturating_add(1));
-        let round = find_quorum_value(&process.configuration, |voter| {
+        let round = find_replica_value(&process.configuration, |voter| {
             let peer = process.iter_acknowledgements(voter).map(|latest| latest.read_round).max();
             if voter == self.replica.index { own } else { peer.unwrap_or_default() }
         });
@@ -449,6 +498,7 @@ impl OutputAudit {
         self.check_barrier(time, sent, findings);
         if let Sent::Append { stamp, .. }
         | Sent::VoteRequest { stamp, .. }
+        | Sent::RecordRequest { stamp, .. }
         | Sent::RestartResponse { stamp, .. } = sent
         {
             self.check_stamp(time, sent, stamp, findings);
@@ -466,17 +516,30 @@ impl OutputAudit {
             | Sent::Advisory
             | Sent::Fetch { .. }
             | Sent::VoteRequest { .. }
-            | Sent::RecordRequest { .. }
             | Sent::Retired { .. } => return None,
+            Sent::RecordRequest { position, .. } => {
+                // A restarted replica waits for this position, which a present peer must then have.
+                let flushed = self.process.replica_quorum;
+                if position.lsn > get_lsn(flushed, position.term) {
+                    let reason =
+                        format!("although a quorum of replicas has flushed only {flushed}");
+                    self.report_message(Rule::UnflushedClaim, time, sent, &reason, findings);
+                }
+                return None;
+            }
             Sent::RestartQuery { nonce } => {
                 self.process.restart.send_query(nonce);
                 return None;
             }
             Sent::Consensus { to, claim } => {
+                if let ConsensusClaim::FlushedState { term, position } = claim {
+                    self.check_witness_record(time, sent, (term, position), findings);
+                }
                 self.check_claim(time, to, claim, findings);
                 return None;
             }
             Sent::RestartResponse { stamp, term, position } => {
+                self.check_witness_record(time, sent, (term, position), findings);
                 self.check_claim(
                     time,
                     stamp.to,
@@ -588,6 +651,21 @@ impl OutputAudit {
             self.process.elections.receive_request(own, term, last, required);
         }
         self.process.elections.grant_vote(candidate, term, required)
+    }
+
+    fn check_witness_record(
+        &mut self,
+        time: Timestamp,
+        sent: Sent,
+        record: (Term, LogPosition),
+        findings: &mut Findings,
+    ) {
+        if let Some(DiskAudit { log, .. }) = &mut self.disk
+            && is_witness_index(self.replica.index)
+            && let Some(reason) = log.report_record(record, matches!(sent, Sent::Consensus { .. }))
+        {
+            self.report_message(Rule::WrongRecovery, time, sent, &reason, findings);
+        }
     }
 
     fn check_claim(

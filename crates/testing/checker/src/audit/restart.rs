@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use flushline_protocol::{Configuration, Fingerprint, LogPosition, Membership, ReplicaIndex, Term};
 
-use super::membership::get_quorum_size;
+use super::membership::is_restart_covered;
 
 #[derive(Default)]
 pub(super) struct RestartAudit {
@@ -15,8 +15,9 @@ pub(super) struct RestartAudit {
     configurations: Vec<LogPosition>,
     /// Those of its queries. An answer with another one was meant for an earlier process.
     nonces: Vec<Fingerprint>,
-    /// How many of `answers` it did not need.
-    spare_answer_count: usize,
+    /// Those in which it was a voter when it joined.
+    memberships: Vec<Membership>,
+    own: ReplicaIndex,
     pub is_restarting: bool,
     /// The process may have voted in any term up to here.
     pub reported_term: Term,
@@ -44,15 +45,13 @@ impl RestartAudit {
             self.configurations.push(configuration);
             self.configurations.dedup();
             // A peer that has lost an unsaved suffix since its first answer can no longer supply it.
-            let mut positions = Vec::from_iter(self.answers.values().map(|answer| answer.1));
-            positions.sort_unstable();
-            let highest = positions.into_iter().nth_back(self.spare_answer_count);
-            self.reported_position = self.reported_position.min(highest.unwrap_or_default());
+            let required = self.find_required_value(|(_, position)| position);
+            self.reported_position = self.reported_position.min(required.unwrap_or_default());
         }
     }
 
     /// Call it when the process votes, campaigns or acknowledges. Returns false if that is too early:
-    /// some quorum with the process has no other member that has answered.
+    /// some quorum with the process has no other replica or witness that has answered.
     pub fn join_shard(&mut self, own: ReplicaIndex, configuration: &Configuration) -> bool {
         // Where the answers name other configurations, it is unknown which of them were needed.
         if !std::mem::take(&mut self.is_restarting)
@@ -60,28 +59,29 @@ impl RestartAudit {
         {
             return true;
         }
-        let check_membership = |membership: &Membership| {
-            let peers = membership.voters.iter().filter(|&&voter| voter != own);
-            let needed_count =
-                peers.clone().count().saturating_sub(get_quorum_size(membership).saturating_sub(2));
-            let (mut terms, mut positions): (Vec<_>, Vec<_>) =
-                peers.filter_map(|peer| self.answers.get(peer).copied()).unzip();
-            terms.sort_unstable();
-            positions.sort_unstable();
-            // The process may have joined with only the lowest of the answers.
-            if let Some((&term, &position)) =
-                terms.iter().zip(&positions).take(needed_count).next_back()
-            {
-                self.reported_term = self.reported_term.max(term);
-                self.reported_position = self.reported_position.max(position);
-            }
-            self.spare_answer_count =
-                self.spare_answer_count.max(terms.len().saturating_sub(needed_count));
-            terms.len() >= needed_count
+        let memberships = configuration.iter_memberships().filter(|it| it.voters.contains(&own));
+        (self.own, self.memberships) = (own, memberships.cloned().collect());
+        let Some(term) = self.find_required_value(|(term, _)| term) else { return false };
+        self.reported_term = term;
+        self.reported_position =
+            self.find_required_value(|(_, position)| position).unwrap_or_default();
+        true
+    }
+
+    /// Returns the lowest value such that the answers up to it suffice, because the process may have
+    /// joined with only those. Returns `None` if all answers together do not suffice.
+    fn find_required_value<T: Copy + Default + Ord>(
+        &self,
+        get_value: impl Fn((Term, LogPosition)) -> T,
+    ) -> Option<T> {
+        let is_sufficient = |&limit: &T| {
+            let has_answered = |member| {
+                member == self.own
+                    || self.answers.get(&member).is_some_and(|&answer| get_value(answer) <= limit)
+            };
+            self.memberships.iter().all(|membership| is_restart_covered(membership, has_answered))
         };
-        configuration
-            .iter_memberships()
-            .filter(|membership| membership.voters.contains(&own))
-            .all(check_membership)
+        let limits = self.answers.values().map(|&answer| get_value(answer));
+        limits.chain([T::default()]).filter(is_sufficient).min()
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use flushline_faults::ActionKind;
 use flushline_protocol::{Membership, ReplicaId, Term, Timestamp};
 
+use crate::audit::is_witness_index;
 use crate::{LeaderChange, Stall};
 
 /// The actions after which a replica does nothing for its shard.
@@ -104,7 +105,8 @@ impl FailoverTracker {
     }
 
     fn has_quorum(&self) -> bool {
-        2 * self.stopped_replicas.len() < usize::from(self.replica_count)
+        let stopped = self.stopped_replicas.keys().filter(|member| !is_witness_index(member.index));
+        2 * stopped.count() < usize::from(self.replica_count)
     }
 
     /// A client received the sync reply of a mutation that was executed in `term`.

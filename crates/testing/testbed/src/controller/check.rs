@@ -133,8 +133,7 @@ impl Testbed {
         for index in 0..check.load_process_count {
             sources.entry(self.find_load_agent(index)?).or_default().push(Source::Clients(index));
         }
-        for id in self.config().cluster.list_replicas().filter(|_| self.config.has_server_streams())
-        {
+        for id in self.list_all_members().into_iter().filter(|_| self.config.has_server_streams()) {
             if let Some(agent) = self.get_state().find_host(id) {
                 sources.entry(agent).or_default().extend([Source::Server(id), Source::Disk(id)]);
             }

@@ -9,7 +9,8 @@ mod phases;
 mod remote;
 mod starvation;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU32;
 use std::sync::mpsc::{self, Receiver};
 
@@ -17,7 +18,7 @@ pub use actions::ActionOutcome;
 pub use check::{AgentCheck, INTERRUPTED_CHECK_GAP};
 use flushline_agent::{
     AgentError, AgentRole, Deployment, DeploymentConfig, Inventory, ProcessStatistics,
-    ServerObservation,
+    ServerObservation, assign_witnesses,
 };
 use flushline_campaign::{Campaign, MachineContents, Observation, Placement, Starvation};
 use flushline_history::RunDirectory;
@@ -79,6 +80,7 @@ impl Testbed {
         let is_unused = Deployment::load_config(&directory)?.is_none();
         let secrets = Mutex::new(is_unused.then(|| RunSecrets(directory.clone())));
         let testbed = Self::new(Deployment::create(&directory, config, inventory)?)?;
+        testbed.place_witnesses(&testbed.assign_witnesses(campaign))?;
         let agents = (0..testbed.agents().len()).filter(|&agent| testbed.may_restart(agent));
         agents.for_each(|agent| testbed.expect_restarts(agent));
         Ok(Self { secrets, ..testbed })
@@ -100,6 +102,25 @@ impl Testbed {
         })
     }
 
+    /// Returns the witnesses of `campaign`, each with its agent.
+    fn assign_witnesses(&self, campaign: &Campaign) -> Vec<(ReplicaId, usize)> {
+        if self.has_private_agent() {
+            return campaign.list_witnesses().into_iter().map(|witness| (witness, 0)).collect();
+        }
+        let (cluster, state) = (campaign.cluster, self.get_state());
+        let assignment =
+            Vec::from_iter(cluster.list_replicas().filter_map(|id| state.find_host(id)));
+        let domains = state.machines.iter().map(|it| it.is_server().then(|| it.agent.get_domain()));
+        let max_witnesses = campaign.placement.witnesses.or(Some(0));
+        assign_witnesses(cluster, &assignment, &Vec::from_iter(domains), max_witnesses)
+    }
+
+    /// Lists the current replicas and witnesses of the shards with which the cluster was created.
+    pub fn list_all_members(&self) -> Vec<ReplicaId> {
+        let (shards, state) = (self.config().cluster.list_shards(), self.get_state());
+        shards.flat_map(|shard| state.topology.list_all_members(shard)).collect()
+    }
+
     pub fn test_config(&self) -> &TestConfig {
         &self.config
     }
@@ -108,8 +129,8 @@ impl Testbed {
     pub fn start_servers(&self) -> Result<(), AgentError> {
         self.deployment.start_servers(true)?;
         if self.config.has_external_faults {
-            let replicas = self.config().cluster.list_replicas();
-            let mut agents = BTreeSet::from_iter(replicas.flat_map(|id| self.find_agent(id)));
+            let members = self.list_all_members().into_iter();
+            let mut agents = BTreeSet::from_iter(members.flat_map(|id| self.find_agent(id)));
             // One without replicas must also resume the run after a restart.
             agents.extend((0..self.agents().len()).filter(|&agent| self.may_restart(agent)));
             self.detach_agents(agents)?;
@@ -140,18 +161,15 @@ impl Testbed {
 
     /// Returns `None` if all replicas are on this machine.
     pub fn get_placement(&self) -> Option<Placement> {
-        let (mut machines, mut domains) =
-            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-        for replica in self.config().cluster.list_replicas() {
-            let agent = self.find_agent(replica).ok()?;
-            machines.entry(agent).or_default().push(replica);
-            domains.entry(self.agents()[agent].get_domain()).or_default().push(replica);
-        }
-        (!self.has_private_agent()).then(|| Placement {
-            machines: machines.into_values().collect(),
-            domains: domains.into_values().collect(),
-            witnesses: Vec::new(),
-        })
+        let state = self.get_state();
+        let members = self.list_all_members().into_iter();
+        let hosts = members.filter_map(|member| Some((member, state.find_host(member)?)));
+        let (mut witnesses, replicas): (Vec<_>, Vec<_>) =
+            hosts.partition(|&(member, _)| state.topology.is_witness(member));
+        witnesses.sort_by_key(|(witness, _)| (witness.shard, Reverse(witness.index)));
+        let get_domain = |agent: usize| self.agents()[agent].get_domain();
+        (!self.has_private_agent())
+            .then(|| Placement::from_hosts(replicas.into_iter(), witnesses, get_domain))
     }
 
     /// Queues what [`Deployment::observe_servers`] reports.

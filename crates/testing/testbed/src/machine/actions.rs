@@ -168,8 +168,12 @@ impl FaultTarget<'_> {
                 }
                 if disk == DiskContent::Foreign {
                     let drive = self.extension.get_drive(replica)?;
-                    let replicas =
+                    let mut replicas =
                         Vec::from_iter(self.extension.drives.read_recursive().keys().copied());
+                    let topology = &self.server.context.get_state().topology;
+                    replicas.retain(|&other| {
+                        topology.is_witness(other) == topology.is_witness(replica)
+                    });
                     let read_image =
                         |other| anyhow::Ok(self.extension.get_drive(other)?.clone_durable_image()?);
                     let image =

@@ -47,7 +47,8 @@ impl TestExtension {
     pub(super) fn load_disks(&self, machine: &Machine, is_new_cluster: bool) -> anyhow::Result<()> {
         let (context, dataset) = (&*machine.context, self.build_dataset(machine));
         let Some(drive_config) = self.config.drive else {
-            let new_servers = machine.list_servers().into_iter().filter(|_| is_new_cluster);
+            let mut new_servers = machine.list_servers();
+            new_servers.retain(|server| is_new_cluster && !server.is_witness());
             run_in_parallel(new_servers, |server| {
                 let path = context.directory.disk_path(server.replica);
                 self.load_missing_file(context, &dataset, server.replica.shard, &path)
@@ -55,9 +56,17 @@ impl TestExtension {
             return machine.create_missing_disks(false);
         };
         let mut shards = BTreeMap::<_, Vec<_>>::new();
-        for (replica, _) in machine.list_addresses() {
-            if self.get_drive(replica).is_err() {
+        for server in machine.list_servers() {
+            let replica = server.replica;
+            if self.get_drive(replica).is_ok() {
+                continue;
+            }
+            // Only the members with which a shard is created have its initial namespace.
+            if replica.index.0 < context.config.cluster.replicas {
                 shards.entry(replica.shard).or_default().push(replica);
+            } else {
+                let blank = Image::new(server.get_capacity_bytes());
+                self.start_drive(context, replica, drive_config, &blank)?;
             }
         }
         run_in_parallel(shards, |(shard, replicas)| {

@@ -35,7 +35,8 @@ impl TestExtension {
     pub fn scan_replicas(&self, machine: &Machine) -> anyhow::Result<()> {
         let dataset = self.build_dataset(machine);
         let mut servers = machine.list_servers();
-        servers.retain(|server| !machine.context.get_state().topology.is_removed(server.replica));
+        let topology = &machine.context.get_state().topology;
+        servers.retain(|server| !topology.is_removed(server.replica) && !server.is_witness());
         run_in_parallel(servers, |server| {
             self.scan_replica(&server, &dataset)
                 .with_context(|| format!("cannot scan {}", server.replica))

@@ -23,17 +23,17 @@ impl Planner<'_> {
         let (minority, majority) = replicas.split_at(replicas.len() / 2);
         self.targets = majority.to_vec();
         let damaged = self.assign_disks(disk);
-        let witness = majority[majority.len() - 1];
+        let follower = majority[majority.len() - 1];
 
         self.apply_to_drives(DriveFault::SaveImage);
         if let Some(pause_s) = pause_s {
-            self.apply_action(Action::Pause(witness));
+            self.apply_action(Action::Pause(follower));
             self.add_sleep(Duration::from_secs_f64(pause_s));
         }
         self.steps.push_back(PlanStep::SetNetworkRules(build_divergence_rules(minority)));
         if pause_s.is_some() {
             self.add_sleep(self.duration);
-            self.apply_action(Action::Resume(witness));
+            self.apply_action(Action::Resume(follower));
         }
         self.add_sleep(self.duration);
         self.power_off(majority.to_vec(), Trigger::Now);
@@ -73,7 +73,12 @@ impl Planner<'_> {
         let mut replicas = self.targets.clone();
         self.random.shuffle(&mut replicas);
         let (minority, majority) = replicas.split_at(replicas.len() / 2);
-        if replicas.iter().any(|&replica| self.monitor.get_replica(replica).is_corrupted) {
+        if self
+            .monitor
+            .get_shard(replicas[0].shard)
+            .iter_members()
+            .any(|member| member.is_corrupted)
+        {
             return;
         }
         let peers = [EndpointSet::Clients, EndpointSet::ReplicasExcept(replicas.clone())];
