@@ -64,6 +64,8 @@ pub(crate) struct Process {
     earlier_quorum: LogPosition,
     /// The most that a quorum of replicas has ever flushed of that log, while the shard had witnesses.
     replica_quorum: LogPosition,
+    /// The highest from each peer. They count only toward `replica_quorum`.
+    flush_reports: BTreeMap<ReplicaIndex, LogPosition>,
     /// The highest LSN that the evidence has ever shown to be saved.
     frontier: Lsn,
     elections: Elections,
@@ -148,7 +150,11 @@ impl OutputAudit {
                     time,
                 });
             }
-            Received::FlushReport { .. } => {}
+            Received::FlushReport { from, term, lsn } => {
+                let latest = self.process.flush_reports.entry(from).or_default();
+                *latest = LogPosition { term, lsn }.max(*latest);
+                self.count_replica_quorum();
+            }
             Received::Verification { from } => _ = self.process.verified_peers.insert(from),
             Received::Frontier(lsn) => *saved_lsn = lsn.max(*saved_lsn),
             Received::VoteRequest { from, term, last } => {
@@ -239,18 +245,25 @@ impl OutputAudit {
         let (term, (candidate_term, inherited)) = (self.process.led_term, self.process.candidacy);
         let lsn = self.find_quorum_lsn(term);
         self.process.earlier_quorum = LogPosition { term, lsn };
-        let configuration = &self.process.configuration;
-        if configuration.iter_memberships().any(|membership| membership.witness_index_count > 0) {
-            let lsn =
-                find_replica_value(configuration, |it| self.get_flushed_lsn(it, term)).max(lsn);
-            self.process.replica_quorum =
-                self.process.replica_quorum.max(LogPosition { term, lsn });
-        }
+        self.count_replica_quorum();
         if let Some(saved) = &mut self.saved_lsn
             && term > Term(0)
             && (lsn > inherited || term != candidate_term)
         {
             *saved = lsn.max(*saved);
+        }
+    }
+
+    fn count_replica_quorum(&mut self) {
+        let Process { configuration, flush_reports, led_term: term, earlier_quorum, .. } =
+            &self.process;
+        if configuration.iter_memberships().any(|membership| membership.witness_index_count > 0) {
+            let lsn = find_replica_value(configuration, |replica| {
+                let reported = flush_reports.get(&replica).copied().unwrap_or_default();
+                self.get_flushed_lsn(replica, *term).max(get_lsn(reported, *term))
+            });
+            let position = LogPosition { term: *term, lsn }.max(*earlier_quorum);
+            self.process.replica_quorum = self.process.replica_quorum.max(position);
         }
     }
 

@@ -58,11 +58,19 @@ impl LostDataAudit {
                 && !self.degraded_peers.contains(voter)
         };
         let (mut may_hold_all_entries, mut may_lack_quorum) = (false, false);
-        for Membership { voters, excluded, .. } in &self.memberships {
+        for Membership { voters, excluded, witnesses, .. } in &self.memberships {
             let quorum_size = (voters.len() + excluded.len()) / 2 + 1;
             let intact_voters = voters.intersection(&self.intact_peers);
             may_hold_all_entries |= voters.len() - intact_voters.clone().count() < quorum_size;
             may_lack_quorum |= intact_voters.filter(is_known_intact).count() < quorum_size;
+            if voters.len() == 3 && excluded.is_empty() && !witnesses.is_empty() {
+                // A quorum is any three of these members of which two are replicas.
+                let members = voters | witnesses;
+                let intact_members = members.intersection(&self.intact_peers);
+                may_hold_all_entries |= members.len() - intact_members.clone().count() < 3
+                    && (voters & &self.degraded_peers).is_subset(&self.intact_peers);
+                may_lack_quorum |= intact_members.filter(is_known_intact).count() < 3;
+            }
         }
         may_hold_all_entries && may_lack_quorum
     }
