@@ -102,6 +102,11 @@ pub enum ClientEvent {
     SessionStarted(ClientId),
     /// Replaces `SessionStarted` if stripes count imports, and their ctimes never decrease.
     SessionCreated(ClientId),
+    /// Stands for a `Completed` at `position` that repeats the success of the operation's `Provisional`.
+    Saved {
+        id: RequestId,
+        position: LogPosition,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

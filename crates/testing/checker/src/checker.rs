@@ -28,8 +28,6 @@ use crate::{CheckReport, Progress};
 /// Re-execution comes in bursts, since it waits briefly for slow operations. The earlier stages can
 /// run this far ahead meanwhile.
 const MAX_QUEUED_WINDOWS: usize = 3;
-/// A pool has at most one thread per shard, or this many. More would only wait for the serial passes.
-const MAX_THREADS_FOR_FEW_SHARDS: usize = 8;
 /// Per window. A simulated scan takes no time, so a window would otherwise hold all scans at once.
 const MAX_PUSHED_SCAN_RECORDS: u64 = 4096;
 
@@ -63,10 +61,6 @@ pub struct Checker {
     initial: Arc<dyn InitialNamespace>,
     exchange: Exchange,
     spill: SpillContext,
-    /// For the partitions and the router.
-    input_workers: Workers,
-    /// For the shards. In a shared pool, a thread that waits inside a round of re-execution would
-    /// take on a long task of another stage, and delay every later round.
     workers: Workers,
     /// In the order of their keys, which is that of records with equal times.
     partitions: Vec<Partition>,
@@ -124,7 +118,6 @@ impl Checker {
         let is_local = |&shard: &u16| exchange.find_node(ShardId(shard)) == exchange.node;
         let shards = (0..config.shard_count).filter(is_local).map(build_shard).collect();
         Self {
-            input_workers: Workers::default(),
             workers: Workers::default(),
             partitions: Vec::new(),
             window_end: Timestamp(0),
@@ -151,12 +144,9 @@ impl Checker {
     /// Spreads the work over up to `thread_count` threads. The report does not depend on that count.
     pub fn with_threads(self, thread_count: usize) -> Self {
         if thread_count < 2 {
-            return self;
+            return Self { workers: Workers::default(), ..self };
         }
-        let limit = usize::from(self.config.shard_count).max(MAX_THREADS_FOR_FEW_SHARDS);
-        let [input_workers, workers] = [thread_count / 2, thread_count.div_ceil(2)]
-            .map(|count| Workers::new(count.min(limit)));
-        Self { input_workers, workers, ..self }
+        Self { workers: Workers::new(thread_count), ..self }
     }
 
     /// Adds the next record of a history that is not read from files, merged by time.
@@ -309,7 +299,7 @@ impl Checker {
     pub fn read_window(&mut self) -> Result<bool, StreamError> {
         let limit_window = |it: &mut Partition| it.limit_window(self.window_end, &self.clock);
         let (mut end, mut certain_end) = (self.window_end, self.window_end);
-        for limits in self.input_workers.map_items(&mut self.partitions, limit_window) {
+        for limits in self.workers.map_items(&mut self.partitions, limit_window) {
             let [own_end, own_certain_end] = limits?;
             (end, certain_end) = (end.min(own_end), certain_end.min(own_certain_end));
         }
@@ -336,7 +326,7 @@ impl Checker {
     /// Decodes the available records before `end`, and returns a lower bound on the next time.
     pub(crate) fn read_records(&mut self, end: Timestamp) -> Result<Timestamp, StreamError> {
         let read_partition = |partition: &mut Partition| partition.read_before(end, &self.clock);
-        let times = self.input_workers.map_items(&mut self.partitions, read_partition);
+        let times = self.workers.map_items(&mut self.partitions, read_partition);
         times.into_iter().try_fold(END_OF_TIME, |earliest, time| Ok(earliest.min(time?)))
     }
 
@@ -388,7 +378,7 @@ impl Checker {
     }
 
     fn end_window(&mut self) {
-        self.input_workers.map_items(&mut self.partitions, |it| it.decoder.end_window());
+        self.partitions.iter_mut().for_each(|partition| partition.decoder.end_window());
     }
 
     fn start_routing(&mut self) {
@@ -402,8 +392,8 @@ impl Checker {
                 routing.shard_batches.push((replica.shard, take_batch(&mut decoder.outputs.shard)));
             }
         }
-        let workers = self.input_workers.clone();
-        self.routing.start_task(&self.input_workers, move |routing| routing.route_window(&workers));
+        let workers = self.workers.clone();
+        self.routing.start_task(&self.workers, move |routing| routing.route_window(&workers));
         self.has_routed_window = true;
     }
 

@@ -23,6 +23,7 @@ pub(crate) enum FaultEvent {
     ServiceStarted(ShardId),
 }
 
+#[derive(Clone)]
 struct Fault {
     id: u32,
     description: String,
@@ -31,7 +32,7 @@ struct Fault {
     end: Timestamp,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct FaultTimeline {
     /// In the order of their starts. A fault in progress ends at the greatest timestamp.
     faults: Vec<Fault>,
@@ -132,11 +133,15 @@ impl FaultTimeline {
     }
 
     /// Returns the part of `period` in which some shard that `is_needed` had an outage.
+    #[inline]
     pub fn sum_outages(
         &self,
         period: Range<Timestamp>,
         is_needed: impl Fn(ShardId) -> bool,
     ) -> Duration {
+        if self.outages.last().is_none_or(|(outage, _)| outage.end <= period.start) {
+            return Duration::ZERO;
+        }
         period.end - period.start - self.iter_uptimes(period, is_needed).sum::<Duration>()
     }
 

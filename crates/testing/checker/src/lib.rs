@@ -14,6 +14,7 @@ mod backups;
 mod checker;
 mod clients;
 mod cluster;
+mod cpu_cache;
 pub mod crash;
 mod describe;
 mod exchange;

@@ -49,7 +49,7 @@ pub struct Node {
 
 impl Node {
     /// Follows the streams of `directory` until `have_writers_stopped`. `links` has one item for each
-    /// [`Channel`](crate::Channel). Each of the two stages gets half of `thread_count`, and at least one.
+    /// [`Channel`](crate::Channel). It starts at least one thread for each of its two stages.
     pub fn new(
         config: Config,
         initial: Arc<dyn InitialNamespace>,

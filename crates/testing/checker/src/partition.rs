@@ -272,7 +272,6 @@ impl Decoder {
 
     /// Completes `outputs` with the counts and findings of the window.
     pub fn end_window(&mut self) {
-        self.dispatcher.iter_mut().for_each(|dispatcher| dispatcher.end_window());
         if let (Some(replica), Some(audit)) = (self.replica, &mut self.audit)
             && let Some((time, summary)) = audit.take_summary()
         {

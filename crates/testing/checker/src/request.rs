@@ -70,6 +70,12 @@ impl Request {
         }
     }
 
+    /// Returns the completion that confirms the provisional result as saved at `position`.
+    pub fn build_confirmation(&self, position: LogPosition) -> Completion {
+        let reply = self.provisional.as_ref().expect("only a provisional result is confirmed");
+        Completion::Finished { position, result: reply.result.clone() }
+    }
+
     /// Returns when the client received a saved result, and its position.
     pub fn get_acknowledgement(&self) -> Option<(Timestamp, LogPosition)> {
         let (time, completion) = self.completion.as_ref()?;

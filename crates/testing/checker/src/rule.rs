@@ -278,6 +278,11 @@ impl Findings {
         }
     }
 
+    #[cold]
+    pub fn report_unmatched(&mut self, id: flushline_protocol::RequestId) {
+        self.report_gap(format!("the events of {id} are repeated or lack an invocation"));
+    }
+
     pub fn count_occurrences(&self) -> u64 {
         self.violations.values().map(|violation| violation.occurrence_count).sum()
     }

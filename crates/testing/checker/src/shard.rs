@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use flushline_faults::ActionKind;
 use flushline_history::{Completion, EntryLabel, ScanEvent};
 use flushline_protocol::{
-    ClientId, InodeId, Notice, ReplicaId, RequestId, ShardId, Term, Timestamp,
+    ClientId, InodeId, LogPosition, Notice, ReplicaId, RequestId, ShardId, Term, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,7 @@ pub(crate) enum ShardInput {
     // The later events of a mutation.
     Provisional(RequestId, Box<ProvisionalResult>),
     Completed(RequestId, Box<Completion>),
+    Saved(RequestId, LogPosition),
     IdAssigned(RequestId, InodeId),
     WatchInvoked(ClientId, InodeId),
     WatchCompleted(Box<Request>),
@@ -139,6 +140,7 @@ impl ShardChecker {
             ShardInput::Completed(id, completion) => {
                 self.executor.add_completion(time, id, *completion)
             }
+            ShardInput::Saved(id, position) => self.executor.confirm_result(time, id, position),
             ShardInput::WatchInvoked(client, directory) => {
                 self.executor.notices.start_watch(time, client, directory)
             }

@@ -2,25 +2,19 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use flushline_campaign::Campaign;
 use flushline_checker::{CheckReport, Checker, SpillConfig};
 use flushline_dataset::Dataset;
 use flushline_history::{RunDirectory, Source, StreamError};
-use flushline_testbed::{AgentCheck, CpuPressure, INTERRUPTED_CHECK_GAP, Testbed};
+use flushline_testbed::{AgentCheck, INTERRUPTED_CHECK_GAP, Testbed, set_idle_policy};
 
-use crate::load_group::find_peak_rate;
 use crate::progress::Progress;
+use crate::run::join_thread;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The checker shares the machine with the servers, whose timing it must not disturb.
-const CORES_PER_CHECKER_THREAD: usize = 2;
-/// The rate that one thread in each of the checker's two pools follows. Idle threads cost CPU time.
-const OPS_PER_THREAD_PAIR: f64 = 100_000.0;
-/// Under CPU pressure the checker pauses for this multiple of the time that a window took. It thus
-/// still follows a small load, and eventually finds an early violation in a large one.
-const PAUSE_FACTOR: u32 = 100;
 
 pub struct LiveCheck<'a> {
     pub campaign: &'a Campaign,
@@ -68,34 +62,19 @@ impl LiveCheck<'_> {
         let Campaign { cluster, seed, ref namespace, .. } = *self.campaign;
         let config = self.campaign.build_checker_config(clock_uncertainty);
         let dataset = Arc::new(Dataset::new(namespace, cluster.shards, seed));
-        let core_count = rayon::current_num_threads();
-        let needed_count =
-            2 * (find_peak_rate(self.campaign) / OPS_PER_THREAD_PAIR).ceil() as usize;
-        let thread_count = needed_count.min(core_count.div_ceil(CORES_PER_CHECKER_THREAD));
-        let spill = SpillConfig::new(Some(self.directory));
-        let mut checker = Checker::new(config, dataset, spill).with_threads(thread_count);
-        let read_window = |checker: &mut Checker| {
-            let has_advanced = checker.read_window()?;
-            task.record_progress();
-            self.progress.update_counts(|counts| counts.check = checker.get_progress());
-            Ok::<_, StreamError>(has_advanced)
-        };
+        let mut checker = Checker::new(config, dataset, SpillConfig::new(Some(self.directory)));
         checker.follow_streams(self.directory, self.list_live_sources());
-        let (mut pressure, mut pause_end) = (CpuPressure::new(core_count), Instant::now());
-        while !self.has_stopped.load(Ordering::SeqCst) {
-            let start = Instant::now();
-            if !pressure.is_high() {
-                pause_end = start;
-            }
-            if start < pause_end || !read_window(&mut checker)? {
-                task.record_progress();
-                std::thread::sleep(POLL_INTERVAL);
-            } else {
-                pause_end = start + PAUSE_FACTOR * start.elapsed();
-            }
-        }
-        // Each of the two pools must be able to use all cores, because their shares of the work differ.
-        checker = checker.with_threads(2 * core_count);
+        let core_count = rayon::current_num_threads();
+        let report_progress = |progress| {
+            task.record_progress();
+            self.progress.update_counts(|counts| counts.check = progress);
+        };
+        let checker = self.follow_load(checker, core_count, report_progress)?;
+        // The new threads have the normal policy.
+        let mut checker = checker.with_threads(core_count);
+        let read_window = |checker: &mut Checker| {
+            checker.read_window().inspect(|_| report_progress(checker.get_progress()))
+        };
         checker.stop_following();
         while read_window(&mut checker)? {
             if self.is_interrupted.load(Ordering::SeqCst) {
@@ -106,6 +85,44 @@ impl LiveCheck<'_> {
         checker.add_finished_streams(self.directory)?;
         while read_window(&mut checker)? {}
         Ok(checker.finish())
+    }
+
+    /// Checks on the cycles that the service and the load leave idle, until they have stopped.
+    fn follow_load(
+        &self,
+        checker: Checker,
+        thread_count: usize,
+        report_progress: impl Fn(flushline_checker::Progress),
+    ) -> anyhow::Result<Checker> {
+        // A thread that can be preempted for long must not take a lock that the fault scheduler needs.
+        let ((sender, receiver), has_stopped) = (mpsc::channel(), &self.has_stopped);
+        let read_windows = move || {
+            set_idle_policy();
+            let mut checker = checker.with_threads(thread_count);
+            while !has_stopped.load(Ordering::SeqCst) {
+                let has_advanced = checker.read_window()?;
+                _ = sender.send(checker.get_progress());
+                if !has_advanced {
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+            }
+            Ok::<_, StreamError>(checker)
+        };
+        std::thread::scope(|scope| {
+            let (reader, mut progress) = (scope.spawn(read_windows), Default::default());
+            loop {
+                match receiver.recv_timeout(POLL_INTERVAL) {
+                    Ok(latest) => progress = latest,
+                    Err(RecvTimeoutError::Timeout) if has_stopped.load(Ordering::SeqCst) => {
+                        continue;
+                    }
+                    // A window takes as long as the load leaves no core idle.
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => return join_thread(reader),
+                }
+                report_progress(progress);
+            }
+        })
     }
 
     fn list_live_sources(&self) -> Vec<Source> {

@@ -84,7 +84,7 @@ pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_
     load.clients.min(minimum.next_multiple_of(agent_count.max(1) as u64) as u32)
 }
 
-pub fn find_peak_rate(campaign: &Campaign) -> f64 {
+fn find_peak_rate(campaign: &Campaign) -> f64 {
     let phase_rates = campaign.phases.iter().filter_map(|phase| phase.ops_per_s);
     let bursts = campaign.faults.iter().filter_map(|fault| fault.load_burst);
     phase_rates.fold(campaign.load.ops_per_s, f64::max)

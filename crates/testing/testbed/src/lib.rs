@@ -6,6 +6,7 @@
 mod config;
 mod controller;
 mod core_times;
+mod idle_policy;
 mod link_monitor;
 mod load;
 mod machine;
@@ -19,6 +20,7 @@ pub use controller::{
 };
 pub use core_times::CpuPressure;
 use flushline_workload::{LoadRequest, LoadStatus};
+pub use idle_policy::set_idle_policy;
 pub use load::{LoadProcessConfig, run_load_process};
 pub use machine::{create_extension, replay_crashes};
 pub use starvation::StarvationMonitor;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::net::TcpStream;
+use std::os::unix::process::CommandExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -336,6 +337,11 @@ impl Deployment {
             let mut command = build_command("agent");
             command.arg("--directory").arg(std::path::absolute(directory.path())?);
             command.args(["--listen", "127.0.0.1:0", "--private"]);
+            // The leader of a process group stays in this session. A test needs that, because the
+            // scheduling policy of its checker has no effect on the processes of another session.
+            if !manifest.config.extension.is_empty() {
+                command.process_group(0);
+            }
             let log_path = directory.log_directory().join("agent.log");
             let (process, address) = ChildProcess::spawn(command, &log_path)?;
             manifest.agents[0].address = address.parse()?;

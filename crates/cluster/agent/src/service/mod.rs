@@ -195,7 +195,7 @@ impl Agent {
     pub fn open(mut config: AgentConfig) -> anyhow::Result<Self> {
         if config.is_private {
             // Signals from the terminal then reach only the controller. The call fails only in the
-            // leader of a process group, such as an agent that has executed a new binary.
+            // leader of a process group, such as the agent of a test or one that has executed a new binary.
             let _ = rustix::process::setsid();
         }
         std::sync::LazyLock::force(&crate::process::EXECUTABLE);

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -212,6 +213,8 @@ impl ManagedServer {
         if mode == RestartMode::OverrideRestartRule {
             command.arg("--override-restart-rule");
         }
+        // The agent's group would get SIGHUP if it had a stopped member when the agent's parent exits.
+        command.process_group(0);
         extension.prepare_start(self, mode == RestartMode::EraseDisk, &mut command)?;
         let (process, _) = ChildProcess::spawn(command, &self.get_log_path())?;
         slot.process = Some(process);

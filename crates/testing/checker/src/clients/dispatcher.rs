@@ -1,9 +1,10 @@
 //! Joins the events of each operation of one load process, and divides the operations by shard.
 //!
-//! An event is decoded once. Its call or result goes straight into the batch of its shard, where the later
-//! events of the same window complete it. Its lane gets a summary.
+//! An event is decoded once, and only here is its request id searched. A pending operation has a slot, by
+//! which its lane knows it. A read stays in its slot until it completes. A mutation goes straight into the
+//! batch of its shard, where the later events of the same window complete it.
 
-use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use flushline_history::{ClientEvent, Completion};
@@ -11,100 +12,119 @@ use flushline_protocol::{
     Call, ClientId, Durability, InodeId, LogPosition, Lsn, Operation, OperationKind, RequestId,
     ShardId, Success, Timestamp,
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
+use slab::Slab;
 
-use super::input::{ClientInput, CompletionSummary, Invocation, LaneBatch};
+use super::input::{ClientInput, CompletionSummary, Invocation, LaneBatch, Slot};
 use super::operation::Moment;
 use super::paths::PathAudit;
+use super::pending_reads::PendingReadCounts;
+use super::stripes::iterate_hidden_stripes;
 use crate::execution::{ReadBatch, WatchTransition};
 use crate::merge::{Batch, take_batch};
 use crate::request::{HistoryVersion, ProvisionalResult, Request, is_placeholder};
 use crate::shard::ShardInput;
 
-/// The invocations of pending reads are counted in intervals of this length.
-const INVOCATION_INTERVAL_NS: u64 = 1 << 24;
-
 #[derive(Default)]
 pub(super) struct ShardOutbox {
     pub reads: ReadBatch,
     pub inputs: Batch<ShardInput>,
-    /// The number of `Dispatcher::earlier_reads` that need the shard, by the interval of their invocations.
-    earlier_read_counts: BTreeMap<Timestamp, i64>,
+    pending_reads: PendingReadCounts,
     /// The highest LSN in a saved reply.
     saved_lsn: Lsn,
 }
 
-#[derive(Clone, Copy)]
+#[expect(clippy::large_enum_variant, reason = "most calls are reads, which must not be allocated")]
 enum Location {
-    /// An index into `ShardOutbox::reads`.
-    Read(usize),
-    EarlierRead,
-    /// An index into `ShardOutbox::inputs`.
-    Mutation(usize),
-    /// The shard has its request already.
-    EarlierMutation,
+    Read(Request),
+    /// `index` is that in `ShardOutbox::inputs` during the window `window_number`.
+    Mutation {
+        window_number: u64,
+        index: usize,
+    },
+    /// An fsync of the application, which no shard checks.
+    Fsync,
 }
 
-#[derive(Clone, Copy)]
 struct PendingCall {
     shard: ShardId,
-    location: Location,
     has_provisional_reply: bool,
     /// A provisional reply is the only one of a traverse that observes its client's unsaved mkdir.
     is_async_traverse: bool,
+    location: Location,
 }
 
-/// It ignores an event that is repeated or lacks an invocation, which the lane reports.
+/// An event that is repeated or lacks an invocation is a gap, and has no other effect.
 #[derive(Default)]
 pub(crate) struct Dispatcher {
     process_index: u32,
     version: HistoryVersion,
     event_count: u64,
-    clients: FxHashSet<ClientId>,
-    /// Those that were invoked in the current window.
-    calls: FxHashMap<RequestId, PendingCall>,
-    earlier_calls: FxHashMap<RequestId, PendingCall>,
-    earlier_reads: FxHashMap<RequestId, Box<Request>>,
+    window_number: u64,
+    /// Numbers the clients from 0.
+    session_indexes: FxHashMap<ClientId, u32>,
+    slots: FxHashMap<RequestId, Slot>,
+    calls: Slab<PendingCall>,
     /// Those of the reads of all stripes that are about to complete.
     pub(super) stripe_positions: FxHashMap<RequestId, Vec<LogPosition>>,
     paths: PathAudit,
-    /// Indexed by shard. The last one discards the operations on shards that do not exist.
-    outboxes: Vec<ShardOutbox>,
+    outboxes: Outboxes,
     lane_batch: LaneBatch,
+}
+
+/// Indexed by shard. The last one discards the operations on shards that do not exist.
+#[derive(Default)]
+struct Outboxes(Vec<ShardOutbox>);
+
+impl Outboxes {
+    #[inline]
+    fn get_mut(&mut self, shard: ShardId) -> &mut ShardOutbox {
+        let index = usize::from(shard.0).min(self.0.len() - 1);
+        &mut self.0[index]
+    }
+
+    /// Passes the counts of each shard that the read `operation` needs to `update_counts`.
+    #[inline]
+    fn update_pending_reads(
+        &mut self,
+        origin: ShardId,
+        operation: &Operation,
+        update_counts: impl Fn(&mut PendingReadCounts),
+    ) {
+        update_counts(&mut self.get_mut(origin).pending_reads);
+        for stripe in iterate_hidden_stripes(operation) {
+            update_counts(&mut self.get_mut(stripe.shard()).pending_reads);
+        }
+    }
 }
 
 impl Dispatcher {
     pub fn new(process_index: u32, shard_count: u16) -> Self {
-        let outboxes = (0..=shard_count).map(|_| ShardOutbox::default()).collect();
+        let outboxes = Outboxes((0..=shard_count).map(|_| ShardOutbox::default()).collect());
         Self { process_index, outboxes, ..Self::default() }
     }
 
     #[inline]
     pub fn add_event(&mut self, time: Timestamp, event: ClientEvent) {
         self.event_count += 1;
-        let input = match event {
+        let (id, is_matched) = match event {
             ClientEvent::Invoked { id, call, durability, schedule_delay } => {
-                self.add_invocation(time, id, call, durability, schedule_delay)
+                (id, self.add_invocation(time, id, call, durability, schedule_delay))
             }
             ClientEvent::Provisional { id, position, success } => {
                 let result = ProvisionalResult { time, position, result: Ok(success) };
-                self.add_provisional_result(id, result.into())
+                (id, self.add_provisional_result(id, result.into()))
             }
             ClientEvent::Completed { id, completion } => {
-                return self.add_completion(time, id, completion);
+                (id, self.add_completion(time, id, completion))
             }
-            ClientEvent::IdAssigned { id, inode } => self.assign_id(time, id, inode),
-            event => match self.handle_rare_event(time, event) {
-                Some(input) => input,
-                None => return,
-            },
+            ClientEvent::Saved { id, position } => (id, self.confirm_result(time, id, position)),
+            ClientEvent::IdAssigned { id, inode } => (id, self.assign_id(time, id, inode)),
+            event => return self.handle_rare_event(time, event),
         };
-        if let Some(invocation) = input.get_invocation()
-            && self.clients.insert(invocation.id.client)
-        {
-            self.lane_batch.new_clients.push(invocation.id.client);
+        if is_matched.is_none() {
+            self.lane_batch.findings.report_unmatched(id);
         }
-        self.lane_batch.inputs.push((time, input));
     }
 
     /// Returns the window's inputs for the lane, and adds those of the shards to `shard_batches`.
@@ -112,12 +132,14 @@ impl Dispatcher {
         &mut self,
         shard_batches: &mut Vec<(ShardId, Batch<ShardInput>)>,
     ) -> LaneBatch {
-        let (discarded, outboxes) = self.outboxes.split_last_mut().expect("`new` adds one outbox");
+        self.window_number += 1;
+        let (discarded, outboxes) =
+            self.outboxes.0.split_last_mut().expect("`new` adds one outbox");
         (discarded.reads, discarded.inputs) = Default::default();
         for (outbox, shard) in outboxes.iter_mut().zip((0..).map(ShardId)) {
-            outbox.reads.earliest_pending = outbox.earlier_read_counts.keys().next().copied();
+            outbox.reads.earliest_pending = outbox.pending_reads.get_earliest_invocation();
             if !outbox.reads.is_empty() {
-                let reads = ShardInput::Reads(std::mem::take(&mut outbox.reads).into());
+                let reads = ShardInput::Reads(outbox.reads.take_reads().into());
                 shard_batches.push((shard, vec![(Timestamp(0), reads)]));
             }
             shard_batches.push((shard, take_batch(&mut outbox.inputs)));
@@ -126,67 +148,57 @@ impl Dispatcher {
         LaneBatch { inputs, ..std::mem::take(&mut self.lane_batch) }
     }
 
-    /// Call it before [`Self::take_window`]. A read that is still pending stays here until it completes.
-    pub fn end_window(&mut self) {
-        let mut calls = std::mem::take(&mut self.calls);
-        for (id, mut call) in calls.drain() {
-            call.location = match call.location {
-                Location::Read(index) => {
-                    let request = self.get_outbox(call.shard).reads.get_read_mut(index).clone();
-                    self.count_earlier_read(&request, 1);
-                    self.earlier_reads.insert(id, request.into());
-                    Location::EarlierRead
-                }
-                _ => Location::EarlierMutation,
-            };
-            self.earlier_calls.insert(id, call);
-        }
-        self.calls = calls;
-    }
-
     pub(super) fn get_outbox(&mut self, shard: ShardId) -> &mut ShardOutbox {
-        let index = usize::from(shard.0).min(self.outboxes.len() - 1);
-        &mut self.outboxes[index]
+        self.outboxes.get_mut(shard)
     }
 
     pub(super) fn route_input(&mut self, time: Timestamp, shard: ShardId, input: ShardInput) {
         self.get_outbox(shard).inputs.push((time, input));
     }
 
+    #[inline]
+    fn send_to_lane(&mut self, time: Timestamp, input: ClientInput) {
+        self.lane_batch.inputs.push((time, input));
+    }
+
     fn get_moment(&self, time: Timestamp) -> Moment {
         Moment { number: self.event_count, time }
     }
 
-    fn find_call(&mut self, id: RequestId) -> Option<&mut PendingCall> {
-        self.calls.get_mut(&id).or_else(|| self.earlier_calls.get_mut(&id))
+    #[inline]
+    fn find_session_index(&mut self, client: ClientId) -> u32 {
+        let next_index = self.session_indexes.len() as u32;
+        *self.session_indexes.entry(client).or_insert_with(|| {
+            self.lane_batch.new_clients.push(client);
+            next_index
+        })
     }
 
-    /// Returns `None` if the shard has the request of `call` already.
-    fn find_request(&mut self, id: RequestId, call: PendingCall) -> Option<&mut Request> {
-        match call.location {
-            Location::Read(index) => Some(self.get_outbox(call.shard).reads.get_read_mut(index)),
-            Location::EarlierRead => self.earlier_reads.get_mut(&id).map(Box::as_mut),
-            Location::Mutation(index) => match &mut self.get_outbox(call.shard).inputs[index].1 {
-                ShardInput::Mutation(request) => Some(request),
-                _ => unreachable!("`index` is that of a mutation"),
-            },
-            Location::EarlierMutation => None,
-        }
+    /// Returns the slot that the next insertion into `calls` gives `id`, unless `id` is pending.
+    #[inline]
+    fn assign_slot(&mut self, id: RequestId) -> Option<Slot> {
+        let Entry::Vacant(entry) = self.slots.entry(id) else { return None };
+        Some(*entry.insert(Slot(self.calls.vacant_key() as u32)))
     }
 
-    fn count_earlier_read(&mut self, request: &Request, change: i64) {
-        let interval = Timestamp(request.invoked.0 - request.invoked.0 % INVOCATION_INTERVAL_NS);
-        let stripes = super::stripes::iterate_hidden_stripes(&request.call.operation);
-        for shard in stripes.map(InodeId::shard).chain([request.call.operation.origin_shard()]) {
-            let counts = &mut self.get_outbox(shard).earlier_read_counts;
-            let count = counts.entry(interval).or_default();
-            *count += change;
-            if *count == 0 {
-                counts.remove(&interval);
+    /// Returns the request of the call in `slot`, or else the shard that has it already.
+    #[inline]
+    fn find_request(&mut self, slot: Slot) -> Result<&mut Request, ShardId> {
+        let PendingCall { shard, location, .. } = &mut self.calls[slot.to_index()];
+        match *location {
+            Location::Read(ref mut request) => Ok(request),
+            Location::Mutation { window_number, index } if window_number == self.window_number => {
+                match &mut self.outboxes.get_mut(*shard).inputs[index].1 {
+                    ShardInput::Mutation(request) => Ok(request),
+                    _ => unreachable!("`index` is that of a mutation"),
+                }
             }
+            _ => Err(*shard),
         }
     }
 
+    /// Like the other handlers of frequent events, it returns `None` if the event is unmatched.
+    #[inline]
     fn add_invocation(
         &mut self,
         time: Timestamp,
@@ -194,18 +206,17 @@ impl Dispatcher {
         mut call: Call,
         durability: Durability,
         schedule_delay: Duration,
-    ) -> ClientInput {
+    ) -> Option<()> {
+        let (slot, session_index) = (self.assign_slot(id)?, self.find_session_index(id.client));
         let lacks_id = call.operation.iter_new_ids_mut().any(|id| is_placeholder(*id));
         let invocation = Invocation {
             version: self.version,
             lacks_id,
             is_async: durability == Durability::Async,
-            ..Invocation::new(self.process_index, id, &call.operation, time, schedule_delay)
+            ..self.build_invocation(id, session_index, &call.operation, time, schedule_delay)
         };
+        self.send_to_lane(time, ClientInput::Invoked { slot, is_named: false, invocation });
         let Invocation { shard, kind, is_mutation, is_async, .. } = invocation;
-        if self.find_call(id).is_some() {
-            return ClientInput::Invoked(invocation);
-        }
         let saved_lsn = self.get_outbox(shard).saved_lsn;
         self.paths.add_invocation(self.get_moment(time), id, &call, saved_lsn);
         match call.operation {
@@ -217,107 +228,168 @@ impl Dispatcher {
             }
             _ => {}
         }
-        let (request, outbox) =
-            (Request::new(self.version, id, call, time), self.get_outbox(shard));
-        let location = if is_mutation {
-            outbox.inputs.push((time, ShardInput::Mutation(request.into())));
-            Location::Mutation(outbox.inputs.len() - 1)
-        } else {
-            Location::Read(outbox.reads.add_read(request))
-        };
         let is_async_traverse = is_async && kind == OperationKind::Traverse;
-        let call = PendingCall { shard, location, has_provisional_reply: false, is_async_traverse };
-        self.calls.insert(id, call);
-        ClientInput::Invoked(invocation)
+        let build_call = |location| PendingCall {
+            shard,
+            has_provisional_reply: false,
+            is_async_traverse,
+            location,
+        };
+        if is_mutation {
+            let inputs = &mut self.outboxes.get_mut(shard).inputs;
+            let (window_number, index) = (self.window_number, inputs.len());
+            self.calls.insert(build_call(Location::Mutation { window_number, index }));
+            let request = Box::new(Request::new(self.version, id, call, time));
+            inputs.push((time, ShardInput::Mutation(request)));
+        } else {
+            self.outboxes.update_pending_reads(shard, &call.operation, |it| it.add_read(time));
+            self.calls.insert(build_call(Location::Read(Request::new(
+                self.version,
+                id,
+                call,
+                time,
+            ))));
+        }
+        Some(())
     }
 
-    fn assign_id(&mut self, time: Timestamp, id: RequestId, inode: InodeId) -> ClientInput {
-        if let Some(&mut call) = self.find_call(id) {
-            match self.find_request(id, call) {
-                Some(request) => request.assign_id(inode),
-                None => self.route_input(time, call.shard, ShardInput::IdAssigned(id, inode)),
-            }
+    #[inline]
+    fn build_invocation(
+        &self,
+        id: RequestId,
+        session_index: u32,
+        operation: &Operation,
+        time: Timestamp,
+        schedule_delay: Duration,
+    ) -> Invocation {
+        Invocation::new((self.process_index, session_index), id, operation, time, schedule_delay)
+    }
+
+    fn assign_id(&mut self, time: Timestamp, id: RequestId, inode: InodeId) -> Option<()> {
+        let slot = *self.slots.get(&id)?;
+        match self.find_request(slot) {
+            Ok(request) => request.assign_id(inode),
+            Err(shard) => self.route_input(time, shard, ShardInput::IdAssigned(id, inode)),
         }
-        ClientInput::IdAssigned(id, inode)
+        self.send_to_lane(time, ClientInput::IdAssigned(slot, inode));
+        Some(())
     }
 
     fn add_provisional_result(
         &mut self,
         id: RequestId,
         reply: Box<ProvisionalResult>,
-    ) -> ClientInput {
-        let Some(call) = self.find_call(id).filter(|call| !call.has_provisional_reply) else {
-            return ClientInput::Provisional(id);
-        };
-        call.has_provisional_reply = true;
-        let (call, time, position) = (*call, reply.time, reply.position);
-        let completion =
-            call.is_async_traverse.then(|| Completion::from_result(position, &reply.result));
-        match self.find_request(id, call) {
-            Some(request) => request.provisional = Some(reply),
-            None => self.route_input(time, call.shard, ShardInput::Provisional(id, reply)),
+    ) -> Option<()> {
+        let slot = *self.slots.get(&id)?;
+        let (call, time) = (&mut self.calls[slot.to_index()], reply.time);
+        if std::mem::replace(&mut call.has_provisional_reply, true) {
+            return None;
         }
-        let Some(completion) = completion else { return ClientInput::Provisional(id) };
-        self.complete_call(time, id, completion);
-        ClientInput::TraversedProvisionally(id, position)
+        let (position, result) = (reply.position, &reply.result);
+        let completion = call.is_async_traverse.then(|| Completion::from_result(position, result));
+        match self.find_request(slot) {
+            Ok(request) => request.provisional = Some(reply),
+            Err(shard) => self.route_input(time, shard, ShardInput::Provisional(id, reply)),
+        }
+        let Some(completion) = completion else {
+            self.send_to_lane(time, ClientInput::Provisional(slot));
+            return Some(());
+        };
+        self.send_to_lane(time, ClientInput::TraversedProvisionally(slot, position));
+        self.slots.remove(&id);
+        self.complete_call(time, id, slot, completion);
+        Some(())
     }
 
-    fn add_completion(&mut self, time: Timestamp, id: RequestId, completion: Completion) {
-        let summary = CompletionSummary::new(&completion);
-        self.lane_batch.inputs.push((time, ClientInput::Completed(id, summary)));
+    #[inline]
+    fn add_completion(
+        &mut self,
+        time: Timestamp,
+        id: RequestId,
+        completion: Completion,
+    ) -> Option<()> {
+        let slot = self.slots.remove(&id)?;
+        let shard = self.report_completion(time, slot, CompletionSummary::new(&completion));
         if let Completion::Finished { result: Ok(Success::Granted { first, count }), .. } =
             completion
-            && let Some(&mut PendingCall { shard, .. }) = self.find_call(id)
         {
-            self.lane_batch.inputs.push((time, ClientInput::IdsGranted { shard, first, count }));
+            self.send_to_lane(time, ClientInput::IdsGranted { shard, first, count });
         }
-        if let Some(shard) = self.complete_call(time, id, completion) {
-            let outbox = self.get_outbox(shard);
-            outbox.saved_lsn = outbox.saved_lsn.max(summary.get_position().unwrap_or_default().lsn);
-        }
+        self.complete_call(time, id, slot, completion);
+        Some(())
     }
 
-    /// Returns the origin shard of `id`, if it is pending.
+    fn confirm_result(
+        &mut self,
+        time: Timestamp,
+        id: RequestId,
+        position: LogPosition,
+    ) -> Option<()> {
+        let slot = *self.slots.get(&id)?;
+        if !self.calls[slot.to_index()].has_provisional_reply {
+            return None;
+        }
+        self.slots.remove(&id);
+        self.report_completion(time, slot, CompletionSummary::Replied(position, None));
+        match self.find_request(slot) {
+            Ok(request) => {
+                let completion = request.build_confirmation(position);
+                self.complete_call(time, id, slot, completion);
+            }
+            Err(shard) => {
+                self.calls.remove(slot.to_index());
+                self.route_input(time, shard, ShardInput::Saved(id, position));
+            }
+        }
+        Some(())
+    }
+
+    /// Returns the origin shard of the call in `slot`.
+    #[inline]
+    fn report_completion(
+        &mut self,
+        time: Timestamp,
+        slot: Slot,
+        summary: CompletionSummary,
+    ) -> ShardId {
+        self.send_to_lane(time, ClientInput::Completed(slot, summary));
+        let shard = self.calls[slot.to_index()].shard;
+        let outbox = self.get_outbox(shard);
+        outbox.saved_lsn = outbox.saved_lsn.max(summary.get_position().unwrap_or_default().lsn);
+        shard
+    }
+
+    /// Frees `slot`, which `slots` must no longer contain.
     #[inline]
     fn complete_call(
         &mut self,
         time: Timestamp,
         id: RequestId,
+        slot: Slot,
         completion: Completion,
-    ) -> Option<ShardId> {
-        let call = self.calls.remove(&id).or_else(|| self.earlier_calls.remove(&id))?;
+    ) {
         self.paths.add_completion(self.get_moment(time), id, &completion);
-        let (shard, index) = match call.location {
-            Location::Read(index) => (call.shard, index),
-            Location::EarlierRead => {
-                let request = self.earlier_reads.remove(&id).expect("`end_window` kept the read");
-                self.count_earlier_read(&request, -1);
-                (call.shard, self.get_outbox(call.shard).reads.add_read(*request))
+        match self.find_request(slot) {
+            Ok(request) => request.completion = Some((time, completion)),
+            Err(shard) => {
+                self.route_input(time, shard, ShardInput::Completed(id, completion.into()))
             }
-            Location::Mutation(_) | Location::EarlierMutation => {
-                match self.find_request(id, call) {
-                    Some(request) => request.completion = Some((time, completion)),
-                    None => {
-                        let input = ShardInput::Completed(id, completion.into());
-                        self.route_input(time, call.shard, input)
-                    }
-                }
-                return Some(call.shard);
-            }
+        }
+        let PendingCall { shard, location: Location::Read(request), .. } =
+            self.calls.remove(slot.to_index())
+        else {
+            return;
         };
-        let ShardOutbox { reads, inputs, .. } = self.get_outbox(shard);
-        let request = reads.get_read_mut(index);
-        request.completion = Some((time, completion));
-        if let Operation::Watch { .. } = request.call.operation {
-            inputs.push((time, ShardInput::WatchCompleted(request.clone().into())));
+        let (operation, invoked) = (&request.call.operation, request.invoked);
+        self.outboxes.update_pending_reads(shard, operation, |it| it.remove_read(invoked));
+        if let Operation::Watch { .. } = operation {
+            self.route_input(time, shard, ShardInput::WatchCompleted(request.clone().into()));
         }
-        let is_striped =
-            super::stripes::iterate_hidden_stripes(&request.call.operation).next().is_some();
-        reads.summarize_read(index);
-        if is_striped {
-            self.complete_on_stripes(shard, index);
+        if iterate_hidden_stripes(operation).next().is_some() {
+            self.complete_on_stripes(shard, request);
+        } else {
+            self.get_outbox(shard).reads.add_read(request);
         }
-        Some(shard)
     }
 
     fn update_watch(
@@ -334,57 +406,83 @@ impl Dispatcher {
 
     fn remove_client(&mut self, time: Timestamp, client: ClientId) {
         self.paths.remove_client(client);
-        let ids = self.calls.keys().chain(self.earlier_calls.keys());
-        let mut ids = Vec::from_iter(ids.copied().filter(|id| id.client == client));
-        ids.sort_unstable();
-        for id in ids {
-            self.complete_call(time, id, Completion::TimedOut);
+        let mut calls = Vec::from_iter(self.slots.extract_if(|id, _| id.client == client));
+        calls.sort_unstable_by_key(|call| call.0);
+        for (id, slot) in calls {
+            self.complete_call(time, id, slot, Completion::TimedOut);
         }
+        let session_index = self.session_indexes.get(&client).copied();
+        self.send_to_lane(time, ClientInput::Died(client, session_index));
     }
 
-    /// Returns what the lane needs of `event`.
-    fn handle_rare_event(&mut self, time: Timestamp, event: ClientEvent) -> Option<ClientInput> {
+    fn start_fsync(&mut self, time: Timestamp, id: RequestId, delay: Duration) -> Option<()> {
+        let (slot, session_index) = (self.assign_slot(id)?, self.find_session_index(id.client));
+        // It is outside the topology, so the events of the call reach no shard.
+        let (shard, location) = (ShardId(u16::MAX), Location::Fsync);
+        let (has_provisional_reply, is_async_traverse) = Default::default();
+        self.calls.insert(PendingCall {
+            shard,
+            has_provisional_reply,
+            is_async_traverse,
+            location,
+        });
+        let fsync = Operation::Fsync { shard: ShardId(0) };
+        let invocation = self.build_invocation(id, session_index, &fsync, time, delay);
+        self.send_to_lane(time, ClientInput::Invoked { slot, is_named: false, invocation });
+        Some(())
+    }
+
+    /// Returns the slot that the fsync `id` had, if it was pending.
+    fn remove_fsync(&mut self, id: RequestId) -> Option<Slot> {
+        let slot = *self.slots.get(&id)?;
+        matches!(self.calls[slot.to_index()].location, Location::Fsync).then(|| {
+            self.slots.remove(&id);
+            self.calls.remove(slot.to_index());
+            slot
+        })
+    }
+
+    fn handle_rare_event(&mut self, time: Timestamp, event: ClientEvent) {
         match event {
             ClientEvent::FsyncInvoked { id, schedule_delay } => {
-                let fsync = Operation::Fsync { shard: ShardId(0) };
-                return Some(ClientInput::Invoked(Invocation::new(
-                    self.process_index,
-                    id,
-                    &fsync,
-                    time,
-                    schedule_delay,
-                )));
+                if self.start_fsync(time, id, schedule_delay).is_none() {
+                    self.lane_batch.findings.report_unmatched(id);
+                }
+            }
+            ClientEvent::FsyncCompleted { id, unsaved } => match self.remove_fsync(id) {
+                Some(slot) => self.send_to_lane(time, ClientInput::FsyncCompleted(slot, unsaved)),
+                None => self.lane_batch.findings.report_unmatched(id),
+            },
+            ClientEvent::Refused { id, .. } if self.slots.contains_key(&id) => {
+                self.lane_batch.findings.report_unmatched(id)
             }
             ClientEvent::Refused { id, kind, shard, schedule_delay_ms } => {
                 let delay = Duration::from_millis(schedule_delay_ms.into());
-                let on_shard = Invocation::new(
-                    self.process_index,
-                    id,
-                    &Operation::Statfs { shard },
-                    time,
-                    delay,
-                );
+                let (index, operation) =
+                    (self.find_session_index(id.client), Operation::Statfs { shard });
+                let on_shard = self.build_invocation(id, index, &operation, time, delay);
                 let (is_mutation, version) = (kind.is_mutation(), self.version);
-                return Some(ClientInput::Refused(Invocation {
-                    kind,
-                    is_mutation,
-                    version,
-                    ..on_shard
-                }));
+                let invocation = Invocation { kind, is_mutation, version, ..on_shard };
+                let slot = Slot(self.calls.vacant_key() as u32);
+                self.send_to_lane(time, ClientInput::Invoked { slot, is_named: false, invocation });
+                self.send_to_lane(time, ClientInput::Completed(slot, CompletionSummary::Refused));
             }
-            ClientEvent::FsyncCompleted { id, unsaved } => {
-                return Some(ClientInput::FsyncCompleted { id, unsaved });
-            }
-            ClientEvent::Died(client) => {
-                self.remove_client(time, client);
-                return Some(ClientInput::Died(client));
-            }
+            ClientEvent::Died(client) => self.remove_client(time, client),
             ClientEvent::Resolved { id, completion } => {
-                return Some(ClientInput::Resolved(id, completion.into()));
+                match self.session_indexes.get(&id.client) {
+                    Some(&index) => {
+                        self.send_to_lane(time, ClientInput::Resolved(id, index, completion.into()))
+                    }
+                    None => self.lane_batch.findings.report_unmatched(id),
+                }
             }
-            ClientEvent::SentLate(id) => return Some(ClientInput::SentLate(id)),
+            ClientEvent::SentLate(id) => {
+                if let Some(&slot) = self.slots.get(&id) {
+                    self.send_to_lane(time, ClientInput::SentLate(slot));
+                }
+            }
             ClientEvent::Stalled(duration) => {
-                return Some(ClientInput::Stalled { duration, process_index: self.process_index });
+                self.send_to_lane(time, ClientInput::Stalled(duration))
             }
             ClientEvent::NoticeReceived(mut notice) => {
                 notice.directory = notice.directory.find_stripe(&notice.name);
@@ -417,8 +515,8 @@ impl Dispatcher {
             ClientEvent::Invoked { .. }
             | ClientEvent::Provisional { .. }
             | ClientEvent::Completed { .. }
+            | ClientEvent::Saved { .. }
             | ClientEvent::IdAssigned { .. } => unreachable!("`add_event` handles these"),
         }
-        None
     }
 }

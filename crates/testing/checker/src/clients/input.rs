@@ -32,6 +32,8 @@ pub(crate) struct Invocation {
     pub scheduled: Timestamp,
     /// Of its load process.
     pub process_index: u32,
+    /// Of its client, among those of its load process.
+    pub session_index: u32,
 }
 
 impl Invocation {
@@ -42,8 +44,14 @@ impl Invocation {
         shards.filter(|_| self.kind != OperationKind::Fsync)
     }
 
+    /// Whether it may have to wait for the earlier mutations of its client.
+    pub fn is_ordered(&self) -> bool {
+        self.is_mutation || self.kind == OperationKind::Fsync
+    }
+
+    #[inline]
     pub(super) fn new(
-        process_index: u32,
+        (process_index, session_index): (u32, u32),
         id: RequestId,
         operation: &Operation,
         time: Timestamp,
@@ -73,6 +81,7 @@ impl Invocation {
             striped_directory,
             scheduled,
             process_index,
+            session_index,
         }
     }
 
@@ -107,49 +116,51 @@ impl CompletionSummary {
         }
     }
 
+    pub fn is_unsent(self) -> bool {
+        matches!(self, Self::NotSent | Self::Refused)
+    }
+
     pub fn get_position(self) -> Option<LogPosition> {
         if let Self::Replied(position, _) = self { Some(position) } else { None }
     }
 }
 
+/// Identifies a pending operation of one load process. A later operation reuses it.
+#[derive(Clone, Copy)]
+pub(crate) struct Slot(pub u32);
+
+impl Slot {
+    pub fn to_index(self) -> usize {
+        self.0 as usize
+    }
+}
+
 /// An event without its arguments and results, which go to its shard.
 pub(crate) enum ClientInput {
-    /// Also of an fsync.
-    Invoked(Invocation),
-    Refused(Invocation),
-    IdAssigned(RequestId, InodeId),
-    SentLate(RequestId),
-    Provisional(RequestId),
+    /// Also of an fsync. The lane sets `is_named` if a server's event of the same window names it.
+    Invoked {
+        slot: Slot,
+        is_named: bool,
+        invocation: Invocation,
+    },
+    IdAssigned(Slot, InodeId),
+    SentLate(Slot),
+    Provisional(Slot),
     /// A provisional reply that also completes its operation.
-    TraversedProvisionally(RequestId, LogPosition),
-    Completed(RequestId, CompletionSummary),
+    TraversedProvisionally(Slot, LogPosition),
+    Completed(Slot, CompletionSummary),
     /// Follows the completion of the grant.
     IdsGranted {
         shard: ShardId,
         first: InodeId,
         count: u32,
     },
-    Resolved(RequestId, Box<Completion>),
-    FsyncCompleted {
-        id: RequestId,
-        unsaved: Vec<Sequence>,
-    },
-    Died(ClientId),
-
-    Stalled {
-        duration: Duration,
-        process_index: u32,
-    },
-}
-
-impl ClientInput {
-    pub fn get_invocation(&self) -> Option<&Invocation> {
-        if let Self::Invoked(invocation) | Self::Refused(invocation) = self {
-            Some(invocation)
-        } else {
-            None
-        }
-    }
+    /// With the index of the session.
+    Resolved(RequestId, u32, Box<Completion>),
+    FsyncCompleted(Slot, Vec<Sequence>),
+    /// With the index of the session, if the client has invoked an operation.
+    Died(ClientId, Option<u32>),
+    Stalled(Duration),
 }
 
 /// One window of one load process.

@@ -1,31 +1,35 @@
-//! Follows each client's operations in the order of its own stream.
+//! Follows the operations of one load process in the order of its own stream.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use flushline_history::Completion;
 use flushline_protocol::{
     ClientId, InodeId, Lsn, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::OperationState;
 use super::faulted_mutations::FaultedMutations;
 use super::ids::FreeIds;
-use super::input::{ClientInput, CompletionSummary, Invocation};
-
+use super::input::{ClientInput, CompletionSummary, Invocation, Slot};
 use super::liveness::MAX_SERVICE_TIME;
 use super::operation::{Moment, PendingOperation};
-
 use super::process::LoadProcess;
-use super::session::Session;
+use super::session::{ReplyWindow, Session};
+use crate::cpu_cache::prefetch_value;
 use crate::describe::describe_inode;
 use crate::faults::FaultTimeline;
 use crate::measure::LatencyRecorder;
-use crate::merge::{Batch, merge_batches};
+use crate::merge::Batch;
 use crate::request::HistoryVersion;
 use crate::rule::Findings;
 use crate::shard::ShardInput;
 use crate::{OperationCounts, Rule};
+
+/// The state that an input needs is prefetched this many inputs earlier.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// A load process that invokes operations this late is starved, and may cause timeouts itself.
 const MAX_SCHEDULE_DELAY: Duration = Duration::from_secs(1);
@@ -50,40 +54,39 @@ pub(super) enum LaneEvent {
     Evicted(ClientId, u32),
 }
 
+/// What the lanes of one group produce together.
 #[derive(Default)]
-pub(super) struct ShardOutbox {
-    pub inputs: Batch<ShardInput>,
-    /// The most reply records that the lane's clients can have on the shard.
-    pub max_reply_count: u64,
-    acknowledged_term: Term,
-    /// The highest LSN in a saved reply.
-    saved_lsn: Lsn,
-    last_grant: Timestamp,
-}
-
-/// The clients of some load processes.
-#[derive(Default)]
-pub(super) struct Lane {
-    /// The current window, by load process.
-    pub batches: Vec<Batch<ClientInput>>,
-    /// The rest of the current window.
-    inputs: VecDeque<(Timestamp, ClientInput)>,
-    /// Includes those operations of `inputs` that the servers' events name.
-    pub pending: FxHashMap<RequestId, Box<PendingOperation>>,
-    sessions: FxHashMap<ClientId, Session>,
-    free_ids: FreeIds,
-    /// The number of the first of `inputs`. The completion of a refusal takes the next number.
-    next_number: u64,
-    pub faulted_mutations: FaultedMutations,
-
+pub(super) struct LaneOutputs {
     pub events: Batch<LaneEvent>,
-    /// Indexed by shard.
-    pub outboxes: Vec<ShardOutbox>,
     /// Of the current window.
     pub counts: OperationCounts,
-    processes: FxHashMap<u32, LoadProcess>,
     pub latency: LatencyRecorder,
     pub findings: Findings,
+}
+
+pub(super) struct Lane {
+    pub process: LoadProcess,
+    /// The rest of the current window.
+    inputs: VecDeque<(Timestamp, ClientInput)>,
+    /// The number of the first of `inputs`.
+    next_number: u64,
+    /// Indexed by slot. An element is outdated unless its slot has one of `pending_ids`.
+    operations: Vec<PendingOperation>,
+    pending_ids: Vec<Option<RequestId>>,
+    /// Indexed by [`Invocation::session_index`].
+    sessions: Vec<Session>,
+    /// For each session, one for each of the contacts of `process`.
+    reply_windows: Vec<ReplyWindow>,
+    free_ids: FreeIds,
+    faulted_mutations: FaultedMutations,
+    /// The operations that the servers' events of the current window name.
+    pub named_ids: FxHashSet<RequestId>,
+    /// The slots of those that were pending before the window.
+    lent_slots: FxHashMap<RequestId, Slot>,
+    pub returned_operations: Vec<Box<PendingOperation>>,
+    /// Those of `returned_operations` that `inputs` has yet to invoke.
+    named_operations: FxHashMap<RequestId, Box<PendingOperation>>,
+    pub outboxes: BTreeMap<ShardId, Batch<ShardInput>>,
 }
 
 /// Returns a fault on the shard of a mutation that an fsync covers, among one client's `pending`.
@@ -101,215 +104,285 @@ fn find_fault_blocking_fsync(
     covered.filter_map(|mutation| faults.find_cause(mutation.invocation.shard, time)).max()
 }
 
-/// A session fails its unsent mutations just before the operation that reports its eviction.
-fn is_eviction_next(
-    inputs: &VecDeque<(Timestamp, ClientInput)>,
-    client: ClientId,
-    time: Timestamp,
-) -> bool {
-    let mut inputs = inputs.iter().take_while(|(next, _)| *next - time < MAX_REFUSAL_DELAY);
-    inputs.any(|(_, input)| {
-        matches!(input, ClientInput::Completed(id, CompletionSummary::Evicted) if id.client == client)
-    })
-}
-
 impl Lane {
-    pub fn new(shard_count: u16) -> Self {
+    pub fn new(process_index: u32, shard_count: u16) -> Self {
+        let (inputs, operations, pending_ids, sessions, reply_windows) = Default::default();
+        let (free_ids, faulted_mutations, named_ids, lent_slots) = Default::default();
+        let (returned_operations, named_operations, outboxes) = Default::default();
         Self {
-            outboxes: (0..shard_count).map(|_| ShardOutbox::default()).collect(),
-            ..Self::default()
+            process: LoadProcess::new(process_index, shard_count),
+            inputs,
+            next_number: 0,
+            operations,
+            pending_ids,
+            sessions,
+            reply_windows,
+            free_ids,
+            faulted_mutations,
+            named_ids,
+            lent_slots,
+            returned_operations,
+            named_operations,
+            outboxes,
         }
     }
 
-    /// Adds to `pending` those of `named_ids` that the window invokes.
-    pub fn start_window(&mut self, named_ids: &[RequestId]) {
-        let mut batches = std::mem::take(&mut self.batches);
-        match &mut batches[..] {
-            [batch] => self.inputs = std::mem::take(batch).into(),
-            batches => merge_batches(batches, |time, input| self.inputs.push_back((time, input))),
+    /// `inputs` is the next window, in which `new_session_count` clients first appear.
+    pub fn add_inputs(&mut self, new_session_count: usize, inputs: Batch<ClientInput>) {
+        self.sessions.resize_with(self.sessions.len() + new_session_count, Session::default);
+        let window_count = self.sessions.len() * self.process.contacts.len();
+        self.reply_windows.resize(window_count, ReplyWindow::default());
+        self.inputs = inputs.into();
+    }
+
+    /// Adds to `states` what it knows of `named_ids`, including the operations that the window invokes.
+    pub fn lend_operations(&mut self, states: &mut Vec<OperationState>) {
+        let ids = &mut self.named_ids;
+        if ids.is_empty() {
+            return;
         }
-        let mut ids =
-            FxHashSet::from_iter(named_ids.iter().filter(|id| !self.pending.contains_key(id)));
-        for (&(time, ref input), number) in self.inputs.iter().zip((self.next_number..).step_by(2))
-        {
-            if let Some(invocation) = input.get_invocation()
-                && ids.remove(&invocation.id)
-            {
-                self.pending.insert(
-                    invocation.id,
-                    PendingOperation::new(*invocation, Moment { number, time }).into(),
-                );
+        for (id, slot) in self.pending_ids.iter().zip((0..).map(Slot)) {
+            if let Some(id) = id.filter(|id| ids.remove(id)) {
+                states.push(OperationState::Pending(self.operations[slot.to_index()]));
+                self.lent_slots.insert(id, slot);
             }
         }
+        for (&mut (time, ref mut input), number) in self.inputs.iter_mut().zip(self.next_number..) {
+            if let ClientInput::Invoked { invocation, is_named, .. } = input
+                && ids.remove(&invocation.id)
+            {
+                *is_named = true;
+                let operation = PendingOperation::new(*invocation, Moment { number, time });
+                states.push(OperationState::Pending(operation));
+            }
+        }
+        let faulted_ids = ids.drain().filter(|&id| self.faulted_mutations.contains(id));
+        states.extend(faulted_ids.map(OperationState::Faulted));
     }
 
     /// `faults` must not change before `end`.
-    pub fn advance_to(&mut self, end: Timestamp, faults: &FaultTimeline) {
-        while let Some((time, input)) = self.inputs.pop_front_if(|(time, _)| *time < end) {
-            self.next_number += 2;
-            self.handle_input(Moment { number: self.next_number - 2, time }, input, faults);
+    pub fn advance_to(
+        &mut self,
+        end: Timestamp,
+        faults: &FaultTimeline,
+        outputs: &mut LaneOutputs,
+    ) {
+        for operation in self.returned_operations.drain(..) {
+            match self.lent_slots.remove(&operation.invocation.id) {
+                Some(slot) => self.operations[slot.to_index()] = *operation,
+                None => _ = self.named_operations.insert(operation.invocation.id, operation),
+            }
         }
+        while let Some((time, input)) = self.inputs.pop_front_if(|(time, _)| *time < end) {
+            self.prefetch_state();
+            self.next_number += 1;
+            self.handle_input(
+                Moment { number: self.next_number - 1, time },
+                input,
+                faults,
+                outputs,
+            );
+        }
+    }
+
+    #[inline]
+    fn prefetch_state(&self) {
+        match self.inputs.get(PREFETCH_DISTANCE) {
+            Some((_, ClientInput::Invoked { invocation, .. })) => {
+                prefetch_value(&self.reply_windows[self.find_reply_window(invocation)]);
+                if invocation.is_ordered() {
+                    prefetch_value(&self.sessions[invocation.session_index as usize]);
+                }
+            }
+            Some((_, ClientInput::Completed(slot, _) | ClientInput::Provisional(slot))) => {
+                self.operations.get(slot.to_index()).into_iter().for_each(prefetch_value)
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns an index into `reply_windows`.
+    #[inline]
+    fn find_reply_window(&self, invocation: &Invocation) -> usize {
+        invocation.session_index as usize * self.process.contacts.len()
+            + self.process.to_index(invocation.shard)
     }
 
     /// Drops the input if an operation names a shard that does not exist. No server can execute it.
-    pub fn route_input(&mut self, time: Timestamp, shard: ShardId, input: ShardInput) {
-        if let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0)) {
-            outbox.inputs.push((time, input));
+    fn route_input(&mut self, time: Timestamp, shard: ShardId, input: ShardInput) {
+        if self.process.has_shard(shard) {
+            self.outboxes.entry(shard).or_default().push((time, input));
         }
     }
 
-    fn handle_input(&mut self, now: Moment, event: ClientInput, faults: &FaultTimeline) {
+    /// Removes the pending operations that `is_selected`, and returns them in the order of their invocations.
+    fn remove_operations(
+        &mut self,
+        is_selected: impl Fn(RequestId) -> bool,
+    ) -> Vec<PendingOperation> {
+        let slots = self.pending_ids.iter_mut().zip(&self.operations);
+        let mut removed =
+            Vec::from_iter(slots.filter_map(|(id, operation)| {
+                id.take_if(|id| is_selected(*id)).map(|_| *operation)
+            }));
+        removed.sort_by_key(|operation| operation.invoked.number);
+        self.process.pending_count -= removed.len() as u64;
+        removed
+    }
+
+    /// Tells the shards that the pending operations time out at `now`, and returns them.
+    pub fn abandon_operations(&mut self, now: Timestamp) -> Vec<PendingOperation> {
+        let pending = self.remove_operations(|_| true);
+        for Invocation { id, shard, .. } in pending.iter().map(|operation| operation.invocation) {
+            self.route_input(now, shard, ShardInput::Completed(id, Completion::TimedOut.into()));
+        }
+        pending
+    }
+
+    #[inline]
+    fn handle_input(
+        &mut self,
+        now: Moment,
+        input: ClientInput,
+        faults: &FaultTimeline,
+        outputs: &mut LaneOutputs,
+    ) {
         let time = now.time;
-        match event {
-            ClientInput::Invoked(invocation) => _ = self.start_operation(now, invocation),
-            ClientInput::TraversedProvisionally(id, position) => {
+        match input {
+            ClientInput::Invoked { slot, is_named, invocation } => {
+                self.start_operation(now, slot, invocation, is_named, outputs)
+            }
+            ClientInput::TraversedProvisionally(slot, position) => {
                 let summary = CompletionSummary::Replied(position, None);
-                if self.complete_operation(now, id, summary, faults).is_none() {
-                    self.report_unmatched(id);
+                self.complete_operation(now, slot, summary, faults, outputs);
+            }
+            ClientInput::Provisional(slot) => self.accept_provisional(now, slot, faults, outputs),
+            ClientInput::Completed(slot, summary) => {
+                self.complete_operation(now, slot, summary, faults, outputs);
+                let Invocation { is_mutation, shard, .. } =
+                    self.operations[slot.to_index()].invocation;
+                if let Some(position) =
+                    summary.get_position().filter(|_| self.process.has_shard(shard))
+                {
+                    let contact = self.process.get_contact(shard);
+                    contact.saved_lsn = contact.saved_lsn.max(position.lsn);
+                    if position.term > contact.acknowledged_term && is_mutation {
+                        contact.acknowledged_term = position.term;
+                        outputs.events.push((time, LaneEvent::Acknowledged(shard, position.term)));
+                    }
                 }
             }
-            ClientInput::Provisional(id) => {
-                if self.accept_provisional(now, id, faults).is_none() {
-                    self.report_unmatched(id);
-                }
-            }
-            ClientInput::Completed(id, summary) => self.handle_completion(now, id, summary, faults),
             ClientInput::IdsGranted { shard, first, count } => {
-                if let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0)) {
+                if self.process.has_shard(shard) {
                     self.free_ids.add_range(first, count);
-                    outbox.last_grant = time;
+                    self.process.last_grant = time;
                 }
             }
-            ClientInput::Refused(invocation) => {
-                if self.start_operation(now, invocation) {
-                    let next = Moment { number: now.number + 1, time };
-                    self.complete_operation(
-                        next,
-                        invocation.id,
-                        CompletionSummary::Refused,
-                        faults,
-                    );
-                }
+            ClientInput::FsyncCompleted(slot, unsaved) => {
+                self.complete_fsync(time, slot, &unsaved, faults, outputs)
             }
-            ClientInput::FsyncCompleted { id, unsaved } => {
-                if self.complete_fsync(time, id, &unsaved, faults).is_none() {
-                    self.report_unmatched(id);
-                }
+            ClientInput::IdAssigned(slot, inode) => {
+                self.assign_id(time, slot, inode, &mut outputs.findings)
             }
-            ClientInput::IdAssigned(id, inode) => {
-                if self.assign_id(time, id, inode).is_none() {
-                    self.report_unmatched(id);
-                }
-            }
-            ClientInput::Resolved(id, completion) => {
-                let session = self.sessions.entry(id.client).or_default();
+            ClientInput::Resolved(id, session_index, completion) => {
+                let session = &mut self.sessions[session_index as usize];
                 let summary = CompletionSummary::new(&completion);
                 session.fsyncs.add_outcome(id, time, summary, HistoryVersion::Current);
-                self.processes.values_mut().for_each(|process| _ = process.unresolved.remove(&id));
+                self.process.unresolved.remove(&id);
                 match session.unresolved.remove(&id.sequence) {
                     Some(shard) => {
                         self.route_input(time, shard, ShardInput::Completed(id, completion))
                     }
-                    None => self.report_unmatched(id),
+                    None => outputs.findings.report_unmatched(id),
                 }
             }
             // Up to this attempt, a backlog excuses the operation as it does one that is never sent.
-            ClientInput::SentLate(id) => {
-                if let Some(operation) = self.pending.get_mut(&id)
-                    && let Some(process) = self.processes.get(&operation.invocation.process_index)
-                {
-                    let result_time = process.get_last_delayed_result(operation.invocation.shard);
-                    operation.ready = operation.ready.max(result_time);
-                    operation.first_attempt.add_event(time - operation.invocation.scheduled);
+            ClientInput::SentLate(slot) => {
+                let operation = &mut self.operations[slot.to_index()];
+                let contact = self.process.get_contact(operation.invocation.shard);
+                operation.ready = operation.ready.max(contact.last_delayed_result);
+                operation.first_attempt.add_event(time - operation.invocation.scheduled);
+            }
+            ClientInput::Stalled(duration) => {
+                let event = LaneEvent::Starved(self.process.index);
+                outputs.events.extend((duration > MAX_SCHEDULE_DELAY).then_some((time, event)));
+            }
+            ClientInput::Died(client, session_index) => {
+                outputs.counts.dead_clients += 1;
+                if let Some(index) = session_index {
+                    self.remove_client(time, client, index as usize, faults, outputs);
                 }
             }
-            ClientInput::Stalled { duration, process_index } => {
-                let event = LaneEvent::Starved(process_index);
-                self.events.extend((duration > MAX_SCHEDULE_DELAY).then_some((time, event)));
-            }
-            ClientInput::Died(client) => self.remove_client(now, client, faults),
         }
     }
 
-    fn handle_completion(
+    fn remove_client(
+        &mut self,
+        time: Timestamp,
+        client: ClientId,
+        session_index: usize,
+        faults: &FaultTimeline,
+        outputs: &mut LaneOutputs,
+    ) {
+        self.sessions[session_index] = Session::default();
+        let window_count = self.process.contacts.len();
+        self.reply_windows[session_index * window_count..][..window_count].fill(Default::default());
+        let pending = self.remove_operations(|id| id.client == client);
+        if let Some(fault_id) = find_fault_blocking_fsync(&pending, time, faults) {
+            outputs.events.push((time, LaneEvent::WaiterKilled(fault_id)));
+        }
+        self.process.unresolved.retain(|id| id.client != client);
+        for operation in pending {
+            self.process.get_contact(operation.invocation.shard).add_failure(time);
+        }
+    }
+
+    #[inline]
+    fn start_operation(
         &mut self,
         now: Moment,
-        id: RequestId,
-        summary: CompletionSummary,
-        faults: &FaultTimeline,
+        slot: Slot,
+        invocation: Invocation,
+        is_named: bool,
+        outputs: &mut LaneOutputs,
     ) {
-        let Some(Invocation { is_mutation, shard, .. }) =
-            self.complete_operation(now, id, summary, faults)
-        else {
-            return self.report_unmatched(id);
-        };
-        let outbox = self.outboxes.get_mut(usize::from(shard.0));
-        let Some((outbox, position)) = outbox.zip(summary.get_position()) else { return };
-        outbox.saved_lsn = outbox.saved_lsn.max(position.lsn);
-        if is_mutation && position.term > outbox.acknowledged_term {
-            outbox.acknowledged_term = position.term;
-            self.events.push((now.time, LaneEvent::Acknowledged(shard, position.term)));
+        let Invocation { id, kind, is_mutation, shard, scheduled, .. } = invocation;
+        if slot.to_index() >= self.operations.len() {
+            self.operations.resize(slot.to_index() + 1, PendingOperation::new(invocation, now));
+            self.pending_ids.resize(slot.to_index() + 1, None);
         }
-    }
-
-    fn remove_client(&mut self, now: Moment, client: ClientId, faults: &FaultTimeline) {
-        let time = now.time;
-        self.counts.dead_clients += 1;
-        self.sessions.remove(&client);
-
-        let pending =
-            self.pending.extract_if(|id, operation| id.client == client && operation.invoked < now);
-        let pending: Vec<_> = pending.map(|(_, operation)| *operation).collect();
-        if let Some(fault_id) = find_fault_blocking_fsync(&pending, time, faults) {
-            self.events.push((time, LaneEvent::WaiterKilled(fault_id)));
+        let window_index = self.find_reply_window(&invocation);
+        let operation = &mut self.operations[slot.to_index()];
+        match is_named.then(|| self.named_operations.remove(&id)).flatten() {
+            Some(named) => *operation = *named,
+            None => *operation = PendingOperation::new(invocation, now),
         }
-        self.processes.values_mut().for_each(|process| process.remove_client(client));
-        for Invocation { shard, process_index, .. } in pending.iter().map(|it| it.invocation) {
-            let process = self.processes.entry(process_index).or_default();
-            process.pending_count = process.pending_count.saturating_sub(1);
-            process.add_failure(shard, time);
-        }
-    }
-
-    fn report_unmatched(&mut self, id: RequestId) {
-        self.findings.report_gap(format!("the events of {id} are repeated or lack an invocation"));
-    }
-
-    /// Returns false if an operation with the same id is pending.
-    fn start_operation(&mut self, now: Moment, invocation: Invocation) -> bool {
-        let (Invocation { id, is_mutation, shard, scheduled, .. }, time) = (invocation, now.time);
-        let operation =
-            self.pending.entry(id).or_insert_with(|| PendingOperation::new(invocation, now).into());
-        if operation.invoked != now {
-            self.report_unmatched(id);
-            return false;
-        }
-        self.counts.invoked += 1;
-        self.processes.entry(invocation.process_index).or_default().pending_count += 1;
+        self.pending_ids[slot.to_index()] = Some(id);
+        outputs.counts.invoked += 1;
+        self.process.pending_count += 1;
         // In the first version, a mutation is also late if it waited for an id grant.
-        if time - scheduled > MAX_SCHEDULE_DELAY && !is_mutation {
-            self.events.push((time, LaneEvent::Starved(invocation.process_index)));
+        if now.time > scheduled + MAX_SCHEDULE_DELAY && !is_mutation {
+            outputs.events.push((now.time, LaneEvent::Starved(self.process.index)));
         }
-        let session = self.sessions.entry(id.client).or_default();
+        let session = &mut self.sessions[invocation.session_index as usize];
+        if kind == OperationKind::Fsync {
+            session.pending_fsyncs.insert(id.sequence);
+            return;
+        }
         if is_mutation {
             session.order.add_invocation(operation);
         }
-        if session.add_invocation(&invocation)
-            && let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0))
-        {
-            outbox.max_reply_count += 1;
-        }
-        true
+        let has_grown = self.reply_windows[window_index].add_invocation(is_mutation);
+        self.process.get_contact(shard).max_reply_count += u64::from(has_grown);
     }
 
-    /// Returns `None` if `id` is not pending.
-    fn assign_id(&mut self, time: Timestamp, id: RequestId, inode: InodeId) -> Option<()> {
-        let operation = self.pending.get_mut(&id)?;
+    fn assign_id(&mut self, time: Timestamp, slot: Slot, inode: InodeId, findings: &mut Findings) {
+        let operation = &mut self.operations[slot.to_index()];
         operation.invocation.other_shard = inode.shard();
         (operation.invocation.lacks_id, operation.ready) = (false, time);
         operation.first_attempt.add_event(time - operation.invocation.scheduled);
         if !self.free_ids.take_id(inode.to_granted()) {
-            self.findings.report_violation(Rule::ReusedId, time, inode.shard(), || {
+            findings.report_violation(Rule::ReusedId, time, inode.shard(), || {
                 let text = format!("is sent with the id {}", describe_inode(inode));
                 let message = format!("{operation} {text}, which is not granted or already used");
                 (
@@ -318,184 +391,215 @@ impl Lane {
                 )
             });
         }
-        Some(())
     }
 
     fn accept_provisional(
         &mut self,
         now: Moment,
-        id: RequestId,
+        slot: Slot,
         faults: &FaultTimeline,
-    ) -> Option<()> {
-        let operation =
-            self.pending.get_mut(&id).filter(|operation| operation.provisional.is_none())?;
-        let session = self.sessions.entry(id.client).or_default();
+        outputs: &mut LaneOutputs,
+    ) {
+        let operation = &mut self.operations[slot.to_index()];
+        let Invocation { id, kind, is_async, is_mutation, shard, .. } = operation.invocation;
+        let session = &mut self.sessions[operation.invocation.session_index as usize];
         operation.provisional = Some(now);
-        operation.update_exposure(session.blocked_until, faults);
-        self.latency.record_result(
-            operation,
-            now.time,
-            session.blocked_until,
-            |shard| session.needs_shard(operation, shard),
-            faults,
-        );
+        let blocked_until = session.get_blocked_until(operation);
+        operation.update_exposure(blocked_until, faults);
+        let is_needed = |shard| session.needs_shard(operation, shard);
+        outputs.latency.record_result(operation, now.time, blocked_until, is_needed, faults);
         session.order.add_provisional(operation, now);
         session.fsyncs.add_unsaved(id, now, false);
-        let is_grant = operation.invocation.kind == OperationKind::GrantIds;
-        if is_grant
-            || operation.invocation.kind == OperationKind::Import
-            || !operation.invocation.is_async
-            || !operation.invocation.is_mutation
-        {
+        let is_grant = kind == OperationKind::GrantIds;
+        if is_grant || kind == OperationKind::Import || !is_async || !is_mutation {
             let rule = if is_grant { Rule::EarlyGrant } else { Rule::EarlyReply };
-            self.findings.report_violation(rule, now.time, operation.invocation.shard, || {
+            outputs.findings.report_violation(rule, now.time, shard, || {
                 let reply = operation.explain_event(now.time, "returns provisionally");
                 let message =
                     format!("{operation} must wait until it is saved, but returned provisionally");
                 (message, vec![operation.explain_invocation(), reply])
             });
         }
-        Some(())
     }
 
+    #[inline]
     fn complete_operation(
         &mut self,
         now: Moment,
-        id: RequestId,
+        slot: Slot,
         completion: CompletionSummary,
         faults: &FaultTimeline,
-    ) -> Option<Invocation> {
-        let mut operation = self.pending.remove(&id).filter(|operation| operation.invoked < now)?;
-        let session = self.sessions.get_mut(&id.client)?;
-        let blocked_until = session.blocked_until;
+        outputs: &mut LaneOutputs,
+    ) {
+        self.pending_ids[slot.to_index()] = None;
+        self.process.pending_count -= 1;
+        let window_index = self.find_reply_window(&self.operations[slot.to_index()].invocation);
+        let operation = &mut self.operations[slot.to_index()];
+        let Invocation { id, kind, is_mutation, shard, other_shard, .. } = operation.invocation;
+        let session = &mut self.sessions[operation.invocation.session_index as usize];
+        let blocked_until = session.get_blocked_until(operation);
         operation.update_exposure(blocked_until, faults);
-        session.add_completion(&operation, now, completion, &mut self.findings);
-        operation.ready = operation.ready.max(session.last_delayed_result);
-        let is_refused = completion == CompletionSummary::Refused;
-        let is_unsent = is_refused || completion == CompletionSummary::NotSent;
-        let mut is_behind_backlog = false;
-        if is_unsent {
-            operation.ready = operation.ready.max(session.last_provisional_timeout);
+        // A mutation that timed out may be sent for ever, so it stays pending.
+        if kind != OperationKind::Fsync
+            && !(is_mutation && completion == CompletionSummary::TimedOut)
+        {
+            self.reply_windows[window_index].remove_request();
         }
-        let has_result = completion.get_position().is_some();
-        let Invocation { shard, process_index, .. } = operation.invocation;
-        let process = self.processes.entry(process_index).or_default();
-        process.pending_count = process.pending_count.saturating_sub(1);
-        let is_shard_serving =
-            is_refused && process.has_result_since(shard, operation.invoked.time);
-        if is_unsent && let Some(outbox) = self.outboxes.get(usize::from(shard.0)) {
-            let result_time = process.get_last_delayed_result(shard);
-            is_behind_backlog = is_refused && result_time > operation.invoked.time;
-            operation.ready = operation.ready.max(result_time);
-            // Earlier versions may record a refusal as `NotSent` too.
-            let may_be_full = is_refused || operation.invocation.version < HistoryVersion::Current;
-            let is_justified = may_be_full && process.may_have_backlog()
-                || !is_refused && session.may_fail_dependent(&operation)
-                || !is_refused
-                    && operation.invocation.is_mutation
-                    && is_eviction_next(&self.inputs, id.client, now.time);
-            // A client knows a shard once that has answered.
-            if !is_justified
-                && outbox.saved_lsn > Lsn(0)
-                && now.time - operation.invoked.time < MAX_REFUSAL_DELAY
-            {
-                let step = operation.explain_event(now.time, "is refused");
-                let reason = if may_be_full {
-                    "although its process had no other operation pending"
-                } else {
-                    "although no provisional mutation that it depends on has timed out"
-                };
-                self.findings.report_step(Rule::UnjustifiedRefusal, shard, step, reason, []);
+        session.add_completion(operation, now, completion, &mut outputs.findings);
+        if operation.provisional.is_none() && !completion.is_unsent() {
+            let is_needed = |shard| session.needs_shard(operation, shard);
+            outputs.latency.record_result(operation, now.time, blocked_until, is_needed, faults);
+            if completion.get_position().is_none() {
+                outputs.latency.count_failure(now.time);
             }
         }
-        if has_result {
-            process.add_result(shard, operation.invoked.time, now.time);
-        } else if !is_refused {
-            process.add_failure(shard, now.time);
-            process.unresolved.extend(session.unresolved.contains_key(&id.sequence).then_some(id));
-        }
-        if operation.provisional.is_none() && !is_unsent {
-            self.latency.record_result(
-                &operation,
-                now.time,
-                blocked_until,
-                |shard| session.needs_shard(&operation, shard),
-                faults,
-            );
-            self.latency.count_failures(u64::from(!has_result));
-        }
-        if operation.is_faulted && operation.invocation.is_mutation {
+        if operation.is_faulted && is_mutation {
             self.faulted_mutations.add_mutation(id, now.time);
         }
-        self.counts.completed += u64::from(has_result);
-        self.counts.failed += u64::from(!has_result);
+        let CompletionSummary::Replied(_, errno) = completion else {
+            return self.fail_operation(now.time, slot, completion, outputs);
+        };
+        self.process.get_contact(shard).add_result(operation.invoked.time, now.time);
+        let counts = &mut outputs.counts;
+        counts.completed += 1;
+        counts.cross_shard_renames +=
+            u64::from(kind == OperationKind::Rename && shard != other_shard);
+        if let Some(errno) = errno {
+            *counts.errnos.entry(kind).or_default().entry(errno).or_default() += 1;
+        }
+    }
+
+    /// The operation in `slot` has ended without a result.
+    fn fail_operation(
+        &mut self,
+        time: Timestamp,
+        slot: Slot,
+        completion: CompletionSummary,
+        outputs: &mut LaneOutputs,
+    ) {
+        let (mut operation, counts) = (self.operations[slot.to_index()], &mut outputs.counts);
+        let Invocation { id, shard, version, lacks_id, .. } = operation.invocation;
+        counts.failed += 1;
         match completion {
-            CompletionSummary::NotSent | CompletionSummary::Refused => self.counts.refused += 1,
-            CompletionSummary::Replied(_, errno) => {
-                let Invocation { kind, shard, other_shard, .. } = operation.invocation;
-                self.counts.cross_shard_renames +=
-                    u64::from(kind == OperationKind::Rename && shard != other_shard);
-                if let Some(errno) = errno {
-                    *self.counts.errnos.entry(kind).or_default().entry(errno).or_default() += 1;
-                }
-            }
+            CompletionSummary::NotSent | CompletionSummary::Refused => counts.refused += 1,
             CompletionSummary::Lost => {
-                self.counts.lost += 1;
-                self.counts.provisional_lost += u64::from(operation.provisional.is_some());
+                counts.lost += 1;
+                counts.provisional_lost += u64::from(operation.provisional.is_some());
             }
-            CompletionSummary::TimedOut => self.counts.timed_out += 1,
-            CompletionSummary::Evicted if operation.invocation.version == HistoryVersion::First => {
+            CompletionSummary::TimedOut => counts.timed_out += 1,
+            CompletionSummary::Evicted if version > HistoryVersion::First => {
+                outputs.events.push((time, LaneEvent::Evicted(id.client, self.process.index)))
             }
-            CompletionSummary::Evicted => {
-                self.events.push((now.time, LaneEvent::Evicted(id.client, process_index)))
+            CompletionSummary::Evicted | CompletionSummary::Replied(..) => {}
+        }
+        let session = &self.sessions[operation.invocation.session_index as usize];
+        let contact = self.process.get_contact(shard).clone();
+        let is_refused = completion == CompletionSummary::Refused;
+        operation.ready = operation.ready.max(session.last_delayed_result);
+        if completion.is_unsent() {
+            operation.ready = operation
+                .ready
+                .max(session.last_provisional_timeout)
+                .max(contact.last_delayed_result);
+            // A client knows a shard once that has answered.
+            if contact.saved_lsn > Lsn(0) && time - operation.invoked.time < MAX_REFUSAL_DELAY {
+                self.check_refusal(time, &operation, is_refused, &mut outputs.findings);
             }
+        }
+        if !is_refused {
+            self.process.get_contact(shard).add_failure(time);
+            self.process
+                .unresolved
+                .extend(session.unresolved.contains_key(&id.sequence).then_some(id));
         }
         // A client refuses an operation at once or behind a backlog that the shard is serving. It gives
         // up at the deadline if it cannot send it.
+        let is_shard_serving = is_refused && contact.last_result > operation.invoked.time;
         let min_delay = if is_shard_serving { MAX_SERVICE_TIME } else { MAX_SCHEDULE_DELAY };
-        let is_late = now.time - operation.invoked.time > min_delay;
-        if completion == CompletionSummary::TimedOut || is_unsent && is_late {
-            if operation.invocation.lacks_id {
-                let grants = self.outboxes.iter().map(|outbox| outbox.last_grant);
-                operation.ready = grants.fold(operation.ready, Ord::max);
+        let is_late = time - operation.invoked.time > min_delay;
+        if completion == CompletionSummary::TimedOut || completion.is_unsent() && is_late {
+            if lacks_id {
+                operation.ready = operation.ready.max(self.process.last_grant);
             }
+            let is_behind_backlog =
+                is_refused && contact.last_delayed_result > operation.invoked.time;
             let build_event =
                 if is_behind_backlog { LaneEvent::RefusedLate } else { LaneEvent::Expired };
-            self.events.push((now.time, build_event(operation.clone())));
+            outputs.events.push((time, build_event(operation.into())));
         }
-        Some(operation.invocation)
+    }
+
+    /// `operation` has ended unsent at once, although its shard is known.
+    fn check_refusal(
+        &self,
+        time: Timestamp,
+        operation: &PendingOperation,
+        is_refused: bool,
+        findings: &mut Findings,
+    ) {
+        let Invocation { id, shard, version, is_mutation, session_index, .. } =
+            operation.invocation;
+        // Earlier versions may record a refusal as `NotSent` too.
+        let may_be_full = is_refused || version < HistoryVersion::Current;
+        let is_justified = may_be_full && self.process.may_have_backlog()
+            || !is_refused && self.sessions[session_index as usize].may_fail_dependent(operation)
+            || !is_refused && is_mutation && self.is_eviction_next(id.client, time);
+        if !is_justified {
+            let step = operation.explain_event(time, "is refused");
+            let reason = if may_be_full {
+                "although its process had no other operation pending"
+            } else {
+                "although no provisional mutation that it depends on has timed out"
+            };
+            findings.report_step(Rule::UnjustifiedRefusal, shard, step, reason, []);
+        }
+    }
+
+    /// A session fails its unsent mutations just before the operation that reports its eviction.
+    fn is_eviction_next(&self, client: ClientId, time: Timestamp) -> bool {
+        let mut new_ids = FxHashMap::default();
+        let mut inputs =
+            self.inputs.iter().take_while(|(next, _)| *next - time < MAX_REFUSAL_DELAY);
+        inputs.any(|(_, input)| match *input {
+            ClientInput::Invoked { slot, invocation, .. } => {
+                new_ids.insert(slot.to_index(), invocation.id);
+                false
+            }
+            ClientInput::Completed(slot, CompletionSummary::Evicted) => {
+                let id = new_ids.get(&slot.to_index()).copied();
+                id.or_else(|| self.pending_ids[slot.to_index()])
+                    .is_some_and(|id| id.client == client)
+            }
+            _ => false,
+        })
     }
 
     fn complete_fsync(
         &mut self,
         time: Timestamp,
-        id: RequestId,
+        slot: Slot,
         unsaved: &[Sequence],
         faults: &FaultTimeline,
-    ) -> Option<()> {
-        let session = self.sessions.get_mut(&id.client)?;
-        let mut fsync = self.pending.remove(&id)?;
-        let latest_fsync = *session.pending_fsyncs.last()?;
-        session.pending_fsyncs.remove(&id.sequence);
-        session.fsyncs.check_fsync(&fsync, time, unsaved, latest_fsync, &mut self.findings);
-        fsync.update_exposure(session.blocked_until, faults);
-        self.latency.record_result(
-            &fsync,
-            time,
-            session.blocked_until,
-            |shard| session.needs_shard(&fsync, shard),
-            faults,
-        );
+        outputs: &mut LaneOutputs,
+    ) {
+        self.pending_ids[slot.to_index()] = None;
+        self.process.pending_count -= 1;
+        let fsync = &mut self.operations[slot.to_index()];
+        let session = &mut self.sessions[fsync.invocation.session_index as usize];
+        let latest_fsync = *session.pending_fsyncs.last().expect("`fsync` is pending");
+        session.pending_fsyncs.remove(&fsync.invocation.id.sequence);
+        session.fsyncs.check_fsync(fsync, time, unsaved, latest_fsync, &mut outputs.findings);
+        let blocked_until = session.get_blocked_until(fsync);
+        fsync.update_exposure(blocked_until, faults);
+        let is_needed = |shard| session.needs_shard(fsync, shard);
+        outputs.latency.record_result(fsync, time, blocked_until, is_needed, faults);
         if let Some(start) = faults
             .find_service_start(session.last_settled_shard, fsync.invoked.time)
             .filter(|&start| start <= time)
         {
-            self.latency.record_fsync_recovery(time - start);
+            outputs.latency.record_fsync_recovery(time - start);
         }
-        self.counts.completed += 1;
-        let process = self.processes.entry(fsync.invocation.process_index).or_default();
-        process.pending_count = process.pending_count.saturating_sub(1);
-        *self.counts.by_kind.entry(OperationKind::Fsync).or_default() += 1;
-        Some(())
+        outputs.counts.completed += 1;
+        *outputs.counts.by_kind.entry(OperationKind::Fsync).or_default() += 1;
     }
 }

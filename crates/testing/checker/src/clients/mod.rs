@@ -1,6 +1,6 @@
 //! The checks of the clients' streams.
 //!
-//! The load processes are divided among lanes, which run in parallel on the nodes that record them.
+//! Each load process has a lane. The lanes run in parallel on the nodes that record them.
 //! What remains for the coordinator is proportional to the transactions, lock waits and timeouts, not
 //! to the operations.
 
@@ -16,6 +16,7 @@ mod operation;
 mod order;
 mod overload;
 mod paths;
+mod pending_reads;
 mod process;
 mod session;
 mod stripes;

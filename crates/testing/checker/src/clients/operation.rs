@@ -79,12 +79,12 @@ impl PendingOperation {
     }
 
     /// `blocked_until` is when the client's last faulted predecessor ended.
+    #[inline]
     pub fn update_exposure(&mut self, blocked_until: Option<Timestamp>, faults: &FaultTimeline) {
-        let is_fsync = self.invocation.kind == OperationKind::Fsync;
-        let was_faulted = |shard| faults.was_faulted(shard, self.invocation.scheduled);
-        self.is_faulted |= self.invocation.iter_shards().any(was_faulted);
-        self.is_faulted |= (is_fsync || self.invocation.is_mutation)
-            && blocked_until >= Some(self.invocation.scheduled);
+        let scheduled = self.invocation.scheduled;
+        self.is_faulted |= blocked_until >= Some(scheduled)
+            || faults.get_latest_end() >= Some(scheduled)
+                && self.invocation.iter_shards().any(|shard| faults.was_faulted(shard, scheduled));
     }
 
     pub fn explain_invocation(&self) -> Step {

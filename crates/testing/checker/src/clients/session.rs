@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flushline_protocol::{OperationKind, Sequence, ShardId, Timestamp};
 
-use smallvec::SmallVec;
-
 use super::fsync::FsyncAudit;
 use super::input::{CompletionSummary, Invocation};
 use super::operation::{Moment, PendingOperation};
@@ -17,13 +15,32 @@ use crate::rule::Findings;
 /// Bounds the reply records of a client on one shard. A request that is invoked while no other is
 /// pending there acknowledges every earlier mutation.
 #[derive(Clone, Copy, Default)]
-struct ReplyWindow {
-    /// A mutation that timed out may be sent for ever, so it stays pending.
+pub(super) struct ReplyWindow {
     pending_count: u32,
     unacknowledged_count: u16,
     max_unacknowledged_count: u16,
 }
 
+impl ReplyWindow {
+    /// Returns whether the shard may now need one more reply record than ever before.
+    #[inline]
+    pub fn add_invocation(&mut self, is_mutation: bool) -> bool {
+        let earlier_count = if self.pending_count > 0 { self.unacknowledged_count } else { 0 };
+        let count = earlier_count.saturating_add(is_mutation.into());
+        let has_grown = count > self.max_unacknowledged_count;
+        self.pending_count += 1;
+        self.unacknowledged_count = count;
+        self.max_unacknowledged_count += u16::from(has_grown);
+        has_grown
+    }
+
+    #[inline]
+    pub fn remove_request(&mut self) {
+        self.pending_count -= 1;
+    }
+}
+
+/// A read with a timely result accesses none of it.
 #[derive(Default)]
 pub(super) struct Session {
     pub pending_fsyncs: BTreeSet<Sequence>,
@@ -33,12 +50,10 @@ pub(super) struct Session {
     pub last_delayed_result: Timestamp,
     /// When a provisional mutation last timed out, which fails the mutations that wait for it.
     pub last_provisional_timeout: Timestamp,
-    /// Indexed by shard.
-    reply_windows: SmallVec<[ReplyWindow; 16]>,
     pub order: OrderAudit,
     pub fsyncs: FsyncAudit,
     /// When the last faulted mutation ended for which later ones may have had to wait.
-    pub blocked_until: Option<Timestamp>,
+    blocked_until: Option<Timestamp>,
     /// Where a provisional mutation last ended. An fsync that returns has waited for that shard.
     pub last_settled_shard: ShardId,
     /// For each shard, when the last faulted mutation ended for which later ones may have had to wait.
@@ -46,31 +61,13 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// Returns whether the origin shard may now need one more reply record than ever before.
-    pub fn add_invocation(&mut self, invocation: &Invocation) -> bool {
-        let Invocation { id, kind, is_mutation, shard, .. } = *invocation;
-        if kind == OperationKind::Fsync {
-            self.pending_fsyncs.insert(id.sequence);
-            return false;
-        }
-        let window = self.get_reply_window(shard);
-        let earlier_count = if window.pending_count > 0 { window.unacknowledged_count } else { 0 };
-        let count = earlier_count.saturating_add(is_mutation.into());
-        let has_grown = count > window.max_unacknowledged_count;
-        window.pending_count += 1;
-        window.unacknowledged_count = count;
-        window.max_unacknowledged_count += u16::from(has_grown);
-        has_grown
+    /// Returns when the last faulted mutation ended for which `operation` may have had to wait.
+    #[inline]
+    pub fn get_blocked_until(&self, operation: &PendingOperation) -> Option<Timestamp> {
+        if operation.invocation.is_ordered() { self.blocked_until } else { None }
     }
 
-    fn get_reply_window(&mut self, shard: ShardId) -> &mut ReplyWindow {
-        let index = usize::from(shard.0);
-        if self.reply_windows.len() <= index {
-            self.reply_windows.resize(index + 1, ReplyWindow::default());
-        }
-        &mut self.reply_windows[index]
-    }
-
+    #[inline]
     pub fn add_completion(
         &mut self,
         operation: &PendingOperation,
@@ -78,12 +75,9 @@ impl Session {
         completion: CompletionSummary,
         findings: &mut Findings,
     ) {
-        let Invocation { id, kind, is_mutation, shard, version, .. } = operation.invocation;
+        let Invocation { id, kind, version, .. } = operation.invocation;
         if kind == OperationKind::Fsync {
             self.pending_fsyncs.remove(&id.sequence);
-        } else {
-            let is_resolved = !is_mutation || completion != CompletionSummary::TimedOut;
-            self.get_reply_window(shard).pending_count -= u32::from(is_resolved);
         }
         self.order.add_completion(operation, now, completion, findings);
         let returns_unknown_outcome = operation.provisional.is_none()
@@ -130,8 +124,8 @@ impl Session {
     /// Whether `operation` uses `shard`, or is ordered after a mutation or an id grant that did.
     pub fn needs_shard(&self, operation: &PendingOperation, shard: ShardId) -> bool {
         let invocation = &operation.invocation;
-        let is_ordered = invocation.is_mutation || invocation.kind == OperationKind::Fsync;
         operation.iter_shards().any(|other| other == shard)
-            || is_ordered && self.blocking_ends.get(&shard) >= Some(&invocation.scheduled)
+            || invocation.is_ordered()
+                && self.blocking_ends.get(&shard) >= Some(&invocation.scheduled)
     }
 }

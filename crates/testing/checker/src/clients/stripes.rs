@@ -5,6 +5,7 @@ use flushline_protocol::{InodeId, Operation, ShardId};
 
 use super::dispatcher::Dispatcher;
 use crate::execution::WatchTransition;
+use crate::request::Request;
 use crate::shard::ShardInput;
 
 /// Returns the directory of which `operation` needs every stripe, or else the default.
@@ -33,15 +34,14 @@ pub(super) fn iterate_hidden_stripes(
 }
 
 impl Dispatcher {
-    /// The read at `index` in the batch of `origin` has completed, and its directory is striped.
-    pub(super) fn complete_on_stripes(&mut self, origin: ShardId, index: usize) {
-        let mut request = self.get_outbox(origin).reads.get_read_mut(index).clone();
-        let Some((time, completion)) = request.completion.take() else { return };
+    /// The read `request` has completed, and its directory is striped.
+    pub(super) fn complete_on_stripes(&mut self, origin: ShardId, mut request: Request) {
         let directory = find_striped_directory(&request.call.operation);
         let positions = self.stripe_positions.remove(&request.id);
         let positions = positions.filter(|all| all.len() == usize::from(directory.stripe_count()));
         request.is_snapshot = positions.is_some();
-        self.get_outbox(origin).reads.get_read_mut(index).is_snapshot = request.is_snapshot;
+        self.get_outbox(origin).reads.add_read(request.clone());
+        let Some((time, completion)) = request.completion.take() else { return };
         for stripe in iterate_hidden_stripes(&request.call.operation) {
             match (&request.call.operation, &completion) {
                 (Operation::Getattr { .. } | Operation::Readdir { .. }, _) => {
@@ -56,7 +56,7 @@ impl Dispatcher {
                     }
                     let mut read = request.clone();
                     read.completion = Some((time, part));
-                    self.get_outbox(stripe.shard()).reads.add_completed_read(read);
+                    self.get_outbox(stripe.shard()).reads.add_read(read);
                 }
                 (Operation::Watch { .. }, Completion::Finished { result: Ok(_), .. }) => {
                     let input =

@@ -173,6 +173,14 @@ impl Executor {
         self.mutations.check_deferred(id, None, &self.log, &mut self.verdicts);
     }
 
+    /// The provisional result of `id` is saved at `position`.
+    pub fn confirm_result(&mut self, time: Timestamp, id: RequestId, position: LogPosition) {
+        // The shard ignores any completion of a mutation that it no longer has.
+        let request = self.mutations.find_request(id);
+        let completion = request.map_or(Completion::TimedOut, |it| it.build_confirmation(position));
+        self.add_completion(time, id, completion);
+    }
+
     pub fn find_request(&self, id: RequestId) -> Option<&Request> {
         self.mutations.unexecuted.get(&id).map(Box::as_ref).or_else(|| self.reads.find_read(id))
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use flushline_protocol::{OperationKind, ShardId, Timestamp};
 use hdrhistogram::Histogram;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use strum::EnumCount;
 
 use super::slowest::{Ranking, divide_latency};
 use crate::clients::{Invocation, PendingOperation};
@@ -54,7 +54,7 @@ mod recorded_values {
 
 /// Parts of intervals of the timeline, by their starts.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct LatencyIntervals(BTreeMap<Timestamp, Distribution>);
+pub(crate) struct LatencyIntervals(Vec<(Timestamp, Distribution)>);
 
 impl Default for Distribution {
     fn default() -> Self {
@@ -67,9 +67,12 @@ impl Default for Distribution {
 }
 
 impl Distribution {
+    #[inline]
     fn record_latency(&mut self, latency: Duration) {
-        let microseconds = latency.as_micros().try_into().unwrap_or(u32::MAX);
-        self.histogram.record(microseconds.into()).expect("the histogram grows as needed");
+        let microseconds = latency.as_secs() * 1_000_000 + u64::from(latency.subsec_micros());
+        self.histogram
+            .record(microseconds.min(u32::MAX.into()))
+            .expect("the histogram grows as needed");
         self.max = self.max.max(latency);
     }
 
@@ -88,27 +91,52 @@ impl Distribution {
     }
 }
 
-/// The operations with one origin shard.
-#[derive(Default, Serialize, Deserialize)]
-struct OriginDistributions {
-    healthy: Distribution,
-    faulted: Distribution,
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::EnumCount)]
+enum Exposure {
+    Faulted,
+    /// Healthy, while another shard had a fault.
+    DuringFaults,
+    /// Healthy, after the aftermath of every fault.
+    FaultFree,
+    /// Healthy, before the first fault or in the aftermath of one.
+    Other,
 }
 
-/// The operations of one lane.
+/// An operation is recorded in its class alone. The report's distributions are sums of classes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Class {
+    /// An fsync has none.
+    origin: Option<ShardId>,
+    exposure: Exposure,
+    /// Whether the net latency is less than the latency.
+    has_outage: bool,
+}
+
+impl Class {
+    fn is_healthy(self) -> bool {
+        self.exposure != Exposure::Faulted
+    }
+
+    /// Returns a number that no other class has.
+    fn to_number(self) -> usize {
+        let origin = self.origin.map_or(0, |shard| usize::from(shard.0) + 1);
+        (origin * Exposure::COUNT + self.exposure as usize) * 2 + usize::from(self.has_outage)
+    }
+}
+
+/// The operations of one group of lanes.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LatencyRecorder {
-    net: Distribution,
+    /// Indexed by [`Class::to_number`].
+    classes: Vec<Option<Box<(Class, Distribution)>>>,
+    /// The net latencies of the classes with an outage.
+    net_after_outages: Distribution,
     stripe_wait: Distribution,
-    /// An fsync has no origin shard.
-    origins: FxHashMap<Option<ShardId>, OriginDistributions>,
-    healthy_during_faults: Distribution,
-    fault_free: Distribution,
     fsync_recovery: Distribution,
     /// By latency, by net latency, and by the latency of healthy operations.
     rankings: [Ranking; 3],
-    /// The intervals of this window, by their starts.
-    intervals: BTreeMap<Timestamp, Distribution>,
+    /// The intervals of this window, with their starts.
+    intervals: Vec<(Timestamp, Distribution)>,
 }
 
 /// Returns the periods in which `operation` may have waited for each cause. They can overlap.
@@ -118,8 +146,7 @@ fn list_waits(
     blocked_until: Option<Timestamp>,
     outages: impl Iterator<Item = Range<Timestamp>>,
 ) -> Vec<(WaitCause, Range<Timestamp>)> {
-    let Invocation { scheduled, is_mutation, kind, .. } = operation.invocation;
-    let blocked_until = blocked_until.filter(|_| is_mutation || kind == OperationKind::Fsync);
+    let scheduled = operation.invocation.scheduled;
     let sent = operation.first_attempt.to_period(scheduled).start;
     let mut waits = vec![
         (WaitCause::Load, scheduled..operation.invoked.time),
@@ -143,13 +170,13 @@ impl LatencyRecorder {
         is_needed: impl Fn(ShardId) -> bool,
         faults: &FaultTimeline,
     ) {
-        const INTERVAL_NS: u64 = TIMELINE_INTERVAL.as_nanos() as u64;
         let Invocation { id, kind, shard, scheduled, striped_directory, .. } = operation.invocation;
         let (latency, is_healthy) = (now - scheduled, !operation.is_faulted);
-        let interval = self.intervals.entry(Timestamp(now.0 - now.0 % INTERVAL_NS)).or_default();
-        interval.record_latency(latency);
+        self.find_interval(now).record_latency(latency);
         let net_latency = latency - faults.sum_outages(scheduled..now, &is_needed);
-        self.net.record_latency(net_latency);
+        if net_latency < latency {
+            self.net_after_outages.record_latency(net_latency);
+        }
         if striped_directory.is_striped() {
             self.stripe_wait.record_latency(faults.find_longest_uptime(scheduled..now, &is_needed));
         }
@@ -163,17 +190,32 @@ impl LatencyRecorder {
         let [slowest, slowest_net, slowest_healthy] = &mut self.rankings;
         slowest.add_operation(latency, id, describe_operation);
         slowest_net.add_operation(net_latency, id, describe_operation);
-        let origin = self.origins.entry(shard).or_default();
-        if !is_healthy {
-            return origin.faulted.record_latency(latency);
+        if is_healthy {
+            slowest_healthy.add_operation(latency, id, describe_operation);
         }
-        origin.healthy.record_latency(latency);
-        slowest_healthy.add_operation(latency, id, describe_operation);
-        match faults.get_latest_end() {
-            Some(end) if end >= scheduled => self.healthy_during_faults.record_latency(latency),
-            Some(end) if scheduled - end >= AFTERMATH => self.fault_free.record_latency(latency),
-            _ => {}
+        let exposure = match faults.get_latest_end() {
+            _ if !is_healthy => Exposure::Faulted,
+            Some(end) if end >= scheduled => Exposure::DuringFaults,
+            Some(end) if scheduled >= end + AFTERMATH => Exposure::FaultFree,
+            _ => Exposure::Other,
+        };
+        let class = Class { origin: shard, exposure, has_outage: net_latency < latency };
+        if class.to_number() >= self.classes.len() {
+            self.classes.resize_with(class.to_number() + 1, || None);
         }
+        let build_class = || (class, Distribution::default()).into();
+        self.classes[class.to_number()].get_or_insert_with(build_class).1.record_latency(latency);
+    }
+
+    #[inline]
+    fn find_interval(&mut self, now: Timestamp) -> &mut Distribution {
+        const INTERVAL_NS: u64 = TIMELINE_INTERVAL.as_nanos() as u64;
+        let start = Timestamp(now.0 - now.0 % INTERVAL_NS);
+        let index = self.intervals.iter().rposition(|it| it.0 == start).unwrap_or_else(|| {
+            self.intervals.push((start, Distribution::default()));
+            self.intervals.len() - 1
+        });
+        &mut self.intervals[index].1
     }
 
     pub fn take_intervals(&mut self) -> LatencyIntervals {
@@ -184,11 +226,9 @@ impl LatencyRecorder {
         self.fsync_recovery.record_latency(delay);
     }
 
-    /// Declares that the last `count` operations ended without a result.
-    pub fn count_failures(&mut self, count: u64) {
-        if let Some(mut interval) = self.intervals.last_entry() {
-            interval.get_mut().failure_count += count;
-        }
+    /// Declares that an operation which was recorded at `now` has no result.
+    pub fn count_failure(&mut self, now: Timestamp) {
+        self.find_interval(now).failure_count += 1;
     }
 }
 
@@ -219,12 +259,23 @@ impl LatencyTimeline {
 
     pub fn into_measurements(mut self, recorders: &[LatencyRecorder]) -> Measurements {
         self.close_intervals(crate::partition::END_OF_TIME);
-        let sum_parts = |select_part: fn(&LatencyRecorder) -> &Distribution| {
-            let mut sum = Distribution::default();
-            recorders.iter().for_each(|recorder| sum.add_distribution(select_part(recorder)));
-            sum.to_summary()
+        let classes = recorders.iter().flat_map(|recorder| recorder.classes.iter().flatten());
+        let select_classes = |is_selected: fn(Class) -> bool| {
+            classes.clone().filter(move |it| is_selected(it.0)).map(|it| &it.1)
         };
-        let (healthy_latency, shard_latencies) = summarize_origins(recorders);
+        let mut shards = BTreeMap::<ShardId, [Distribution; 2]>::new();
+        for (class, distribution) in classes.clone().map(Box::as_ref) {
+            if let Some([all, healthy]) = class.origin.map(|it| shards.entry(it).or_default()) {
+                all.add_distribution(distribution);
+                if class.is_healthy() {
+                    healthy.add_distribution(distribution);
+                }
+            }
+        }
+        let shard_latencies = shards.into_iter().map(|(shard, [all, healthy])| {
+            (shard, ShardLatency { all: all.to_summary(), healthy: healthy.to_summary() })
+        });
+        let net_after_outages = recorders.iter().map(|recorder| &recorder.net_after_outages);
         let merge_rankings = |index: usize| {
             Ranking::merge_rankings(recorders.iter().map(|recorder| &recorder.rankings[index]))
         };
@@ -232,35 +283,31 @@ impl LatencyTimeline {
         slowest_operations.sort_by_key(|operation| Reverse((operation.latency, operation.id)));
         slowest_operations.dedup();
         Measurements {
-            shard_latencies,
+            shard_latencies: shard_latencies.collect(),
             slowest_operations,
             latency: self.all.to_summary(),
-            net_latency: sum_parts(|recorder| &recorder.net),
-            stripe_wait: sum_parts(|recorder| &recorder.stripe_wait),
-            healthy_latency,
-            healthy_latency_during_faults: sum_parts(|recorder| &recorder.healthy_during_faults),
-            fault_free_latency: sum_parts(|recorder| &recorder.fault_free),
-            fsync_recovery: sum_parts(|recorder| &recorder.fsync_recovery),
+            net_latency: summarize_parts(
+                select_classes(|it| !it.has_outage).chain(net_after_outages),
+            ),
+            stripe_wait: summarize_parts(recorders.iter().map(|recorder| &recorder.stripe_wait)),
+            healthy_latency: summarize_parts(select_classes(Class::is_healthy)),
+            healthy_latency_during_faults: summarize_parts(select_classes(|it| {
+                it.exposure == Exposure::DuringFaults
+            })),
+            fault_free_latency: summarize_parts(select_classes(|it| {
+                it.exposure == Exposure::FaultFree
+            })),
+            fsync_recovery: summarize_parts(
+                recorders.iter().map(|recorder| &recorder.fsync_recovery),
+            ),
             timeline: self.intervals,
             ..Measurements::default()
         }
     }
 }
 
-/// Returns the latency of all healthy operations, and the latencies of each origin shard.
-fn summarize_origins(recorders: &[LatencyRecorder]) -> (Latency, BTreeMap<ShardId, ShardLatency>) {
-    let mut all_healthy = Distribution::default();
-    let mut shards = BTreeMap::<ShardId, [Distribution; 2]>::new();
-    for (&shard, origin) in recorders.iter().flat_map(|recorder| &recorder.origins) {
-        all_healthy.add_distribution(&origin.healthy);
-        if let Some([all, healthy]) = shard.map(|shard| shards.entry(shard).or_default()) {
-            all.add_distribution(&origin.healthy);
-            all.add_distribution(&origin.faulted);
-            healthy.add_distribution(&origin.healthy);
-        }
-    }
-    let shards = shards.into_iter().map(|(shard, [all, healthy])| {
-        (shard, ShardLatency { all: all.to_summary(), healthy: healthy.to_summary() })
-    });
-    (all_healthy.to_summary(), shards.collect())
+fn summarize_parts<'a>(parts: impl Iterator<Item = &'a Distribution>) -> Latency {
+    let mut sum = Distribution::default();
+    parts.for_each(|part| sum.add_distribution(part));
+    sum.to_summary()
 }

@@ -59,6 +59,7 @@ pub(super) struct Ranking(Vec<(RankKey, SlowOperation)>);
 
 impl Ranking {
     /// Calls `describe_operation` only if the operation enters the ranking.
+    #[inline]
     pub fn add_operation(
         &mut self,
         duration: Duration,

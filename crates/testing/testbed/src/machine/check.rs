@@ -14,13 +14,11 @@ use flushline_checker::{Channel, Link, LinkError, Node, NodeId};
 use flushline_protocol::codec;
 use parking_lot::Mutex;
 
-use super::{NICE_INCREMENT, TestExtension};
+use super::TestExtension;
 use crate::message::{ExchangeBatches, Fragment, StartCheck};
 
 /// A request that waited longer would keep an abandoned node alive.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The checker shares the machine with servers or load processes.
-const CORES_PER_THREAD: usize = 2;
 
 type Output = Result<Vec<(NodeId, Bytes)>, String>;
 
@@ -95,10 +93,9 @@ impl TestExtension {
         let outputs = links.each_ref().map(|link| link.outputs.clone());
         let has_stopped = Arc::downgrade(&self.has_stopped);
         let (dataset, directory) = (Arc::new(self.build_dataset(machine)), self.directory.clone());
-        let thread_count = std::thread::available_parallelism()?.get() / CORES_PER_THREAD;
+        let thread_count = std::thread::available_parallelism()?.get();
         let run_node = move || {
-            // This affects only the calling thread, and the workers that it starts.
-            _ = rustix::process::nice(NICE_INCREMENT);
+            crate::set_idle_policy();
             let mut node = Node::new(
                 config,
                 dataset,

@@ -32,6 +32,8 @@ pub(crate) struct ReadBatch {
     pub(super) version: HistoryVersion,
     /// No read that is pending after the window was invoked before this time.
     pub earliest_pending: Option<Timestamp>,
+    #[serde(skip)]
+    expected_count: usize,
 }
 
 /// Returns the position at which the model must reproduce `request`. An fsync observes nothing, and the
@@ -46,43 +48,33 @@ impl ReadBatch {
         self.chunks.is_empty() && self.earliest_pending.is_none()
     }
 
-    /// Returns the index of `request`.
+    /// Leaves an empty batch that expects as many reads.
+    pub fn take_reads(&mut self) -> Self {
+        let expected_count = self.chunks.iter().map(|chunk| chunk.requests.len()).sum();
+        std::mem::replace(self, Self { expected_count, ..Self::default() })
+    }
+
+    /// `request` has its completion.
     #[inline]
-    pub fn add_read(&mut self, request: Request) -> usize {
+    pub fn add_read(&mut self, request: Request) {
         if self.chunks.last().is_none_or(|chunk| chunk.requests.len() == MAX_CHUNK_READ_COUNT) {
-            let capacity = if self.chunks.is_empty() { 0 } else { MAX_CHUNK_READ_COUNT };
-            let requests = Vec::with_capacity(capacity);
+            let count = self.expected_count * 5 / 4 + self.chunks.len() * MAX_CHUNK_READ_COUNT;
+            let requests = Vec::with_capacity(count.min(MAX_CHUNK_READ_COUNT));
             self.chunks.push(ReadChunk { requests, min_lsn: Lsn(u64::MAX) });
         }
-        let chunk_index = self.chunks.len() - 1;
-        let requests = &mut self.chunks[chunk_index].requests;
-        requests.push(request);
-        chunk_index * MAX_CHUNK_READ_COUNT + requests.len() - 1
-    }
-
-    pub fn get_read_mut(&mut self, index: usize) -> &mut Request {
-        &mut self.chunks[index / MAX_CHUNK_READ_COUNT].requests[index % MAX_CHUNK_READ_COUNT]
-    }
-
-    /// Call it once the read at `index` has its completion.
-    pub fn summarize_read(&mut self, index: usize) {
-        let chunk = &mut self.chunks[index / MAX_CHUNK_READ_COUNT];
-        let request = &chunk.requests[index % MAX_CHUNK_READ_COUNT];
-        let Some(position) = find_checked_position(request) else { return };
-        chunk.min_lsn = chunk.min_lsn.min(position.lsn);
-        self.version = self.version.max(request.version);
-        let invocation = (request.invoked, request.id);
-        match self.summaries.last_mut() {
-            Some(last) if last.position == position => {
-                last.invocation = last.invocation.max(invocation)
+        let chunk = self.chunks.last_mut().expect("a chunk has room");
+        if let Some(position) = find_checked_position(&request) {
+            chunk.min_lsn = chunk.min_lsn.min(position.lsn);
+            self.version = self.version.max(request.version);
+            let invocation = (request.invoked, request.id);
+            match self.summaries.last_mut() {
+                Some(last) if last.position == position => {
+                    last.invocation = last.invocation.max(invocation)
+                }
+                _ => self.summaries.push(ReadSummary { position, invocation }),
             }
-            _ => self.summaries.push(ReadSummary { position, invocation }),
         }
-    }
-
-    pub fn add_completed_read(&mut self, request: Request) {
-        let index = self.add_read(request);
-        self.summarize_read(index);
+        chunk.requests.push(request);
     }
 
     pub(super) fn iterate_reads(&self) -> impl Iterator<Item = &Request> {
@@ -95,7 +87,7 @@ impl ReadBatch {
         self.summaries.clear();
         for request in chunks.into_iter().flat_map(|chunk| chunk.requests) {
             let batch = if is_selected(&request) { &mut selected } else { &mut *self };
-            batch.add_completed_read(request);
+            batch.add_read(request);
         }
         selected
     }

@@ -43,7 +43,7 @@ impl Reads {
         self.arrived.push(batch);
     }
 
-    /// Searches the reads that were invoked or completed in the current window.
+    /// Searches the reads that completed in the current window.
     pub fn find_read(&self, id: RequestId) -> Option<&Request> {
         self.arrived.iter().flat_map(ReadBatch::iterate_reads).find(|request| request.id == id)
     }
@@ -68,7 +68,7 @@ impl Reads {
             {
                 *position = end;
             }
-            batch.add_completed_read(request);
+            batch.add_read(request);
         }
         self.queued = batch.chunks;
         self.add_summaries(batch.summaries, Lsn(0));

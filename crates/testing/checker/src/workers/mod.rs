@@ -1,39 +1,45 @@
 //! Runs work on a thread pool, or on the calling thread.
 
+mod pool;
+
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 
-use rayon::prelude::*;
+use parking_lot::Mutex;
+
+use self::pool::Pool;
 
 /// The default has no threads.
 #[derive(Clone, Default)]
-pub(crate) struct Workers(Option<Arc<rayon::ThreadPool>>);
+pub(crate) struct Workers(Option<Arc<Pool>>);
 
 impl Workers {
     /// Falls back to the calling thread if the system refuses to start threads.
     pub fn new(thread_count: usize) -> Self {
-        let builder =
-            rayon::ThreadPoolBuilder::new().thread_name(|index| format!("checker-{index}"));
-        // The stage that waits for a task reports its panic.
-        let builder = builder.num_threads(thread_count).panic_handler(drop);
-        Self(builder.build().ok().map(Arc::new))
+        Self(Pool::new(thread_count).ok().map(Arc::new))
     }
 
+    /// The threads take `items` in order, so the longest ones should come first.
     pub fn map_items<T: Send, U: Send>(
         &self,
         items: &mut [T],
         function: impl Fn(&mut T) -> U + Send + Sync,
     ) -> Vec<U> {
-        match &self.0 {
-            Some(pool) => pool.install(|| items.par_iter_mut().map(function).collect()),
-            None => items.iter_mut().map(function).collect(),
-        }
+        let Some(pool) = self.0.as_ref().filter(|_| items.len() > 1) else {
+            return items.iter_mut().map(function).collect();
+        };
+        let slots = Vec::from_iter(items.iter_mut().map(|item| Mutex::new((item, None))));
+        pool.run_loop(slots.len(), &|index| {
+            let (item, result) = &mut *slots[index].lock();
+            *result = Some(function(item));
+        });
+        slots.into_iter().map(|slot| slot.into_inner().1.expect("every index has run")).collect()
     }
 
     /// Keeps the destructors of `items` out of a serial stage.
     pub fn drop_in_background<T: Send + 'static>(&self, items: Vec<T>) {
         if let Some(pool) = self.0.as_ref().filter(|_| !items.is_empty()) {
-            pool.spawn(move || drop(items));
+            pool.spawn_task(move || drop(items));
         }
     }
 }
@@ -55,7 +61,7 @@ impl<T: Send + 'static> Stage<T> {
         let mut value = self.take_value();
         let (sender, receiver) = sync_channel(1);
         self.running = Some(receiver);
-        pool.spawn(move || {
+        pool.spawn_task(move || {
             task(&mut value);
             // The checker may have been dropped meanwhile.
             sender.send(value).ok();
