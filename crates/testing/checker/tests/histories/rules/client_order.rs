@@ -1,5 +1,7 @@
 //! Provisional mutations, their losses, and fsync.
 
+use std::time::Duration;
+
 use flushline_history::{ClientEvent, Completion, EntryLabel};
 use flushline_protocol::{Durability, Errno, RequestId, Sequence};
 
@@ -11,6 +13,8 @@ super::define_scenarios! {
     UnjustifiedLoss: lose_replay_without_conflict,
     UnjustifiedLoss: lose_mutation_without_predecessor,
     WrongResult: replay_with_other_result,
+    MissingOperation: confirm_other_position,
+    MissingOperation: confirm_other_position_in_later_window,
     EarlyReply: answer_sync_mutation_provisionally,
     WrongFsync: finish_fsync_before_confirmation,
     WrongFsync: hide_loss_from_fsync,
@@ -168,4 +172,22 @@ fn lose_mutation_without_predecessor(history: &mut History, is_faulty: bool) {
     for id in [second, first] {
         history.complete_operation(id, Completion::Lost);
     }
+}
+
+/// `delay` separates the provisional reply from its confirmation.
+fn confirm_position(history: &mut History, is_faulty: bool, delay: Duration) {
+    let (id, position) = history.execute_provisionally(1, (build_unlink(A, "f"), REMOVED));
+    history.advance_time(delay);
+    let later_position = history.commit_entry(S0, EntryLabel::Internal);
+    let position = if is_faulty { later_position } else { position };
+    history.record_client(ClientEvent::Saved { id, position });
+    history.run_fsync(vec![]);
+}
+
+fn confirm_other_position(history: &mut History, is_faulty: bool) {
+    confirm_position(history, is_faulty, Duration::ZERO);
+}
+
+fn confirm_other_position_in_later_window(history: &mut History, is_faulty: bool) {
+    confirm_position(history, is_faulty, Duration::from_millis(300));
 }
