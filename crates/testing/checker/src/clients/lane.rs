@@ -83,9 +83,9 @@ pub(super) struct Lane {
     pub named_ids: FxHashSet<RequestId>,
     /// The slots of those that were pending before the window.
     lent_slots: FxHashMap<RequestId, Slot>,
-    pub returned_operations: Vec<Box<PendingOperation>>,
+    pub returned_operations: Vec<PendingOperation>,
     /// Those of `returned_operations` that `inputs` has yet to invoke.
-    named_operations: FxHashMap<RequestId, Box<PendingOperation>>,
+    named_operations: FxHashMap<RequestId, PendingOperation>,
     pub outboxes: BTreeMap<ShardId, Batch<ShardInput>>,
 }
 
@@ -169,7 +169,7 @@ impl Lane {
     ) {
         for operation in self.returned_operations.drain(..) {
             match self.lent_slots.remove(&operation.invocation.id) {
-                Some(slot) => self.operations[slot.to_index()] = *operation,
+                Some(slot) => self.operations[slot.to_index()] = operation,
                 None => _ = self.named_operations.insert(operation.invocation.id, operation),
             }
         }
@@ -354,7 +354,7 @@ impl Lane {
         let window_index = self.find_reply_window(&invocation);
         let operation = &mut self.operations[slot.to_index()];
         match is_named.then(|| self.named_operations.remove(&id)).flatten() {
-            Some(named) => *operation = *named,
+            Some(named) => *operation = named,
             None => *operation = PendingOperation::new(invocation, now),
         }
         self.pending_ids[slot.to_index()] = Some(id);

@@ -141,7 +141,7 @@ impl Lanes {
     /// Takes back an operation of [`Self::start_window`], with what the servers' events added.
     pub fn update_operation(&mut self, operation: Box<PendingOperation>) {
         let index = self.process_lanes[&operation.invocation.process_index];
-        self.get_lane(index).returned_operations.push(operation);
+        self.get_lane(index).returned_operations.push(*operation);
     }
 
     /// Handles the window's events, each under the faults of its time.
