@@ -60,6 +60,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 - [The client core](client.md)
 - [A client that works in batches](client-batches.md)
+- [The client's state for large backlogs](client-state.md)
 - [Early copies, and the backlog of an outage](early-retransmission.md)
 - [The mount](mount.md)
 - [The kernel's copies of attributes and parents](mount-kernel-state.md)

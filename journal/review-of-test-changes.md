@@ -138,3 +138,9 @@ These changes came with the [test runner](test-scheduling.md), the leader's batc
 | The test of deferred appends bounds the time in which no disk works. | A second reader found that it still detects a wait for a heartbeat, but no longer bounds the whole commit at 15 ms. |
 | OTHER-11's row was removed when its script passed at delays of 60 ms. | The bug remains at 50 ms, so the row is restored with a second script. |
 | WRONG-5's script damages its marker only in a data block. | It failed once in CI with `ENOENT` for its directory. Blocks end near the marked name, at a position that depends on the order of the creates, and the index of a table repeats the last name of each block. Damaging the index on purpose gave the same failure twice, and `discard-damage` reported the lost names of `/` correctly. Not yet checked by a second reader. |
+
+These changes came with the [client's state for large backlogs](client-state.md).
+
+| Change | Finding |
+|---|---|
+| `large_session_expires_operations_on_time_without_a_retry_scan_per_deadline` expects five bursts of 32 retransmissions, one for each scan, instead of three bursts of any size. A silent shard now gets 32 per scan, so older requests are still due at the first two. | Not yet checked by a second reader. |

@@ -210,6 +210,8 @@ pub enum Mutant {
     BlankAcceptorCounts,
     /// A read on a snapshot at the frontier does not wait for a transaction that is in doubt.
     SnapshotReadIgnoresLocks,
+    /// The client never repeats a request after its early copies.
+    EarlyCopyEndsRetransmission,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -335,6 +337,7 @@ impl Mutant {
             Self::WaiterLeaksLock
             | Self::ResendLeaksCredit
             | Self::ParkedRequestNotRepeated
+            | Self::EarlyCopyEndsRetransmission
             | Self::RefusalOutlastsBacklog
             | Self::QueuedFetchNotSent
             | Self::TimeoutCountsPause

@@ -8,6 +8,7 @@ mod client;
 mod cluster_map;
 pub mod codec;
 mod consensus;
+pub mod cpu_cache;
 mod credit;
 pub mod decimal;
 mod entry_range;

@@ -8,9 +8,10 @@ use flushline_protocol::{
 };
 use flushline_relay::RelayConfig;
 
-/// [`ClientCore::handle_replies`](crate::ClientCore::handle_replies) works best with this many replies. The state
-/// of their operations then fits in the CPU's first cache.
-pub const REPLY_GROUP_SIZE: usize = 16;
+/// [`ClientCore::handle_replies`](crate::ClientCore::handle_replies) and
+/// [`prefetch_sessions`](crate::ClientCore::prefetch_sessions) work best with this many inputs. Their state then fits
+/// in the CPU's first cache.
+pub const PREFETCH_GROUP_SIZE: usize = 24;
 
 /// As the `id` of a create, symlink or mkdir: the core takes a granted id. A file goes to the shard
 /// of its entry, and a directory to a shard chosen by a hash of its parent and name.
@@ -55,7 +56,8 @@ pub struct Config {
     /// much longer, or they would take more packets than the batching saves.
     pub relay_delay: Duration,
     pub relay: RelayConfig,
-    /// The limit on unresolved operations of all sessions; see [`Failure::QueueFull`].
+    /// The limit on unresolved operations of all sessions; see [`Failure::QueueFull`]. Its last eighth is
+    /// reserved for the shards that are available.
     pub max_pending_operations: usize,
     /// The number of inode ids per grant, unless more operations wait for one. The next grant is
     /// requested when half are left.

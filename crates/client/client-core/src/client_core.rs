@@ -2,6 +2,7 @@
 
 mod growth;
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ pub(crate) use self::growth::MapQueries;
 use crate::leader::Confirmation;
 use crate::session::{Session, SessionTable};
 use crate::shared::{GrantEvent, Shared, Timer};
-use crate::{CallScope, Config, ConnectionGroup, Output, RequestBatch, Route};
+use crate::{CallScope, Config, ConnectionGroup, Output, PREFETCH_GROUP_SIZE, RequestBatch, Route};
 
 const ALL_GROUPS: RangeInclusive<ConnectionGroup> = ConnectionGroup(0)..=ConnectionGroup(u32::MAX);
 
@@ -121,6 +122,22 @@ impl<T> ClientCore<T> {
         self.shared.schedule_delay = schedule_delay;
     }
 
+    /// Loads the state that the next submissions need into the CPU cache, which pays with thousands of sessions.
+    /// Each of `calls` is the client and the operation of one.
+    pub fn prefetch_sessions<'a>(
+        &self,
+        calls: impl ExactSizeIterator<Item = (ClientId, &'a Operation)>,
+    ) {
+        self.shared.operation_pool.prefetch_spare(calls.len());
+        self.sessions.prefetch_sessions(calls);
+    }
+
+    /// Returns the id that the next call of `client` will have, or `None` if that session is not open.
+    #[inline]
+    pub fn get_next_id(&self, client: ClientId) -> Option<RequestId> {
+        self.sessions.get(client).map(Session::get_next_id)
+    }
+
     /// Starts any operation but fsync.
     ///
     /// # Panics
@@ -143,7 +160,7 @@ impl<T> ClientCore<T> {
     /// If the session `client` is not open.
     pub fn start_scope(&mut self, now: Timestamp, client: ClientId) -> CallScope {
         self.shared.advance_clock(now);
-        self.sessions.activate_session(client).start_scope(&self.shared)
+        self.sessions.get_open(client).start_scope(&self.shared)
     }
 
     /// Like [`Self::submit`], with the deadline and the dependencies of a `scope` of the same `client`.
@@ -158,7 +175,7 @@ impl<T> ClientCore<T> {
         context: T,
     ) -> RequestId {
         self.shared.advance_clock(now);
-        let session = self.sessions.activate_session(client);
+        let session = self.sessions.get_open(client);
         let id = session.submit_call(&mut self.shared, call, durability, scope, Some(context));
         self.run_shared_work();
         id
@@ -166,7 +183,7 @@ impl<T> ClientCore<T> {
 
     /// Whether the session `client` is open and has ended with [`Evicted`](crate::Failure::Evicted).
     pub fn is_evicted(&self, client: ClientId) -> bool {
-        self.sessions.get_active(client).is_some_and(Session::is_evicted)
+        self.sessions.get(client).is_some_and(Session::is_evicted)
     }
 
     /// If [`Self::submit`] would fail at once with [`QueueFull`](crate::Failure::QueueFull), this returns
@@ -181,7 +198,7 @@ impl<T> ClientCore<T> {
         operation: &Operation,
     ) -> Option<RequestId> {
         self.shared.advance_clock(now);
-        let session = self.sessions.activate_session(client);
+        let session = self.sessions.get_open(client);
         session.refuse_if_full(&mut self.shared, operation)
     }
 
@@ -191,7 +208,7 @@ impl<T> ClientCore<T> {
     /// If the session `client` is not open.
     pub fn submit_fsync(&mut self, now: Timestamp, client: ClientId, context: T) -> RequestId {
         self.shared.advance_clock(now);
-        let session = self.sessions.activate_session(client);
+        let session = self.sessions.get_open(client);
         session.submit_fsync(&mut self.shared, context)
     }
 
@@ -200,12 +217,13 @@ impl<T> ClientCore<T> {
         self.shared.advance_clock(now);
         self.relay.record_direct_answer(self.shared.now, route.replica);
         if replies.len() > 1 {
-            self.sessions.prefetch_operations(replies.iter().map(|reply| reply.id));
+            self.sessions
+                .prefetch_operations(route.replica.shard, replies.iter().map(|reply| reply.id));
         }
         for reply in replies.drain(..) {
             self.handle_reply(route.replica.shard, reply);
-            self.run_shared_work();
         }
+        self.run_shared_work();
     }
 
     #[inline]
@@ -217,13 +235,10 @@ impl<T> ClientCore<T> {
         }
         // An fsync is never pending, so its replies are no duplicates.
         let may_be_fsync = matches!(reply.outcome, Outcome::Succeeded(Success::Done));
-        if let Some(session) = self.sessions.get_active_mut(client)
-            && session.handle_reply(&mut self.shared, reply)
+        if let Some(session) = self.sessions.get_mut(client)
+            && !session.handle_reply(&mut self.shared, reply)
+            && !may_be_fsync
         {
-            if session.is_idle() {
-                self.sessions.release_session(client);
-            }
-        } else if !may_be_fsync && self.sessions.is_open(client) {
             self.shared.leader_mut(shard).link_queue.record_duplicate(now);
         }
     }
@@ -240,13 +255,13 @@ impl<T> ClientCore<T> {
                 self.handle_not_leader(sender, id.client, hint);
             }
             ServerMessage::Refusal { id, reason, grant } => {
-                if let Some(session) = self.sessions.get_active_mut(id.client) {
+                if let Some(session) = self.sessions.get_mut(id.client) {
                     session.handle_refusal(&mut self.shared, id.sequence, reason, grant);
                 }
             }
             ServerMessage::Notices(batch) => {
                 if self.shared.leader_mut(sender.shard).is_latest_leader(sender.index)
-                    && let Some(session) = self.sessions.get_active_mut(batch.client)
+                    && let Some(session) = self.sessions.get_mut(batch.client)
                 {
                     batch
                         .into_notices()
@@ -331,9 +346,24 @@ impl<T> ClientCore<T> {
             return;
         }
         self.shared.leader_mut(shard).suspect_leader(index);
-        self.sessions
-            .visit_active(groups, |session| session.handle_interruption(&mut self.shared, shard));
+        self.restart_requests(shard, groups, &BTreeSet::new());
         self.shared.schedule_probe(shard);
+    }
+
+    fn restart_requests(
+        &mut self,
+        shard: ShardId,
+        groups: RangeInclusive<ConnectionGroup>,
+        deferred_sessions: &BTreeSet<ClientId>,
+    ) {
+        self.sessions.visit_sessions(
+            groups,
+            |session| {
+                session.is_affected_by(shard)
+                    || deferred_sessions.contains(&session.get_next_id().client)
+            },
+            |session| session.handle_interruption(&mut self.shared, shard),
+        );
     }
 
     /// Runs the timers that are due.
@@ -343,8 +373,11 @@ impl<T> ClientCore<T> {
         let pause_duration = self.shared.clock.driver_time() - now;
         if pause_duration >= self.handled_pause_duration + MIN_KEEPALIVE_PAUSE {
             self.handled_pause_duration = pause_duration;
-            self.sessions
-                .visit_active(ALL_GROUPS, |session| session.handle_pause(&mut self.shared));
+            self.sessions.visit_sessions(
+                ALL_GROUPS,
+                |session| session.has_handle(),
+                |session| session.handle_pause(&mut self.shared),
+            );
         }
         self.relay.advance(now);
         self.run_relay_actions();
@@ -354,7 +387,7 @@ impl<T> ClientCore<T> {
                 Timer::Backlog(shard) => self.shared.sendable_shards.push(shard),
                 Timer::MapQuery => self.handle_map_query_timer(),
                 Timer::Expiry(id) => {
-                    if let Some(session) = self.sessions.get_active_mut(id.client) {
+                    if let Some(session) = self.sessions.get_mut(id.client) {
                         session.expire_operation(&mut self.shared, id.sequence);
                     }
                     // The credit must not go to an operation whose deadline has passed too.
@@ -366,12 +399,12 @@ impl<T> ClientCore<T> {
                 Timer::Loss(shard) => self.handle_loss_timer(shard),
                 Timer::Scan => self.scan_sessions(),
                 Timer::Session(client) => {
-                    if let Some(session) = self.sessions.get_active_mut(client) {
+                    if let Some(session) = self.sessions.get_mut(client) {
                         session.handle_timer(&mut self.shared);
                     }
                 }
                 Timer::Retry(id) => {
-                    if let Some(session) = self.sessions.get_active_mut(id.client) {
+                    if let Some(session) = self.sessions.get_mut(id.client) {
                         session.retry_if_due(&mut self.shared, id.sequence);
                     }
                 }
@@ -386,7 +419,7 @@ impl<T> ClientCore<T> {
     fn handle_loss_timer(&mut self, shard: ShardId) {
         let now = self.shared.now;
         while let Some(expiry) = self.shared.leader_mut(shard).pop_loss_expiry(now) {
-            let session = self.sessions.get_active_mut(expiry.id.client);
+            let session = self.sessions.get_mut(expiry.id.client);
             session
                 .expect("a request with a timer is pending")
                 .handle_loss_expiry(&mut self.shared, expiry);
@@ -397,8 +430,13 @@ impl<T> ClientCore<T> {
 
     fn scan_sessions(&mut self) {
         self.shared.is_scan_scheduled = false;
-        self.sessions.visit_active(ALL_GROUPS, |session| session.scan_operations(&mut self.shared));
-        self.sessions.release_idle_sessions();
+        let now = self.shared.now;
+        self.sessions.visit_sessions(
+            ALL_GROUPS,
+            |session| session.prepare_scan(now),
+            |session| session.scan_operations(&mut self.shared),
+        );
+        self.shared.operation_pool.release_memory(self.shared.pending_count == 0);
         if self.shared.pending_count > 0 {
             self.shared.schedule_scan();
         }
@@ -415,9 +453,10 @@ impl<T> ClientCore<T> {
         self.shared.outputs.pop_front().or_else(|| self.poll_query())
     }
 
-    /// Returns the outputs that [`Self::poll_output`] has yet to return, other than messages, from `index` on.
-    pub fn peek_outputs(&self, index: usize) -> impl Iterator<Item = &Output<T>> {
-        self.shared.outputs.range(index..)
+    /// Returns number `index` of the outputs that [`Self::poll_output`] has yet to return, other than messages.
+    #[inline]
+    pub fn peek_output(&self, index: usize) -> Option<&Output<T>> {
+        self.shared.outputs.get(index)
     }
 
     fn poll_query(&mut self) -> Option<Output<T>> {
@@ -465,7 +504,7 @@ impl<T> ClientCore<T> {
 
     /// Whether an application waits for a result or a notice. It takes time for each session.
     pub fn has_waiting_caller(&self) -> bool {
-        self.sessions.iter_active().any(Session::has_waiting_caller)
+        self.sessions.iter().any(Session::has_waiting_caller)
     }
 
     fn run_relay_actions(&mut self) {
@@ -503,13 +542,11 @@ impl<T> ClientCore<T> {
             Confirmation::NewTerm => {
                 self.shared.start_term(sender.shard);
                 self.relay.end_shard_searches(sender.shard);
-                self.sessions.visit_active(ALL_GROUPS, |session| {
-                    session.handle_interruption(&mut self.shared, sender.shard)
-                });
+                self.restart_requests(sender.shard, ALL_GROUPS, &deferred_sessions);
             }
             Confirmation::SameTerm => {
                 for client in deferred_sessions {
-                    if let Some(session) = self.sessions.get_active_mut(client) {
+                    if let Some(session) = self.sessions.get_mut(client) {
                         session.resend_requests(&mut self.shared, sender.shard);
                     }
                 }
@@ -531,10 +568,14 @@ impl<T> ClientCore<T> {
         let now = self.shared.now;
         while let Some(shard) = self.shared.sendable_shards.pop() {
             while self.shared.leader_mut(shard).is_confirmed()
-                && let Some((id, credit)) = self.shared.leader_mut(shard).credits.pop_request(now)
+                && let credits = &mut self.shared.leader_mut(shard).credits
+                && let Some((id, credit)) = credits.pop_request(now, |queue| {
+                    self.sessions
+                        .prefetch_operations(shard, queue.list_upcoming(PREFETCH_GROUP_SIZE))
+                })
             {
                 let session =
-                    self.sessions.get_active_mut(id.client).expect("a queued request is pending");
+                    self.sessions.get_mut(id.client).expect("a queued request is pending");
                 session.handle_credit(&mut self.shared, id.sequence, credit);
             }
         }
@@ -548,7 +589,7 @@ impl<T> ClientCore<T> {
                     let pool = self.shared.id_pool_mut(shard);
                     pool.is_grant_pending = false;
                     for id in std::mem::take(&mut pool.waiters) {
-                        if let Some(session) = self.sessions.get_active_mut(id.client) {
+                        if let Some(session) = self.sessions.get_mut(id.client) {
                             session.handle_grant(&mut self.shared, id.sequence, result);
                         }
                     }
@@ -559,7 +600,7 @@ impl<T> ClientCore<T> {
 
     fn request_grant(&mut self, shard: ShardId) {
         let mut client = self.shared.config.grant_client;
-        if !self.sessions.is_open(client) || self.is_evicted(client) {
+        if self.sessions.get(client).is_none_or(Session::is_evicted) {
             client = ClientId(derive_seed(client.0, 0));
             self.shared.config.grant_client = client;
             self.open_session(client, ConnectionGroup::default());
@@ -568,7 +609,7 @@ impl<T> ClientCore<T> {
         let pending_count = self.shared.leader_mut(shard).pending_count();
         let count = self.shared.id_pool_mut(shard).choose_grant_size(ids_per_grant, pending_count);
         let operation = Operation::GrantIds { shard, count };
-        let session = self.sessions.activate_session(client);
+        let session = self.sessions.get_open(client);
         session.submit_internal(&mut self.shared, Credentials::default(), operation);
     }
 }

@@ -4,14 +4,15 @@
 //! There is always at least one credit, and its holder is retransmitted, so no lost message can stop a
 //! client.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flushline_faults::Mutant;
-use flushline_protocol::{ClientId, CreditGrant, RequestId, Sequence, Timestamp};
+use flushline_protocol::{CreditGrant, RequestId, Timestamp};
 use flushline_random::Random;
 
+use crate::PREFETCH_GROUP_SIZE;
 use crate::backlog_window::BacklogWindow;
+use crate::request_queue::RequestQueue;
 
 /// Credits grow only up to this multiple of those in use, which bounds the next burst.
 const MAX_UNUSED_FACTOR: f64 = 4.0;
@@ -56,8 +57,9 @@ pub(crate) struct Credits {
     used_count: u32,
     refused_count: u32,
     pub(crate) backlog: BacklogWindow,
-    /// The reads and the mutations.
-    queues: [BTreeSet<QueueEntry>; 2],
+    /// The reads and the mutations, each divided into the new ones and the backlog.
+    queues: [[RequestQueue; 2]; 2],
+    queued_count: usize,
     /// When the queue was last seen empty.
     queue_start: Timestamp,
     /// The longest time without a result since `queue_start`.
@@ -83,6 +85,9 @@ impl Credits {
         let initial_count = self.initial_count.unwrap_or(0);
         self.backlog.start_term(now, initial_count, random);
         self.granted_count = initial_count.max(1).into();
+        for [new, backlog] in &mut self.queues {
+            new.move_older(self.backlog.end, backlog);
+        }
     }
 
     /// Returns whether the request has a credit. Otherwise it is queued.
@@ -111,7 +116,8 @@ impl Credits {
             if !Mutant::ResendLeaksCredit.is_active() {
                 self.release_credit(state, entry);
             }
-            self.queues[usize::from(entry.is_mutation)].insert(entry);
+            self.get_queue(entry).insert((entry.scheduled_time, entry.id));
+            self.queued_count += 1;
             *state = CreditState::Queued;
         }
     }
@@ -121,7 +127,7 @@ impl Credits {
     pub(crate) fn release_credit(&mut self, state: &mut CreditState, entry: QueueEntry) {
         match std::mem::replace(state, CreditState::None) {
             CreditState::None => {}
-            CreditState::Queued => _ = self.queues[usize::from(entry.is_mutation)].remove(&entry),
+            CreditState::Queued => self.dequeue_request(entry),
             CreditState::Held { is_backlog } => {
                 self.used_count -= 1;
                 self.backlog.used_count -= u32::from(is_backlog);
@@ -140,7 +146,7 @@ impl Credits {
 
     #[inline]
     pub(crate) fn has_queued_request(&self) -> bool {
-        !self.queues.iter().all(BTreeSet::is_empty)
+        self.queued_count > 0
     }
 
     /// Returns the oldest queued request for which a credit is free.
@@ -148,25 +154,42 @@ impl Credits {
         if f64::from(self.used_count + 1) > self.granted_count {
             return None;
         }
-        let oldest = self.queues.iter().filter_map(|queue| {
-            let first = *queue.first()?;
-            if first.scheduled_time >= self.backlog.end || self.backlog.has_room(now) {
-                return Some(first);
-            }
-            let id = RequestId { client: ClientId(0), sequence: Sequence(0) };
-            queue
-                .range(QueueEntry { scheduled_time: self.backlog.end, id, ..first }..)
-                .next()
-                .copied()
+        let oldest = [false, true].into_iter().filter_map(|is_mutation| {
+            let [new, backlog] = &self.queues[usize::from(is_mutation)];
+            let queue =
+                if !backlog.is_empty() && self.backlog.has_room(now) { backlog } else { new };
+            let (scheduled_time, id) = queue.get_first()?;
+            Some(QueueEntry { scheduled_time, id, is_mutation })
         });
-        oldest.filter(|&entry| self.has_free_credit(now, entry)).min()
+        oldest.filter(|entry| self.has_unused_credit(entry.is_mutation)).min()
     }
 
-    /// Gives a free credit to a queued request, and returns that with its new state.
-    pub(crate) fn pop_request(&mut self, now: Timestamp) -> Option<(RequestId, CreditState)> {
+    /// Gives a free credit to a queued request, and returns that with its new state. It calls `prefetch`
+    /// once for each group of requests that leaves a queue.
+    pub(crate) fn pop_request(
+        &mut self,
+        now: Timestamp,
+        prefetch: impl FnOnce(&RequestQueue),
+    ) -> Option<(RequestId, CreditState)> {
         let entry = self.find_sendable_request(now)?;
-        self.queues[usize::from(entry.is_mutation)].remove(&entry);
+        let queue = self.get_queue(entry);
+        queue.pop_count += 1;
+        if queue.pop_count.is_multiple_of(PREFETCH_GROUP_SIZE) {
+            prefetch(queue);
+        }
+        self.dequeue_request(entry);
         Some((entry.id, self.take_credit(entry)))
+    }
+
+    #[inline]
+    fn get_queue(&mut self, entry: QueueEntry) -> &mut RequestQueue {
+        let is_backlog = entry.scheduled_time < self.backlog.end;
+        &mut self.queues[usize::from(entry.is_mutation)][usize::from(is_backlog)]
+    }
+
+    fn dequeue_request(&mut self, entry: QueueEntry) {
+        self.get_queue(entry).remove((entry.scheduled_time, entry.id));
+        self.queued_count -= 1;
     }
 
     /// Each round trip adds one credit to the grants, so that competing clients converge on equal shares.
@@ -253,7 +276,8 @@ impl Credits {
             self.burst_size = pending_count + BURST_MARGIN;
         }
         let limit = self.burst_size + self.recent_result_count as usize;
-        let is_full = pending_count >= limit && !self.queues[usize::from(is_mutation)].is_empty()
+        let is_full = pending_count >= limit
+            && !self.queues[usize::from(is_mutation)].iter().all(RequestQueue::is_empty)
             || is_overloaded && Mutant::RefusalOutlastsBacklog.is_active();
         if is_full {
             // The burst drains for as long as arrivals outnumber results, and no longer.
@@ -270,9 +294,13 @@ impl Credits {
     }
 
     fn has_free_credit(&self, now: Timestamp, entry: QueueEntry) -> bool {
-        let refused_count = if entry.is_mutation { self.refused_count } else { 0 };
-        f64::from(self.used_count + refused_count + 1) <= self.granted_count
+        self.has_unused_credit(entry.is_mutation)
             && (entry.scheduled_time >= self.backlog.end || self.backlog.has_room(now))
+    }
+
+    fn has_unused_credit(&self, is_mutation: bool) -> bool {
+        let refused_count = if is_mutation { self.refused_count } else { 0 };
+        f64::from(self.used_count + refused_count + 1) <= self.granted_count
     }
 
     fn take_credit(&mut self, entry: QueueEntry) -> CreditState {

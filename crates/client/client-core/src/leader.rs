@@ -15,6 +15,7 @@ use crate::Config;
 use crate::credits::Credits;
 use crate::link_queue::LinkQueue;
 use crate::loss_detector::{Expiry, LossDetector};
+use crate::shared::SCAN_INTERVAL;
 
 /// Probing starts once a shard with pending operations has sent no saved result for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -30,6 +31,9 @@ const MEMBER_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL_DIVISOR: u32 = 32;
 /// A higher latency is that of a pause, which says nothing about the next request.
 const MAX_LATENCY_SAMPLE: Duration = Duration::from_secs(1);
+
+/// A shard without results gets so many retransmissions per scan, however many requests are unanswered.
+const MAX_SILENT_RETRANSMISSIONS: u32 = 32;
 
 /// A mutation names no older LSN, so that it can be retried for the rest of the release timeout.
 const MAX_LSN_AGE: Duration = Duration::from_secs(SESSION_RELEASE_TIMEOUT.as_secs() / 4);
@@ -62,6 +66,8 @@ pub(crate) struct LeaderTracker {
     /// One for each member.
     probes: Vec<ProbeState>,
     last_member_query: Timestamp,
+    /// The time of the last retransmission to the silent shard, and how many left then.
+    silent_retransmissions: (Timestamp, u32),
     /// The times of this shard's entries in the timer queue.
     pub(crate) timer: Option<Timestamp>,
     pub(crate) loss_timer: Option<Timestamp>,
@@ -168,6 +174,24 @@ impl LeaderTracker {
 
     pub(crate) fn admit_operation(&mut self, now: Timestamp, is_mutation: bool) -> bool {
         self.credits.admit_operation(now, self.pending_count, is_mutation)
+    }
+
+    /// Whether operations have waited for longer than a scan, and none has got a saved result meanwhile.
+    #[inline]
+    pub(crate) fn is_unavailable(&self, now: Timestamp) -> bool {
+        self.pending_count > 0 && now > self.credits.silence_start + SCAN_INTERVAL
+    }
+
+    /// Returns whether an unanswered request may be repeated, and then counts that. An answer to any of
+    /// them shows that the others are worth repeating.
+    pub(crate) fn admit_retransmission(&mut self, now: Timestamp) -> bool {
+        if !self.is_unavailable(now) {
+            return true;
+        }
+        let (time, count) = self.silent_retransmissions;
+        let count = if time == now { count + 1 } else { 1 };
+        self.silent_retransmissions = (now, count);
+        count <= MAX_SILENT_RETRANSMISSIONS
     }
 
     pub(crate) fn record_latency(&mut self, latency: Duration) {

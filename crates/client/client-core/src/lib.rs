@@ -16,8 +16,10 @@ mod outbox;
 mod path;
 mod placement;
 mod recent_map;
+mod request_queue;
 mod session;
 mod shared;
+mod small_deque;
 mod subscription;
 mod transport_selector;
 

@@ -3,7 +3,8 @@
 //!
 //! A leader answers in any order, so a late answer does not prove a loss. Two limits keep the early copies
 //! from adding to an overload or an outage. Each copy spends a share of the results of a leader without a
-//! queue, and a leader that answers no later request gets only `MAX_SILENT_COPIES`.
+//! queue, and a leader that answers no later request gets only `MAX_SILENT_COPIES`. While a limit applies, the
+//! timers of all requests pause together, so an outage or a backlog costs no work per request.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,7 +45,7 @@ impl LatencyClass {
     }
 }
 
-/// Names the entry of a request in a [`LossDetector`].
+/// Names the entry of a request in a [`LossDetector`], which may have dropped it.
 #[derive(Clone, Copy)]
 pub(crate) struct LossTimer {
     class: LatencyClass,
@@ -67,6 +68,8 @@ struct TimerQueue {
     /// In the order of `start_time`. The first is never `None`.
     entries: VecDeque<Option<Entry>>,
     first_number: u64,
+    /// When a limit last prevented a copy. No entry expires within a timeout of that.
+    pause_time: Timestamp,
     /// The smoothed time to a result and its smoothed deviation, with the gains of TCP.
     round_trip_ns: Option<(u64, u64)>,
 }
@@ -153,32 +156,57 @@ impl LossDetector {
     }
 
     pub fn pop_expiry(&mut self, now: Timestamp, delay: Duration) -> Option<Expiry> {
-        let is_due = |&class: &_| self.get_deadline(class, delay).is_some_and(|time| time <= now);
-        let class = LatencyClass::ALL.into_iter().find(is_due)?;
-        let queue = &mut self.queues[class as usize];
-        let mut entry = queue.remove_entry(queue.first_number).expect("the first entry exists");
-        (entry.start_time, entry.expiry_count) = (now, entry.expiry_count + 1);
-        let is_overtaken = self.answered_send_time > entry.send_time;
-        let needs_copy = entry.expiry_count + 1 >= 2 << entry.copy_count
-            && self.result_count >= RESULTS_PER_COPY
-            && (is_overtaken || self.silent_copy_count < MAX_SILENT_COPIES);
-        if needs_copy {
-            self.result_count -= RESULTS_PER_COPY;
-            self.silent_copy_count += u32::from(!is_overtaken);
-            (entry.send_time, entry.copy_count) = (now, entry.copy_count + 1);
-        }
-        let timer = (entry.expiry_count < MAX_EXPIRY_COUNT).then(|| self.push_entry(class, entry));
-        Some(Expiry { id: entry.id, timer, needs_copy })
+        LatencyClass::ALL.into_iter().find_map(|class| self.pop_class_expiry(now, class, delay))
     }
 
     /// A new leader has to earn its copies, since it starts with a backlog.
     pub fn start_term(&mut self) {
         self.result_count = 0;
+        for queue in &mut self.queues {
+            queue.first_number += queue.entries.len() as u64;
+            queue.entries.clear();
+        }
+    }
+
+    fn pop_class_expiry(
+        &mut self,
+        now: Timestamp,
+        class: LatencyClass,
+        delay: Duration,
+    ) -> Option<Expiry> {
+        let mut entry = loop {
+            self.get_deadline(class, delay).filter(|time| *time <= now)?;
+            let queue = &mut self.queues[class as usize];
+            let entry = (*queue.entries.front()?)?;
+            if now - entry.start_time <= MAX_EXPIRY_COUNT * (queue.get_timeout()? + delay) {
+                break entry;
+            }
+            queue.remove_entry(queue.first_number);
+        };
+        let queue = &mut self.queues[class as usize];
+        (entry.start_time, entry.expiry_count) = (now, entry.expiry_count + 1);
+        let needs_copy = entry.expiry_count + 1 >= 2 << entry.copy_count;
+        if needs_copy {
+            let is_overtaken = self.answered_send_time > entry.send_time;
+            if self.result_count < RESULTS_PER_COPY
+                || !is_overtaken && self.silent_copy_count >= MAX_SILENT_COPIES
+            {
+                queue.pause_time = now;
+                return None;
+            }
+            self.result_count -= RESULTS_PER_COPY;
+            self.silent_copy_count += u32::from(!is_overtaken);
+            (entry.send_time, entry.copy_count) = (now, entry.copy_count + 1);
+        }
+        queue.remove_entry(queue.first_number);
+        let timer = (entry.expiry_count < MAX_EXPIRY_COUNT).then(|| self.push_entry(class, entry));
+        Some(Expiry { id: entry.id, timer, needs_copy })
     }
 
     fn get_deadline(&self, class: LatencyClass, delay: Duration) -> Option<Timestamp> {
         let queue = &self.queues[class as usize];
-        Some(queue.entries.front()?.as_ref()?.start_time + queue.get_timeout()? + delay)
+        let start_time = queue.entries.front()?.as_ref()?.start_time.max(queue.pause_time);
+        Some(start_time + queue.get_timeout()? + delay)
     }
 
     #[inline]

@@ -5,21 +5,23 @@
 //! it is unpinned, it also drops entries behind pinned ones, so that a few calls that wait for another
 //! shard's outage do not stop the others.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use flushline_protocol::{
     LogPosition, MAX_ACKNOWLEDGEMENT_EXCEPTIONS, MAX_UNACKNOWLEDGED_MUTATIONS,
     SelectiveAcknowledgement, Sequence,
 };
 
+use crate::small_deque::SmallDeque;
+
 #[derive(Default)]
 pub(crate) struct MutationWindow {
-    entries: VecDeque<Entry>,
+    entries: SmallDeque<Entry, 3>,
     unpinned_count: usize,
     /// Follows the highest entry that was dropped.
     dropped_below: Sequence,
     /// The unresolved provisional mutations, in the order of their first execution.
-    pub(crate) replay_order: BTreeSet<(LogPosition, Sequence)>,
+    pub(crate) replay_order: SmallDeque<(LogPosition, Sequence), 2>,
     /// Reads of a directory with a stripe on this shard, each waiting for `replay_order` up to the key.
     pub(crate) stripe_readers: VecDeque<((LogPosition, Sequence), Sequence)>,
     /// The mutations that are being cancelled. Nothing else is sent meanwhile: a replay that skipped
@@ -29,6 +31,7 @@ pub(crate) struct MutationWindow {
     pub(crate) needs_resend: bool,
 }
 
+#[derive(Clone, Copy)]
 struct Entry {
     sequence: Sequence,
     pin_count: u32,
@@ -38,14 +41,8 @@ struct Entry {
 }
 
 impl MutationWindow {
-    /// Makes a window without entries equal to a new one, but for the capacity of its buffers.
-    pub(crate) fn reset(&mut self) {
-        (self.dropped_below, self.needs_resend) = (Sequence::default(), false);
-        self.stripe_readers.clear();
-    }
-
     pub(crate) fn first_sequence(&self) -> Option<Sequence> {
-        self.entries.front().map(|entry| entry.sequence)
+        self.entries.first().map(|entry| entry.sequence)
     }
 
     /// Returns `None` if no entry was dropped behind the first one.
@@ -115,6 +112,9 @@ impl MutationWindow {
     }
 
     fn find_index(&self, sequence: Sequence) -> usize {
+        if self.first_sequence() == Some(sequence) {
+            return 0;
+        }
         let result = self.entries.binary_search_by_key(&sequence, |entry| entry.sequence);
         result.expect("an unresolved request pins every mutation that it names")
     }

@@ -17,15 +17,16 @@ mod call_scope;
 mod fsync;
 mod handles;
 mod operation;
+mod operation_pool;
 mod operation_table;
 mod resolve;
+mod sent_operations;
 mod subscriptions;
 mod table;
 mod timeouts;
 mod transmit;
 mod windows;
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flushline_faults::Mutant;
@@ -41,40 +42,50 @@ use self::fsync::Fsyncs;
 use self::handles::Handles;
 use self::operation::{
     Attempts, CallParameters, CallState, PendingOperation, ProvisionalReply, Stage,
+    needs_all_stripes,
 };
+pub(crate) use self::operation_pool::OperationPool;
 use self::operation_table::OperationTable;
+use self::sent_operations::SentOperations;
 use self::subscriptions::Subscriptions;
-use self::table::SessionRecord;
 pub(crate) use self::table::SessionTable;
 use self::windows::Windows;
 use crate::id_pool::choose_shard;
 use crate::loss_detector::LatencyClass;
 use crate::shared::{Shared, Timer};
-use crate::{Failure, Output, Response, is_placeholder};
+use crate::small_deque::SmallDeque;
+use crate::{ConnectionGroup, Failure, Output, Response, is_placeholder};
 
-/// An active session. Whatever it stores beyond its `record` must keep [`Self::is_idle`] false.
+/// The fields are ordered by their use. A read needs those up to `operations`, and a mutation the next few too.
+#[repr(C, align(64))]
 pub(crate) struct Session<T> {
     client: ClientId,
-    record: SessionRecord,
-    operations: OperationTable<PendingOperation<T>>,
-    windows: Windows,
-    /// The provisional mutations without a final result.
-    unsaved_ordinals: BTreeSet<u64>,
-    /// Those of `unsaved_ordinals` whose timeout has not been reported.
-    unsettled_ordinals: BTreeSet<u64>,
-    dependent_scopes: DependentScopes,
-    /// Each waits until the provisional mutations with an ordinal below the number are saved.
-    order_waiters: VecDeque<(u64, Sequence)>,
-    fsyncs: Fsyncs<T>,
+    group: ConnectionGroup,
+    is_evicted: bool,
+    next_sequence: Sequence,
+    /// Numbers the mutations that have returned provisionally or with an unknown outcome.
+    next_ordinal: u64,
+    sent: SentOperations,
+    /// An earlier scan would find no deadline that needs a timer.
+    expiry_scan_time: Timestamp,
     /// No unsent mutation has a higher `dependency_limit`. It saves a scan for each lost mutation.
     max_unsent_limit: u64,
-    is_evicted: bool,
+    windows: Windows,
+    /// The session on whose behalf this one reads.
+    owner: Option<ClientId>,
+    operations: OperationTable<PendingOperation<T>>,
+    /// The provisional mutations without a final result, ascending.
+    unsaved_ordinals: SmallDeque<u64, 3>,
+    /// Those of `unsaved_ordinals` whose timeout has not been reported.
+    unsettled_ordinals: SmallDeque<u64, 3>,
+    /// Each waits until the provisional mutations with an ordinal below the number are saved.
+    order_waiters: SmallDeque<(u64, Sequence), 2>,
+    fsyncs: Fsyncs<T>,
+    dependent_scopes: DependentScopes,
     subscriptions: Subscriptions,
     handles: Handles,
     /// The time of the session's entry in the timer queue.
     timer: Option<Timestamp>,
-    /// An earlier scan would find no operation due.
-    scan_time: Timestamp,
 }
 
 enum Resolution {
@@ -86,43 +97,38 @@ enum Resolution {
 }
 
 impl<T> Session<T> {
-    fn new() -> Self {
+    fn new(client: ClientId, group: ConnectionGroup, owner: Option<ClientId>) -> Self {
         Self {
-            client: ClientId::default(),
-            record: SessionRecord::default(),
+            client,
+            group,
+            is_evicted: false,
+            owner,
+            next_sequence: Sequence(1),
+            next_ordinal: 0,
+            sent: SentOperations::NONE,
+            expiry_scan_time: Timestamp(u64::MAX),
+            max_unsent_limit: 0,
             operations: OperationTable::new(),
             windows: Windows::default(),
-            unsaved_ordinals: BTreeSet::new(),
-            unsettled_ordinals: BTreeSet::new(),
-            dependent_scopes: DependentScopes::default(),
-            order_waiters: VecDeque::new(),
+            unsaved_ordinals: SmallDeque::default(),
+            unsettled_ordinals: SmallDeque::default(),
+            order_waiters: SmallDeque::default(),
             fsyncs: Fsyncs::new(),
-            max_unsent_limit: 0,
-            is_evicted: false,
+            dependent_scopes: DependentScopes::default(),
             subscriptions: Subscriptions::default(),
             handles: Handles::default(),
             timer: None,
-            scan_time: Timestamp(u64::MAX),
         }
     }
 
-    /// Gives an idle session to `client`.
-    fn assign_client(&mut self, client: ClientId, record: SessionRecord) {
-        (self.client, self.record, self.scan_time) = (client, record, Timestamp(u64::MAX));
-        self.dependent_scopes.clear();
-        self.order_waiters.clear();
+    /// Returns the id of the next call.
+    pub(crate) fn get_next_id(&self) -> RequestId {
+        RequestId { client: self.client, sequence: self.next_sequence }
     }
 
-    /// Whether the record holds all of the session's state, and its buffers are small enough to reuse.
-    #[inline]
-    pub(crate) fn is_idle(&self) -> bool {
-        self.operations.is_empty()
-            && self.operations.is_small()
-            && self.fsyncs.is_empty()
-            && !self.is_evicted
-            && !self.subscriptions.has_subscription()
-            && self.handles.is_empty()
-            && self.timer.is_none()
+    /// Whether [`Self::handle_interruption`] may have work, other than that of a deferred session.
+    pub(crate) fn is_affected_by(&self, shard: ShardId) -> bool {
+        self.sent.may_include(shard) || self.subscriptions.has_subscription()
     }
 
     pub(crate) fn is_evicted(&self) -> bool {
@@ -151,8 +157,7 @@ impl<T> Session<T> {
         let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
         let own_deadline = shared.now + shared.config.operation_timeout;
         let deadline = scope.map_or(own_deadline, |scope| scope.deadline.min(own_deadline));
-        let dependency_limit =
-            scope.map_or(self.record.next_ordinal, |scope| scope.dependency_limit);
+        let dependency_limit = scope.map_or(self.next_ordinal, |scope| scope.dependency_limit);
         let rejection =
             self.find_rejection(shared, &call.operation, (shard, is_mutation), context.is_some())
                 .or_else(|| scope.filter(|_| is_mutation)?.get_dependency_failure())
@@ -183,11 +188,16 @@ impl<T> Session<T> {
         }
         if is_mutation {
             self.windows.get_or_insert(shard).push_mutation(id.sequence);
-            self.max_unsent_limit = self.record.next_ordinal;
+            self.max_unsent_limit = self.next_ordinal;
         }
         self.schedule_expiry(shared, id.sequence, deadline);
         self.update_subscriptions_at_submission(shared, &call);
-        self.operations.insert(id.sequence, PendingOperation::new(call, parameters, state));
+        let mut operation = shared.operation_pool.allocate_operation(call, parameters, state);
+        // A failover gives it priority, even if it still waits for a credit.
+        if needs_all_stripes(&operation.call.operation) {
+            self.sent.add_operation(&mut operation);
+        }
+        self.operations.insert(id.sequence, operation);
         shared.add_operation(shard);
         self.start_operation(shared, id.sequence);
         if Mutant::PathTrustsOwnMkdir.is_active() {
@@ -303,7 +313,7 @@ impl<T> Session<T> {
 
     pub(crate) fn abandon_operations(&mut self, shared: &mut Shared<T>) {
         for sequence in self.operations.find_sequences(|_| true) {
-            self.remove_operation(shared, sequence);
+            drop(self.remove_operation(shared, sequence));
         }
         shared.pending_count -= self.fsyncs.pending_count();
     }
@@ -313,19 +323,20 @@ impl<T> Session<T> {
         &mut self,
         shared: &mut Shared<T>,
         sequence: Sequence,
-    ) -> Option<PendingOperation<T>> {
-        let operation = self.operations.get_mut(sequence)?;
+    ) -> Option<Box<PendingOperation<T>>> {
+        let mut operation = self.operations.remove(sequence)?;
         operation.release_credit(shared, RequestId { client: self.client, sequence });
         if let Some(attempts) = operation.stage.attempts_mut() {
             attempts.stop_loss_timer(shared.leader_mut(operation.parameters.shard));
         }
         shared.remove_operation(operation.parameters.shard);
-        self.operations.remove(sequence)
+        self.sent.remove_operation(&mut operation);
+        Some(operation)
     }
 
     fn allocate_ordinal(&mut self) -> u64 {
-        self.record.next_ordinal += 1;
-        self.record.next_ordinal - 1
+        self.next_ordinal += 1;
+        self.next_ordinal - 1
     }
 
     fn is_settled_below(&self, ordinal_limit: u64) -> bool {
@@ -333,9 +344,9 @@ impl<T> Session<T> {
     }
 
     fn allocate_id(&mut self) -> RequestId {
-        let sequence = self.record.next_sequence;
-        self.record.next_sequence.0 += 1;
-        RequestId { client: self.client, sequence }
+        let id = self.get_next_id();
+        self.next_sequence.0 += 1;
+        id
     }
 
     fn schedule_timer(&mut self, shared: &mut Shared<T>, time: Timestamp) {
@@ -417,7 +428,7 @@ impl<T> Session<T> {
             operation.stage = Stage::AwaitingOtherShards { stripe_count };
         } else if is_mutation && self.unsaved_ordinals.len() > count_own_shard() {
             operation.stage = Stage::AwaitingOtherShards { stripe_count };
-            self.order_waiters.push_back((self.record.next_ordinal, sequence));
+            self.order_waiters.push_back((self.next_ordinal, sequence));
         } else {
             operation.stage = Stage::Ready;
             self.send_request(shared, sequence);
@@ -477,10 +488,10 @@ impl<T> Session<T> {
         operation.release_credit(shared, id);
         let ordinal = self.allocate_ordinal();
         let operation = self.operations.get_mut(id.sequence).expect("it was just found");
-        self.unsaved_ordinals.insert(ordinal);
-        self.unsettled_ordinals.insert(ordinal);
+        self.unsaved_ordinals.push_back(ordinal);
+        self.unsettled_ordinals.push_back(ordinal);
         let window = self.windows.get_pinned(operation.parameters.shard);
-        window.replay_order.insert((position, id.sequence));
+        window.replay_order.insert_sorted((position, id.sequence));
         let reply = ProvisionalReply { ordinal, position, success: success.clone() };
         let state = std::mem::replace(&mut operation.state, CallState::Provisional(reply));
         let CallState::Waiting(context) = state else { unreachable!("the call was waiting") };

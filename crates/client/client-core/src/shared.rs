@@ -16,10 +16,14 @@ use crate::credits::Credits;
 use crate::id_pool::IdPool;
 use crate::leader::LeaderTracker;
 use crate::outbox::Outbox;
+use crate::session::OperationPool;
 use crate::{Config, Failure, Output};
 
-/// How often the active sessions are scanned while any operation is pending.
+/// How often the sessions are scanned while any operation is pending.
 pub(crate) const SCAN_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The backlog of unavailable shards leaves this fraction of the pending operations to the others.
+const RESERVE_DIVISOR: usize = 8;
 
 /// Timers of the same instant fire in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +65,7 @@ pub(crate) struct Shared<T> {
     /// The messages other than requests.
     pub(crate) queries: VecDeque<(ReplicaId, ClientMessage)>,
     pub(crate) outbox: Outbox,
+    pub(crate) operation_pool: OperationPool<T>,
     pub(crate) outputs: OutputQueue<Output<T>>,
     pub(crate) grant_events: VecDeque<GrantEvent>,
     /// The core sends their queued requests before it returns to the driver.
@@ -85,6 +90,7 @@ impl<T> Shared<T> {
             is_scan_scheduled: false,
             queries: VecDeque::new(),
             outbox: Outbox::default(),
+            operation_pool: OperationPool::new(),
             outputs: OutputQueue::default(),
             grant_events: VecDeque::new(),
             sendable_shards: Vec::new(),
@@ -161,8 +167,11 @@ impl<T> Shared<T> {
 
     pub(crate) fn admit_operation(&mut self, shard: ShardId, is_mutation: bool) -> bool {
         let now = self.now;
-        self.pending_count < self.config.max_pending_operations
-            && self.leader_mut(shard).admit_operation(now, is_mutation)
+        let mut max_count = self.config.max_pending_operations;
+        if self.config.shard_count > 1 && self.leader_mut(shard).is_unavailable(now) {
+            max_count -= max_count / RESERVE_DIVISOR;
+        }
+        self.pending_count < max_count && self.leader_mut(shard).admit_operation(now, is_mutation)
     }
 
     /// Applies `change`, and notes `shard` if it has queued requests, which may then be sendable.

@@ -13,7 +13,6 @@ mod cache;
 mod checkpoint_reader;
 mod compaction;
 mod config;
-mod cpu_cache;
 mod cursors;
 mod empty_ranges;
 mod encoding;
@@ -48,6 +47,8 @@ mod tree;
 mod types;
 pub mod upgrade;
 mod volume;
+
+use flushline_protocol::cpu_cache;
 
 pub use batch::{WriteBatch, WriteBatchBuilder};
 pub use batch_digest::BatchDigest;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use flushline_campaign::{ClusterEvent, Core};
 use flushline_client::{Cluster, Driver};
 use flushline_client_core::Config;
-use flushline_history::{Event, RunDirectory, Source, StreamWriter};
+use flushline_history::{RunDirectory, Source, StreamWriter};
 use flushline_transport::read_clock;
 use flushline_workload::Context;
 
@@ -38,8 +38,10 @@ impl ScriptedClients {
                 Some(Duration::ZERO),
                 |_, _, output| events.push(ClusterEvent::Client { core_index, output }),
                 |core, time| {
-                    let records = core.drain_records().map(Event::Client);
-                    results.extend(records.map(|event| self.stream.append(time, &event)));
+                    let records = core.get_records();
+                    self.stream.add_encoded_events(time, records.event_count(), records.as_bytes());
+                    records.clear();
+                    results.push(self.stream.commit_records());
                 },
             )?;
         }

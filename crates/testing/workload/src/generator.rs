@@ -9,8 +9,8 @@ use bytes::Bytes;
 use flushline_client_core::{AUTOMATIC_ID, Failure, StepId, select_shard};
 use flushline_dataset::Owner;
 use flushline_protocol::{
-    AttributeChanges, Attributes, ClientId, Credentials, Errno, FileKind, InodeId, Name, Operation,
-    RequestId, ResolutionId, ShardId, Success, TimeChange, XattrMode,
+    AttributeChanges, Attributes, ClientId, Credentials, Durability, Errno, FileKind, InodeId,
+    Name, Operation, RequestId, ResolutionId, ShardId, Success, TimeChange, XattrMode,
 };
 
 use crate::paths::PathOperation;
@@ -121,6 +121,14 @@ impl Generator {
             submission.caller = Credentials { uid, gid, groups: Vec::new() };
         }
         submissions.push(submission);
+    }
+
+    pub fn sample_durability(&mut self, submission: &Submission, sync_percent: f64) -> Durability {
+        let is_async = (submission.operation.is_mutation()
+            || matches!(submission.operation, Operation::Traverse { .. })
+            || matches!(submission.effect, Effect::Path(_)))
+            && !self.targets.sample_percent(sync_percent);
+        if is_async { Durability::Async } else { Durability::Sync }
     }
 
     pub fn apply_result(

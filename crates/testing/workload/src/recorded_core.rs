@@ -11,12 +11,14 @@ use flushline_client_core::{
 };
 use flushline_protocol::{
     Call, ClientEvent, ClientId, Completion, Durability, LogPosition, Operation, OperationKind,
-    OutputQueue, RequestId, Success, Timestamp,
+    RequestId, Success, Timestamp,
 };
 use rustc_hash::FxHashMap;
 
+use crate::RecordBuffer;
+
 /// A [`ClientCore`] that records every call and result. Its driver stores the records before it sends
-/// any request, and gets them from either [`Self::poll_output`] or [`Self::drain_records`].
+/// any request, and gets them from either [`Self::poll_output`] or [`Self::get_records`].
 #[derive(derive_more::Deref, derive_more::DerefMut)]
 pub struct RecordedCore<T> {
     /// Gives a driver the methods that need no record.
@@ -24,7 +26,7 @@ pub struct RecordedCore<T> {
     #[deref_mut]
     core: ClientCore<T>,
     /// They precede the outputs of `core`.
-    records: OutputQueue<ClientEvent>,
+    records: RecordBuffer,
     /// How many of the outputs of `core` have their records. They stay in its queue.
     recorded_count: usize,
     schedule_delay: Duration,
@@ -38,7 +40,7 @@ impl<T> RecordedCore<T> {
     pub fn new(config: Config) -> Self {
         Self {
             core: ClientCore::new(Config { is_recording: true, ..config }),
-            records: OutputQueue::default(),
+            records: RecordBuffer::default(),
             recorded_count: 0,
             schedule_delay: Duration::ZERO,
             results: ResultRecorder::default(),
@@ -72,9 +74,11 @@ impl<T> RecordedCore<T> {
         context: T,
     ) -> RequestId {
         self.record_outputs();
-        let id = self.core.submit(now, client, call.clone(), durability, context);
+        let id = self.core.get_next_id(client).expect("the session must be open");
         let schedule_delay = self.schedule_delay;
-        self.record_event(ClientEvent::Invoked { id, call, durability, schedule_delay });
+        let event = ClientEvent::Invoked { id, call, durability, schedule_delay };
+        let call = self.records.push_invocation(event);
+        assert_eq!(self.core.submit(now, client, call, durability, context), id);
         id
     }
 
@@ -116,19 +120,20 @@ impl<T> RecordedCore<T> {
     /// Returns each record as an [`Output::Record`], before the output that it describes.
     pub fn poll_output(&mut self) -> Option<Output<T>> {
         self.record_outputs();
-        self.records.pop_front().map(Output::Record).or_else(|| self.poll_application_output())
+        self.records.pop_event().map(Output::Record).or_else(|| self.poll_application_output())
     }
 
-    /// For a driver that polls through [`CoreHost`], which returns no records.
-    pub fn drain_records(&mut self) -> impl Iterator<Item = ClientEvent> {
+    /// For a driver that polls through [`CoreHost`], which returns no records. It clears the buffer after it has
+    /// stored them.
+    pub fn get_records(&mut self) -> &mut RecordBuffer {
         self.record_outputs();
-        self.records.drain(..)
+        &mut self.records
     }
 
     #[inline]
     fn poll_application_output(&mut self) -> Option<Output<T>> {
         self.record_outputs();
-        while self.core.peek_outputs(0).next().is_some_and(is_only_for_records) {
+        while self.core.peek_output(0).is_some_and(is_only_for_records) {
             self.core.poll_output();
             self.recorded_count -= 1;
         }
@@ -138,13 +143,15 @@ impl<T> RecordedCore<T> {
     }
 
     fn record_event(&mut self, event: ClientEvent) {
-        self.records.push_back(event);
+        self.records.push_event(event);
     }
 
     #[inline]
     fn record_outputs(&mut self) {
-        for output in self.core.peek_outputs(self.recorded_count) {
-            self.records.extend(self.results.derive_event(output));
+        while let Some(output) = self.core.peek_output(self.recorded_count) {
+            if let Some(event) = self.results.derive_event(output) {
+                self.records.push_event(event);
+            }
             self.recorded_count += 1;
         }
     }

@@ -68,6 +68,12 @@ impl Schedule {
         &self.config
     }
 
+    /// Returns the current arrivals per second of this workload.
+    pub fn get_rate(&self) -> f64 {
+        let burst_rate: f64 = self.load_bursts.iter().map(|burst| burst.ops_per_s).sum();
+        (self.config.ops_per_s + burst_rate) * self.rate_fraction
+    }
+
     pub fn add_load_burst(&mut self, offset: Duration, ops_per_s: f64, duration: Duration) {
         let (arrival_s, end_s) = (offset.as_secs_f64(), (offset + duration).as_secs_f64());
         self.continue_load_burst(LoadBurst { ops_per_s, arrival_s, end_s });

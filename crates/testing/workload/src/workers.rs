@@ -39,6 +39,10 @@ impl Workers {
         self.ready.insert((now, self.latest_id));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.workers.is_empty()
+    }
+
     pub fn stop_group(&mut self, group_index: usize) {
         self.workers.retain(|_, worker| worker.submitter.group_index != group_index);
         self.ready.retain(|(_, id)| self.workers.contains_key(id));

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_client_core::{Config, ConnectionGroup, Failure, Output, Response, WatchEvent};
+use flushline_client_core::{
+    Config, ConnectionGroup, Failure, Output, PREFETCH_GROUP_SIZE, Response, WatchEvent,
+};
 use flushline_dataset::Dataset;
 use flushline_protocol::{
     Call, ClientId, Durability, FileKind, FileTime, Operation, RequestId, ShardId, Timestamp,
@@ -15,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::generator::{Effect, Generator, Submission, build_fsync};
 use crate::group::{ClientGroup, Submitter, build_groups};
 use crate::paths::PathAction;
+use crate::poll_interval::compute_poll_interval;
 use crate::resolutions::Resolutions;
 use crate::schedule::ScheduleEvent;
 use crate::schedule_lag::ScheduleLagMonitor;
@@ -25,7 +28,8 @@ use crate::{
     RecordedCore,
 };
 
-/// While the client core has this many unresolved operations, arrivals are dropped and counted.
+/// While the client core has this many unresolved operations, arrivals are dropped and counted. These are over 3 s
+/// of arrivals at the highest rate of a load process, which covers a power loss of all shards.
 const MAX_PENDING_OPERATIONS: usize = 1 << 18;
 /// Bounds one call of `advance`, so that a driver that is behind still handles replies.
 const MAX_STEPS_PER_ADVANCE: usize = 1024;
@@ -100,6 +104,14 @@ impl From<Effect> for Context {
     }
 }
 
+/// An operation that is generated and due.
+struct Arrival {
+    due: Timestamp,
+    submitter: Submitter,
+    submission: Submission,
+    durability: Durability,
+}
+
 /// Generates the load of one [`LoadShare`].
 ///
 /// A driver creates a core from [`Self::build_client_config`], then calls [`Self::open_sessions`]
@@ -119,6 +131,9 @@ pub struct Workload {
     start_time: Option<Timestamp>,
     start_wall_time: FileTime,
     clock_offset_ms: i64,
+    /// The operations of one step of a schedule, and those of a group of steps. Both are empty between calls.
+    step_submissions: Vec<Submission>,
+    arrivals: Vec<Arrival>,
     /// Submissions with a delay, by their due time.
     delayed_submissions: BTreeMap<Timestamp, Vec<(Submitter, Submission, Durability)>>,
     unsubscribed_watchers: Vec<ClientId>,
@@ -157,6 +172,8 @@ impl Workload {
             start_time: None,
             start_wall_time: FileTime(0),
             clock_offset_ms: 0,
+            step_submissions: Vec::new(),
+            arrivals: Vec::new(),
             delayed_submissions: BTreeMap::new(),
             unsubscribed_watchers: Vec::new(),
             subscription_time: Timestamp(0),
@@ -305,13 +322,12 @@ impl Workload {
         {
             if let Some(submission) = submission {
                 let config = self.groups[submitter.group_index].schedule.config();
-                let durability = self.sample_durability(&submission, config.sync_percent);
+                let durability = self.generator.sample_durability(&submission, config.sync_percent);
                 self.submit_operation(now, now, submitter, submission, durability, core);
             } else if let Some(index) = submitter.results_index {
                 self.results[index].1.counts.finished_workers += 1;
             }
         }
-        let mut submissions = Vec::new();
         let lag = self.find_next_step().map_or(Duration::ZERO, |(due, _)| now - due);
         if self.lag_monitor.record_lag(now, lag) {
             self.min_arrival_time = now;
@@ -321,8 +337,22 @@ impl Workload {
             && let Some(step @ (due, _)) = self.find_next_step().filter(|&(due, _)| due <= now)
         {
             step_count += usize::from(due >= self.min_arrival_time);
-            self.run_step(now, step, &mut submissions, core);
+            self.run_step(now, step);
+            if self.arrivals.len() >= PREFETCH_GROUP_SIZE {
+                self.submit_arrivals(now, core);
+            }
         }
+        self.submit_arrivals(now, core);
+    }
+
+    /// Returns the interval at which the driver should collect arrivals and replies, and which adds to
+    /// their latency. It is zero unless that saves many system calls, and while a worker waits for its results.
+    pub fn get_poll_interval(&self) -> Duration {
+        let ops_per_s: f64 = self.groups.iter().map(|group| group.schedule.get_rate()).sum();
+        if self.start_time.is_none() || !self.workers.is_empty() {
+            return Duration::ZERO;
+        }
+        compute_poll_interval(ops_per_s, self.generator.targets.shard_count)
     }
 
     /// Ignores the outputs that are for the driver: messages and records.
@@ -391,7 +421,7 @@ impl Workload {
             }
             let sync_percent = self.groups[submitter.group_index].schedule.config().sync_percent;
             for submission in self.generator.build_path_mutations(call, action, &resolution) {
-                let durability = self.sample_durability(&submission, sync_percent);
+                let durability = self.generator.sample_durability(&submission, sync_percent);
                 let delayed = self.delayed_submissions.entry(now + submission.delay);
                 delayed.or_default().push((submitter, submission, durability));
             }
@@ -414,14 +444,9 @@ impl Workload {
             .min()
     }
 
-    /// `submissions` is an empty buffer.
-    fn run_step(
-        &mut self,
-        now: Timestamp,
-        (due, group_index): (Timestamp, usize),
-        submissions: &mut Vec<Submission>,
-        core: &mut RecordedCore<Context>,
-    ) {
+    /// Appends the operations that are due at once to `arrivals`.
+    fn run_step(&mut self, now: Timestamp, (due, group_index): (Timestamp, usize)) {
+        let submissions = &mut self.step_submissions;
         let (group, generator) = (&mut self.groups[group_index], &mut self.generator);
         let step = group.schedule.pop_step();
         let (clients, results_index) = (group.clients.clone(), group.results_index);
@@ -442,7 +467,7 @@ impl Workload {
                     results_index,
                     path_mutation: None,
                 };
-                self.count_result(now, &context, Some(Failure::QueueFull));
+                return self.count_result(now, &context, Some(Failure::QueueFull));
             }
             ScheduleEvent::Arrival => {
                 first_offset = generator.targets.random.sample_index(clients.len());
@@ -460,14 +485,25 @@ impl Workload {
         for (offset, submission) in (first_offset..).zip(submissions.drain(..)) {
             let client_index = clients.start + offset % clients.len();
             let submitter = Submitter { group_index, client_index, results_index };
-            let durability = self.sample_durability(&submission, sync_percent);
+            let durability = generator.sample_durability(&submission, sync_percent);
             if submission.delay.is_zero() {
-                self.submit_operation(now, due, submitter, submission, durability, core);
+                self.arrivals.push(Arrival { due, submitter, submission, durability });
             } else {
                 let delayed = self.delayed_submissions.entry(due + submission.delay);
                 delayed.or_default().push((submitter, submission, durability));
             }
         }
+    }
+
+    fn submit_arrivals(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
+        let mut arrivals = std::mem::take(&mut self.arrivals);
+        core.prefetch_sessions(arrivals.iter().map(|Arrival { submitter, submission, .. }| {
+            (self.clients[submitter.client_index], &submission.operation)
+        }));
+        for Arrival { due, submitter, submission, durability } in arrivals.drain(..) {
+            self.submit_operation(now, due, submitter, submission, durability, core);
+        }
+        self.arrivals = arrivals;
     }
 
     fn start_phase(&mut self, now: Timestamp, group_index: usize, name: String) {
@@ -483,14 +519,6 @@ impl Workload {
             let submitter = Submitter { group_index, client_index, results_index };
             self.workers.start_worker(now, submitter, state);
         }
-    }
-
-    fn sample_durability(&mut self, submission: &Submission, sync_percent: f64) -> Durability {
-        let is_async = (submission.operation.is_mutation()
-            || matches!(submission.operation, Operation::Traverse { .. })
-            || matches!(submission.effect, Effect::Path(_)))
-            && !self.generator.targets.sample_percent(sync_percent);
-        if is_async { Durability::Async } else { Durability::Sync }
     }
 
     /// Submits an operation that counts for no phase or group.

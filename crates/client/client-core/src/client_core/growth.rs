@@ -80,7 +80,7 @@ impl<T> ClientCore<T> {
                 || query_number > earlier_query_count && shard.0 >= *announced_shard_count
         });
         for (id, (shard, _)) in Vec::from_iter(answered) {
-            if let Some(session) = self.sessions.get_active_mut(id.client) {
+            if let Some(session) = self.sessions.get_mut(id.client) {
                 session.handle_shard_answer(&mut self.shared, id.sequence, shard);
             }
         }
@@ -95,9 +95,7 @@ impl<T> ClientCore<T> {
         let Shared { map_queries: queries, cluster_map: map, random, .. } = &mut self.shared;
         (queries.timer, queries.is_unanswered) = (None, false);
         queries.waiters.retain(|id, _| {
-            self.sessions
-                .get_active(id.client)
-                .is_some_and(|session| session.is_pending(id.sequence))
+            self.sessions.get(id.client).is_some_and(|session| session.is_pending(id.sequence))
         });
         if !queries.waiters.is_empty() || queries.announced_shard_count > map.open_shard_count() {
             let replicas = Vec::from_iter(map.list_replicas());

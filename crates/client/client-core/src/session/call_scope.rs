@@ -46,10 +46,6 @@ impl CallScope {
 pub(super) struct DependentScopes(VecDeque<(u64, DependencyFailure)>);
 
 impl DependentScopes {
-    pub(super) fn clear(&mut self) {
-        self.0.clear();
-    }
-
     /// Fails the scopes that depend on the provisional mutation `ordinal`.
     pub(super) fn fail_dependents(&mut self, ordinal: u64, failure: Failure) {
         while let Some((_, cell)) = self.0.pop_back_if(|(limit, _)| *limit > ordinal) {
@@ -60,7 +56,7 @@ impl DependentScopes {
 
 impl<T> Session<T> {
     pub(crate) fn start_scope(&mut self, shared: &Shared<T>) -> CallScope {
-        let (scopes, dependency_limit) = (&mut self.dependent_scopes.0, self.record.next_ordinal);
+        let (scopes, dependency_limit) = (&mut self.dependent_scopes.0, self.next_ordinal);
         let first_unsaved = self.unsaved_ordinals.first();
         let is_saved_below = |limit: u64| first_unsaved.is_none_or(|ordinal| *ordinal >= limit);
         while scopes.pop_front_if(|(limit, _)| is_saved_below(*limit)).is_some() {}

@@ -35,10 +35,6 @@ impl<T> Fsyncs<T> {
         Self { pending: VecDeque::new(), unsaved: BTreeMap::new() }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.pending.is_empty() && self.unsaved.is_empty()
-    }
-
     pub(super) fn pending_count(&self) -> usize {
         self.pending.len()
     }
@@ -75,7 +71,7 @@ impl<T> Fsyncs<T> {
 
 impl<T> Session<T> {
     pub(crate) fn submit_fsync(&mut self, shared: &mut Shared<T>, context: T) -> RequestId {
-        let (id, ordinal_limit) = (self.allocate_id(), self.record.next_ordinal);
+        let (id, ordinal_limit) = (self.allocate_id(), self.next_ordinal);
         let mut fsync =
             PendingFsync { sequence: id.sequence, context, ordinal_limit, deadline: shared.now };
         if self.fsyncs.has_timeout_below(ordinal_limit) {

@@ -38,10 +38,6 @@ pub(super) struct Handles {
 }
 
 impl Handles {
-    pub(super) fn is_empty(&self) -> bool {
-        self.shards.is_empty()
-    }
-
     pub(super) fn has_shard(&self, shard: ShardId) -> bool {
         self.shards.contains_key(&shard)
     }
@@ -114,12 +110,14 @@ impl<T> Session<T> {
         }
     }
 
+    pub(crate) fn has_handle(&self) -> bool {
+        !self.handles.shards.is_empty()
+    }
+
     /// The shards have counted the pause of this process as silence, so keepalives are due at once.
     pub(crate) fn handle_pause(&mut self, shared: &mut Shared<T>) {
-        if !self.handles.shards.is_empty() {
-            self.handles.next_keepalive = shared.now;
-            self.schedule_timer(shared, shared.now);
-        }
+        self.handles.next_keepalive = shared.now;
+        self.schedule_timer(shared, shared.now);
     }
 
     /// Submits the closes and keepalives that are due.

@@ -1,9 +1,7 @@
 //! A pending operation. The state of its call and that of its attempts change independently: a call can
 //! return while attempts continue, and any number of attempts can fail before it returns.
 
-use std::hint::black_box;
-use std::mem::discriminant;
-
+use flushline_protocol::cpu_cache::prefetch_bytes;
 use flushline_protocol::{
     Call, ClientEvent, Credentials, Durability, FileTime, InodeId, LogPosition, Lsn, Operation,
     RequestId, Sequence, ShardId, Success, Term, Timestamp,
@@ -24,6 +22,8 @@ pub(super) struct PendingOperation<T> {
     /// It needs all stripes and was pending at a failover, so it goes ahead of the backlog. The stripes
     /// may be available together for less time than that takes to drain.
     pub has_priority: bool,
+    /// Whether the session's `SentOperations` include it.
+    pub counts_as_sent: bool,
     /// In a recording core, the ids that have replaced placeholders and that no attempt has shown yet.
     pub unsent_ids: SmallVec<[InodeId; 2]>,
 }
@@ -179,16 +179,28 @@ impl<T> PendingOperation<T> {
             stage: Stage::Incomplete,
             credit: CreditState::None,
             has_priority: false,
+            counts_as_sent: false,
             unsent_ids: SmallVec::new(),
         }
     }
 
-    /// Reads a field of each part, so that the CPU starts to load them all.
+    /// Like [`Self::new`], in the memory of a finished operation, which holds no credit and does not count as sent.
     #[inline]
-    pub fn prefetch_fields(&self) {
-        black_box((discriminant(&self.call.operation), self.call.time, self.parameters.deadline));
-        black_box((discriminant(&self.state), discriminant(&self.stage), self.credit));
-        black_box(self.unsent_ids.len());
+    pub fn reset(&mut self, call: Call, parameters: CallParameters, state: CallState<T>) {
+        (self.call, self.parameters, self.state) = (call, parameters, state);
+        (self.stage, self.has_priority) = (Stage::Incomplete, false);
+        self.unsent_ids.clear();
+    }
+
+    /// An attempt copies the name, and the result frees it.
+    #[inline]
+    pub fn prefetch_name(&self) {
+        if let Operation::Lookup { name, .. }
+        | Operation::Create { name, .. }
+        | Operation::Unlink { name, .. } = &self.call.operation
+        {
+            prefetch_bytes(name.as_bytes());
+        }
     }
 
     /// Leaves a call that owns no memory.

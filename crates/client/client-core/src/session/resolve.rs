@@ -61,8 +61,8 @@ impl<T> Session<T> {
         sequence: Sequence,
         resolution: Resolution,
     ) {
-        let mut removed = self.remove_operation(shared, sequence);
-        let Some(operation) = &mut removed else { return };
+        let Some(mut removed) = self.remove_operation(shared, sequence) else { return };
+        let operation = &mut *removed;
         let shard = operation.parameters.shard;
         let mut pins = (operation.stage.attempts_mut())
             .map(|attempts| std::mem::take(&mut attempts.pinned_predecessors))
@@ -77,6 +77,7 @@ impl<T> Session<T> {
         } else {
             self.settle_operation(shared, sequence, operation, resolution);
         }
+        shared.operation_pool.release_operation(removed);
         if was_provisional {
             self.release_stripe_readers(shared, shard);
         }
@@ -101,8 +102,8 @@ impl<T> Session<T> {
         }
         let mut needs_resend = window.needs_resend;
         if let Some(provisional) = operation.state.get_provisional_reply() {
-            window.replay_order.remove(&(provisional.position, sequence));
-            self.unsaved_ordinals.remove(&provisional.ordinal);
+            window.replay_order.remove_sorted((provisional.position, sequence));
+            self.unsaved_ordinals.remove_sorted(provisional.ordinal);
             if let Some(failure) = resolution.to_dependent_failure() {
                 self.dependent_scopes.fail_dependents(provisional.ordinal, failure);
                 // Whatever was sent and depends on a cancelled mutation was cancelled with it.
@@ -212,15 +213,17 @@ impl<T> Session<T> {
         let mut successor_failure = None;
         if let CallState::Provisional(provisional) = &operation.state {
             successor_failure = resolution.to_dependent_failure().zip(Some(provisional.ordinal));
-            self.unsettled_ordinals.remove(&provisional.ordinal);
+            self.unsettled_ordinals.remove_sorted(provisional.ordinal);
         }
         let id = RequestId { client: self.client, sequence };
         self.report_result(shared, id, operation, resolution);
         if let Some((failure, ordinal)) = successor_failure {
             self.fail_unsent_dependents(shared, ordinal, failure);
         }
-        self.release_order_waiters(shared);
-        self.complete_fsyncs(shared);
+        if operation.parameters.is_mutation {
+            self.release_order_waiters(shared);
+            self.complete_fsyncs(shared);
+        }
     }
 
     /// Tells later fsyncs the outcome of the mutation `ordinal`.
@@ -369,11 +372,11 @@ impl<T> Session<T> {
 
     #[inline]
     fn release_order_waiters(&mut self, shared: &mut Shared<T>) {
-        while let Some(&(ordinal_limit, sequence)) = self.order_waiters.front()
+        while let Some(&(ordinal_limit, sequence)) = self.order_waiters.first()
             && (self.unsaved_ordinals.first().is_none_or(|ordinal| *ordinal >= ordinal_limit)
                 || !self.is_pending(sequence))
         {
-            self.order_waiters.pop_front();
+            self.order_waiters.remove(0);
             self.release_operation(shared, sequence);
         }
     }

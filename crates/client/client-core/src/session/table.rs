@@ -1,43 +1,29 @@
 //! The sessions of a core.
 //!
-//! Of thousands of sessions, few have anything pending at one time, and the others are not in the CPU cache.
-//! So an idle session is only a small record. An active one borrows the [`Session`] that was released
-//! last, with all its buffers. Replies, timers and failovers visit only the active sessions.
+//! Thousands of sessions do not fit in the CPU cache, and each is used rarely. So they lie in one array, and
+//! a group of inputs loads its state together. Each step of those lookups runs for the whole group before
+//! the next, so that their cache misses overlap.
 
-use std::hint::black_box;
 use std::ops::RangeInclusive;
 
-use flushline_protocol::{ClientId, RequestId, Sequence};
+use flushline_protocol::cpu_cache::{prefetch_line, prefetch_or_load, prefetch_value};
+use flushline_protocol::{ClientId, Operation, RequestId, ShardId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::Session;
-use crate::{ConnectionGroup, REPLY_GROUP_SIZE};
+use super::{Fsyncs, Session};
+use crate::{ConnectionGroup, PREFETCH_GROUP_SIZE};
 
-const MAX_SPARE_SESSIONS: usize = 4096;
-
-/// All that remains of an idle session.
-#[derive(Clone, Copy, Default)]
-pub(super) struct SessionRecord {
-    pub group: ConnectionGroup,
-    /// The session on whose behalf this one reads.
-    pub owner: Option<ClientId>,
-    pub next_sequence: Sequence,
-    /// Numbers the mutations that have returned provisionally or with an unknown outcome.
-    pub next_ordinal: u64,
-}
+type Group<T> = SmallVec<[T; PREFETCH_GROUP_SIZE]>;
 
 pub(crate) struct SessionTable<T> {
-    /// Of every open session. That of an active one is outdated.
-    records: FxHashMap<ClientId, SessionRecord>,
-    active: FxHashMap<ClientId, Box<Session<T>>>,
-    #[expect(clippy::vec_box, reason = "a session moves to `active` without a copy")]
-    spare: Vec<Box<Session<T>>>,
+    sessions: Vec<Session<T>>,
+    indexes: FxHashMap<ClientId, usize>,
 }
 
 impl<T> SessionTable<T> {
     pub fn new() -> Self {
-        Self { records: FxHashMap::default(), active: FxHashMap::default(), spare: Vec::new() }
+        Self { sessions: Vec::new(), indexes: FxHashMap::default() }
     }
 
     pub fn open_session(
@@ -46,88 +32,111 @@ impl<T> SessionTable<T> {
         group: ConnectionGroup,
         owner: Option<ClientId>,
     ) {
-        let record = SessionRecord { group, owner, next_sequence: Sequence(1), next_ordinal: 0 };
-        assert!(self.records.insert(client, record).is_none(), "session {client} is already open");
+        let previous = self.indexes.insert(client, self.sessions.len());
+        assert!(previous.is_none(), "session {client} is already open");
+        self.sessions.push(Session::new(client, group, owner));
     }
 
-    /// Returns the session if it was active.
-    pub fn remove_session(&mut self, client: ClientId) -> Option<Box<Session<T>>> {
-        self.records.remove(&client);
-        self.active.remove(&client)
-    }
-
-    pub fn is_open(&self, client: ClientId) -> bool {
-        self.records.contains_key(&client)
-    }
-
-    #[inline]
-    pub fn activate_session(&mut self, client: ClientId) -> &mut Session<T> {
-        self.active.entry(client).or_insert_with(|| {
-            let record = *self.records.get(&client).expect("the session must be open");
-            let mut session = self.spare.pop().unwrap_or_else(|| Box::new(Session::new()));
-            session.assign_client(client, record);
-            session
-        })
-    }
-
-    pub fn get_active(&self, client: ClientId) -> Option<&Session<T>> {
-        self.active.get(&client).map(Box::as_ref)
-    }
-
-    #[inline]
-    pub fn get_active_mut(&mut self, client: ClientId) -> Option<&mut Session<T>> {
-        self.active.get_mut(&client).map(Box::as_mut)
-    }
-
-    /// Loads the operations `ids` into the CPU cache. Each step of a lookup runs for all of them before the
-    /// next, so that their cache misses overlap.
-    pub fn prefetch_operations(&self, ids: impl Iterator<Item = RequestId>) {
-        let sessions = SmallVec::<[_; REPLY_GROUP_SIZE]>::from_iter(
-            ids.filter_map(|id| Some((self.get_active(id.client)?, id.sequence))),
-        );
-        for (session, _) in &sessions {
-            black_box((session.client, session.operations.is_empty(), session.fsyncs.is_empty()));
-            black_box((session.timer, session.order_waiters.len(), session.unsaved_ordinals.len()));
+    pub fn remove_session(&mut self, client: ClientId) -> Option<Session<T>> {
+        let index = self.indexes.remove(&client)?;
+        let session = self.sessions.swap_remove(index);
+        if let Some(moved) = self.sessions.get(index) {
+            self.indexes.insert(moved.client, index);
         }
-        let operations = SmallVec::<[_; REPLY_GROUP_SIZE]>::from_iter(
-            sessions.iter().filter_map(|(session, sequence)| session.operations.get(*sequence)),
-        );
-        operations.iter().for_each(|operation| operation.prefetch_fields());
+        Some(session)
+    }
+
+    #[inline]
+    pub fn get(&self, client: ClientId) -> Option<&Session<T>> {
+        Some(&self.sessions[*self.indexes.get(&client)?])
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, client: ClientId) -> Option<&mut Session<T>> {
+        Some(&mut self.sessions[*self.indexes.get(&client)?])
+    }
+
+    #[inline]
+    pub fn get_open(&mut self, client: ClientId) -> &mut Session<T> {
+        self.get_mut(client).expect("the session must be open")
+    }
+
+    /// Loads what new calls need. Each is given as its client and its operation.
+    pub fn prefetch_sessions<'a>(&self, calls: impl Iterator<Item = (ClientId, &'a Operation)>) {
+        let mut sessions = Group::new();
+        for (client, operation) in calls {
+            let Some(session) = self.get(client) else { continue };
+            session.prefetch_common_state();
+            sessions.push((session, operation));
+        }
+        for &(session, operation) in &sessions {
+            session.operations.prefetch_slot(session.next_sequence);
+            session.windows.prefetch_window(operation.origin_shard());
+            if operation.is_mutation() || matches!(operation, Operation::Fsync { .. }) {
+                session.prefetch_mutation_state();
+            }
+        }
+    }
+
+    /// Loads what the operations `ids` of `shard` need for an attempt or a result.
+    pub fn prefetch_operations(&self, shard: ShardId, ids: impl Iterator<Item = RequestId>) {
+        let (mut sessions, mut operations) = (Group::new(), Group::new());
+        for id in ids {
+            let Some(session) = self.get(id.client) else { continue };
+            session.prefetch_common_state();
+            session.operations.prefetch_slot(id.sequence);
+            sessions.push((session, id.sequence));
+        }
+        for &(session, sequence) in &sessions {
+            let Some(operation) = session.operations.get(sequence) else { continue };
+            prefetch_value(operation);
+            session.windows.prefetch_window(shard);
+            operations.push((session, operation));
+        }
+        for &(session, operation) in &operations {
+            operation.prefetch_name();
+            if operation.parameters.is_mutation {
+                session.prefetch_mutation_state();
+            }
+        }
     }
 
     /// In no particular order.
-    pub fn iter_active(&self) -> impl Iterator<Item = &Session<T>> {
-        self.active.values().map(Box::as_ref)
+    pub fn iter(&self) -> impl Iterator<Item = &Session<T>> {
+        self.sessions.iter()
     }
 
-    /// Visits the active sessions of `groups`, ordered by group and client.
-    pub fn visit_active(
+    /// Visits the sessions of `groups` that match `predicate`, ordered by group and client.
+    pub fn visit_sessions(
         &mut self,
         groups: RangeInclusive<ConnectionGroup>,
+        mut predicate: impl FnMut(&mut Session<T>) -> bool,
         mut visit: impl FnMut(&mut Session<T>),
     ) {
-        let sessions = self.active.values_mut();
+        let candidates = self.sessions.iter_mut().filter(|session| groups.contains(&session.group));
         let mut sessions =
-            Vec::from_iter(sessions.filter(|session| groups.contains(&session.record.group)));
-        sessions.sort_by_cached_key(|session| (session.record.group, session.client));
-        sessions.into_iter().for_each(|session| visit(session));
+            Vec::from_iter(candidates.filter_map(|session| predicate(session).then_some(session)));
+        sessions.sort_unstable_by_key(|session| (session.group, session.client));
+        for group in sessions.chunks_mut(PREFETCH_GROUP_SIZE) {
+            let operations = group.iter().flat_map(|session| session.operations.iter());
+            operations.for_each(|(_, operation)| prefetch_value(operation));
+            group.iter_mut().for_each(|session| visit(session));
+        }
     }
+}
 
-    /// `client` must be active, and [`Session::is_idle`].
+impl<T> Session<T> {
     #[inline]
-    pub fn release_session(&mut self, client: ClientId) {
-        let session = self.active.remove(&client).expect("the session is active");
-        self.records.insert(client, session.record);
-        if self.spare.len() < MAX_SPARE_SESSIONS {
-            self.spare.push(session);
-        }
+    fn prefetch_common_state(&self) {
+        prefetch_line(&self.client);
+        prefetch_line(&self.owner);
+        prefetch_or_load(&self.windows, |windows| windows.iter_shards().next());
     }
 
-    pub fn release_idle_sessions(&mut self) {
-        let idle = self.iter_active().filter(|session| session.is_idle());
-        for client in Vec::from_iter(idle.map(|session| session.client)) {
-            self.release_session(client);
-        }
-        self.active.shrink_to(4 * self.active.len().max(64));
+    #[inline]
+    fn prefetch_mutation_state(&self) {
+        prefetch_value(&self.unsaved_ordinals);
+        prefetch_value(&self.order_waiters);
+        prefetch_or_load(&self.fsyncs, Fsyncs::pending_count);
     }
 }

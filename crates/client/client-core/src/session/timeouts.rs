@@ -1,6 +1,6 @@
 //! Finds the operations whose deadline or retransmission is due.
 //!
-//! Nearly all operations end long before either, and cost no timer. One periodic scan of the active
+//! Nearly all operations end long before either, and cost no timer. One periodic scan of the
 //! sessions finds the others. It retransmits, and gives each deadline that precedes the next scan a timer.
 
 use flushline_protocol::{RequestId, Sequence, Timestamp};
@@ -20,14 +20,27 @@ impl<T> Session<T> {
             let id = RequestId { client: self.client, sequence };
             shared.timers.insert((deadline, Timer::Expiry(id)));
         } else {
-            self.scan_time = self.scan_time.min(scan_time);
+            self.expiry_scan_time = self.expiry_scan_time.min(scan_time);
         }
     }
 
-    pub(crate) fn scan_operations(&mut self, shared: &mut Shared<T>) {
+    /// Returns whether [`Self::scan_operations`] has work, and frees the memory that a burst has left.
+    pub(crate) fn prepare_scan(&mut self, now: Timestamp) -> bool {
         self.operations.release_memory();
-        if self.scan_time <= shared.now {
-            self.scan_time = Timestamp(u64::MAX);
+        if self.operations.is_empty() {
+            self.expiry_scan_time = Timestamp(u64::MAX);
+        }
+        self.is_scan_due(now) || self.fsyncs.pending_count() > 0
+    }
+
+    fn is_scan_due(&self, now: Timestamp) -> bool {
+        self.expiry_scan_time.min(self.sent.retry_time) <= now
+    }
+
+    pub(crate) fn scan_operations(&mut self, shared: &mut Shared<T>) {
+        if self.is_scan_due(shared.now) {
+            (self.expiry_scan_time, self.sent.retry_time) =
+                (Timestamp(u64::MAX), Timestamp(u64::MAX));
             let times = Vec::from_iter(self.operations.iter().map(|(sequence, operation)| {
                 let retry_time = operation.stage.attempts().map(|attempts| attempts.retry_time);
                 (sequence, operation.get_deadline(), retry_time.unwrap_or(Timestamp(u64::MAX)))
@@ -38,7 +51,7 @@ impl<T> Session<T> {
                     self.schedule_expiry(shared, sequence, deadline);
                 }
                 // A due operation that lacks a leader or a credit is not sent, so the next scan is due too.
-                self.scan_time = self.scan_time.min(retry_time);
+                self.sent.schedule_retry(retry_time);
                 due_sequences.extend((retry_time <= shared.now).then_some(sequence));
             }
             due_sequences.sort_unstable();

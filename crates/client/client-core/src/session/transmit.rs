@@ -117,7 +117,11 @@ impl<T> PendingOperation<T> {
     fn select_predecessor(&self, sequence: Sequence, window: &MutationWindow) -> Option<Sequence> {
         let predecessor = match self.state.get_provisional_reply() {
             _ if self.is_sent_as_cancellation() => None,
-            Some(reply) => window.replay_order.range(..(reply.position, sequence)).next_back(),
+            Some(reply) => {
+                let key = (reply.position, sequence);
+                window.replay_order[..window.replay_order.partition_point(|other| *other < key)]
+                    .last()
+            }
             None => window.replay_order.last(),
         };
         predecessor.map(|(_, sequence)| *sequence)
@@ -174,7 +178,7 @@ impl<T> Session<T> {
         let attempts = operation.stage.attempts_mut().expect("a request with a timer was sent");
         attempts.loss_timer = timer;
         let leader = shared.leader_mut(operation.parameters.shard);
-        if attempts.term != leader.term() || !leader.is_confirmed() {
+        if !leader.is_confirmed() {
             attempts.stop_loss_timer(leader);
         } else if needs_copy {
             self.send_attempt(shared, sequence, true);
@@ -191,6 +195,10 @@ impl<T> Session<T> {
         let CallParameters { shard, is_mutation, scheduled_time, .. } = operation.parameters;
         let (now, driver_time) = (shared.now, shared.clock.driver_time());
         let leader = shared.leader_mut(shard);
+        let entry = operation.to_queue_entry(id);
+        if !leader.is_confirmed() && !operation.stage.is_sent() && operation.state.needs_credit() {
+            return leader.credits.queue_request(&mut operation.credit, entry);
+        }
         let Some(index) = leader.get_leader_or_defer(self.client) else { return };
         let (term, mut window) = (leader.term(), self.windows.get_mut(shard));
         if let Some(window) = &window
@@ -199,7 +207,6 @@ impl<T> Session<T> {
         {
             return operation.release_credit(shared, id);
         }
-        let entry = operation.to_queue_entry(id);
         if operation.state.needs_credit()
             && !leader.credits.acquire_credit(now, &mut operation.credit, entry)
         {
@@ -210,17 +217,21 @@ impl<T> Session<T> {
         }
         let after =
             window.as_ref().and_then(|window| operation.select_predecessor(sequence, window));
-        let mode = operation.select_reply_mode(term, after.is_some(), self.record.owner);
+        let mode = operation.select_reply_mode(term, after.is_some(), self.owner);
         if !operation.stage.is_sent() {
             operation.stage = Stage::Sent(Attempts::default());
+            self.sent.add_operation(operation);
         }
         let attempts = operation.stage.attempts_mut().expect("the stage was just set");
         if is_early_copy {
             attempts.is_repeated = true;
+            if Mutant::EarlyCopyEndsRetransmission.is_active() {
+                attempts.retry_time = Timestamp(u64::MAX);
+            }
         } else {
             attempts.start_attempt(now, term);
             attempts.schedule_retransmission(now, leader.get_answer_delay());
-            self.scan_time = self.scan_time.min(attempts.retry_time);
+            self.sent.schedule_retry(attempts.retry_time);
             attempts.stop_loss_timer(leader);
             if !attempts.is_repeated {
                 attempts.loss_timer =
@@ -255,7 +266,7 @@ impl<T> Session<T> {
         let mut request = build_request(id, window.as_deref(), call);
         (request.after, request.sent_after) = (after, sent_after);
         (request.mode, request.age_ms) = (mode, age_ms);
-        let route = Route { group: self.record.group, replica: ReplicaId { shard, index } };
+        let route = Route { group: self.group, replica: ReplicaId { shard, index } };
         operation.call = shared.outbox.append_request(route, request);
     }
 
@@ -269,7 +280,7 @@ impl<T> Session<T> {
         {
             let id = RequestId { client: self.client, sequence };
             let request = build_request(id, Some(window), build_fsync_call(shard));
-            let route = Route { group: self.record.group, replica: ReplicaId { shard, index } };
+            let route = Route { group: self.group, replica: ReplicaId { shard, index } };
             shared.outbox.append_request(route, Request { after: Some(after), ..request });
         }
     }
@@ -324,13 +335,18 @@ impl<T> Session<T> {
         let Some(attempts) = attempts.filter(|attempts| attempts.retry_time <= shared.now) else {
             return;
         };
-        let leader = shared.leader_mut(operation.parameters.shard);
+        let (now, leader) = (shared.now, shared.leader_mut(operation.parameters.shard));
         let max_silence = leader.get_answer_delay() + RETRANSMIT_BACKOFF.initial;
         if let Some(progress_time) =
             attempts.latest_time.and_then(|time| leader.link_queue.get_progress_time(time))
-            && progress_time + max_silence > shared.now
+            && progress_time + max_silence > now
         {
             attempts.retry_time = progress_time + max_silence;
+        } else if attempts.latest_time.is_some()
+            && operation.credit != CreditState::Queued
+            && !leader.admit_retransmission(now)
+        {
+            // It stays due, so the next scan tries again.
         } else if operation.state.get_provisional_reply().is_some() {
             let shard = operation.parameters.shard;
             self.replay_mutations(shared, shard);
@@ -374,7 +390,7 @@ impl<T> Session<T> {
                     shared.now,
                     shared.leader_mut(shard).get_answer_delay(),
                 );
-                self.scan_time = self.scan_time.min(attempts.retry_time);
+                self.sent.schedule_retry(attempts.retry_time);
             }
             Refusal::PositionRequired(lsn) => {
                 shared.leader_mut(shard).record_saved_lsn(lsn, submission_time);
@@ -448,7 +464,7 @@ impl<T> Session<T> {
             start + Duration::from_nanos(shared.random.sample_between(max_delay / 2, max_delay));
         if time < attempts.retry_time {
             (attempts.retry_time, attempts.latest_time) = (time, None);
-            self.scan_time = self.scan_time.min(time);
+            self.sent.schedule_retry(time);
             shared.timers.insert((time, Timer::Retry(RequestId { client: self.client, sequence })));
         }
         attempts.retry_time
@@ -458,7 +474,7 @@ impl<T> Session<T> {
         if shared.leader_mut(shard).get_leader_or_defer(self.client).is_some()
             && let Some(window) = self.windows.get(shard)
         {
-            for (_, sequence) in Vec::from_iter(window.replay_order.iter().copied()) {
+            for (_, sequence) in Vec::from(&window.replay_order[..]) {
                 self.send_request(shared, sequence);
             }
             self.send_fsync(shared, shard);

@@ -5,6 +5,7 @@ mod credits;
 mod fixture;
 mod losses;
 mod members;
+mod outages;
 mod paths;
 mod placement;
 mod provisional;

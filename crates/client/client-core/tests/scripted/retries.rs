@@ -390,14 +390,14 @@ fn large_session_expires_operations_on_time_without_a_retry_scan_per_deadline() 
     fixture.take_all_requests();
     assert_eq!(fixture.take_observed(), []);
 
-    let mut scan_count = 0;
+    let mut burst_sizes = Vec::new();
     for sequence in sequences {
         fixture.advance_ms(1);
         assert_eq!(fixture.take_observed(), [Observed::Failed(sequence, Failure::TimedOut)]);
-        scan_count += usize::from(!fixture.take_all_requests().is_empty());
-        // From 400 ms on, one of these reads is due for a retransmission at every deadline.
+        burst_sizes.extend(Some(fixture.take_all_requests().len()).filter(|size| *size > 0));
+        // Some read is due for a retransmission at every deadline.
         fixture.submit_sync(build_read(0));
         fixture.take_requests::<1>();
     }
-    assert_eq!(scan_count, 3, "expected retransmissions only at 400, 600 and 800 ms");
+    assert_eq!(burst_sizes, [32; 5], "expected retransmissions only at the scans, every 200 ms");
 }

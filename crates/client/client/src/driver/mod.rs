@@ -96,6 +96,9 @@ pub struct Driver<T, C = ClientCore<T>> {
     batch: RequestBatch,
     replies: ReplyGroup,
     standby: StandbySchedule,
+    /// See [`Self::set_poll_interval`].
+    poll_interval: Duration,
+    last_input_time: Timestamp,
     /// Whether the cluster is so large that requests travel in batches through relays.
     is_grouped: bool,
     connections: FxHashMap<Route, ConnectionId>,
@@ -163,6 +166,8 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             batch: RequestBatch::default(),
             replies: ReplyGroup::default(),
             standby: StandbySchedule::default(),
+            poll_interval: Duration::ZERO,
+            last_input_time: Timestamp(0),
             is_grouped,
             connections: FxHashMap::default(),
             routes: FxHashMap::default(),
@@ -184,6 +189,13 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
     /// Ends a blocked [`poll`](Self::poll) from another thread.
     pub fn waker(&self) -> Waker {
         self.endpoint.waker()
+    }
+
+    /// Makes [`poll`](Self::poll) read input at most once in `interval`, even if its timeout is shorter. That
+    /// gives an open-loop caller larger batches, and so fewer system calls and packets. It would limit a
+    /// caller that waits for its results, so the default is zero.
+    pub fn set_poll_interval(&mut self, interval: Duration) {
+        self.poll_interval = interval;
     }
 
     /// Sends queued requests, waits for input for at most `timeout`, and passes every output other
@@ -223,10 +235,24 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                 .map(|deadline| deadline.map(|time| time - start_time));
         let timeouts =
             [timeout, core_timeout, standby_timeout, has_results.then_some(Duration::ZERO)];
-        self.endpoint.wait(timeouts.into_iter().flatten().min())?;
+        let delay = self.sleep_for_interval();
+        let timeout = timeouts.into_iter().flatten().min();
+        self.endpoint.wait(timeout.map(|timeout| timeout.saturating_sub(delay)))?;
         self.receive_messages()?;
         self.dispatch_outputs(&mut handler, &mut before_send);
         Ok(())
+    }
+
+    /// Writes the queued messages and sleeps for the rest of the poll interval. Returns how long that was.
+    fn sleep_for_interval(&mut self) -> Duration {
+        if self.poll_interval.is_zero() {
+            return Duration::ZERO;
+        }
+        self.endpoint.flush();
+        let delay = self.last_input_time + self.poll_interval - read_clock();
+        let delay = self.endpoint.get_timeout().map_or(delay, |timeout| timeout.min(delay));
+        std::thread::sleep(delay);
+        delay
     }
 
     /// For a caller that waits for several drivers by their descriptors. Writes the queued messages,
@@ -272,6 +298,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
 
     fn receive_messages(&mut self) -> Result<(), DriverError> {
         let now = read_clock();
+        self.last_input_time = now;
         // Datagrams come first, because the close of a connection invalidates those of its session.
         for key in Vec::from_iter(self.endpoint.list_ready_sockets()) {
             self.datagrams.receive_frames(ConnectionGroup(key), |route, payload| {

@@ -1,6 +1,6 @@
 //! Passes the consecutive replies of one connection to the core in groups.
 
-use flushline_client_core::{ClientCore, REPLY_GROUP_SIZE, Route};
+use flushline_client_core::{ClientCore, PREFETCH_GROUP_SIZE, Route};
 use flushline_protocol::{ClientId, ConnectionId, Reply, ServerMessage, Timestamp, codec};
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ impl ReplyGroup {
     }
 
     pub fn is_full(&self) -> bool {
-        self.replies.len() == REPLY_GROUP_SIZE
+        self.replies.len() == PREFETCH_GROUP_SIZE
     }
 
     pub fn deliver_replies<T>(&mut self, now: Timestamp, core: &mut ClientCore<T>) {

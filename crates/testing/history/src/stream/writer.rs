@@ -117,6 +117,16 @@ impl StreamWriter {
         self.batch_event_count += 1;
     }
 
+    /// Like [`Self::add_event`], for the `event_count` events whose encodings are `bytes`. The stream must be
+    /// of the current format.
+    pub fn add_encoded_events(&mut self, time: Timestamp, event_count: usize, bytes: &[u8]) {
+        assert!(self.mapping.layout != Layout::Rows, "format 1 has no runs of events");
+        if event_count > 0 {
+            self.add_encoded(time, |batch| batch.extend_from_slice(bytes));
+            self.batch_event_count += event_count - 1;
+        }
+    }
+
     /// Commits the added records at once. Call it before any output that one of them describes.
     pub fn commit_records(&mut self) -> Result<(), StreamError> {
         self.close_batch();

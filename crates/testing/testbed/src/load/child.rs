@@ -11,7 +11,7 @@ use flushline_dataset::Dataset;
 use flushline_history::{Event, RunDirectory, Source, StreamError, StreamWriter};
 use flushline_protocol::{ClientEvent, FileTime, Timestamp};
 use flushline_transport::{raise_descriptor_limit, read_clock};
-use flushline_workload::{Context, RecordedCore, Workload};
+use flushline_workload::{Context, RecordBuffer, RecordedCore, Workload};
 
 use super::poller::Poller;
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
@@ -71,10 +71,11 @@ impl LoadHistory {
     fn record_events(
         &mut self,
         now: Timestamp,
-        events: impl Iterator<Item = ClientEvent>,
+        records: &mut RecordBuffer,
     ) -> Result<(), StreamError> {
         self.detect_stall(now)?;
-        events.for_each(|event| self.writer.add_event(now, &Event::Client(event)));
+        self.writer.add_encoded_events(now, records.event_count(), records.as_bytes());
+        records.clear();
         self.writer.commit_records()
     }
 
@@ -102,7 +103,7 @@ impl ShareRunner {
             Some(timeout.min(max_timeout)),
             |_, time, output| self.workload.handle_output(time, output),
             |core, time| {
-                let result = history.record_events(time, core.drain_records());
+                let result = history.record_events(time, core.get_records());
                 history_error = history_error.take().or(result.err());
             },
         )?;
@@ -139,7 +140,9 @@ impl LoadRunner {
         self.history.detect_stall(now)?;
         self.history.writer.advance_watermark(now);
         let Some(poller) = &mut self.poller else {
-            return self.shares[0].run_iteration(&mut self.history, MAX_POLL_TIMEOUT);
+            let share = &mut self.shares[0];
+            share.driver.set_poll_interval(share.workload.get_poll_interval());
+            return share.run_iteration(&mut self.history, MAX_POLL_TIMEOUT);
         };
         for index in poller.wait_for_drivers(MAX_POLL_TIMEOUT)? {
             let share = &mut self.shares[index];

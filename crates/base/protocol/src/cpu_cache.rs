@@ -1,0 +1,44 @@
+//! Hints that load memory into the CPU cache, so that the misses of several searches overlap.
+
+pub const LINE_BYTES: usize = 64;
+
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+fn prefetch_address(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    #[expect(unsafe_code)]
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch of any address has no observable effect.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+}
+
+/// Unlike a load, this does not stall the instructions that follow it. Other CPUs call `load`.
+#[inline(always)]
+pub fn prefetch_or_load<T, L>(value: &T, load: impl FnOnce(&T) -> L) {
+    prefetch_address(std::ptr::from_ref(value).cast());
+    if cfg!(not(target_arch = "x86_64")) {
+        std::hint::black_box(load(value));
+    }
+}
+
+#[inline(always)]
+pub fn prefetch_line<T: Copy>(value: &T) {
+    prefetch_or_load(value, |value| *value);
+}
+
+#[inline]
+pub fn prefetch_bytes(bytes: &[u8]) {
+    bytes.iter().step_by(LINE_BYTES).chain(bytes.last()).for_each(prefetch_line);
+}
+
+/// Prefetches every line of `value`. It has no effect on other CPUs than x86-64.
+#[inline(always)]
+pub fn prefetch_value<T>(value: &T) {
+    let last_offset = size_of::<T>().saturating_sub(1);
+    let unaligned_end = (align_of::<T>() < LINE_BYTES).then_some(last_offset);
+    for offset in (0..size_of::<T>()).step_by(LINE_BYTES).chain(unaligned_end) {
+        prefetch_address(std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset));
+    }
+}
