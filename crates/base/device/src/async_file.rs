@@ -1,18 +1,20 @@
 //! Runs the commands of a [`FileDevice`] on a bounded set of threads, so that an event loop never
-//! blocks. Reads, writes and flushes have separate queues: neither waits for an `fdatasync`.
+//! blocks. Reads, writes and flushes have separate queues: neither waits for an `fdatasync`. Buffered
+//! reads use a [`RingReader`] if the kernel allows it.
 //!
 //! The queues hold only the commands that the caller has in flight; the caller bounds those.
 
+use std::cell::OnceCell;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
-use rustix::event::{EventfdFlags, eventfd};
-
 use crate::direct_read::MAX_PADDING_BYTES;
+use crate::batch_queue::BatchQueue;
+use crate::ring_reader::{ReadRequest, RingReader};
 use crate::{BlockDevice, FileDevice, IoCommand, IoCompletion, IoRequest};
 
 /// An SSD needs about this many concurrent reads for its full rate. Threads start on demand.
@@ -38,6 +40,8 @@ pub trait AsyncDevice: AsFd {
 /// Dropping it waits for the commands in flight and then releases the file lock.
 pub struct AsyncFileDevice {
     shared: Arc<Shared>,
+    /// The first buffered read sets it. `None` leaves those reads to `read_pool`.
+    ring_reader: OnceCell<Option<RingReader>>,
     read_pool: Pool,
     write_pool: Pool,
     flush_pool: Pool,
@@ -45,8 +49,7 @@ pub struct AsyncFileDevice {
 
 struct Shared {
     device: FileDevice,
-    completions: Mutex<Vec<IoCompletion>>,
-    notifier: OwnedFd,
+    completions: Arc<BatchQueue<IoCompletion>>,
 }
 
 struct Job {
@@ -71,9 +74,9 @@ struct Pool {
 impl AsyncFileDevice {
     pub fn start(device: FileDevice) -> io::Result<Self> {
         device.disable_read_ahead()?;
-        let notifier = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let shared = Arc::new(Shared { device, completions: Mutex::default(), notifier });
+        let shared = Arc::new(Shared { device, completions: Arc::new(BatchQueue::new()?) });
         Ok(Self {
+            ring_reader: OnceCell::new(),
             read_pool: Pool::new("disk-read", MAX_READ_THREADS),
             // A single thread keeps a release ahead of the writes that follow it.
             write_pool: Pool::new("disk-write", 1),
@@ -82,8 +85,27 @@ impl AsyncFileDevice {
         })
     }
 
-    pub fn has_pending_reads(&self) -> bool {
-        self.read_pool.queue.unfinished_count.load(Ordering::Relaxed) > 0
+    /// Behaves as on a kernel that forbids `io_uring`.
+    pub fn without_io_uring(self) -> Self {
+        Self { ring_reader: None.into(), ..self }
+    }
+
+    /// Removes the valid buffered reads from `requests`, unless the kernel forbids `io_uring`.
+    fn submit_ring_reads(&self, requests: &mut Vec<IoRequest>) {
+        let Shared { device, completions } = &*self.shared;
+        let to_read = |request: &IoRequest| match request.command {
+            IoCommand::Read { offset, length } if device.validate_command(&request.command).is_ok() => {
+                Some(ReadRequest { id: request.id, offset, length })
+            }
+            _ => None,
+        };
+        let start_reader = || RingReader::start(device.reopen_unlocked()?, Arc::clone(completions));
+        if requests.iter().any(|request| to_read(request).is_some())
+            && let Some(reader) = self.ring_reader.get_or_init(|| start_reader().ok())
+        {
+            reader.submit_reads(requests.iter().filter_map(to_read));
+            requests.retain(|request| to_read(request).is_none());
+        }
     }
 }
 
@@ -97,6 +119,7 @@ impl AsyncDevice for AsyncFileDevice {
         requests: &mut Vec<IoRequest>,
         _: &mut Vec<IoCompletion>,
     ) -> io::Result<()> {
+        self.submit_ring_reads(requests);
         for request in requests.drain(..) {
             let pool = match request.command {
                 IoCommand::Read { .. } | IoCommand::DirectRead { .. } => &mut self.read_pool,
@@ -111,17 +134,14 @@ impl AsyncDevice for AsyncFileDevice {
     }
 
     fn drain_completions(&mut self, completions: &mut Vec<IoCompletion>) -> io::Result<()> {
-        // Resetting first means that a concurrent completion causes at most a spurious wakeup. The
-        // only possible error is EAGAIN.
-        let _ = rustix::io::read(&self.shared.notifier, &mut [0; 8]);
-        completions.append(&mut self.shared.completions.lock().expect("no holder panics"));
+        self.shared.completions.drain_into(completions);
         Ok(())
     }
 }
 
 impl AsFd for AsyncFileDevice {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.shared.notifier.as_fd()
+        self.shared.completions.as_fd()
     }
 }
 
@@ -131,13 +151,7 @@ impl Shared {
         while let Ok(Job { request: IoRequest { id, command }, read_buffer }) = receive_job() {
             let result = self.device.execute_with_buffer(command, read_buffer);
             queue.unfinished_count.fetch_sub(1, Ordering::Relaxed);
-            let mut completions = self.completions.lock().expect("no holder panics");
-            completions.push(IoCompletion { id, result });
-            if completions.len() == 1 {
-                drop(completions);
-                rustix::io::write(&self.notifier, &1u64.to_ne_bytes())
-                    .expect("the eventfd counter cannot overflow");
-            }
+            self.completions.add_items([IoCompletion { id, result }]);
         }
     }
 }

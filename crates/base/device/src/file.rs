@@ -2,6 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Seek, SeekFrom};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Mutex;
@@ -82,13 +83,23 @@ impl FileDevice {
         self.execute_with_buffer(command, Vec::new())
     }
 
+    pub(crate) fn validate_command(&self, command: &IoCommand) -> Result<(), IoError> {
+        command.validate(AtomicUnit::Bytes512, self.capacity_bytes)
+    }
+
+    /// Opens the same file for random reads, without sharing its lock.
+    pub(crate) fn reopen_unlocked(&self) -> io::Result<File> {
+        let file = File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))?;
+        disable_read_ahead(&file).map(|()| file)
+    }
+
     /// A read returns its data in the allocation of `buffer`, which must be empty.
     pub(crate) fn execute_with_buffer(
         &self,
         command: IoCommand,
         mut buffer: Vec<u8>,
     ) -> Result<Bytes, IoError> {
-        command.validate(AtomicUnit::Bytes512, self.capacity_bytes)?;
+        self.validate_command(&command)?;
         match command {
             IoCommand::Read { offset, length } => {
                 buffer.resize(length as usize, 0);
@@ -143,9 +154,8 @@ impl FileDevice {
         Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?)
     }
 
-    /// For a caller that reads ahead by itself. The kernel would double the bytes of random reads.
     pub(crate) fn disable_read_ahead(&self) -> io::Result<()> {
-        Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random)?)
+        disable_read_ahead(&self.file)
     }
 
     fn reserve_space(&self, end_offset: u64) -> Result<(), IoError> {
@@ -205,6 +215,11 @@ impl BlockDevice for FileDevice {
     fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
         self.execute_shared(command)
     }
+}
+
+/// For a caller that reads ahead by itself. The kernel would double the bytes of random reads.
+fn disable_read_ahead(file: &File) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random)?)
 }
 
 pub fn add_path(path: &Path, error: io::Error) -> io::Error {

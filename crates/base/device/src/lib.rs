@@ -1,9 +1,12 @@
 //! The block device interface, and its implementation on a real file.
 
 mod async_file;
+mod batch_queue;
 mod device;
 mod direct_read;
 mod file;
+
+mod ring_reader;
 
 pub use async_file::{AsyncDevice, AsyncFileDevice};
 pub use device::{

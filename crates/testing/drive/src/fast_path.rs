@@ -35,7 +35,8 @@ use crate::ring::{Delegation, Lease, Ring};
 const MAX_COMMAND_COUNT: usize = 4096;
 /// The ring always keeps this much space for each flush in flight.
 const MAX_FLUSH_COMPLETION_BYTES: usize = 64;
-/// The host serves this many misses of the page cache, so that a warm base starts no reader thread.
+/// The host serves this many misses of the page cache, so that a warm base starts no reader thread. After
+/// them the base counts as cold, and the reader gets all its reads.
 const MAX_HOSTED_MISSES: usize = 64;
 
 /// The host's first message. The ring's file precedes it.
@@ -143,18 +144,15 @@ impl FastPath {
     ) -> io::Result<()> {
         let reads = requests.extract_if(.., |request| self.is_base_read(&request.command));
         let mut cold_reads = Vec::new();
-        // An attempt that misses starts the device read on this thread, at the cost of several hits.
-        let is_cold = self.base_reader.as_ref().is_some_and(AsyncFileDevice::has_pending_reads);
         for request in Vec::from_iter(reads) {
-            if is_cold || !cold_reads.is_empty() {
+            // An attempt that misses starts the device read on this thread, at the cost of several hits.
+            if self.hosted_miss_count == MAX_HOSTED_MISSES {
                 cold_reads.push(request);
             } else if let Some(data) = self.read_page_cache(&request.command) {
                 completions.push(IoCompletion { id: request.id, result: Ok(data) });
-            } else if self.hosted_miss_count < MAX_HOSTED_MISSES {
+            } else {
                 self.hosted_miss_count += 1;
                 requests.push(request);
-            } else {
-                cold_reads.push(request);
             }
         }
         let reader = self.base_reader.as_mut();
