@@ -12,8 +12,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
-use crate::direct_read::MAX_PADDING_BYTES;
 use crate::batch_queue::BatchQueue;
+use crate::direct_read::MAX_PADDING_BYTES;
 use crate::ring_reader::{ReadRequest, RingReader};
 use crate::{BlockDevice, FileDevice, IoCommand, IoCompletion, IoRequest};
 
@@ -94,7 +94,9 @@ impl AsyncFileDevice {
     fn submit_ring_reads(&self, requests: &mut Vec<IoRequest>) {
         let Shared { device, completions } = &*self.shared;
         let to_read = |request: &IoRequest| match request.command {
-            IoCommand::Read { offset, length } if device.validate_command(&request.command).is_ok() => {
+            IoCommand::Read { offset, length }
+                if device.validate_command(&request.command).is_ok() =>
+            {
                 Some(ReadRequest { id: request.id, offset, length })
             }
             _ => None,

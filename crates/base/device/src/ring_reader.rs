@@ -11,7 +11,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
-use io_uring::types::Fd;
+use io_uring::types::{Fd, SubmitArgs, Timespec};
 use io_uring::{IoUring, opcode, squeue};
 use rustix::event::PollFlags;
 use rustix::io::Errno;
@@ -22,6 +22,10 @@ use crate::{IoCompletion, IoId};
 
 /// The most reads in the kernel. A disk reaches its full rate at about a quarter of this.
 const MAX_ACTIVE_READS: usize = 255;
+/// The thread sleeps until its reads have completed, but for no more than this many and no longer than the timeout.
+/// Each wakeup also wakes the submitter.
+const MAX_BATCH_READS: usize = 32;
+const BATCH_TIMEOUT: Timespec = Timespec::new().nsec(250_000);
 /// Identifies the poll of `Worker::requests`. A read is identified by its key in `Worker::active_reads`.
 const REQUESTS_USER_DATA: u64 = u64::MAX;
 
@@ -95,14 +99,13 @@ impl Drop for RingReader {
 impl Worker {
     fn serve_requests(mut self) {
         let (mut results, mut completions) = (Vec::new(), Vec::new());
+        let mut has_timed_out = false;
         self.poll_requests();
         while !(self.active_reads.is_empty() && matches!(self.queued_reads.front(), Some(None))) {
-            match self.ring.submit_and_wait(1).map_err(|error| Errno::from_io_error(&error)) {
-                // The entries that the kernel has not taken stay in the queue.
-                Ok(_) | Err(Some(Errno::INTR | Errno::AGAIN | Errno::BUSY | Errno::NOMEM)) => {}
-                Err(errno) => panic!("io_uring_enter has failed with {errno:?}"),
-            }
+            // A slow disk is not polled.
+            self.submit_and_wait(if has_timed_out { 1 } else { self.active_reads.len() });
             results.extend(self.ring.completion().map(|entry| (entry.user_data(), entry.result())));
+            has_timed_out = results.is_empty();
             for (user_data, result) in results.drain(..) {
                 if user_data == REQUESTS_USER_DATA {
                     self.requests.drain_into(&mut self.queued_reads);
@@ -119,6 +122,22 @@ impl Worker {
                 let key = self.active_reads.insert(ActiveRead { request, buffer });
                 self.read_remainder(key);
             }
+        }
+    }
+
+    /// Waits for one result, or for up to `result_count` if they arrive within [`BATCH_TIMEOUT`].
+    fn submit_and_wait(&self, result_count: usize) {
+        let result = if result_count > 1 {
+            let (timeout, count) = (BATCH_TIMEOUT, result_count.min(MAX_BATCH_READS));
+            self.ring.submitter().submit_with_args(count, &SubmitArgs::new().timespec(&timeout))
+        } else {
+            self.ring.submit_and_wait(1)
+        };
+        match result.map_err(|error| Errno::from_io_error(&error)) {
+            // The entries that the kernel has not taken stay in the queue.
+            Ok(_)
+            | Err(Some(Errno::TIME | Errno::INTR | Errno::AGAIN | Errno::BUSY | Errno::NOMEM)) => {}
+            Err(errno) => panic!("io_uring_enter has failed with {errno:?}"),
         }
     }
 

@@ -24,6 +24,7 @@ impl BatchDigest {
     }
 
     pub(crate) fn add_content(&mut self, table: &Table, data: &[u8]) {
-        self.content = self.content.wrapping_add(xxh3_128_with_seed(data, table.extent.id));
+        let content = &data[..table.extent.length as usize];
+        self.content = self.content.wrapping_add(xxh3_128_with_seed(content, table.extent.id));
     }
 }

@@ -9,12 +9,11 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::MalformedData;
-use crate::batch::{Write, read_write};
 use crate::cpu_cache::{LINE_BYTES, prefetch_bytes, prefetch_line};
 use crate::encoding::{read_varints, write_varints};
 use crate::key::{compare_keys, count_shared_bytes};
 
-const RESTART_INTERVAL: usize = 16;
+pub const RESTART_INTERVAL: usize = 16;
 const MAX_PREFIX_BYTES: usize = u8::MAX as usize;
 /// A restart's offset and head.
 pub const RESTART_BYTES: usize = 8;
@@ -35,25 +34,49 @@ pub struct BlockBuilder {
 
 impl BlockBuilder {
     /// `key` must be greater than the previous key. A `value` of `None` is a tombstone.
-    /// Returns the length that `key` shares with the previous key, or 0 at a restart.
-    #[inline]
-    pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) -> usize {
-        let mut shared_length = 0;
-        if self.record_count.is_multiple_of(RESTART_INTERVAL) {
-            if self.restarts.is_empty() {
-                key.clone_into(&mut self.prefix);
-            }
-            self.prefix.truncate(count_shared_bytes(&self.prefix, key).min(MAX_PREFIX_BYTES));
-            self.restarts.push(self.records.len() as u32);
-        } else {
-            shared_length = count_shared_bytes(&self.last_key, key);
+    pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.add_compared_record(key, self.compare_with_last_key(key, 0), value);
+    }
+
+    /// Returns the length that `key` shares with the previous key, which must be at least `min_length`.
+    #[inline(always)]
+    pub fn compare_with_last_key(&self, key: &[u8], min_length: usize) -> usize {
+        if min_length == 0 {
+            return count_shared_bytes(&self.last_key, key);
         }
-        let suffix = &key[shared_length..];
-        append_record(&mut self.records, shared_length, suffix, value);
+        let max_length = key.len().min(self.last_key.len());
+        (min_length..max_length)
+            .find(|&index| key[index] != self.last_key[index])
+            .unwrap_or(max_length)
+    }
+
+    /// Like [`Self::add_record`], with the result of [`Self::compare_with_last_key`].
+    #[inline(always)]
+    pub fn add_compared_record(
+        &mut self,
+        key: &[u8],
+        mut shared_length: usize,
+        value: Option<&[u8]>,
+    ) {
+        if self.record_count.is_multiple_of(RESTART_INTERVAL) {
+            self.add_restart(key);
+            shared_length = 0;
+        }
+        let (suffix, value_tag) = (&key[shared_length..], value.map_or(0, |value| value.len() + 1));
+        write_varints(&mut self.records, [shared_length, suffix.len(), value_tag]);
+        self.records.extend_from_slice(suffix);
+        self.records.extend_from_slice(value.unwrap_or_default());
         self.last_key.truncate(shared_length);
         self.last_key.extend_from_slice(suffix);
         self.record_count += 1;
-        shared_length
+    }
+
+    fn add_restart(&mut self, key: &[u8]) {
+        if self.restarts.is_empty() {
+            key.clone_into(&mut self.prefix);
+        }
+        self.prefix.truncate(count_shared_bytes(&self.prefix, key).min(MAX_PREFIX_BYTES));
+        self.restarts.push(self.records.len() as u32);
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -91,26 +114,6 @@ impl BlockBuilder {
         self.restarts.clear();
         self.record_count = 0;
     }
-}
-
-#[inline(always)]
-fn append_record(records: &mut Vec<u8>, shared_length: usize, suffix: &[u8], value: Option<&[u8]>) {
-    write_varints(records, [shared_length, suffix.len(), value.map_or(0, |value| value.len() + 1)]);
-    records.extend_from_slice(suffix);
-    records.extend_from_slice(value.unwrap_or_default());
-}
-
-/// Appends a *complete record*, whose suffix is its whole key. `shared_length` only saves a comparison with the
-/// previous key, and is 0 if it is unknown.
-#[inline(always)]
-pub fn append_complete_record(records: &mut Vec<u8>, shared_length: usize, (key, value): Write) {
-    append_record(records, if shared_length < 0x80 { shared_length } else { 0 }, key, value);
-}
-
-/// Returns the key and the value of a valid complete record.
-#[inline(always)]
-pub fn decode_complete_record(records: &[u8], offset: usize) -> Write<'_> {
-    read_write(&mut &records[offset + 1..]).expect("the record is valid")
 }
 
 /// Returns the first four bytes, padded with zeros, as an integer with the same order.
@@ -296,6 +299,51 @@ pub fn find_successor<'a>(
     search.find_successor()
 }
 
+/// Calls `visit` for each record with the offset of its restart, and the number of records between the two.
+pub fn visit_locations(
+    block: &[u8],
+    mut visit: impl FnMut(usize, usize),
+) -> Result<(), MalformedData> {
+    let records = split_block(block).ok_or(MALFORMED)?.0;
+    let (mut offset, mut restart_offset, mut skipped_count) = (0, 0, 0);
+    while offset < records.len() {
+        let record = Record::decode(records, offset).ok_or(MALFORMED)?;
+        if record.shared_length == 0 {
+            (restart_offset, skipped_count) = (offset, 0);
+        } else if skipped_count == RESTART_INTERVAL {
+            return Err(MALFORMED);
+        }
+        visit(restart_offset, skipped_count);
+        (offset, skipped_count) = (record.end, skipped_count + 1);
+    }
+    Ok(())
+}
+
+/// Returns the value of the record at a location from [`visit_locations`], if it has `key`. `records` start
+/// at the restart.
+#[inline(always)]
+pub fn match_record<'a>(
+    records: &'a [u8],
+    skipped_count: usize,
+    key: &[u8],
+) -> Option<Option<&'a [u8]>> {
+    let mut record = Record::decode(records, 0)?;
+    // What `key` shares with the key of `record`.
+    let mut length = count_shared_bytes(&records[record.suffix.clone()], key);
+    for _ in 0..skipped_count {
+        record = Record::decode(records, record.end)?;
+        if record.shared_length < length {
+            return None;
+        }
+        if (record.shared_length == length) & (records.get(record.suffix.start) == key.get(length))
+        {
+            length += count_shared_bytes(&records[record.suffix.clone()], &key[length..]);
+        }
+    }
+    let is_match = length == key.len() && length == record.shared_length + record.suffix.len();
+    is_match.then(|| record.value_range().map(|range| &records[range]))
+}
+
 /// Always positioned on a record.
 #[derive(Clone)]
 pub struct BlockCursor {
@@ -303,7 +351,6 @@ pub struct BlockCursor {
     record: Record,
     /// Valid only if `record` shares a part of its key.
     key: Vec<u8>,
-    has_complete_records: bool,
 }
 
 impl BlockCursor {
@@ -317,18 +364,7 @@ impl BlockCursor {
             0 => Vec::new(),
             length => [&target[..length], &block[record.suffix.clone()]].concat(),
         };
-        Ok(Some(Self { records: block, record, key, has_complete_records: false }))
-    }
-
-    /// Requires that `records` are complete ones, and that one starts at `offset`.
-    pub fn from_complete_records(records: Bytes, offset: usize) -> Self {
-        let record = Record::decode(&records, offset).expect("the record is valid");
-        Self {
-            records,
-            record: Record { shared_length: 0, ..record },
-            key: Vec::new(),
-            has_complete_records: true,
-        }
+        Ok(Some(Self { records: block, record, key }))
     }
 
     #[inline(always)]
@@ -376,10 +412,8 @@ impl BlockCursor {
     }
 
     #[inline(always)]
-    fn move_to(&mut self, mut next: Record) {
-        if self.has_complete_records {
-            next.shared_length = 0;
-        } else if next.shared_length > 0 {
+    fn move_to(&mut self, next: Record) {
+        if next.shared_length > 0 {
             if self.record.shared_length == 0 {
                 self.records[self.record.suffix.clone()].clone_into(&mut self.key);
             }
@@ -411,7 +445,7 @@ mod tests {
             };
             let keys = BTreeSet::from_iter((0..key_count).map(|_| draw_key(prefix_length)));
             let (mut builder, mut block) = (BlockBuilder::default(), Vec::new());
-            keys.iter().for_each(|key| _ = builder.add_record(key, Some(key)));
+            keys.iter().for_each(|key| builder.add_record(key, Some(key)));
             builder.finish_into(&mut block);
 
             let targets = (0..100).map(|index| draw_key(prefix_length.saturating_sub(index % 3)));

@@ -6,6 +6,7 @@ use flushline_device::{BlockDevice, IoCommand};
 use flushline_protocol::{ClusterId, ShardId};
 use flushline_random::derive_seed;
 
+use crate::io::pad_to_sectors;
 use crate::manifest::{Manifest, Superblock};
 use crate::space::{Allocator, Extent};
 use crate::table::{BuiltTable, Run, TableBuilder};
@@ -74,7 +75,7 @@ pub fn measure_table<'a>(
         batch.builder.add_record(key, value);
     }
     batch.finish_table()?;
-    Ok((batch.tables.first().map_or(0, |built| built.data.len() as u64), max_bytes))
+    Ok((batch.tables.first().map_or(0, |built| built.table.extent.length.into()), max_bytes))
 }
 
 /// Formats a device with sorted records, an empty log and applied position 0:0.
@@ -112,7 +113,11 @@ impl<'a> BulkLoader<'a> {
         for BuiltTable { mut table, data, .. } in tables {
             let Extent { id, length, .. } = *table.extent;
             table.extent = self.allocator.allocate_table(id, length as usize)?;
-            write_padded(self.device, self.config, table.extent.offset, data)?;
+            self.device.execute_command(IoCommand::Write {
+                offset: table.extent.offset,
+                data,
+                fua: false,
+            })?;
             self.run.tables.push(table);
         }
         Ok(())
@@ -164,9 +169,9 @@ pub(crate) fn write_padded(
     device: &mut dyn BlockDevice,
     config: StoreConfig,
     offset: u64,
-    mut data: Vec<u8>,
+    data: Vec<u8>,
 ) -> Result<(), StoreError> {
-    data.resize(data.len().next_multiple_of(config.sector_bytes as usize), 0);
-    device.execute_command(IoCommand::Write { offset, data: data.into(), fua: false })?;
+    let data = pad_to_sectors(data, config.sector_bytes).into();
+    device.execute_command(IoCommand::Write { offset, data, fua: false })?;
     Ok(())
 }

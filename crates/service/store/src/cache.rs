@@ -33,6 +33,8 @@ const MAX_EXCESS_BYTES: usize = 64 << 20;
 const MAX_PENDING_READS: Limit<usize> = Limit::new(LimitName::PendingReads, 2048);
 /// Only this many of the oldest reads can time out. The others may just be queued behind them.
 const MAX_TIMED_READS: usize = 256;
+/// A block stays in the buffer of its read if the rest of that is at most this fraction of the block.
+const MAX_UNUSED_DIVISOR: usize = 8;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// A read counts as stalled, and later as failed, once it has been pending at this many ticks.
 const READ_STALL_TICKS: u32 = 3;
@@ -48,6 +50,11 @@ pub struct BlockHandle {
 impl BlockHandle {
     pub fn to_range(self) -> Range<usize> {
         self.offset as usize..self.offset as usize + self.length as usize
+    }
+
+    /// Omits the checksum.
+    pub fn to_content_range(self) -> Range<usize> {
+        self.offset as usize..self.to_range().end.saturating_sub(CHECKSUM_BYTES)
     }
 }
 
@@ -220,9 +227,9 @@ impl BlockCache {
         extent: &Extent,
         handle: BlockHandle,
     ) -> Option<Bytes> {
-        let (id, range) = (BlockId::new(extent, handle), handle.to_range());
+        let id = BlockId::new(extent, handle);
         let data = io.find_unwritten_data(extent.id).filter(|_| !self.bad_blocks.contains(&id))?;
-        Some(data.slice(range.start..range.end - CHECKSUM_BYTES))
+        Some(data.slice(handle.to_content_range()))
     }
 
     /// Starts loading the adjacent blocks `handles`, of which the caller needs the first.
@@ -281,7 +288,7 @@ impl BlockCache {
         &mut self,
         io: &mut IoQueue,
         id: IoId,
-        data: &[u8],
+        data: &Bytes,
     ) -> Vec<BlockReport> {
         let mut reports = Vec::new();
         let Some(PendingCommand { extent, handles, start_round, is_data, .. }) =
@@ -314,7 +321,14 @@ impl BlockCache {
             match block {
                 _ if is_bad => {}
                 Some(block) if start_round.is_some() => {
-                    self.add_block(block_id, Bytes::copy_from_slice(block), is_data)
+                    // A slice keeps the whole buffer allocated.
+                    let fills_buffer = data.len() - block.len() <= block.len() / MAX_UNUSED_DIVISOR;
+                    let block = if fills_buffer {
+                        data.slice_ref(block)
+                    } else {
+                        Bytes::copy_from_slice(block)
+                    };
+                    self.add_block(block_id, block, is_data)
                 }
                 Some(_) => {}
                 None => self.mark_bad(block_id),
@@ -346,7 +360,10 @@ impl BlockCache {
             read.tick_count += 1;
             expired_ids.extend((read.tick_count == READ_TIMEOUT_TICKS).then_some(*id));
         }
-        expired_ids.into_iter().flat_map(|id| self.handle_completion(io, id, &[])).collect()
+        expired_ids
+            .into_iter()
+            .flat_map(|id| self.handle_completion(io, id, &Bytes::new()))
+            .collect()
     }
 
     /// Starts a round and evicts blocks down to `capacity_bytes`. If all `stored_bytes` fit in that,
@@ -387,13 +404,17 @@ impl BlockCache {
         }
     }
 
-    /// Evicts the blocks of deleted tables.
+    /// Forgets the blocks of deleted tables.
     pub fn retain_extents(&mut self, extent_ids: &FxHashSet<u64>) {
         self.bad_blocks.retain(|id| extent_ids.contains(&id.extent_id));
-        self.probation.retain_blocks(|id| extent_ids.contains(&id.extent_id));
-        self.clock.retain(|(id, _)| extent_ids.contains(&id.extent_id));
+        self.evict_extents(|extent_id| !extent_ids.contains(&extent_id));
+    }
+
+    pub fn evict_extents(&mut self, is_evicted: impl Fn(u64) -> bool) {
+        self.probation.retain_blocks(|id| !is_evicted(id.extent_id));
+        self.clock.retain(|(id, _)| !is_evicted(id.extent_id));
         for (_, block) in
-            Arc::make_mut(&mut self.blocks).extract_if(|id, _| !extent_ids.contains(&id.extent_id))
+            Arc::make_mut(&mut self.blocks).extract_if(|id, _| is_evicted(id.extent_id))
         {
             self.size_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
         }

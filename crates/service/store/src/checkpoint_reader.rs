@@ -77,7 +77,7 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
             let (offset, length) = (table.extent.offset, table.extent.length);
             let command =
                 IoCommand::Read { offset, length: length.next_multiple_of(self.sector_bytes) };
-            digest.add_content(table, &(self.execute_read)(command)?[..length as usize]);
+            digest.add_content(table, &(self.execute_read)(command)?);
         }
         Ok(digest == expected)
     }

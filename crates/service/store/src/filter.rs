@@ -1,10 +1,12 @@
 //! A Bloom filter whose probes for one key stay within one cache line. About 1% false positives.
-//! The key digests rule those out if a data block is damaged.
+//! It also holds the *group* of each key, so that a scan within one group skips most tables. The key digests rule out the false positives if a data block is damaged.
 
 use crate::cpu_cache::LINE_BYTES;
 
 const BITS_PER_KEY: usize = 10;
 const PROBE_COUNT: usize = 6;
+/// A key's group is its prefix of this length: in a namespace, the table and a directory or a client.
+pub const GROUP_BYTES: usize = 9;
 
 #[derive(Clone, Copy)]
 pub struct KeyHash(u64);
@@ -40,18 +42,37 @@ impl KeyHash {
     }
 }
 
-pub fn compute_filter_bytes(key_count: usize) -> usize {
-    (key_count * BITS_PER_KEY).div_ceil(8).next_multiple_of(LINE_BYTES)
+/// `hash_count` counts the keys and the groups.
+pub fn compute_filter_bytes(hash_count: usize) -> usize {
+    (hash_count * BITS_PER_KEY).div_ceil(8).next_multiple_of(LINE_BYTES) + 1
 }
 
-pub fn append_filter(output: &mut Vec<u8>, hashes: &[KeyHash]) {
+/// Appends the lines, followed by one byte with the length of a group.
+pub fn append_filter(output: &mut Vec<u8>, key_hashes: &[KeyHash], group_hashes: &[KeyHash]) {
     let start = output.len();
-    let filter_bytes = compute_filter_bytes(hashes.len());
+    let filter_bytes = compute_filter_bytes(key_hashes.len() + group_hashes.len());
     output.resize(start + filter_bytes, 0);
-    for hash in hashes {
+    output[start + filter_bytes - 1] = GROUP_BYTES as u8;
+    key_hashes.iter().chain(group_hashes).for_each(|hash| {
         let line = &mut output[start + hash.get_line_offset(filter_bytes)..][..LINE_BYTES];
         hash.list_probes().for_each(|(index, mask)| line[index] |= mask);
-    }
+    });
+}
+
+/// Returns the hash of the group that has all keys in `start..end`, if there is one.
+pub fn hash_enclosing_group(start: &[u8], end: &[u8]) -> Option<KeyHash> {
+    let group = start.get(..GROUP_BYTES)?;
+    let last_index = group.iter().rposition(|byte| *byte < u8::MAX)?;
+    let is_next_group = |(last, others): (&u8, &[u8])| {
+        *others == group[..last_index] && *last == group[last_index] + 1
+    };
+    (end.starts_with(group) || end.split_last().is_some_and(is_next_group))
+        .then(|| KeyHash::new(group))
+}
+
+/// Before disk format 6, a filter has only lines, and no groups.
+pub fn has_groups(filter: &[u8]) -> bool {
+    filter.as_chunks::<LINE_BYTES>().1 == [GROUP_BYTES as u8]
 }
 
 /// The part of a filter that holds the probes of one key.

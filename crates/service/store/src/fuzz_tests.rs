@@ -27,7 +27,7 @@ fn write_batch_decoder_survives_mutations() {
 #[test]
 fn block_decoder_survives_mutations() {
     let (mut builder, mut block) = (BlockBuilder::default(), Vec::new());
-    (0..100u32).for_each(|key| _ = builder.add_record(&key.to_be_bytes(), Some(b"v")));
+    (0..100u32).for_each(|key| builder.add_record(&key.to_be_bytes(), Some(b"v")));
     builder.finish_into(&mut block);
     fuzz_decoder(&block, |data| {
         let (block, target) = (Bytes::from(data), 40u32.to_be_bytes());
@@ -77,7 +77,7 @@ fn superblock_and_manifest_decoders_survive_mutations() {
 fn filter_has_no_false_negatives_and_few_false_positives() {
     let hash_key = |key: u32| KeyHash::new(&key.to_be_bytes());
     let mut filter = Vec::new();
-    append_filter(&mut filter, &Vec::from_iter((0..10_000).map(hash_key)));
+    append_filter(&mut filter, &Vec::from_iter((0..10_000).map(hash_key)), &[]);
     assert!((0..10_000).all(|key| may_contain(&filter, hash_key(key))));
     let false_positives = (10_000..110_000).filter(|key| may_contain(&filter, hash_key(*key)));
     assert!(false_positives.count() < 1500);

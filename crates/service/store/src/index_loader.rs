@@ -10,7 +10,7 @@ use crate::volume::Volume;
 use crate::{CacheMiss, ReadToken};
 
 /// Low enough that the reads of requests hardly queue behind these.
-const MAX_PENDING_READS: usize = 8;
+const MAX_PENDING_READS: usize = 32;
 /// The loaded blocks take at most this fraction of the cache.
 const CACHE_DIVISOR: usize = 3;
 

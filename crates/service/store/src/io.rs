@@ -60,6 +60,11 @@ pub struct IoQueue {
     error: Option<StoreError>,
 }
 
+pub fn pad_to_sectors(mut data: Vec<u8>, sector_bytes: u32) -> Vec<u8> {
+    data.resize(data.len().next_multiple_of(sector_bytes as usize), 0);
+    data
+}
+
 impl IoQueue {
     pub fn new(sector_bytes: u32) -> Self {
         Self {
@@ -131,12 +136,17 @@ impl IoQueue {
     }
 
     /// Pads `data` with zeros to whole sectors.
-    pub fn submit_extent_write(&mut self, extent: Arc<Extent>, mut data: Vec<u8>) -> IoId {
+    pub fn submit_extent_write(&mut self, extent: Arc<Extent>, data: Vec<u8>) -> IoId {
+        self.submit_padded_write(extent, pad_to_sectors(data, self.sector_bytes as u32).into())
+    }
+
+    /// Like `submit_extent_write`, for `data` of whole sectors.
+    pub fn submit_padded_write(&mut self, extent: Arc<Extent>, data: Bytes) -> IoId {
+        let offset = extent.offset;
         if extent.fragments.is_empty() {
-            return self.submit_write(extent.offset, data, Purpose::ExtentWrite(extent));
+            let command = IoCommand::Write { offset, data, fua: false };
+            return self.submit_command(command, Purpose::ExtentWrite(extent));
         }
-        data.resize(data.len().next_multiple_of(self.sector_bytes as usize), 0);
-        let (offset, data) = (extent.offset, Bytes::from(data));
         let mut remaining = data.clone();
         let parts = extent.iter_disk_ranges(0..data.len() as u64).map(|range| {
             let data = remaining.split_to((range.end - range.start) as usize);
@@ -200,13 +210,13 @@ impl IoQueue {
     }
 
     /// Pads `data` with zeros to whole sectors.
-    pub fn submit_write(&mut self, offset: u64, mut data: Vec<u8>, purpose: Purpose) -> IoId {
-        data.resize(data.len().next_multiple_of(self.sector_bytes as usize), 0);
+    pub fn submit_write(&mut self, offset: u64, data: Vec<u8>, purpose: Purpose) -> IoId {
+        let data = pad_to_sectors(data, self.sector_bytes as u32).into();
         let fua = matches!(
             purpose,
             Purpose::SuperblockWrite | Purpose::IdentityWrite | Purpose::WatermarkWrite
         );
-        self.submit_command(IoCommand::Write { offset, data: Bytes::from(data), fua }, purpose)
+        self.submit_command(IoCommand::Write { offset, data, fua }, purpose)
     }
 
     pub fn submit_reservation(&mut self, end_offset: u64) {
@@ -282,7 +292,7 @@ impl IoQueue {
     }
 
     pub fn is_writing_identity(&self) -> bool {
-        self.in_flight.values().any(|purpose| matches!(purpose, Purpose::IdentityWrite))
+        self.iter_writes().any(|(_, purpose)| matches!(purpose, Purpose::IdentityWrite))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -291,8 +301,7 @@ impl IoQueue {
 
     /// Whether every log, extent and watermark write up to `id` has completed.
     pub fn has_completed_writes(&self, id: IoId) -> bool {
-        let mut purposes = self.in_flight.range(..=id).map(|(_, purpose)| purpose);
-        !purposes.any(|purpose| {
+        !self.iter_writes().take_while(|(other, _)| *other <= id).any(|(_, purpose)| {
             matches!(purpose, Purpose::LogWrite | Purpose::ExtentWrite(_) | Purpose::WatermarkWrite)
         })
     }
@@ -310,9 +319,14 @@ impl IoQueue {
     }
 
     pub fn iter_extent_writes(&self) -> impl Iterator<Item = (IoId, &Extent)> {
-        self.in_flight.iter().filter_map(|(id, purpose)| match purpose {
-            Purpose::ExtentWrite(extent) => Some((*id, &**extent)),
+        self.iter_writes().filter_map(|(id, purpose)| match purpose {
+            Purpose::ExtentWrite(extent) => Some((id, &**extent)),
             _ => None,
         })
+    }
+
+    /// Yields the writes in flight in order, without passing the reads, of which there may be thousands.
+    fn iter_writes(&self) -> impl Iterator<Item = (IoId, &Purpose)> {
+        self.writes.keys().filter_map(|id| Some((*id, self.in_flight.get(id)?)))
     }
 }

@@ -41,6 +41,8 @@ pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
 pub struct KeyPrefix(u128, u32);
 
 impl KeyPrefix {
+    pub const MAX: Self = Self(u128::MAX, u32::MAX);
+
     #[inline(always)]
     pub fn new(key: &[u8]) -> Self {
         let Some(first) = key.first_chunk() else {
@@ -56,6 +58,11 @@ impl KeyPrefix {
         };
         let high = u128::from(u64::from_be_bytes(*first)) << 64 | u128::from(load_up_to(16));
         Self(high, load_up_to(20) as u32)
+    }
+
+    #[inline(always)]
+    pub fn get_first_byte(self) -> u8 {
+        (self.0 >> 120) as u8
     }
 
     /// The first 16 bytes.

@@ -10,8 +10,9 @@ use flushline_protocol::KeyRange;
 use crate::CacheMiss;
 use crate::block::BlockCursor;
 use crate::cache::{BlockHandle, BlockId, BlockSet};
+use crate::cpu_cache::prefetch_line;
 use crate::cursors::{Cursor, merge_cursors};
-use crate::filter::KeyHash;
+use crate::filter::{FilterLine, KeyHash, has_groups, hash_enclosing_group};
 use crate::key::count_shared_bytes;
 use crate::memtable::{Memtable, Visibility};
 use crate::table::{Run, Table};
@@ -58,7 +59,7 @@ impl Merge<'_> {
             .iter()
             .filter_map(|memtable| memtable.seek(next_key, end, self.visibility));
         cursors.extend(memtables.map(Cursor::Memtable));
-        self.seek_runs(volume, next_key, |block, run| cursors.push(Cursor::Run(block, run)))?;
+        self.seek_runs(volume, next_key, end, |block, run| cursors.push(Cursor::Run(block, run)))?;
         // A key that shares more than this with the previous one differs from `end` as that does.
         let mut end_length = usize::MAX;
         let (advance_run, mut flow) = (
@@ -86,7 +87,7 @@ impl Merge<'_> {
         key: &[u8],
     ) -> Result<Vec<(BlockCursor, CachedBlocks)>, CacheMiss> {
         let mut cursors = Vec::with_capacity(self.runs.len());
-        self.seek_runs(volume, key, |block, run| cursors.push((block, run)))?;
+        self.seek_runs(volume, key, None, |block, run| cursors.push((block, run)))?;
         let cursors = cursors.into_iter();
         cursors.map(|(block, run)| Ok((block, run.into_cached_blocks(self, volume)?))).collect()
     }
@@ -131,18 +132,35 @@ impl Merge<'_> {
         id.is_some_and(|id| self.skipped_blocks.contains(&id))
     }
 
-    /// Calls `add_cursor` for each run that has a key at or above `key`.
+    /// Calls `add_cursor` for each run that has a key at or above `key`. It may omit those that have none below `end`.
     fn seek_runs<'a>(
         &'a self,
         volume: &mut Volume,
         key: &[u8],
+        end: Option<&'a [u8]>,
         mut add_cursor: impl FnMut(BlockCursor, RunCursor<'a>),
     ) -> Result<(), CacheMiss> {
+        let mut starts = Vec::from_iter(self.runs.iter().map(|run| {
+            let key = if run.start_key.is_empty() { key } else { key.max(&run.start_key) };
+            (run.find_tables(key), key)
+        }));
+        if let Some(hash) = end.and_then(|end| hash_enclosing_group(key, end)) {
+            // If the first table lacks the group, its last key is above the group, and so are the later tables.
+            let find_line = |tables: &'a [Table]| {
+                let filter = tables.first().map(|table| volume.find_loaded_filter(table));
+                filter
+                    .filter(|filter| has_groups(filter))
+                    .map(|filter| FilterLine::new(filter, hash))
+            };
+            let lines = starts.iter().filter_map(|(tables, _)| find_line(tables));
+            lines.for_each(|line| prefetch_line(&line.0[0]));
+            starts
+                .retain(|(tables, _)| find_line(tables).is_none_or(|line| line.may_contain(hash)));
+        }
         // Continue after a miss, so that the reads of all runs overlap.
         let mut result = Ok(());
-        for run in self.runs {
-            let key = key.max(&run.start_key);
-            match RunCursor::seek(self, volume, run.find_tables(key), key) {
+        for (tables, key) in starts {
+            match RunCursor::seek(self, volume, tables, key, end) {
                 Ok(Some((block, run))) => add_cursor(block, run),
                 Ok(None) => {}
                 Err(miss) => result = Err(miss),
@@ -164,8 +182,9 @@ pub struct CachedBlocks {
 struct RunCursor<'a> {
     table: &'a Table,
     later_tables: &'a [Table],
-    /// `None` in a resident table, whose records are all in one block.
-    index: Option<BlockCursor>,
+    index: BlockCursor,
+    /// Limits the read-ahead.
+    end: Option<&'a [u8]>,
 }
 
 impl<'a> RunCursor<'a> {
@@ -175,19 +194,16 @@ impl<'a> RunCursor<'a> {
         volume: &mut Volume,
         mut tables: &'a [Table],
         key: &[u8],
+        end: Option<&'a [u8]>,
     ) -> Result<Option<(BlockCursor, Self)>, CacheMiss> {
         while let Some(table) = tables.split_off_first() {
-            if let Some(resident) = table.get_resident() {
-                let block = volume.require_decoded(table, Ok(resident.seek(key)))?;
-                return Ok(Some((block, Self { table, later_tables: tables, index: None })));
-            }
             if merge.is_skipped(table, Some(table.index)) {
                 continue;
             }
-            let index = volume.inspect_block(table, table.index, Clone::clone)?;
-            let mut index = volume.require_decoded(table, BlockCursor::seek(index, key))?;
-            if let Some(block) = seek_block(merge, volume, table, &mut index, key)? {
-                return Ok(Some((block, Self { table, later_tables: tables, index: Some(index) })));
+            let index = volume.seek_index(table, key)?;
+            let mut cursor = Self { table, later_tables: tables, index, end };
+            if let Some(block) = cursor.seek_block(merge, volume, key)? {
+                return Ok(Some((block, cursor)));
             }
         }
         Ok(None)
@@ -201,55 +217,57 @@ impl<'a> RunCursor<'a> {
         volume: &mut Volume,
     ) -> Result<bool, CacheMiss> {
         volume.require_decoded(self.table, block.advance().map(Some))?;
-        if let Some(index) = &mut self.index
-            && volume.require_decoded(self.table, index.advance().map(Some))?
-            && let Some(next) = seek_block(merge, volume, self.table, index, &[])?
+        if self.advance_index(volume)?
+            && let Some(next) = self.seek_block(merge, volume, &[])?
         {
             *block = next;
             return Ok(true);
         }
-        let next = Self::seek(merge, volume, self.later_tables, &[])?;
+        let next = Self::seek(merge, volume, self.later_tables, &[], self.end)?;
         Ok(next.map(|next| (*block, *self) = next).is_some())
     }
 
-    /// Returns as many of the table's next blocks as are cached, up to the read-ahead.
+    /// Returns false at the table's end.
+    fn advance_index(&mut self, volume: &mut Volume) -> Result<bool, CacheMiss> {
+        volume.require_decoded(self.table, self.index.advance().map(Some))
+    }
+
+    /// Moves past skipped blocks, and seeks `key` in the next one. Returns `None` at the table's end.
+    fn seek_block(
+        &mut self,
+        merge: &Merge,
+        volume: &mut Volume,
+        key: &[u8],
+    ) -> Result<Option<BlockCursor>, CacheMiss> {
+        while merge.is_skipped(self.table, decode_handle(self.index.value())) {
+            if !self.advance_index(volume)? {
+                return Ok(None);
+            }
+        }
+        let block =
+            volume.read_data_block(self.table, &self.index, merge.read_ahead_count, self.end)?;
+        volume.require_decoded(self.table, BlockCursor::seek(block, key)).map(Some)
+    }
+
+    /// Returns as many of the table's next blocks as are in memory. The read-ahead limits those from the cache.
     fn into_cached_blocks(
         mut self,
         merge: &Merge,
         volume: &mut Volume,
     ) -> Result<CachedBlocks, CacheMiss> {
         let (table, mut blocks) = (self.table, VecDeque::new());
+        let max_count = table.get_resident().map_or(merge.read_ahead_count, |_| usize::MAX);
         let reaches_end = loop {
-            let Some(index) = &mut self.index else { break self.later_tables.is_empty() };
-            if !volume.require_decoded(table, index.advance().map(Some))? {
+            if !self.advance_index(volume)? {
                 break self.later_tables.is_empty();
             }
-            let handle = volume.require_decoded(table, Ok(decode_handle(index.value())))?;
-            match volume.cache.get_block(BlockId::new(&table.extent, handle)) {
+            let handle = volume.require_decoded(table, Ok(decode_handle(self.index.value())))?;
+            match volume.find_loaded_block(table, handle) {
                 _ if merge.is_skipped(table, Some(handle)) => {}
-                Some(block) if blocks.len() < merge.read_ahead_count => {
-                    blocks.push_back(block.clone())
-                }
+                Some(block) if blocks.len() < max_count => blocks.push_back(block),
                 _ => break false,
             }
         };
         Ok(CachedBlocks { blocks, table_offset: table.extent.offset, reaches_end })
     }
-}
-
-/// Moves `index` past skipped blocks, and seeks `key` in its block. Returns `None` at the table's end.
-fn seek_block(
-    merge: &Merge,
-    volume: &mut Volume,
-    table: &Table,
-    index: &mut BlockCursor,
-    key: &[u8],
-) -> Result<Option<BlockCursor>, CacheMiss> {
-    while merge.is_skipped(table, decode_handle(index.value())) {
-        if !volume.require_decoded(table, index.advance().map(Some))? {
-            return Ok(None);
-        }
-    }
-    let block = volume.read_data_block(table, index, merge.read_ahead_count)?;
-    volume.require_decoded(table, BlockCursor::seek(block, key)).map(Some)
 }

@@ -105,13 +105,14 @@ impl StepInput {
             .filter_map(|memtable| memtable.seek(next_key, None, Visibility::Saved));
         let runs = runs.into_iter().map(|(block, later_blocks)| Cursor::Run(block, later_blocks));
         let cursors = memtables.map(Cursor::Memtable).chain(runs).collect();
-        let result = merge_cursors(cursors, next_key, advance_run, |(key, value), _| {
-            if builder.try_add_record(key, value) {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            }
-        });
+        let result =
+            merge_cursors(cursors, next_key, advance_run, |(key, value), shared_length| {
+                if builder.try_add_record(key, shared_length, value) {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                }
+            });
         let is_exhausted = match result {
             Ok(flow) => flow.is_continue(),
             Err(Interrupt::MissingBlock) => {

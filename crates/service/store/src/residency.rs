@@ -15,15 +15,17 @@ use crate::cache::{BlockHandle, BlockId};
 use crate::encoding::verify_checksum;
 use crate::filter::KeyHash;
 use crate::io::Purpose;
-use crate::resident::{MAX_EXPANSION_FACTOR, Residency, ResidentTableBuilder};
+use crate::resident::{MAX_EXPANSION_FACTOR, Residency, ResidentTable};
 use crate::space::Extent;
 use crate::table::Run;
 use crate::volume::{Volume, decode_handle};
 
-/// An estimate of the size of a resident table, as a multiple of its size on the disk.
-const TYPICAL_EXPANSION_FACTOR: u64 = 2;
+/// An estimate of the size of a resident table's index, as a fraction of its size on the disk.
+const TYPICAL_INDEX_DIVISOR: u64 = 4;
+/// A run of more than this multiple of the cache is not loaded, because few lookups would find its loaded part.
+const MAX_RUN_CACHE_FACTOR: u64 = 8;
 /// Spreads the work of replicas that start together.
-const LOADED_BYTES_PER_TICK: usize = 8 << 20;
+const LOADED_BYTES_PER_TICK: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct ResidencyManager {
@@ -49,6 +51,7 @@ enum LoadState {
 pub struct LoadStep {
     extent_id: u64,
     index: BlockHandle,
+    filter: Option<BlockHandle>,
     data: Bytes,
     result: OnceLock<Residency>,
 }
@@ -59,14 +62,15 @@ fn compute_budget(cache_bytes: usize, runs: &[Arc<Run>]) -> u64 {
     let (cache_bytes, tree_bytes) =
         (cache_bytes as u64, runs.iter().map(|run| run.size_bytes()).sum());
     let max_bytes = cache_bytes / 8 * 7;
-    (TYPICAL_EXPANSION_FACTOR * max_bytes.saturating_sub(tree_bytes))
+    ((TYPICAL_INDEX_DIVISOR + 1) * max_bytes.saturating_sub(tree_bytes))
         .clamp(cache_bytes / 4, max_bytes.max(cache_bytes / 4))
 }
 
 /// Counts the newest runs that fit in the budget. The output of their compaction should be resident.
 pub fn count_fitting_runs(cache_bytes: usize, runs: &[Arc<Run>]) -> usize {
     let fitting = runs.iter().scan(compute_budget(cache_bytes, runs), |free_bytes, run| {
-        *free_bytes = free_bytes.checked_sub(TYPICAL_EXPANSION_FACTOR * run.size_bytes())?;
+        let size_bytes = run.size_bytes();
+        *free_bytes = free_bytes.checked_sub(size_bytes + size_bytes / TYPICAL_INDEX_DIVISOR)?;
         Some(())
     });
     fitting.count()
@@ -111,7 +115,9 @@ impl ResidencyManager {
         }
         let loadable_bytes = std::mem::take(&mut self.loadable_bytes);
         let mut free_bytes = compute_budget(cache_bytes, runs) as usize;
-        for table in runs.iter().flat_map(|run| &run.tables) {
+        let max_run_bytes = MAX_RUN_CACHE_FACTOR * cache_bytes as u64;
+        let runs = runs.iter().take_while(|run| run.size_bytes() <= max_run_bytes);
+        for table in runs.flat_map(|run| &run.tables) {
             match &table.residency {
                 Residency::Present(resident) => {
                     free_bytes = free_bytes.saturating_sub(resident.size_bytes())
@@ -138,10 +144,10 @@ impl ResidencyManager {
         let mut tables = runs.iter().flat_map(|run| &run.tables);
         self.state =
             tables.find(|table| table.extent.id == extent.id).map_or(LoadState::Idle, |table| {
-                let data = data.slice(..data.len().min(extent.length as usize));
                 let step = LoadStep {
                     extent_id: extent.id,
                     index: table.index,
+                    filter: table.filter,
                     data,
                     result: OnceLock::new(),
                 };
@@ -161,14 +167,14 @@ impl ResidencyManager {
 
     /// Uses the result of the prepared step, and first computes it if no other thread has. Returns whether
     /// there was one.
-    pub fn finish_step(&mut self, runs: &mut [Arc<Run>], volume: &Volume) -> bool {
+    pub fn finish_step(&mut self, runs: &mut [Arc<Run>], volume: &mut Volume) -> bool {
         let Some(step) = self.get_prepared_step() else { return false };
         let is_intact = volume.cache.bad_blocks.iter().all(|id| id.extent_id != step.extent_id);
-        set_residency(
-            runs,
-            step.extent_id,
-            if is_intact { step.run().clone() } else { Residency::Refused },
-        );
+        let residency = if is_intact { step.run().clone() } else { Residency::Refused };
+        if matches!(residency, Residency::Present(_)) {
+            volume.cache.evict_extents(|extent_id| extent_id == step.extent_id);
+        }
+        set_residency(runs, step.extent_id, residency);
         self.state = LoadState::Idle;
         true
     }
@@ -177,30 +183,31 @@ impl ResidencyManager {
 impl LoadStep {
     /// Damage is left to the scrub and to the reads of blocks.
     pub fn run(&self) -> &Residency {
-        self.result.get_or_init(|| decode_table(self).unwrap_or(Residency::Refused))
+        self.result.get_or_init(|| decode_table(self).into())
     }
 }
 
-fn decode_table(LoadStep { extent_id, index, data, .. }: &LoadStep) -> Option<Residency> {
-    let open_block = |handle: BlockHandle| {
+fn decode_table(
+    LoadStep { extent_id, index, filter, data, .. }: &LoadStep,
+) -> Option<ResidentTable> {
+    let verify_block = |handle: BlockHandle| {
         let seed = BlockId { extent_id: *extent_id, offset: handle.offset }.to_checksum_seed();
-        let block = verify_checksum(data.get(handle.to_range())?, seed)?;
-        BlockCursor::seek(data.slice_ref(block), &[]).ok()?
+        verify_checksum(data.get(handle.to_range())?, seed)
     };
+    let open_block = |handle| BlockCursor::seek(data.slice_ref(verify_block(handle)?), &[]).ok()?;
+    filter.map_or(Some(&[][..]), verify_block)?;
     let mut index = open_block(*index)?;
-    let (mut builder, mut hashes) =
-        (ResidentTableBuilder::new(data.len()), Vec::with_capacity(data.len() / 16));
+    let (mut handles, mut hashes) = (Vec::new(), Vec::with_capacity(data.len() / 16));
     loop {
-        let mut block = open_block(decode_handle(index.value())?)?;
-        let mut next_shared_length = Some(0);
-        while let Some(shared_length) = next_shared_length {
-            let key = block.key();
-            hashes.push(KeyHash::new(key));
-            builder.add_record(key, block.value(), shared_length);
-            next_shared_length = block.advance_and_compare().ok()?;
+        let handle = decode_handle(index.value())?;
+        let mut block = open_block(handle)?;
+        handles.push(handle);
+        hashes.push(KeyHash::new(block.key()));
+        while block.advance().ok()? {
+            hashes.push(KeyHash::new(block.key()));
         }
         if !index.advance().ok()? {
-            return Some(builder.finish(&hashes, data.len()));
+            return ResidentTable::index_records(data.clone(), &handles, *filter, &hashes);
         }
     }
 }

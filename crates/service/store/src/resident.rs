@@ -1,97 +1,122 @@
-//! A whole table in memory, with complete keys and a hash index.
+//! A whole table in memory, as it is on the disk, with a hash index of its records.
 //!
-//! A search of the cached blocks decodes about 16 records and follows ten dependent pointers. Here a
-//! lookup takes one slot and one record, and a scan or a merge copies no key. It needs about twice the
-//! memory of the blocks, so [`crate::residency`] decides which tables get it.
+//! A search of the cached blocks takes two binary searches, and follows ten dependent pointers. Here a slot
+//! names the record, and only its key remains to be verified, from the preceding restart on. The index adds
+//! about a quarter to the table, and [`crate::residency`] decides which tables get one.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::block::{BlockCursor, append_complete_record, decode_complete_record};
-use crate::cpu_cache::prefetch_line;
-use crate::filter::KeyHash;
-use crate::key::{KeyPrefix, compare_keys};
+use crate::block::{RESTART_INTERVAL, match_record, visit_locations};
+use crate::cache::BlockHandle;
+use crate::cpu_cache::{prefetch_bytes, prefetch_line};
+use crate::filter::{FilterLine, KeyHash, may_contain};
 
-/// A seek finds every this many-th record by a binary search.
-const SAMPLE_INTERVAL: usize = 8;
-/// A table whose keys compress better than this stays in blocks.
-pub const MAX_EXPANSION_FACTOR: usize = 5;
+/// Bounds the memory of a resident table, as a multiple of its size on the disk. A record has at least four bytes.
+pub const MAX_EXPANSION_FACTOR: usize = 3;
+/// More prefetches would wait for each other.
+const MAX_PREFETCHED_BYTES: usize = 640;
 
 #[derive(Clone, Default)]
 pub enum Residency {
     #[default]
     Absent,
-    /// The table is damaged or expands too much, so it is never loaded.
+    /// The table is damaged or too large for its slots, so it is never loaded.
     Refused,
     Present(Arc<ResidentTable>),
 }
 
+impl From<Option<ResidentTable>> for Residency {
+    fn from(table: Option<ResidentTable>) -> Self {
+        table.map_or(Self::Refused, |table| Self::Present(Arc::new(table)))
+    }
+}
+
 pub struct ResidentTable {
-    /// Complete records; see [`append_complete_record`].
-    records: Bytes,
-    /// Zero, or a record's offset plus 1 in the bits of `offset_mask` and its hash in the others. Half of
-    /// them are used, with linear probing.
+    data: Bytes,
+    /// A copy, whose lines are aligned like the CPU's. It is a sixth of `slots`, and so more often cached.
+    filter: Box<[u8]>,
+    /// Zero, or a [`Location`] in the bits of `location_mask` and its key's hash in the others. Three fifths
+    /// of them are used, with linear probing.
     slots: Box<[u32]>,
-    offset_mask: u32,
-    samples: Vec<(KeyPrefix, u32)>,
+    location_mask: u32,
+    mean_record_bytes: usize,
 }
 
-pub struct ResidentTableBuilder {
-    records: Vec<u8>,
-    offsets: Vec<u32>,
-    samples: Vec<(KeyPrefix, u32)>,
+/// A record: the offset of its restart in the table, and the number of records before it from there on.
+struct Location {
+    restart_offset: usize,
+    skipped_count: usize,
 }
 
-impl ResidentTableBuilder {
-    /// `table_bytes` is the expected size of a table on the disk.
-    pub fn new(table_bytes: usize) -> Self {
-        let record_count = table_bytes / 16;
-        Self {
-            records: Vec::with_capacity(3 * table_bytes),
-            offsets: Vec::with_capacity(record_count),
-            samples: Vec::with_capacity(record_count / SAMPLE_INTERVAL),
-        }
-    }
-
-    /// `key` must be greater than the previous key. `shared_length` is what they share, or 0.
+impl Location {
+    /// The result is positive.
     #[inline(always)]
-    pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>, shared_length: usize) {
-        let offset = self.records.len() as u32;
-        if self.offsets.len().is_multiple_of(SAMPLE_INTERVAL) {
-            self.samples.push((KeyPrefix::new(key), offset));
-        }
-        self.offsets.push(offset);
-        append_complete_record(&mut self.records, shared_length, (key, value));
+    fn encode(self) -> usize {
+        (self.restart_offset + 1) * RESTART_INTERVAL + self.skipped_count
     }
 
-    /// `hashes` are those of the added keys, and `table_bytes` is the size of their table on the disk.
-    /// Afterwards the builder is empty.
-    pub fn finish(&mut self, hashes: &[KeyHash], table_bytes: usize) -> Residency {
-        let mut table = ResidentTable {
-            offset_mask: (self.records.len() as u32 + 1).next_power_of_two() - 1,
-            records: Bytes::copy_from_slice(&self.records),
-            slots: vec![0; 2 * self.offsets.len() + 1].into(),
-            samples: self.samples.clone(),
-        };
-        for (&hash, offset) in std::iter::zip(hashes, &self.offsets) {
-            let mut index = table.get_first_slot_index(hash);
-            while table.slots[index] != 0 {
-                index = table.get_next_slot_index(index);
-            }
-            table.slots[index] = hash.to_u32() & !table.offset_mask | (offset + 1);
+    #[inline(always)]
+    fn decode(encoded: usize) -> Self {
+        Self {
+            restart_offset: encoded / RESTART_INTERVAL - 1,
+            skipped_count: encoded % RESTART_INTERVAL,
         }
-        self.records.clear();
-        self.offsets.clear();
-        self.samples.clear();
-        let is_small = table.size_bytes() <= MAX_EXPANSION_FACTOR * table_bytes;
-        if is_small { Residency::Present(Arc::new(table)) } else { Residency::Refused }
     }
 }
 
 impl ResidentTable {
+    /// `data` is a verified table with `data_blocks`, and `hashes` are those of its keys. Returns `None` if
+    /// a block is malformed, or if a slot cannot hold an offset.
+    pub fn index_records(
+        data: Bytes,
+        data_blocks: &[BlockHandle],
+        filter: Option<BlockHandle>,
+        hashes: &[KeyHash],
+    ) -> Option<Self> {
+        let records_bytes = data_blocks.last()?.to_range().end;
+        let end = Location { restart_offset: records_bytes, skipped_count: 0 }.encode();
+        let mut table = Self {
+            filter: filter.map_or(&[][..], |handle| &data[handle.to_content_range()]).into(),
+            slots: vec![0; hashes.len() * 5 / 3 + 1].into(),
+            location_mask: u32::try_from(end.next_power_of_two() - 1).ok()?,
+            mean_record_bytes: records_bytes.checked_div(hashes.len())?,
+            data: data.clone(),
+        };
+        let mut hashes = hashes.iter();
+        for handle in data_blocks {
+            let insert_record = |offset, skipped_count| {
+                let hash = *hashes.next().expect("each record has a hash");
+                let restart_offset = handle.offset as usize + offset;
+                table.insert_location(hash, Location { restart_offset, skipped_count });
+            };
+            visit_locations(&data[handle.to_content_range()], insert_record).ok()?;
+        }
+        Some(table)
+    }
+
+    #[inline(always)]
+    fn insert_location(&mut self, hash: KeyHash, location: Location) {
+        let mut index = self.get_first_slot_index(hash);
+        while self.slots[index] != 0 {
+            index = self.get_next_slot_index(index);
+        }
+        self.slots[index] = hash.to_u32() & !self.location_mask | location.encode() as u32;
+    }
+
     pub fn size_bytes(&self) -> usize {
-        self.records.len() + size_of_val(&*self.slots) + size_of_val(&*self.samples)
+        self.data.len() + self.filter.len() + size_of_val(&*self.slots)
+    }
+
+    /// Returns `None` if `handle`, which may come from a malformed index, is not within the table.
+    pub fn get_block(&self, handle: BlockHandle) -> Option<Bytes> {
+        Some(self.data.slice_ref(self.data.get(handle.to_content_range())?))
+    }
+
+    /// Empty in the oldest run.
+    pub fn get_filter(&self) -> &[u8] {
+        &self.filter
     }
 
     #[inline(always)]
@@ -104,17 +129,18 @@ impl ResidentTable {
         if index + 1 < self.slots.len() { index + 1 } else { 0 }
     }
 
-    /// Returns the first result of `inspect` for the offset of a record that may have `hash`.
+    /// Returns the first result of `inspect` for the location of a record that may have `hash`.
     #[inline(always)]
-    fn probe_slots<T>(&self, hash: KeyHash, inspect: impl Fn(usize) -> Option<T>) -> Option<T> {
+    fn probe_slots<T>(&self, hash: KeyHash, inspect: impl Fn(Location) -> Option<T>) -> Option<T> {
         let mut index = self.get_first_slot_index(hash);
         loop {
             let slot = self.slots[index];
             if slot == 0 {
                 return None;
             }
-            if slot ^ hash.to_u32() <= self.offset_mask
-                && let Some(result) = inspect((slot & self.offset_mask) as usize - 1)
+            if slot ^ hash.to_u32() <= self.location_mask
+                && let Some(result) =
+                    inspect(Location::decode((slot & self.location_mask) as usize))
             {
                 return Some(result);
             }
@@ -122,54 +148,48 @@ impl ResidentTable {
         }
     }
 
+    /// Prefetches what [`Self::prefetch_record`] reads first.
     #[inline]
     pub fn prefetch_slot(&self, hash: KeyHash) {
-        prefetch_line(&self.slots[self.get_first_slot_index(hash)]);
+        if self.filter.is_empty() {
+            prefetch_line(&self.slots[self.get_first_slot_index(hash)]);
+        } else {
+            prefetch_line(&FilterLine::new(&self.filter, hash).0[0]);
+        }
+    }
+
+    #[inline(always)]
+    fn is_excluded(&self, hash: KeyHash) -> bool {
+        !self.filter.is_empty() && !may_contain(&self.filter, hash)
     }
 
     /// Returns false if no key has `hash`. Otherwise it prefetches the record that probably has.
     #[inline]
     pub fn prefetch_record(&self, hash: KeyHash) -> bool {
-        let offset = self.probe_slots(hash, Some);
-        offset.inspect(|offset| self.prefetch_record_at(*offset)).is_some()
-    }
-
-    #[inline(always)]
-    fn prefetch_record_at(&self, offset: usize) {
-        prefetch_line(&self.records[offset]);
-        prefetch_line(&self.records[(offset + 63).min(self.records.len() - 1)]);
+        let prefetch_records = |Location { restart_offset, skipped_count }| {
+            // A restart is about twice as long as the other records.
+            let end_offset = restart_offset + (skipped_count + 2) * self.mean_record_bytes;
+            let max_offset = self.data.len().min(restart_offset + MAX_PREFETCHED_BYTES);
+            prefetch_bytes(&self.data[restart_offset..end_offset.min(max_offset)]);
+            Some(())
+        };
+        !self.is_excluded(hash) && self.probe_slots(hash, prefetch_records).is_some()
     }
 
     /// `Some(None)` is a tombstone.
     #[inline]
     pub fn find_record(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
-        self.probe_slots(hash, |offset| {
-            let (other, value) = decode_complete_record(&self.records, offset);
-            (other == key).then_some(value)
+        self.probe_slots(hash, |Location { restart_offset, skipped_count }| {
+            match_record(&self.data[restart_offset..], skipped_count, key)
         })
-    }
-
-    /// Returns `None` if every key is below `key`.
-    pub fn seek(&self, key: &[u8]) -> Option<BlockCursor> {
-        let prefix = KeyPrefix::new(key);
-        let count = self.samples.partition_point(|&(other, offset)| {
-            other.is_below(prefix, || {
-                decode_complete_record(&self.records, offset as usize).0 <= key
-            })
-        });
-        let offset = self.samples[count.saturating_sub(1)].1 as usize;
-        let mut cursor = BlockCursor::from_complete_records(self.records.clone(), offset);
-        while compare_keys(cursor.key(), key).is_lt() {
-            if cursor.advance() != Ok(true) {
-                return None;
-            }
-        }
-        Some(cursor)
     }
 }
 
 #[test]
-fn lookups_and_seeks_match_a_sorted_map() {
+fn lookups_match_a_sorted_set() {
+    use crate::block::BlockBuilder;
+    use crate::encoding::append_checksum;
+
     let mut random = flushline_random::Random::new(1);
     let mut draw_key = || {
         let length = [0, 8, 18, 150][random.sample_index(4)];
@@ -180,16 +200,24 @@ fn lookups_and_seeks_match_a_sorted_map() {
     for key_count in (1..400).step_by(7) {
         let keys = std::collections::BTreeSet::from_iter((0..key_count).map(|_| draw_key()));
         let get_value = |key: &[u8]| (!key.len().is_multiple_of(3)).then(|| key.repeat(2));
-        let mut builder = ResidentTableBuilder::new(0);
-        keys.iter().for_each(|key| builder.add_record(key, get_value(key).as_deref(), 0));
-        let hashes = Vec::from_iter(keys.iter().map(|key| KeyHash::new(key)));
-        let Residency::Present(table) = builder.finish(&hashes, 1 << 20) else { unreachable!() };
-        for key in (0..100).map(|_| draw_key()).chain(keys.clone()) {
-            let found = table.find_record(&key, KeyHash::new(&key));
-            let expected = keys.contains(&key).then(|| get_value(&key));
-            assert_eq!(found.map(|value| value.map(<[u8]>::to_vec)), expected);
-            let successor = table.seek(&key).map(|cursor| cursor.key().to_vec());
-            assert_eq!(successor.as_ref(), keys.range(key..).next());
+        let (mut builder, mut data) = (BlockBuilder::default(), Vec::new());
+        let handles = Vec::from_iter(Vec::from_iter(&keys).chunks(50).map(|keys| {
+            let offset = data.len();
+            keys.iter().for_each(|key| builder.add_record(key, get_value(key).as_deref()));
+            builder.finish_into(&mut data);
+            append_checksum(&mut data, offset, 0);
+            BlockHandle { offset: offset as u32, length: (data.len() - offset) as u32 }
+        }));
+        // With equal hashes, a lookup compares its key with every record.
+        for hash_key in [KeyHash::new, |_: &[u8]| KeyHash::new(&[])] {
+            let hashes = Vec::from_iter(keys.iter().map(|key| hash_key(key)));
+            let table =
+                ResidentTable::index_records(data.clone().into(), &handles, None, &hashes).unwrap();
+            for key in (0..100).map(|_| draw_key()).chain(keys.clone()) {
+                let found = table.find_record(&key, hash_key(&key));
+                let expected = keys.contains(&key).then(|| get_value(&key));
+                assert_eq!(found.map(|value| value.map(<[u8]>::to_vec)), expected);
+            }
         }
     }
 }

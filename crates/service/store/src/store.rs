@@ -271,7 +271,7 @@ impl Store {
         self.advance_archive();
         if !self.is_merge_running {
             self.tree.has_new_tables |=
-                self.residency.finish_step(&mut self.tree.runs, &self.volume);
+                self.residency.finish_step(&mut self.tree.runs, &mut self.volume);
         }
         let is_yielding = self.install.is_some() && !self.is_log_awaiting_checkpoint();
         if self.can_run_merge_step() {

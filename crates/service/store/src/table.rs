@@ -12,10 +12,12 @@ use crate::block::{BlockBuilder, RESTART_BYTES};
 use crate::cache::{BlockHandle, BlockId};
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, write_varint};
 use crate::filter::{
-    KeyHash, append_filter, append_key_digests, compute_digest_bytes, compute_filter_bytes,
+    GROUP_BYTES, KeyHash, append_filter, append_key_digests, compute_digest_bytes,
+    compute_filter_bytes,
 };
+use crate::io::pad_to_sectors;
 use crate::key::{KeyPrefix, PrefixedKey, compare_keys};
-use crate::resident::{Residency, ResidentTable, ResidentTableBuilder};
+use crate::resident::{Residency, ResidentTable};
 use crate::space::{ALIGNMENT_BYTES, Allocator, Extent};
 use crate::{StoreConfig, StoreError};
 
@@ -105,7 +107,8 @@ impl Run {
 
 /// A complete table that has no space on the disk yet.
 pub struct EncodedTable {
-    data: Vec<u8>,
+    /// Padded to whole sectors.
+    data: Bytes,
     index: BlockHandle,
     filter: Option<BlockHandle>,
     residency: Residency,
@@ -119,7 +122,8 @@ impl EncodedTable {
 
 pub struct BuiltTable {
     pub table: Table,
-    pub data: Vec<u8>,
+    /// Padded to whole sectors.
+    pub data: Bytes,
 }
 
 /// Builds the consecutive tables of one run.
@@ -137,12 +141,14 @@ pub struct TableBuilder {
     block: BlockBuilder,
     index: BlockBuilder,
     hashes: Vec<KeyHash>,
+    group_hashes: Vec<KeyHash>,
     /// The index in `hashes` of the first key of `block`.
     first_block_key: usize,
     key_digests: Vec<u8>,
     has_records: bool,
-    /// Present if the tables are to be resident.
-    resident: Option<ResidentTableBuilder>,
+    /// Set if the previous record was an omitted tombstone.
+    has_omitted_record: bool,
+    is_resident: bool,
 }
 
 impl TableBuilder {
@@ -161,18 +167,17 @@ impl TableBuilder {
             block: BlockBuilder::default(),
             index: BlockBuilder::default(),
             hashes: Vec::new(),
+            group_hashes: Vec::new(),
             first_block_key: 0,
             key_digests: Vec::new(),
             has_records: false,
-            resident: None,
+            has_omitted_record: false,
+            is_resident: false,
         }
     }
 
     pub fn with_residency(self, is_resident: bool) -> Self {
-        Self {
-            resident: is_resident.then(|| ResidentTableBuilder::new(self.table_bytes as usize)),
-            ..self
-        }
+        Self { is_resident, ..self }
     }
 
     /// An upper bound of the size of the current table.
@@ -186,33 +191,53 @@ impl TableBuilder {
     }
 
     pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.add_measured_record(key, value, self.compute_bytes_with(key, value));
+        self.add_measured_record(key, 0, value, self.compute_bytes_with(key, value));
     }
 
-    /// Adds the record and returns true, unless the table [is full](Self::is_full_for).
+    /// Adds the record and returns true, unless the table [is full](Self::is_full_for). `key` must share at least
+    /// `min_shared_length` bytes with the last key that the builder has accepted.
     #[inline(always)]
-    pub fn try_add_record(&mut self, key: &[u8], value: Option<&[u8]>) -> bool {
+    pub fn try_add_record(
+        &mut self,
+        key: &[u8],
+        min_shared_length: usize,
+        value: Option<&[u8]>,
+    ) -> bool {
         let next_bytes = self.compute_bytes_with(key, value);
         let fits = !self.is_too_large(next_bytes);
         if fits {
-            self.add_measured_record(key, value, next_bytes);
+            self.add_measured_record(key, min_shared_length, value, next_bytes);
         }
         fits
     }
 
     #[inline(always)]
-    fn add_measured_record(&mut self, key: &[u8], value: Option<&[u8]>, size_bytes: u64) {
-        if self.is_oldest_run && value.is_none() {
+    fn add_measured_record(
+        &mut self,
+        key: &[u8],
+        min_shared_length: usize,
+        value: Option<&[u8]>,
+        size_bytes: u64,
+    ) {
+        let is_omitted = self.is_oldest_run && value.is_none();
+        let follows_omitted = std::mem::replace(&mut self.has_omitted_record, is_omitted);
+        if is_omitted {
             return;
         }
-        if !self.is_oldest_run || self.resident.is_some() {
+        let shared_length = self
+            .block
+            .compare_with_last_key(key, if follows_omitted { 0 } else { min_shared_length });
+        if !self.is_oldest_run
+            && key.len() > GROUP_BYTES
+            && (shared_length < GROUP_BYTES || self.hashes.is_empty())
+        {
+            self.group_hashes.push(KeyHash::new(&key[..GROUP_BYTES]));
+        }
+        if !self.is_oldest_run || self.is_resident {
             self.hashes.push(KeyHash::new(key));
         }
         (self.has_records, self.size_bytes) = (true, size_bytes);
-        let shared_length = self.block.add_record(key, value);
-        if let Some(resident) = &mut self.resident {
-            resident.add_record(key, value, shared_length);
-        }
+        self.block.add_compared_record(key, shared_length, value);
         if self.block.size_bytes() >= self.config.block_bytes {
             self.finish_data_block();
         }
@@ -223,8 +248,9 @@ impl TableBuilder {
     pub fn compute_bytes_with(&self, key: &[u8], value: Option<&[u8]>) -> u64 {
         let key_count = self.hashes.len() + 1;
         let digest_bytes = compute_digest_bytes(self.handles.len() + 1, key_count) + CHECKSUM_BYTES;
+        let hash_count = key_count + self.group_hashes.len() + usize::from(key.len() > GROUP_BYTES);
         let filter_bytes =
-            if self.is_oldest_run { 0 } else { compute_filter_bytes(key_count) + digest_bytes };
+            if self.is_oldest_run { 0 } else { compute_filter_bytes(hash_count) + digest_bytes };
         let block_bytes = self.data.len()
             + self.block.compute_encoded_bytes(key)
             + self.index.compute_encoded_bytes(key);
@@ -249,7 +275,7 @@ impl TableBuilder {
 
     fn finish_data_block(&mut self) {
         if self.data.is_empty() {
-            self.data.reserve((self.table_bytes + self.table_bytes / 8) as usize);
+            self.data.reserve((self.table_bytes + 2 * ALIGNMENT_BYTES) as usize);
         }
         self.block.finish_into(&mut self.data);
         let handle = self.seal_block();
@@ -281,8 +307,9 @@ impl TableBuilder {
         if self.data.is_empty() {
             return None;
         }
+        let data_block_count = self.handles.len();
         let filter = (!self.is_oldest_run).then(|| {
-            append_filter(&mut self.data, &self.hashes);
+            append_filter(&mut self.data, &self.hashes, &self.group_hashes);
             self.seal_block()
         });
         if filter.is_some() {
@@ -291,11 +318,18 @@ impl TableBuilder {
         }
         self.index.finish_into(&mut self.data);
         let index = self.seal_block();
-        let data = std::mem::take(&mut self.data);
-        let residency =
-            self.resident.as_mut().map(|builder| builder.finish(&self.hashes, data.len()));
+        let mut data = pad_to_sectors(std::mem::take(&mut self.data), self.config.sector_bytes);
+        if self.is_resident {
+            data.shrink_to_fit();
+        }
+        let data = Bytes::from(data);
+        let residency = self.is_resident.then(|| {
+            let handles = &self.handles[..data_block_count];
+            ResidentTable::index_records(data.clone(), handles, filter, &self.hashes).into()
+        });
         self.handles.clear();
         self.hashes.clear();
+        self.group_hashes.clear();
         self.first_block_key = 0;
         Some(EncodedTable { data, index, filter, residency: residency.unwrap_or_default() })
     }
@@ -306,7 +340,7 @@ impl TableBuilder {
         allocator: &mut Allocator,
         EncodedTable { data, index, filter, residency }: EncodedTable,
     ) -> Result<BuiltTable, StoreError> {
-        let extent = allocator.allocate_fragmented_table(self.extent_id, data.len())?;
+        let extent = allocator.allocate_fragmented_table(self.extent_id, index.to_range().end)?;
         self.extent_id = allocator.generate_id();
         (self.size_bytes, self.max_bytes) = (0, allocator.find_largest_free_bytes());
         let last_key = Bytes::copy_from_slice(self.block.last_key()).into();

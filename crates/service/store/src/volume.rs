@@ -1,12 +1,10 @@
 //! Reads and writes tables through the cache.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 
 use crate::block::{BlockCursor, find_successor};
 use crate::cache::{BlockCache, BlockHandle, BlockId, BlockSet};
-use crate::encoding::{CHECKSUM_BYTES, read_varint};
+use crate::encoding::read_varint;
 use crate::filter::{KeyHash, may_contain, may_have_digest};
 use crate::io::IoQueue;
 use crate::space::Allocator;
@@ -38,12 +36,11 @@ impl Volume {
         // Otherwise the first lookups after each compaction would wait for three reads in turn.
         if table.get_resident().is_none() {
             for handle in table.filter.into_iter().chain([table.index]) {
-                let Range { start, end } = handle.to_range();
-                let block = Bytes::copy_from_slice(&data[start..end - CHECKSUM_BYTES]);
+                let block = Bytes::copy_from_slice(&data[handle.to_content_range()]);
                 self.cache.insert_block(BlockId::new(&table.extent, handle), block);
             }
         }
-        self.io.submit_extent_write(table.extent.clone(), data);
+        self.io.submit_padded_write(table.extent.clone(), data);
         Ok(table)
     }
 
@@ -62,22 +59,49 @@ impl Volume {
         result.ok_or_else(|| self.cache.request_blocks(&mut self.io, table, vec![handle]))
     }
 
-    /// Reads the data block at `index`. A miss also loads up to `read_ahead_count` later blocks.
+    /// Returns a data or index block, if that needs no read.
+    #[inline]
+    pub fn find_loaded_block(&self, table: &Table, handle: BlockHandle) -> Option<Bytes> {
+        if let Some(resident) = table.get_resident() {
+            return resident.get_block(handle);
+        }
+        let cached = self.cache.get_block(BlockId::new(&table.extent, handle)).cloned();
+        cached.or_else(|| self.cache.get_unwritten_block(&self.io, &table.extent, handle))
+    }
+
+    /// Returns the table's filter, or an empty one if it has none in memory.
+    #[inline]
+    pub fn find_loaded_filter<'a>(&'a self, table: &'a Table) -> &'a [u8] {
+        if let Some(resident) = table.get_resident() {
+            return resident.get_filter();
+        }
+        let id = table.filter.map(|handle| BlockId::new(&table.extent, handle));
+        id.and_then(|id| self.cache.get_block(id)).map_or(&[], |filter| filter)
+    }
+
+    /// Returns a cursor on the entry of the first data block whose last key is at least `key`.
+    pub fn seek_index(&mut self, table: &Table, key: &[u8]) -> Result<BlockCursor, CacheMiss> {
+        let index = (self.find_loaded_block(table, table.index))
+            .ok_or_else(|| self.cache.request_blocks(&mut self.io, table, vec![table.index]))?;
+        self.require_decoded(table, BlockCursor::seek(index, key))
+    }
+
+    /// Reads the data block at `index`. A miss also loads up to `read_ahead_count` later blocks that may have
+    /// keys below `end`.
     pub fn read_data_block(
         &mut self,
         table: &Table,
         index: &BlockCursor,
         read_ahead_count: usize,
+        end: Option<&[u8]>,
     ) -> Result<Bytes, CacheMiss> {
         let mut handle = self.require_decoded(table, Ok(decode_handle(index.value())))?;
-        if let Some(block) = self.cache.get_block(BlockId::new(&table.extent, handle)) {
-            return Ok(block.clone());
-        }
-        if let Some(block) = self.cache.get_unwritten_block(&self.io, &table.extent, handle) {
+        if let Some(block) = self.find_loaded_block(table, handle) {
             return Ok(block);
         }
         let (mut index, mut handles) = (index.clone(), vec![handle]);
         while handles.len() <= read_ahead_count
+            && end.is_none_or(|end| index.key() < end)
             && index.advance() == Ok(true)
             && let Some(next) = decode_handle(index.value())
             && next.to_range().start == handle.to_range().end
@@ -95,8 +119,7 @@ impl Volume {
         table: &Table,
         mut visit: impl FnMut(&[u8], BlockHandle),
     ) -> Result<(), CacheMiss> {
-        let index = self.inspect_block(table, table.index, Clone::clone)?;
-        let mut cursor = self.require_decoded(table, BlockCursor::seek(index, &[]))?;
+        let mut cursor = self.seek_index(table, &[])?;
         loop {
             visit(cursor.key(), self.require_decoded(table, Ok(decode_handle(cursor.value())))?);
             if !self.require_decoded(table, cursor.advance().map(Some))? {

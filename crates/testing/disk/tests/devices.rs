@@ -142,25 +142,67 @@ fn overlapping_write_is_rejected_only_while_the_other_is_in_flight() {
 
 #[test]
 fn asynchronous_file_completes_every_command_and_holds_the_lock() {
+    check_asynchronous_file(|device| device);
+}
+
+#[test]
+fn asynchronous_file_needs_no_io_uring() {
+    check_asynchronous_file(AsyncFileDevice::without_io_uring);
+}
+
+#[test]
+fn asynchronous_reads_complete_beside_failing_ones() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("disk");
-    let mut device = AsyncFileDevice::start(FileDevice::create(&path, 100 * 512).unwrap()).unwrap();
+    let content = Vec::from_iter((0..4000u32).flat_map(|sector| sector.to_le_bytes().repeat(128)));
+    for configure in [|device| device, AsyncFileDevice::without_io_uring] {
+        std::fs::write(&path, &content).unwrap();
+        let file = FileDevice::open(&path).unwrap();
+        // The last read within the capacity is short, and the next ones are invalid.
+        std::fs::File::options().write(true).open(&path).unwrap().set_len(3999 * 512).unwrap();
+        file.execute_shared(IoCommand::Flush).unwrap();
+        file.evict_page_cache().unwrap();
+        let mut device = configure(AsyncFileDevice::start(file).unwrap());
+        let reads = (0..4002).map(|sector| IoCommand::Read { offset: sector * 512, length: 1024 });
+        let results = execute_asynchronously(&mut device, reads.collect());
+        for (sector, result) in results.into_iter().enumerate() {
+            match sector {
+                ..3998 => assert_eq!(result.unwrap(), content[sector * 512..][..1024]),
+                3998 => assert!(matches!(result, Err(IoError::Failed(_))), "{result:?}"),
+                _ => assert!(matches!(result, Err(IoError::InvalidCommand(_))), "{result:?}"),
+            }
+        }
+    }
+}
+
+/// Returns the results in the order of `commands`.
+fn execute_asynchronously(
+    device: &mut AsyncFileDevice,
+    commands: Vec<IoCommand>,
+) -> Vec<Result<bytes::Bytes, IoError>> {
+    let (command_count, mut completions) = (commands.len(), Vec::new());
+    let requests = (0..).zip(commands).map(|(id, command)| IoRequest { id: IoId(id), command });
+    device.submit_batch(&mut requests.collect(), &mut completions).unwrap();
+    while completions.len() < command_count {
+        let timeout = Timespec { tv_sec: 60, tv_nsec: 0 };
+        assert_eq!(poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&timeout)), Ok(1));
+        device.drain_completions(&mut completions).unwrap();
+    }
+    completions.sort_by_key(|completion| completion.id);
+    completions.into_iter().map(|completion| completion.result).collect()
+}
+
+fn check_asynchronous_file(configure: fn(AsyncFileDevice) -> AsyncFileDevice) {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("disk");
+    let mut device =
+        configure(AsyncFileDevice::start(FileDevice::create(&path, 100 * 512).unwrap()).unwrap());
     assert_eq!(FileDevice::open(&path).err().unwrap().kind(), ErrorKind::ResourceBusy);
     assert_eq!(FileDevice::create(&path, 512).err().unwrap().kind(), ErrorKind::AlreadyExists);
     let mut execute_batch = |commands: Vec<IoCommand>| {
-        let (command_count, mut completions) = (commands.len(), Vec::new());
-        let requests = (0..).zip(commands).map(|(id, command)| IoRequest { id: IoId(id), command });
-        device.submit_batch(&mut requests.collect(), &mut completions).unwrap();
-        while completions.len() < command_count {
-            let timeout = Timespec { tv_sec: 60, tv_nsec: 0 };
-            assert_eq!(poll(&mut [PollFd::new(&device, PollFlags::IN)], Some(&timeout)), Ok(1));
-            device.drain_completions(&mut completions).unwrap();
-        }
-        completions.sort_by_key(|completion| completion.id);
-        completions
-            .into_iter()
-            .flat_map(|completion| completion.result.unwrap())
-            .collect::<Vec<u8>>()
+        Vec::from_iter(
+            execute_asynchronously(&mut device, commands).into_iter().flat_map(Result::unwrap),
+        )
     };
     let writes = (0..100)
         .flat_map(|sector| [build_write(sector * 512, vec![sector as u8; 512]), IoCommand::Flush]);

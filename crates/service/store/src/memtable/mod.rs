@@ -14,18 +14,19 @@ mod sorted_keys;
 mod versions;
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
 
 use bytes::Bytes;
 use flushline_protocol::{EntryRange, KeyRange, LogPosition, Lsn};
 
 pub use self::sorted_keys::MemtableCursor;
-use self::sorted_keys::SortedKeys;
+use self::sorted_keys::{SortKey, SortedKeys};
 use self::versions::{Insertion, KeyId, Location, VersionIndex};
 use self::versions::{Records, VersionId};
 use crate::batch::{Write, read_write};
 use crate::filter::KeyHash;
+use crate::key::KeyPrefix;
 use crate::{MalformedData, Undecided, Version, WriteBatch, WriteBatchBuilder};
 
 /// Keys are sorted separately by their first byte, and all from this one on together.
@@ -51,14 +52,14 @@ struct QueuedWrite {
     hash: KeyHash,
     key_bytes: u32,
     value_bytes: Option<u32>,
-    key_group: u8,
+    prefix: KeyPrefix,
 }
 
 impl QueuedWrite {
     #[inline(always)]
     fn new(location: Location, hash: KeyHash, (key, value): Write) -> Self {
         let (key_bytes, value_bytes) = (key.len() as u32, value.map(|value| value.len() as u32));
-        Self { location, hash, key_bytes, value_bytes, key_group: find_key_group(key) }
+        Self { location, hash, key_bytes, value_bytes, prefix: KeyPrefix::new(key) }
     }
 }
 
@@ -71,6 +72,11 @@ fn find_key_group(key: &[u8]) -> u8 {
 fn find_key_groups(start: &[u8], end: Option<&[u8]>) -> Range<usize> {
     let first = find_key_group(start);
     usize::from(first)..usize::from(end.map_or(LAST_KEY_GROUP, find_key_group).max(first)) + 1
+}
+
+/// Includes the prefix of every key in `start..end`.
+fn bound_prefixes(start: &[u8], end: Option<&[u8]>) -> RangeInclusive<KeyPrefix> {
+    KeyPrefix::new(start)..=end.map_or(KeyPrefix::MAX, KeyPrefix::new)
 }
 
 /// What a version adds to the memtable's totals once it is saved.
@@ -106,7 +112,7 @@ pub struct Memtable {
     queue: Vec<QueuedWrite>,
     sorted_keys: SortedKeys,
     /// The keys that `sorted_keys` lacks, by their group.
-    unsorted_keys: [Vec<KeyId>; LAST_KEY_GROUP as usize + 1],
+    unsorted_keys: [Vec<SortKey>; LAST_KEY_GROUP as usize + 1],
     /// Whether `sort_keys` has covered each group.
     scanned_groups: [bool; LAST_KEY_GROUP as usize + 1],
     /// All keys, if `seek` was called while some were unsorted.
@@ -301,7 +307,8 @@ impl Memtable {
     fn insert_version(&mut self, write: QueuedWrite) -> (Insertion, Growth) {
         let insertion = self.index.add_version(&self.open_buffer, write.hash, write.location);
         if insertion.is_new_key {
-            self.unsorted_keys[usize::from(write.key_group)].push(insertion.key_id);
+            let group = find_key_group(&[write.prefix.get_first_byte()]);
+            self.unsorted_keys[usize::from(group)].push((write.prefix, insertion.key_id));
             if self.complete_keys.get().is_some() {
                 self.complete_keys.take();
             }
@@ -435,7 +442,7 @@ impl Memtable {
             Records { index: &self.index, open_buffer: &[], horizon: self.index.end_id() };
         for (group, keys) in self.unsorted_keys.iter_mut().enumerate() {
             if has_hidden_keys {
-                keys.retain(|id| records.resolve_key(*id).is_some());
+                keys.retain(|(_, id)| records.resolve_key(*id).is_some());
             }
             // Otherwise the next scan would wait for the sort of all keys.
             if self.scanned_groups[group] && self.sorted_keys.prefers_insertion(keys.len()) {
@@ -443,6 +450,13 @@ impl Memtable {
             }
         }
         next
+    }
+
+    /// Yields the unsorted keys in `start..end`, and any others with the prefix of a bound.
+    fn iter_unsorted_keys(&self, start: &[u8], end: Option<&[u8]>) -> impl Iterator<Item = KeyId> {
+        let prefixes = bound_prefixes(start, end);
+        let keys = self.unsorted_keys[find_key_groups(start, end)].iter().flatten();
+        keys.filter(move |(prefix, _)| prefixes.contains(prefix)).map(|(_, id)| *id)
     }
 
     /// Returns a sorted copy of the saved records in `keys`.
@@ -455,11 +469,9 @@ impl Memtable {
             cursor.take_if(|cursor| !cursor.advance());
         }
         // Most ranges are small, so filtering the new keys is much cheaper than sorting them.
-        let unsorted = self.unsorted_keys[find_key_groups(&keys.start, keys.end.as_key())]
-            .iter()
-            .flatten()
-            .filter(|id| keys.contains(records.get_key(**id)));
-        for id in unsorted.filter_map(|id| records.resolve_key(*id)) {
+        let unsorted = (self.iter_unsorted_keys(&keys.start, keys.end.as_key()))
+            .filter(|id| keys.contains(records.get_key(*id)));
+        for id in unsorted.filter_map(|id| records.resolve_key(id)) {
             let (key, value) = records.get_write(id);
             batch.push(key, value);
         }
@@ -478,28 +490,43 @@ impl Memtable {
         visibility: Visibility,
     ) -> Option<MemtableCursor<'_>> {
         let records = self.get_records(visibility);
-        let sorted = if self.unsorted_keys[find_key_groups(start, end)].iter().all(Vec::is_empty) {
+        let sorted = if self.iter_unsorted_keys(start, end).next().is_none() {
             &self.sorted_keys
         } else {
-            (self.complete_keys)
-                .get_or_init(|| self.sorted_keys.merge_keys(records, &self.unsorted_keys.concat()))
+            self.complete_keys
+                .get_or_init(|| self.sorted_keys.merge_keys(records, &self.unsorted_keys))
         };
         sorted.seek(records, start)
     }
 
-    /// Sorts the keys in `start..end`.
+    /// Sorts the groups of the keys in `start..end`, so that the next scans of those find few unsorted keys.
     pub fn sort_keys(&mut self, start: &[u8], end: Option<&[u8]>) {
+        for group in find_key_groups(start, end) {
+            let mut keys = std::mem::take(&mut self.unsorted_keys[group]);
+            self.add_sorted_keys(&keys);
+            keys.clear();
+            (self.unsorted_keys[group], self.scanned_groups[group]) = (keys, true);
+        }
+    }
+
+    /// Sorts only the keys in `start..end`, at the cost of a pass over the prefixes of their groups.
+    pub fn sort_range(&mut self, start: &[u8], end: Option<&[u8]>) {
+        let prefixes = bound_prefixes(start, end);
+        for group in find_key_groups(start, end) {
+            let keys =
+                self.unsorted_keys[group].extract_if(.., |(prefix, _)| prefixes.contains(prefix));
+            let keys = Vec::from_iter(keys);
+            self.add_sorted_keys(&keys);
+        }
+    }
+
+    fn add_sorted_keys(&mut self, keys: &[SortKey]) {
         let horizon = self.index.end_id();
         let records = Records { index: &self.index, open_buffer: &self.open_buffer, horizon };
-        for group in find_key_groups(start, end) {
-            let keys = &mut self.unsorted_keys[group];
-            if self.sorted_keys.prefers_insertion(keys.len()) {
-                self.sorted_keys.insert_keys(records, keys);
-            } else {
-                self.sorted_keys = self.sorted_keys.merge_keys(records, keys);
-            }
-            keys.clear();
-            self.scanned_groups[group] = true;
+        if self.sorted_keys.prefers_insertion(keys.len()) {
+            self.sorted_keys.insert_keys(records, keys);
+        } else {
+            self.sorted_keys = self.sorted_keys.merge_keys(records, &[keys]);
         }
     }
 }

@@ -9,8 +9,10 @@ use crate::key::KeyPrefix;
 const MAX_LEAF_LENGTH: usize = 32;
 /// Rebuilding the tree is cheaper than inserting more than this fraction of its keys.
 const REBUILD_DIVISOR: usize = 8;
+/// Up to this many keys with one prefix are sorted by comparisons of the whole keys.
+const MAX_COMPARED_TIES: usize = 4;
 
-type SortKey = (KeyPrefix, KeyId);
+pub type SortKey = (KeyPrefix, KeyId);
 
 #[derive(Clone, Default)]
 pub struct SortedKeys {
@@ -21,9 +23,19 @@ pub struct SortedKeys {
     key_count: usize,
 }
 
-fn sort_new_keys(records: Records, ids: &[KeyId]) -> impl Iterator<Item = SortKey> {
-    let keys = Vec::from_iter(ids.iter().map(|id| records.get_key(*id)));
-    sort_indexes(&keys).map(move |index| (KeyPrefix::new(keys[index]), ids[index]))
+/// Reads only the keys whose prefix is not unique, because each is a CPU cache miss.
+fn sort_new_keys(records: Records, keys: &mut [SortKey]) {
+    keys.sort_unstable_by_key(|(prefix, _)| *prefix);
+    for ties in keys.chunk_by_mut(|left, right| left.0 == right.0) {
+        if ties.len() <= MAX_COMPARED_TIES {
+            ties.sort_unstable_by_key(|(_, id)| records.get_key(*id));
+        } else {
+            let ids = Vec::from_iter(ties.iter().map(|(_, id)| *id));
+            let whole_keys = Vec::from_iter(ids.iter().map(|id| records.get_key(*id)));
+            std::iter::zip(ties, sort_indexes(&whole_keys))
+                .for_each(|(tie, index)| tie.1 = ids[index]);
+        }
+    }
 }
 
 impl SortedKeys {
@@ -38,11 +50,18 @@ impl SortedKeys {
         )
     }
 
-    /// Returns a copy that also has `new_keys`, which must not be empty.
-    pub fn merge_keys(&self, records: Records, new_keys: &[KeyId]) -> Self {
-        let mut keys = self.leaves.concat();
+    /// Returns a copy that also has the keys of `new_groups`, which must not all be empty. The keys of each
+    /// group must be below those of the next.
+    pub fn merge_keys(&self, records: Records, new_groups: &[impl AsRef<[SortKey]>]) -> Self {
+        let new_count: usize = new_groups.iter().map(|group| group.as_ref().len()).sum();
+        let mut keys = Vec::with_capacity(self.key_count + new_count);
+        self.leaves.iter().for_each(|leaf| keys.extend_from_slice(leaf));
         let is_sorted = keys.is_empty();
-        keys.extend(sort_new_keys(records, new_keys));
+        for group in new_groups {
+            let start = keys.len();
+            keys.extend_from_slice(group.as_ref());
+            sort_new_keys(records, &mut keys[start..]);
+        }
         if !is_sorted {
             // The sort detects the two ordered parts, and merges them.
             keys.sort_by(|&(prefix, id), &(other, other_id)| {
@@ -60,15 +79,13 @@ impl SortedKeys {
         new_count <= self.key_count / REBUILD_DIVISOR
     }
 
-    pub fn insert_keys(&mut self, records: Records, new_keys: &[KeyId]) {
+    pub fn insert_keys(&mut self, records: Records, new_keys: &[SortKey]) {
         self.key_count += new_keys.len();
-        new_keys.iter().for_each(|id| self.insert_key(records, *id));
+        new_keys.iter().for_each(|key| self.insert_key(records, *key));
     }
 
-    fn insert_key(&mut self, records: Records, id: KeyId) {
-        let key = records.get_key(id);
-        let prefix = KeyPrefix::new(key);
-        let (leaf_index, index) = self.find_position(records, key, prefix);
+    fn insert_key(&mut self, records: Records, (prefix, id): SortKey) {
+        let (leaf_index, index) = self.find_position(records, records.get_key(id), prefix);
         if self.leaves.is_empty() {
             self.leaves.push(Vec::new());
         }

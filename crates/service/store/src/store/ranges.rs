@@ -10,6 +10,7 @@ use super::{Snapshot, Store};
 use crate::block::BlockBuilder;
 use crate::encoding::append_checksum;
 use crate::merge::Merge;
+use crate::volume::Volume;
 use crate::{CacheMiss, ReadToken};
 
 /// Bounds the time for which one step of a digest delays other work.
@@ -35,6 +36,22 @@ pub struct DigestJob {
     awaited_read: Option<ReadToken>,
 }
 
+/// Returns the prefix of `keys` that it has visited. A cache miss ends the prefix, unless that is empty.
+fn visit_first_page(
+    merge: &Merge,
+    volume: &mut Volume,
+    keys: KeyRange,
+    max_bytes: usize,
+    visit: impl FnMut(&[u8], &[u8]),
+) -> Result<KeyRange, CacheMiss> {
+    let mut remaining = keys.clone();
+    match merge.visit_page(volume, &mut remaining, max_bytes, visit) {
+        Ok(ControlFlow::Continue(())) => Ok(keys),
+        Err(miss) if remaining == keys => Err(miss),
+        _ => Ok(KeyRange { end: KeyBound::Before(remaining.start), ..keys }),
+    }
+}
+
 impl Store {
     /// Returns a prefix of `keys` with about `max_bytes` of records or fewer. It ends before the
     /// first damaged range.
@@ -44,8 +61,8 @@ impl Store {
         max_bytes: usize,
     ) -> Result<RangeContent, CacheMiss> {
         let (mut block, mut data) = (BlockBuilder::default(), Vec::new());
-        let keys = self
-            .visit_prefix(keys, max_bytes, |key, value| _ = block.add_record(key, Some(value)))?;
+        let keys =
+            self.visit_prefix(keys, max_bytes, |key, value| block.add_record(key, Some(value)))?;
         let lsn = self.applied_position().lsn;
         block.finish_into(&mut data);
         append_checksum(&mut data, 0, lsn.0);
@@ -64,7 +81,7 @@ impl Store {
         Ok(RangeDigest { keys, lsn: self.applied_position().lsn, digest: digest.0 })
     }
 
-    /// Returns the prefix that it has visited. A cache miss ends the prefix, unless that is empty.
+    /// Like [`visit_first_page`], and ends before the first damaged range.
     fn visit_prefix(
         &mut self,
         keys: &KeyRange,
@@ -81,16 +98,18 @@ impl Store {
         if keys.is_empty() {
             return Err(CacheMiss(ReadToken::REPAIR));
         }
-        self.tree.memtable.sort_keys(&[], None);
         let skipped_blocks = &self.collect_unreadable_blocks();
         let read_ahead_count = max_bytes / self.config.block_bytes;
+        // The runs alone bound the prefix, so that only a few keys of the memtable must be sorted.
+        let merge = Merge {
+            memtables: Vec::new(),
+            skipped_blocks,
+            ..self.tree.build_merge(read_ahead_count)
+        };
+        let keys = visit_first_page(&merge, &mut self.volume, keys, max_bytes, |_, _| {})?;
+        self.tree.memtable.sort_range(&keys.start, keys.end.as_key());
         let merge = Merge { skipped_blocks, ..self.tree.build_merge(read_ahead_count) };
-        let mut remaining = keys.clone();
-        match merge.visit_page(&mut self.volume, &mut remaining, max_bytes, visit) {
-            Ok(ControlFlow::Continue(())) => Ok(keys),
-            Err(miss) if remaining == keys => Err(miss),
-            _ => Ok(KeyRange { end: KeyBound::Before(remaining.start), ..keys }),
-        }
+        visit_first_page(&merge, &mut self.volume, keys, max_bytes, visit)
     }
 
     /// Starts to hash `keys` as of `lsn`, replacing an unfinished digest. There is no result if the

@@ -217,9 +217,8 @@ impl Store {
     ) -> Result<SnapshotChunk, CacheMiss> {
         let mut chunk = std::mem::take(&mut snapshot.chunk);
         let free_bytes = max_bytes.saturating_sub(chunk.size_bytes());
-        let result = self.visit_snapshot(snapshot, free_bytes, |key, value| {
-            _ = chunk.add_record(key, Some(value))
-        });
+        let result = self
+            .visit_snapshot(snapshot, free_bytes, |key, value| chunk.add_record(key, Some(value)));
         snapshot.chunk = chunk;
         let (flow, mut data) = (result?, Vec::new());
         snapshot.chunk.finish_into(&mut data);

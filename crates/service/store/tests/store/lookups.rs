@@ -1,12 +1,14 @@
 //! The effect of lookups on the tree.
 
+use std::ops::ControlFlow;
+
 use flushline_device::{BlockDevice, IoCommand, IoCompletion, IoError, IoRequest};
 use flushline_protocol::Term;
 use flushline_store::{
     BlockingStore, Store, StoreConfig, StoreOutput, Undecided, WriteBatchBuilder,
 };
 
-use crate::fixture::{VALUE, build_config, list_keys, load_image, put_record};
+use crate::fixture::{VALUE, apply_batch, build_config, list_keys, load_image, put_record};
 
 #[test]
 fn many_lookups_compact_the_runs_that_fit_in_the_cache() {
@@ -101,6 +103,73 @@ fn a_tree_that_fits_in_the_cache_is_loaded_without_any_lookup() {
             results.flatten().filter(|value| value.as_deref() == Some(&VALUE)).count();
         assert!(found_count > 0 && (found_count < 2000) == expects_misses, "{found_count} found");
     }
+}
+
+/// Returns the bytes that the scan of `start..end` reads, and its keys.
+fn measure_scan(
+    store: &mut BlockingStore<impl BlockDevice>,
+    start: &[u8],
+    end: &[u8],
+) -> (u32, Vec<Vec<u8>>) {
+    let mut read_bytes = 0;
+    loop {
+        let mut keys = Vec::new();
+        let visit = |key: &[u8], _: &[u8]| {
+            keys.push(key.to_vec());
+            ControlFlow::Continue(())
+        };
+        if store.store.scan(start, Some(end), visit).is_ok() {
+            return (read_bytes, keys);
+        }
+        while let Some(output) = store.store.poll_output() {
+            let StoreOutput::Io(IoRequest { id, command }) = output else { continue };
+            if let IoCommand::Read { length, .. } = command {
+                read_bytes += length;
+            }
+            store.store.handle_completion(IoCompletion {
+                id,
+                result: store.device.execute_command(command),
+            });
+        }
+    }
+}
+
+#[test]
+fn a_scan_within_one_key_group_reads_only_its_own_blocks() {
+    let config = StoreConfig { cache_bytes: 1 << 20, checkpoint_bytes: 1 << 18, ..build_config() };
+    let build_key = |group: u64, suffix: &[u8]| [&[1], &group.to_be_bytes()[..], suffix].concat();
+    let suffixes: [&[u8]; 3] = [b"", b"a", b"b"];
+    let mut store = BlockingStore::open(load_image(1), config).unwrap();
+    // Three runs hold the groups 0, 1 and 2 modulo 4, and only the first has the keys without a suffix.
+    let list_group = |group: u64| {
+        let suffixes = &suffixes[[0, 1, 1, 3][group as usize % 4]..];
+        Vec::from_iter(suffixes.iter().map(|suffix| build_key(group, suffix)))
+    };
+    for first_group in 0..3 {
+        let mut batch = WriteBatchBuilder::default();
+        (first_group..600).step_by(4).flat_map(list_group).for_each(|key| batch.put(&key, &VALUE));
+        apply_batch(&mut store.store, batch);
+        store.store.request_checkpoint();
+        store.run_until_idle().unwrap();
+    }
+    let mut read_bytes = [0; 4];
+    for group in (200..600).step_by(5) {
+        // Without a tick, the reopened store has only its filters and indexes in memory.
+        store = BlockingStore::open(store.device, config).unwrap();
+        store.run_until_idle().unwrap();
+        let mut end = build_key(group + 1, b"");
+        // Such an end is the shortest one after a group that ends with 255.
+        end.pop_if(|byte| *byte == 0);
+        let (scan_bytes, keys) = measure_scan(&mut store, &build_key(group, b""), &end);
+        assert_eq!(keys, list_group(group));
+        read_bytes[group as usize % 4] += scan_bytes;
+    }
+    // Each element sums 20 scans, and a block occupies up to three sectors.
+    assert!(
+        read_bytes[..3].iter().all(|bytes| (1..=20 * 2 * 1536).contains(bytes)),
+        "{read_bytes:?}"
+    );
+    assert!(read_bytes[3] <= 3 * 1536, "{read_bytes:?}");
 }
 
 #[test]
