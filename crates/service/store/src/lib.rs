@@ -39,6 +39,7 @@ mod recovery;
 mod residency;
 mod resident;
 mod scan;
+mod series;
 mod space;
 mod start_ids;
 mod store;
@@ -63,6 +64,7 @@ pub use identity::{
 pub use log::{Log, MAX_SAMPLE_COUNT};
 pub use merge_step::MergeStep;
 pub use reader::{ReadJob, Reader, Undecided};
+pub use series::{PaddedRecord, RecordSeries, SUFFIX_PADDING_BYTES};
 pub use start_ids::{StartId, StartRecord};
 pub use store::{
     DiscardProgress, LogRetention, RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store,
