@@ -144,3 +144,9 @@ These changes came with the [client's state for large backlogs](client-state.md)
 | Change | Finding |
 |---|---|
 | `large_session_expires_operations_on_time_without_a_retry_scan_per_deadline` expects five bursts of 32 retransmissions, one for each scan, instead of three bursts of any size. A silent shard now gets 32 per scan, so older requests are still due at the first two. | Not yet checked by a second reader. |
+
+These changes came with the [checker under faults](checker-under-faults.md).
+
+| Change | Finding |
+|---|---|
+| `accesses_since_an_old_prepare_need_a_file` delays the decision, because the checker now keeps no access for a decided transaction. It still requires a file after 20 s and none after 2 s, and gains the decided case, which must need none. | Not yet checked by a second reader. |
