@@ -29,6 +29,18 @@ impl<K: Eq + Hash, V, const CAPACITY: usize> RecentMap<K, V, CAPACITY> {
         Some(value)
     }
 
+    pub fn get_or_insert_default(&mut self, key: K) -> &mut V
+    where
+        K: Copy,
+        V: Default,
+    {
+        if !self.recent.contains_key(&key) {
+            let value = self.old.remove(&key).unwrap_or_default();
+            self.insert(key, value);
+        }
+        self.recent.get_mut(&key).expect("`key` was inserted")
+    }
+
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         let previous = self.remove(&key);
         if self.recent.len() == CAPACITY {

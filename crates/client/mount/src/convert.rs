@@ -11,7 +11,7 @@ use flushline_client::{
 };
 use fuser::{FileAttr, FileType, Generation, INodeNo, SetAttr, TimeOrNow};
 
-use crate::nodes::Location;
+use crate::kernel::Location;
 
 pub(crate) const BLOCK_BYTES: u32 = 4096;
 /// Inode ids are never reused.

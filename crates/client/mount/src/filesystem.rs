@@ -21,18 +21,18 @@ use fuser::{
 use tokio::runtime::{self, Runtime};
 
 use crate::MountOptions;
-use crate::aliases::PROBE_FILE;
+use crate::callers::threads::CAP_SYS_ADMIN;
 use crate::callers::{read_credentials, read_open_credentials, read_status};
 use crate::convert::{
     BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
     to_location, to_node, to_saved_attributes,
 };
-use crate::internal_calls::Purpose;
-use crate::move_locks::HeldLock;
-use crate::open::to_access_mask;
+use crate::internal::Purpose;
+use crate::internal::aliases::PROBE_FILE;
+use crate::internal::move_locks::HeldLock;
+use crate::operations::open::to_access_mask;
 use crate::requests::Target;
 use crate::state::{MountState, ignore_missing};
-use crate::threads::CAP_SYS_ADMIN;
 
 /// Direct I/O makes a write or a shared mapping fail at once, instead of in a later writeback.
 const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_NOFLUSH);
@@ -192,12 +192,13 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (state, thread) = (self.state.clone(), request.into());
-        let (recheck, location) =
-            (state.prepare_recheck(request, parent), to_location(parent, name));
-        self.spawn_entry(request, reply, async move {
-            state.lookup_entry(&recheck?, thread, location?).await
-        });
+        let (state, caller, location) =
+            (self.state.clone(), request.into(), to_location(parent, name));
+        self.spawn_entry(
+            request,
+            reply,
+            async move { state.lookup_entry(caller, location?).await },
+        );
     }
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -207,7 +208,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
-        self.state.lock_tables().nodes.remove_lookups(node, lookup_count);
+        self.state.lock_tables().kernel.nodes.remove_lookups(node, lookup_count);
     }
 
     /// `ENOSYS` makes the kernel use getattr, which has every stored attribute.

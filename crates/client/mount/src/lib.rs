@@ -3,33 +3,15 @@
 //! A few threads read requests from the kernel and start a task for each. A task continues and
 //! replies on the client's I/O thread, so a request that waits for a failover holds no thread.
 
-mod aliases;
-mod attributes;
 mod callers;
 mod convert;
-mod data_calls;
-mod deleted_inodes;
-mod directory;
 mod filesystem;
-mod forced_replies;
-mod internal_calls;
-mod kernel_attributes;
-mod lock_waits;
-mod lookup;
+mod internal;
+mod kernel;
 mod mountpoint;
-mod move_locks;
-mod name_log;
-mod nodes;
-mod open;
-mod rechecks;
-mod relocation;
-mod removal;
-mod repeated_walks;
+mod operations;
 mod requests;
-mod restricted_root;
 mod state;
-mod threads;
-mod traversal;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -65,7 +47,7 @@ pub fn mount_namespace(
     options: MountOptions,
 ) -> io::Result<Session<Filesystem>> {
     // Its warning belongs at the start of the log.
-    std::sync::LazyLock::force(&threads::IS_PROC_USABLE);
+    std::sync::LazyLock::force(&callers::threads::IS_PROC_USABLE);
     let mut config = fuser::Config::default();
     config.acl = if client.caller().uid == 0 { SessionACL::All } else { SessionACL::Owner };
     let core_count = std::thread::available_parallelism()?.get();

@@ -14,9 +14,9 @@ use fuser::{
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 
-use crate::move_locks::HeldLock;
+use crate::callers::threads::ThreadId;
+use crate::internal::move_locks::HeldLock;
 use crate::state::{MountState, Tables};
-use crate::threads::ThreadId;
 
 /// The kernel reports only the first signal of a request, so a later fatal one is found by polling.
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);

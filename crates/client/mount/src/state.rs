@@ -1,6 +1,5 @@
 //! What the requests of a mount share: its session, nodes and open handles.
 
-use std::collections::VecDeque;
 use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
@@ -8,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flushline_client::{
-    Attributes, Child, Client, Credentials, Errno, Error, Failure, InodeId, OpenFile, ShardId,
+    Attributes, Client, Credentials, Errno, Error, Failure, InodeId, OpenFile, ShardId,
 };
 use fuser::{FileHandle, INodeNo, Notifier, RequestId};
 use rustc_hash::FxHashMap;
@@ -16,18 +15,14 @@ use tokio::runtime;
 use tokio::sync::Semaphore;
 
 use crate::MountOptions;
-use crate::data_calls::DataCalls;
-use crate::directory::DirectoryStream;
-use crate::internal_calls::InternalThread;
-use crate::lookup::{RenameSource, RepeatedRename};
+use crate::callers::threads::{ThreadId, ThreadStatus};
+use crate::internal::InternalThread;
+use crate::internal::data_calls::DataCalls;
+use crate::kernel::{Kernel, Location, Node};
 use crate::mountpoint::Mountpoint;
-use crate::move_locks::Renamer;
-use crate::name_log::create_file_permits;
-use crate::nodes::{Location, Node, NodeTable};
-use crate::relocation::DeferredCheck;
-use crate::repeated_walks::{DirectorySnapshot, RepeatedWalk};
+use crate::operations::directory::DirectoryStream;
+use crate::operations::name_log::create_file_permits;
 use crate::requests::PendingRequest;
-use crate::threads::{ThreadId, ThreadMap, ThreadStatus};
 
 pub(crate) enum Handle {
     /// `None` if the service deleted the file before it was opened or reopened, or has not opened it yet.
@@ -54,33 +49,13 @@ struct Shared {
 pub(crate) struct Tables {
     last_handle: u64,
     handles: FxHashMap<u64, Handle>,
-    pub nodes: NodeTable,
+    pub kernel: Kernel,
     pub requests: FxHashMap<RequestId, PendingRequest>,
     pub internal_threads: FxHashMap<ThreadId, InternalThread>,
-    /// What the latest lookup of each thread showed the kernel.
-    pub last_lookups: ThreadMap<(Location, Option<Child>)>,
-    /// The reply to the latest getattr of each thread. Without caching, the kernel has checked the
-    /// permission for the thread's next lookup against it.
-    pub last_getattrs: ThreadMap<Attributes>,
     /// When the latest rename between directories ended.
     pub last_rename_time: Option<Instant>,
-    /// The latest first.
-    pub renamers: VecDeque<Renamer>,
     /// The reply tokens of the lookups after which the kernel moves a dentry.
     pub moving_lookups: Vec<Weak<()>>,
-    pub deferred_checks: ThreadMap<Vec<DeferredCheck>>,
-    /// A directory whose dentry the mount is still trying to move, and its new parent.
-    pub refused_move: Option<(INodeNo, INodeNo)>,
-    /// The threads that may have resolved a stale `..`, unless their next request is a rename.
-    pub skipped_relocations: ThreadMap<()>,
-    pub repeated_walks: ThreadMap<RepeatedWalk>,
-    /// Each lasts until its thread's next getattr.
-    pub directory_snapshots: ThreadMap<DirectorySnapshot>,
-    /// The renames into a removed directory that got `ESTALE`.
-    pub removed_rename_parents: ThreadMap<RepeatedRename>,
-    pub rename_sources: ThreadMap<RenameSource>,
-    /// The threads whose last open got `ESTALE`.
-    pub retried_opens: ThreadMap<()>,
 }
 
 impl MountState {
@@ -90,7 +65,9 @@ impl MountState {
         options: MountOptions,
         runtime: runtime::Handle,
     ) -> Self {
-        let (client, tables) = (Mutex::new(client), Mutex::default());
+        let kernel = Kernel::new(!options.cache_timeout.is_zero());
+        let (client, tables) =
+            (Mutex::new(client), Mutex::new(Tables { kernel, ..Tables::default() }));
         Self(Arc::new(Shared {
             options,
             runtime,
@@ -115,11 +92,6 @@ impl MountState {
 
     pub fn is_caching(&self) -> bool {
         !self.0.options.cache_timeout.is_zero()
-    }
-
-    /// Whether the mount sees each step of the path walks of `thread`.
-    pub fn can_follow_walks(&self, thread: ThreadId) -> bool {
-        thread != ThreadId::UNKNOWN && !self.is_caching()
     }
 
     pub fn get_operation_timeout(&self) -> Duration {
@@ -201,12 +173,12 @@ impl MountState {
     }
 
     pub fn get_symlink_target(&self, node: INodeNo) -> Option<Bytes> {
-        self.lock_tables().nodes.get_node(node)?.symlink_target.clone()
+        self.lock_tables().kernel.nodes.get_node(node)?.symlink_target.clone()
     }
 
     /// Counts a reference to the node of `attributes`, which must then be sent to the kernel.
     pub fn add_entry(&self, location: Location, attributes: Attributes) -> Attributes {
-        self.lock_tables().nodes.add_lookup(location, attributes);
+        self.lock_tables().kernel.nodes.add_lookup(location, attributes);
         attributes
     }
 
@@ -216,7 +188,7 @@ impl MountState {
         node: INodeNo,
         update: impl FnOnce(&mut Node) -> T,
     ) -> Result<T, Error> {
-        Ok(self.lock_tables().nodes.get_node(node).map(update).ok_or(Errno::ENOENT)?)
+        Ok(self.lock_tables().kernel.nodes.get_node(node).map(update).ok_or(Errno::ENOENT)?)
     }
 
     pub fn insert_handle(&self, handle: Handle) -> FileHandle {

@@ -1,8 +1,7 @@
 //! Moves the kernel's dentry of a directory that another client has moved.
 //!
 //! The kernel resolves `..` from its own dentries, and moves one only when a lookup returns the
-//! directory under another parent. That lookup fails with `ESTALE` if a lock is taken, and the
-//! kernel then repeats the system call at least once.
+//! directory under another parent.
 //!
 //! A path walk requests the attributes of each directory before it leaves it, and holds no lock
 //! meanwhile. The mount delays that reply until it has looked up the directory's new path itself.
@@ -16,64 +15,22 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use flushline_client::{Attributes, Client, Errno, Error, Failure, InodeId, Name};
+use flushline_client::{Client, Errno, Error, Failure, InodeId, Name};
 use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, openat, statx};
 
+use crate::callers::threads::ThreadId;
 use crate::convert::{to_inode, to_node};
-use crate::internal_calls::{Purpose, open_by_handle};
-use crate::lock_waits::{LOCK_TIMEOUT, LockWait};
-use crate::nodes::Location;
-use crate::state::{MountState, Tables, ignore_missing};
-use crate::threads::ThreadId;
+use crate::internal::lock_waits::{LOCK_TIMEOUT, LockWait};
+use crate::internal::{Purpose, open_by_handle};
+use crate::kernel::{DeferredChecks, Destination, Location, Relocation};
+use crate::state::{MountState, ignore_missing};
 
 /// For the first request of a repeated system call, which has released its locks.
 const RETRY_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// On an overloaded machine, a timeout can pass in one attempt.
 const MIN_ATTEMPT_COUNT: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_DEFERRED_CHECKS: usize = 4;
-
-/// Where a relocation moves a dentry.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Destination {
-    Current,
-    /// That of the latest lookup. Its repetition then needs no move, even if another client has moved
-    /// the directory away and back.
-    LastLookup,
-}
-
-/// The move that is needed unless the kernel has `node` under `parent`.
-#[derive(Clone, Copy)]
-struct Relocation {
-    node: INodeNo,
-    parent: INodeNo,
-    destination: Destination,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct DeferredCheck {
-    relocation: Relocation,
-    cause: CheckCause,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CheckCause {
-    /// A lookup of the thread that needed no move when it was answered.
-    Lookup,
-    /// A request of the thread that may have failed with `ESTALE`.
-    PossibleRetry,
-    /// A move of another thread that waits for the rename lock.
-    Yield,
-}
-
-/// A directory for whose move the kernel may be repeating a call.
-pub(crate) struct MovedDirectory {
-    pub node: INodeNo,
-    /// The parents in the thread's lookups since its previous getattr. If the kernel has accepted those
-    /// lookups, the thread may hold their locks.
-    pub lookup_parents: Vec<INodeNo>,
-}
 
 enum Attempt {
     Moved,
@@ -83,104 +40,29 @@ enum Attempt {
     Missed,
 }
 
-impl Tables {
-    /// Must accompany a lookup that shows `thread` the directory `node` in `parent`. The kernel may
-    /// refuse that reply, or apply it after a newer one.
-    pub fn check_location_later(&mut self, thread: ThreadId, node: INodeNo, parent: INodeNo) {
-        let needs_move = self.nodes.may_need_move(node, parent);
-        let cause = if needs_move { CheckCause::PossibleRetry } else { CheckCause::Lookup };
-        let relocation = Relocation { node, parent, destination: Destination::LastLookup };
-        self.defer_check(thread, DeferredCheck { relocation, cause });
-    }
-
-    pub fn relocate_before_retry(&mut self, thread: ThreadId, node: INodeNo, parent: INodeNo) {
-        let relocation = Relocation { node, parent, destination: Destination::Current };
-        self.defer_check(thread, DeferredCheck { relocation, cause: CheckCause::PossibleRetry });
-    }
-
-    /// Keeps `thread`, which has renamed an entry, from taking the kernel's rename lock again while
-    /// a move fails to get it.
-    pub fn yield_rename_lock(&mut self, thread: ThreadId) {
-        self.last_rename_time = Some(Instant::now());
-        self.record_renamer(thread);
-        if let Some((node, parent)) = self.refused_move {
-            let relocation = Relocation { node, parent, destination: Destination::LastLookup };
-            self.defer_check(thread, DeferredCheck { relocation, cause: CheckCause::Yield });
-        }
-    }
-
-    /// The next getattr of `thread` runs `check`.
-    fn defer_check(&mut self, thread: ThreadId, check: DeferredCheck) {
-        let mut checks = self.deferred_checks.remove(&thread).unwrap_or_default();
-        checks.truncate(MAX_DEFERRED_CHECKS - 1);
-        checks.insert(0, check);
-        self.deferred_checks.insert(thread, checks);
-    }
-}
-
 impl MountState {
-    /// Returns a moved directory for which the kernel may be repeating the call of `thread`, also if another
-    /// thread has relocated it since.
-    pub async fn run_deferred_checks(&self, thread: ThreadId) -> Option<MovedDirectory> {
-        let checks = self.lock_tables().deferred_checks.remove(&thread);
+    /// Relocates the directories for which the kernel may be repeating the call of `thread`.
+    pub async fn run_deferred_checks(&self, thread: ThreadId, checks: &mut DeferredChecks) {
         if self.get_purpose(thread).is_some() {
-            return None;
+            return;
         }
-        let (mut moved_directory, mut lookup_parents) = (None, Vec::new());
-        for DeferredCheck { relocation, cause } in checks.into_iter().flatten() {
-            let Relocation { node, parent, destination } = relocation;
-            let needs_move = self.lock_tables().nodes.may_need_move(node, parent);
-            if cause == CheckCause::PossibleRetry || (cause == CheckCause::Lookup && needs_move) {
-                moved_directory.get_or_insert(node);
-            }
-            if destination == Destination::LastLookup && cause != CheckCause::Yield {
-                lookup_parents.push(parent);
-            }
-            if self.lock_tables().nodes.is_child_of(node, parent) {
-                continue;
-            }
-            _ = self.update_node(node, |node| node.is_location_uncertain = true);
-            if destination == Destination::Current
-                || self.lock_tables().nodes.get_parent(node) == Some(parent)
-            {
-                // If the call needs this directory, a later request of it reports the failure.
-                _ = self.relocate_directory(thread, relocation, RETRY_LOCK_TIMEOUT).await;
-            }
+        loop {
+            let Some(relocation) = self.lock_tables().kernel.find_next_relocation(checks) else {
+                return;
+            };
+            // If the call needs this directory, a later request of it reports the failure.
+            _ = Box::pin(self.relocate_directory(thread, relocation, RETRY_LOCK_TIMEOUT)).await;
         }
-        moved_directory.map(|node| MovedDirectory { node, lookup_parents })
-    }
-
-    /// Returns the reply if `thread` looks up `location` as a [`Destination::LastLookup`].
-    pub fn repeat_last_lookup(&self, thread: ThreadId, location: &Location) -> Option<Attributes> {
-        let Purpose::Relocate(node, Destination::LastLookup) = self.get_purpose(thread)? else {
-            return None;
-        };
-        let nodes = &mut self.lock_tables().nodes;
-        let attributes = nodes.get_node(node)?.last_attributes;
-        (nodes.get_location(node) == Some(location))
-            .then(|| nodes.add_lookup(location.clone(), attributes).last_attributes)
     }
 
     /// Makes `..` of the directory `node` lead to `parent` or a later parent. Returns false if the
     /// system call must fail with `ESTALE` instead.
-    pub async fn update_parent(
+    pub async fn relocate_for_getattr(
         &self,
         thread: ThreadId,
         node: INodeNo,
         parent: INodeNo,
-        is_rename_source: bool,
     ) -> Result<bool, Error> {
-        if node == INodeNo::ROOT
-            || self.lock_tables().nodes.is_child_of(node, parent)
-            || self.get_purpose(thread).is_some()
-        {
-            return Ok(true);
-        }
-        // A rename does not resolve `..`, and holds the locks that the move needs.
-        if is_rename_source {
-            self.lock_tables().skipped_relocations.insert(thread, ());
-            return Ok(true);
-        }
         let Err(error) = self.relocate_during_request(thread, node, parent).await else {
             return Ok(true);
         };
@@ -192,10 +74,10 @@ impl MountState {
         let tables = &mut *self.lock_tables();
         // If the mount cannot reach the new path, a caller's own lookup of it has to suffice.
         let is_unreachable = error.kind() != io::ErrorKind::ResourceBusy;
-        if is_unreachable && tables.nodes.get_parent(node) == Some(parent) {
+        if is_unreachable && tables.kernel.nodes.get_parent(node) == Some(parent) {
             return Ok(true);
         }
-        tables.relocate_before_retry(thread, node, parent);
+        tables.kernel.relocate_before_retry(thread, node, parent);
         Ok(false)
     }
 
@@ -214,9 +96,10 @@ impl MountState {
     async fn relocate_directory(
         &self,
         thread: ThreadId,
-        Relocation { node, parent, destination }: Relocation,
+        relocation: Relocation,
         lock_timeout: Duration,
     ) -> io::Result<()> {
+        let Relocation { node, destination, .. } = relocation;
         let mut wait = self.begin_lock_wait(thread, lock_timeout);
         // The kernel has usually accepted that lookup, and `thread` may now hold a lock that a walk needs.
         if destination == Destination::LastLookup && self.confirm_parent(node, &mut wait).await {
@@ -245,10 +128,10 @@ impl MountState {
             if result.is_err() && attempt_count >= MIN_ATTEMPT_COUNT {
                 break result;
             }
-            self.lock_tables().refused_move = Some((node, parent));
+            self.lock_tables().kernel.record_refused_move(relocation);
             self.sleep_for(RETRY_INTERVAL).await;
         };
-        self.lock_tables().refused_move.take_if(|(refused_node, _)| *refused_node == node);
+        self.lock_tables().kernel.finish_relocation(node);
         result
     }
 
@@ -269,12 +152,7 @@ impl MountState {
         };
         let purpose = Purpose::Relocate(node, Destination::LastLookup);
         let Ok(parent) = wait.run_internal_call(purpose, find_parent).await else { return false };
-        let nodes = &mut self.lock_tables().nodes;
-        let is_confirmed = nodes.get_parent(node) == Some(parent);
-        if let Some(node) = nodes.get_node(node) {
-            node.is_location_uncertain &= !is_confirmed;
-        }
-        is_confirmed
+        self.lock_tables().kernel.confirm_parent(node, parent)
     }
 
     async fn try_relocation(
@@ -283,7 +161,7 @@ impl MountState {
         destination: Destination,
         wait: &mut LockWait,
     ) -> io::Result<Attempt> {
-        let location = self.lock_tables().nodes.get_location(node).cloned();
+        let location = self.lock_tables().kernel.nodes.get_location(node).cloned();
         let (directory, last_name) =
             match location.filter(|_| destination == Destination::LastLookup) {
                 Some(Location { parent, name }) => (to_inode(parent), Some(name)),
@@ -302,7 +180,7 @@ impl MountState {
             let [parent, directory] = walk_path(root, &names)?;
             Ok([INodeNo(parent.metadata()?.ino()), INodeNo(directory.metadata()?.ino())])
         };
-        let found = match wait.run_internal_call(purpose, walk).await {
+        let [parent, found] = match wait.run_internal_call(purpose, walk).await {
             Ok(found) => found,
             Err(error) => {
                 return match error.raw_os_error() {
@@ -312,10 +190,9 @@ impl MountState {
                 };
             }
         };
-        let nodes = &mut self.lock_tables().nodes;
-        let is_moved = Some(found) == nodes.get_parent(node).map(|parent| [parent, node]);
-        let Some(node) = nodes.get_node(node) else { return Ok(Attempt::Moved) };
-        node.is_location_uncertain &= !is_moved;
+        let kernel = &mut self.lock_tables().kernel;
+        let is_moved = (found == node && kernel.confirm_parent(node, parent))
+            || kernel.nodes.get_node(node).is_none();
         Ok(if is_moved { Attempt::Moved } else { Attempt::Missed })
     }
 
@@ -338,7 +215,7 @@ impl MountState {
         parent: InodeId,
         directory: InodeId,
     ) -> Result<Name, Error> {
-        let location = self.lock_tables().nodes.get_location(to_node(directory)).cloned();
+        let location = self.lock_tables().kernel.nodes.get_location(to_node(directory)).cloned();
         if let Some(Location { name, .. }) = location
             && let Some(child) = ignore_missing(client.lookup(parent, name.clone()).await)?
             && child.id == directory

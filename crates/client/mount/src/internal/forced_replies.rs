@@ -6,18 +6,17 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use flushline_client::Attributes;
 use fuser::{INodeNo, RequestId};
 use rustix::fs::{AtFlags, Timespec, Timestamps, UTIME_NOW, utimensat};
 
+use crate::callers::threads::ThreadId;
 use crate::convert::to_node;
-use crate::kernel_attributes::has_relevant_change;
-use crate::lock_waits::LOCK_TIMEOUT;
+use crate::internal::lock_waits::LOCK_TIMEOUT;
+use crate::kernel::{ForcedReply, has_relevant_change};
 use crate::state::MountState;
-use crate::threads::ThreadId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A counter of clock ticks that has advanced this far spans at least one whole tick.
@@ -26,26 +25,15 @@ const MIN_ELAPSED_TICKS: u64 = 2;
 /// the inode's lock.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The latest setattr or link of an inode. Its caller holds the inode's lock, so the kernel has applied
-/// all earlier ones.
-#[derive(Clone)]
-pub(crate) struct ForcedReply {
-    thread: ThreadId,
-    /// Has no strong reference once the reply is sent.
-    reply_token: Weak<()>,
-    /// The content and the time of the reply, if it is a success.
-    success: Option<(Attributes, Instant)>,
-}
-
 impl MountState {
     /// Must precede the operation of the setattr or link `request` on `node`.
     pub fn begin_forced_reply(&self, request: RequestId, node: INodeNo) {
         let tables = &mut *self.lock_tables();
         if let Some((request, node)) =
-            tables.requests.get(&request).zip(tables.nodes.get_node(node))
+            tables.requests.get(&request).zip(tables.kernel.nodes.get_node(node))
         {
             let (thread, reply_token) = (request.thread, request.reply_token.clone());
-            node.kernel_attributes.add_reader(thread);
+            node.attribute_copy.add_reader(thread);
             node.forced_reply = Some(ForcedReply { thread, reply_token, success: None });
         }
     }

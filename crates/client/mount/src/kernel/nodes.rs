@@ -2,16 +2,18 @@
 //!
 //! A FUSE node id is the inode id, so the kernel has one dentry for each directory.
 
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
 use bytes::Bytes;
 use flushline_client::{Attributes, FileKind, Name};
 use flushline_protocol::DeletedInode;
 use fuser::INodeNo;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::attribute_copy::AttributeCopy;
+use crate::callers::threads::ThreadId;
 use crate::convert::to_node;
-use crate::forced_replies::ForcedReply;
-use crate::kernel_attributes::KernelAttributes;
-use crate::threads::ThreadId;
 
 /// A name in a directory node: a dentry of the kernel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -20,15 +22,28 @@ pub(crate) struct Location {
     pub name: Name,
 }
 
+/// The latest setattr or link of an inode, whose reply the kernel applies even if it is outdated. Its caller
+/// holds the inode's lock, so the kernel has applied all earlier ones.
+#[derive(Clone)]
+pub(crate) struct ForcedReply {
+    pub thread: ThreadId,
+    /// Has no strong reference once the reply is sent.
+    pub reply_token: Weak<()>,
+    /// The content and the time of the reply, if it is a success.
+    pub success: Option<(Attributes, Instant)>,
+}
+
 pub(crate) struct Node {
     lookup_count: u64,
     /// Where the kernel was last shown a directory. `None` for the root and for other kinds.
     location: Option<Location>,
     /// Whether the kernel may have refused to move the directory's dentry to `location`.
-    pub is_location_uncertain: bool,
+    pub(super) is_location_uncertain: bool,
     /// What the kernel was last told. They may be older than a call.
     pub last_attributes: Attributes,
-    pub kernel_attributes: KernelAttributes,
+    pub attribute_copy: AttributeCopy,
+    /// Held while the mount refreshes the kernel's copy.
+    pub refresh_lock: Arc<tokio::sync::Mutex<()>>,
     pub forced_reply: Option<ForcedReply>,
     /// Unless the mount caches, each path walk through a directory increments this.
     pub getattr_count: u32,
@@ -50,7 +65,8 @@ impl Node {
             location: None,
             is_location_uncertain: false,
             last_attributes: attributes,
-            kernel_attributes: KernelAttributes::default(),
+            attribute_copy: AttributeCopy::default(),
+            refresh_lock: Arc::default(),
             forced_reply: None,
             getattr_count: 0,
             writer_count: 0,
@@ -62,7 +78,7 @@ impl Node {
     }
 
     fn record_attributes(&mut self, attributes: Attributes) {
-        self.kernel_attributes.record_change(&self.last_attributes, &attributes);
+        self.attribute_copy.record_change(&self.last_attributes, &attributes);
         self.last_attributes = attributes;
     }
 }
@@ -86,6 +102,11 @@ impl NodeTable {
 
     pub fn get_parent(&self, id: INodeNo) -> Option<INodeNo> {
         Some(self.get_location(id)?.parent)
+    }
+
+    /// Whether the kernel was last shown the directory `id` outside `parent`.
+    pub fn has_other_parent(&self, id: INodeNo, parent: INodeNo) -> bool {
+        self.get_parent(id).is_some_and(|last_parent| last_parent != parent)
     }
 
     /// Whether the kernel is known to resolve `..` of the directory `id` to `parent`.
@@ -127,7 +148,7 @@ impl NodeTable {
     /// Counts a reply that shows the kernel `attributes` at `location`.
     pub fn add_lookup(&mut self, location: Location, attributes: Attributes) -> &mut Node {
         let id = to_node(attributes.id);
-        let has_moved = self.get_parent(id).is_some_and(|parent| parent != location.parent);
+        let has_moved = self.has_other_parent(id, location.parent);
         self.nodes.entry(id).or_insert_with(|| Node::new(attributes));
         self.set_location(id, location);
         let node = self.get_node(id).expect("the node was inserted");

@@ -9,12 +9,12 @@ use std::ops::Range;
 use flushline_client::{AttributeChanges, Client, Credentials, Errno, Error, InodeId, TimeChange};
 use fuser::INodeNo;
 
-use crate::attributes::SETGID;
+use crate::callers::threads::{CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_FOWNER, CAP_FSETID, ThreadId};
 use crate::callers::{OVERFLOW_ID, read_status, report_proc_error};
 use crate::convert::to_inode;
-use crate::nodes::Location;
+use crate::kernel::Location;
+use crate::operations::attributes::SETGID;
 use crate::state::{MountState, ignore_missing};
-use crate::threads::{CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_FOWNER, CAP_FSETID, ThreadId};
 
 const STICKY: u16 = libc::S_ISVTX as u16;
 const GROUP_WRITE: u16 = libc::S_IWGRP as u16;

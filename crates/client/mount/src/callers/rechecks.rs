@@ -1,12 +1,15 @@
-//! Reads that follow a permission check by the kernel, which the service repeats at the instant of the read.
+//! Reads that follow a permission check by the kernel, which is repeated for the instant of the read.
 
-use flushline_client::{Attributes, Client, Errno, Error, Permissions};
+use flushline_client::{Client, Credentials, Errno, Error, Permissions};
+use flushline_namespace::Caller;
 use fuser::{INodeNo, Request};
 
-use crate::callers::{RecheckCredentials, read_recheck_credentials};
+use crate::callers::threads::ThreadId;
+use crate::callers::{RecheckCredentials, RequestCaller, read_recheck_credentials};
 use crate::convert::to_inode;
 use crate::state::{MountState, ignore_missing};
-use crate::threads::ThreadId;
+
+const SEARCH: u16 = libc::X_OK as u16;
 
 pub(crate) struct Recheck {
     thread: ThreadId,
@@ -16,13 +19,45 @@ pub(crate) struct Recheck {
 
 impl MountState {
     /// With caching the kernel decides alone, because a failed lookup makes it drop a dentry that others use.
+    fn is_rechecked(&self, thread: ThreadId) -> bool {
+        !self.is_caching() && self.get_purpose(thread).is_none()
+    }
+
+    /// Checks a lookup against the permissions that its `directory` had at the instant of the read. Returns
+    /// false if only the kernel can decide, and must check the permission again.
+    pub fn recheck_search(
+        &self,
+        caller: RequestCaller,
+        directory: Permissions,
+    ) -> Result<bool, Error> {
+        let check_access = |credentials| Caller(credentials).check_access(&directory, SEARCH);
+        // Reading `/proc` takes longer than the rest of a lookup, and one supplementary group can matter.
+        let primary = caller.to_credentials();
+        let member = Credentials { gid: directory.gid, ..primary.clone() };
+        if check_access(&primary).and(check_access(&member)).is_ok()
+            || !self.is_rechecked(caller.thread)
+        {
+            return Ok(true);
+        }
+        let RecheckCredentials { credentials, uncertain_owners, .. } =
+            read_recheck_credentials(caller, Some(directory.gid))?;
+        match check_access(&credentials) {
+            Err(_) if uncertain_owners.contains(directory.uid, directory.gid) => Ok(!self
+                .lock_tables()
+                .kernel
+                .has_checked_other_permissions(caller.thread, directory)),
+            result => Ok(result.map(|()| true)?),
+        }
+    }
+
+    /// For a read whose result lacks the permissions of `node`, so that the service must check them.
     pub fn prepare_recheck(&self, request: &Request, node: INodeNo) -> Result<Recheck, Error> {
         let thread = request.into();
-        let caller = if self.is_caching() || self.get_purpose(thread).is_some() {
+        let caller = if !self.is_rechecked(thread) {
             RecheckCredentials::default()
         } else {
             let gid = self.update_node(node, |node| node.last_attributes.gid).ok();
-            read_recheck_credentials(request, gid)?
+            read_recheck_credentials(request.into(), gid)?
         };
         Ok(Recheck { thread, node, caller })
     }
@@ -41,21 +76,15 @@ impl MountState {
         }
         let has_uncertain_owner =
             |found: &Permissions| uncertain_owners.contains(found.uid, found.gid);
-        let inode = to_inode(*node);
         let mut permissions = self.fetch_permissions(*node).await?;
         // Equal permissions before and after a read do not exclude a reverted change. So root reads only
         // where the caller's capability may override every mode.
         if permissions.as_ref().is_some_and(has_uncertain_owner) {
             let result = read(self.get_root_client()).await;
             permissions = self.fetch_permissions(*node).await?;
-            if let Some(Permissions { mode, uid, gid, .. }) =
-                permissions.filter(has_uncertain_owner)
-            {
-                // The lookup of a rename's source follows the check of another directory, but the service checks the rename.
-                let checked = self.lock_tables().last_getattrs.get(thread);
-                let has_changed = checked.is_some_and(|found| {
-                    found.id == inode && (found.mode, found.uid, found.gid) != (mode, uid, gid)
-                });
+            if let Some(present) = permissions.filter(has_uncertain_owner) {
+                let has_changed =
+                    self.lock_tables().kernel.has_checked_other_permissions(*thread, present);
                 return if has_changed { Ok(None) } else { result.map(Some) };
             }
         }
@@ -78,10 +107,7 @@ impl MountState {
         if let Some(permissions) = ignore_missing(result)? {
             return Ok(Some(permissions));
         }
-        let result = self.update_deleted_inode(node, |deleted| {
-            let Attributes { id, kind, mode, uid, gid, .. } = deleted.inode.attributes;
-            Permissions { id, kind, mode, uid, gid }
-        });
+        let result = self.update_deleted_inode(node, |deleted| deleted.inode.attributes.into());
         ignore_missing(result.await)
     }
 }

@@ -5,11 +5,8 @@ use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use flushline_client_core::RecentMap;
 use fuser::Request;
 
-/// A [`ThreadMap`] keeps an entry until at least this many other threads have got one.
-const MIN_RETAINED_THREADS: usize = 16_384;
 const TYPICAL_STATUS_BYTES: usize = 2048;
 pub(crate) const CAP_CHOWN: u64 = 1 << 0;
 pub(crate) const CAP_DAC_OVERRIDE: u64 = 1 << 1;
@@ -210,7 +207,3 @@ impl ThreadStatus {
         self.0.lines().find_map(|line| line.strip_prefix(key)).unwrap_or_default().trim()
     }
 }
-
-/// State of the current system call of each thread. The kernel does not report that a thread has
-/// exited, so old entries are dropped.
-pub(crate) type ThreadMap<T> = RecentMap<ThreadId, T, MIN_RETAINED_THREADS>;

@@ -15,11 +15,11 @@ use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
+use crate::callers::threads::ThreadId;
 use crate::convert::{to_inode, to_node, to_saved_attributes};
-use crate::directory::DirectoryStream;
-use crate::nodes::Location;
+use crate::kernel::Location;
+use crate::operations::directory::DirectoryStream;
 use crate::state::{Handle, MountState, ignore_missing};
-use crate::threads::ThreadId;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of `execve`.
 const EXECUTE_FLAG: i32 = 0x20;
@@ -41,7 +41,7 @@ impl MountState {
         let file = ignore_missing(client.open(to_inode(node), to_access_mask(flags)).await)?;
         if file.is_none() {
             // A replacement is preferable, because other clients can reach it.
-            if self.begin_retry(thread) {
+            if self.lock_tables().kernel.begin_open_retry(thread) {
                 return Ok(None);
             }
             if ignore_missing(self.update_deleted_inode(node, |_| {}).await)?.is_none() {
@@ -105,7 +105,7 @@ impl MountState {
                 Err(Error::Errno(Errno::EEXIST)) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
             }
-            if self.begin_retry(thread) {
+            if self.lock_tables().kernel.begin_open_retry(thread) {
                 return Ok(None);
             }
             // The kernel takes the file for a new one, so it neither checks access nor truncates.
@@ -177,13 +177,8 @@ impl MountState {
         }
     }
 
-    /// Returns false if `thread` may have used up the kernel's single retry after `ESTALE`.
-    fn begin_retry(&self, thread: ThreadId) -> bool {
-        self.lock_tables().retried_opens.insert(thread, ()).is_none()
-    }
-
     fn finish_open(&self, thread: ThreadId, file: Option<OpenFile>) -> FileHandle {
-        self.lock_tables().retried_opens.remove(&thread);
+        self.lock_tables().kernel.finish_open(thread);
         self.insert_handle(Handle::File(file))
     }
 }

@@ -13,11 +13,11 @@ use flushline_namespace::{Caller, READ, WRITE};
 use flushline_protocol::{CAPABILITY_XATTR, Inode};
 use fuser::{INodeNo, RequestId};
 
-use crate::aliases::get_internal_attributes;
+use crate::callers::threads::{CAP_SETFCAP, ThreadId, ThreadStatus};
 use crate::callers::{read_status, report_proc_error};
 use crate::convert::to_inode;
+use crate::internal::aliases::get_internal_attributes;
 use crate::state::{MountState, ignore_missing};
-use crate::threads::{CAP_SETFCAP, ThreadId, ThreadStatus};
 
 pub(crate) const SETGID: u16 = libc::S_ISGID as u16;
 
@@ -265,7 +265,7 @@ impl MountState {
     }
 
     pub fn record_attributes(&self, attributes: Attributes) -> Attributes {
-        self.lock_tables().nodes.record_attributes(attributes);
+        self.lock_tables().kernel.nodes.record_attributes(attributes);
         attributes
     }
 }

@@ -13,11 +13,11 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::OnceCell;
 
-use crate::aliases::{PROBE_FILE, get_probe_path};
-use crate::internal_calls::Purpose;
-use crate::lock_waits::LOCK_TIMEOUT;
+use crate::callers::threads::ThreadId;
+use crate::internal::Purpose;
+use crate::internal::aliases::{PROBE_FILE, get_probe_path};
+use crate::internal::lock_waits::LOCK_TIMEOUT;
 use crate::state::MountState;
-use crate::threads::ThreadId;
 
 #[derive(Default)]
 pub(crate) struct DataCalls {

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 
 use fuser::{INodeNo, RequestId};
 
-use crate::lock_waits::LOCK_TIMEOUT;
+use crate::callers::threads::ThreadId;
+use crate::internal::lock_waits::LOCK_TIMEOUT;
 use crate::requests::PendingRequest;
 use crate::state::{MountState, Tables};
-use crate::threads::ThreadId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// For the request of a thread that may be renaming again. It may instead wait for the lookup's caller.
@@ -29,7 +29,6 @@ const MAX_WAIT_COUNT: usize = 8;
 const CONTENDED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Ends it in any case, because a call can also wait for that lock without a getattr.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_RENAMER_COUNT: usize = 64;
 
 /// An exclusive lock of the kernel that a mutation's caller holds until the reply.
 #[derive(Clone, Copy)]
@@ -39,22 +38,7 @@ pub(crate) enum HeldLock {
     Inode(INodeNo),
 }
 
-/// A thread that has renamed between directories.
-pub(crate) struct Renamer {
-    thread: ThreadId,
-    /// Whether it has begun a path walk since then.
-    has_continued: bool,
-}
-
 impl Tables {
-    pub fn record_renamer(&mut self, thread: ThreadId) {
-        self.renamers.retain(|renamer| renamer.thread != thread);
-        if thread != ThreadId::UNKNOWN {
-            self.renamers.truncate(MAX_RENAMER_COUNT - 1);
-            self.renamers.push_front(Renamer { thread, has_continued: false });
-        }
-    }
-
     /// Whether the caller of a pending rename holds the kernel's rename lock.
     pub fn is_rename_pending(&self) -> bool {
         self.requests.values().any(|request| matches!(request.held_lock, Some(HeldLock::Rename)))
@@ -97,10 +81,9 @@ impl MountState {
     ) -> bool {
         let old_parent = {
             let tables = &mut *self.lock_tables();
-            let Some(old_parent) = tables.nodes.get_parent(node) else { return false };
-            if old_parent == parent && tables.refused_move != Some((node, parent)) {
+            let Some(old_parent) = tables.kernel.find_old_parent(node, parent) else {
                 return false;
-            }
+            };
             // The kernel sends the lookups of one name in turn, while all their callers hold the parent's lock.
             if tables.iterate_lock_holders(old_parent).any(|holder| holder.has_outlasted_lookup) {
                 return false;
@@ -118,7 +101,6 @@ impl MountState {
             let timeout = if is_contended { CONTENDED_LOOKUP_TIMEOUT } else { LOOKUP_TIMEOUT };
             start_time.elapsed() >= timeout
         };
-        let may_hold_lock = |renamer: &Renamer| renamer.has_continued && renamer.thread != thread;
         let (mut wait_count, mut idle_start_time) = (0, Instant::now());
         while wait_count < MAX_WAIT_COUNT && !is_expired() {
             let holders = self.lock_tables().list_lock_holders(old_parent);
@@ -128,9 +110,9 @@ impl MountState {
                 continue;
             }
             if idle_start_time.elapsed() >= RENAME_REQUEST_TIMEOUT {
-                self.lock_tables().renamers.retain(|renamer| !may_hold_lock(renamer));
+                self.lock_tables().kernel.forget_active_renamers(thread);
             }
-            if !self.lock_tables().renamers.iter().any(may_hold_lock) {
+            if !self.lock_tables().kernel.has_active_renamer(thread) {
                 break;
             }
             self.sleep_for(POLL_INTERVAL).await;
@@ -142,8 +124,7 @@ impl MountState {
                 .for_each(|holder| holder.has_outlasted_lookup = true);
         }
         // A rename may have been answered between two polls.
-        let renamers =
-            Vec::from_iter(self.lock_tables().renamers.front().map(|renamer| renamer.thread));
+        let renamers = Vec::from_iter(self.lock_tables().kernel.get_last_renamer());
         self.wait_until_descheduled(&renamers).await;
         wait_count > 0
     }
@@ -153,15 +134,11 @@ impl MountState {
         let mut start_time = None;
         loop {
             {
-                let Tables { renamers, moving_lookups, .. } = &mut *self.lock_tables();
-                let is_paused =
-                    |renamer: &&mut Renamer| renamer.thread == thread && !renamer.has_continued;
-                let Some(renamer) = renamers.iter_mut().find(is_paused) else { return };
+                let Tables { kernel, moving_lookups, .. } = &mut *self.lock_tables();
                 moving_lookups.retain(|reply_token| reply_token.strong_count() > 0);
-                if moving_lookups.is_empty()
-                    || start_time.get_or_insert_with(Instant::now).elapsed() >= LOCK_TIMEOUT
-                {
-                    renamer.has_continued = true;
+                let is_lock_needed = !moving_lookups.is_empty()
+                    && start_time.get_or_insert_with(Instant::now).elapsed() < LOCK_TIMEOUT;
+                if kernel.continue_after_rename(thread, is_lock_needed) {
                     return;
                 }
             }

@@ -3,6 +3,15 @@
 //! A thread that waits for its own process would survive `SIGKILL`, because it keeps the FUSE
 //! device open. Each call therefore runs on a thread with a descriptor table of its own.
 
+pub mod aliases;
+pub mod data_calls;
+pub mod forced_replies;
+pub mod lock_waits;
+pub mod move_locks;
+pub mod refresh;
+pub mod relocation;
+pub mod repeated_walks;
+
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
@@ -17,10 +26,10 @@ use rustix::mount::{
 };
 use tokio::sync::oneshot;
 
+use crate::callers::threads::ThreadId;
 use crate::convert::GENERATION;
-use crate::relocation::Destination;
+use crate::kernel::Destination;
 use crate::state::MountState;
-use crate::threads::ThreadId;
 
 /// The type of a FUSE file handle without a parent: `FILEID_INO64_GEN`.
 const FILE_HANDLE_TYPE: i32 = 0x81;

@@ -11,11 +11,12 @@ use flushline_client::{
 };
 use flushline_protocol::MAX_PAGE_ENTRIES;
 use fuser::{FileHandle, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
-use futures_util::future::try_join_all;
+use futures_util::future::{OptionFuture, join, try_join_all};
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
+use crate::callers::threads::ThreadId;
 use crate::convert::{GENERATION, to_file_attr, to_file_type, to_location, to_node};
-use crate::name_log::NameLog;
+use crate::operations::name_log::NameLog;
 use crate::state::{MountState, ignore_missing};
 
 /// The size of an entry of a readdirplus reply, without its name and the padding to 8 bytes.
@@ -60,13 +61,17 @@ impl DirectoryStream {
             self.names.discard_if_large();
         }
         let after = if offset < FIRST_NAME_OFFSET {
-            self.parent = client.lookup_parent(self.directory).await?;
             None
         } else {
             Some(self.names.read_name(offset).map_err(report_log_error)?.ok_or(Errno::EINVAL)?)
         };
         let limit = entry_count.clamp(1, MAX_PAGE_ENTRIES as usize) as u32;
-        let page = client.readdir(self.directory, after.clone(), limit).await?;
+        let parent =
+            OptionFuture::from(after.is_none().then(|| client.lookup_parent(self.directory)));
+        let (parent, page) =
+            join(parent, client.readdir(self.directory, after.clone(), limit)).await;
+        self.parent = parent.transpose()?.unwrap_or(self.parent);
+        let page = page?;
         let previous = after.as_ref().map(|name| (offset, name));
         let names = page.entries.iter().map(|entry| &entry.name);
         self.offsets = self.names.insert_names(previous, names).map_err(report_log_error)?;
@@ -162,7 +167,8 @@ impl MountState {
     ) {
         for ListedEntry { next_offset, name, child, attributes } in entries {
             // The kernel would subtract the removed link a second time.
-            let attributes = attributes.filter(|found| !self.is_unlink_pending(to_node(found.id)));
+            let attributes = attributes
+                .filter(|found| !self.is_unlink_pending(ThreadId::UNKNOWN, to_node(found.id)));
             let is_full = match attributes.zip(to_location(parent, &name).ok()) {
                 Some((attributes, location)) => {
                     self.add_entry(location, attributes);

@@ -17,14 +17,14 @@ use fuser::INodeNo;
 use rustix::fs::{Mode, OFlags, open, openat};
 use rustix::process::{getegid, geteuid};
 
+use crate::callers::threads::ThreadId;
 use crate::convert::{to_inode, to_node};
-use crate::internal_calls::{Purpose, open_by_handle};
-use crate::kernel_attributes::ReplyKind;
-use crate::lock_waits::LockWait;
-use crate::nodes::Location;
-use crate::relocation::walk_path;
+use crate::internal::lock_waits::LockWait;
+use crate::internal::refresh::ReplyKind;
+use crate::internal::relocation::walk_path;
+use crate::internal::{Purpose, open_by_handle};
+use crate::kernel::Location;
 use crate::state::MountState;
-use crate::threads::ThreadId;
 
 /// No shard grants the number 0.
 const ALIAS_DIRECTORY: InodeId = InodeId(u64::MAX << InodeId::NUMBER_BITS);
@@ -92,10 +92,11 @@ impl MountState {
         }
     }
 
-    /// Returns the reply if `thread` looks up an alias or the directory of the aliases.
+    /// Returns the reply if `thread`, which refreshes `node`, looks up an alias or the directory of the aliases.
     pub async fn lookup_alias(
         &self,
         thread: ThreadId,
+        node: INodeNo,
         location: &Location,
     ) -> Option<Result<Attributes, Error>> {
         let is_directory = location.parent == INodeNo::ROOT
@@ -103,7 +104,6 @@ impl MountState {
         if !is_directory && location.parent != to_node(ALIAS_DIRECTORY) {
             return None;
         }
-        let Purpose::RefreshAttributes(node) = self.get_purpose(thread)? else { return None };
         if is_directory {
             return get_internal_attributes(to_node(ALIAS_DIRECTORY)).map(Ok);
         } else if node == PROBE_FILE {
@@ -121,7 +121,7 @@ impl MountState {
         }
         let attributes = self.record_attributes(self.fetch_attributes(node).await?);
         let reply = self.prepare_reply(thread, attributes, ReplyKind::Lookup).await;
-        self.lock_tables().nodes.add_alias_lookup(node).ok_or(Errno::ENOENT)?;
+        self.lock_tables().kernel.nodes.add_alias_lookup(node).ok_or(Errno::ENOENT)?;
         Ok(reply)
     }
 }

@@ -4,14 +4,16 @@
 //! dead for as long as it is in memory. Another client may have moved that directory since the lookup,
 //! so the service removes its name only if the name still refers to it.
 
+use std::time::Instant;
+
 use flushline_client::{Child, Client, Errno, Error, FileKind, InodeId, Operation, Success};
 use flushline_protocol::OperationKind;
 
+use crate::callers::threads::ThreadId;
 use crate::convert::{to_inode, to_node};
-use crate::kernel_attributes::UnlinkGuard;
-use crate::nodes::Location;
+use crate::internal::refresh::UnlinkGuard;
+use crate::kernel::Location;
 use crate::state::{MountState, ignore_missing};
-use crate::threads::ThreadId;
 
 impl MountState {
     /// Returns false if the kernel must resolve the path again.
@@ -21,7 +23,7 @@ impl MountState {
         thread: ThreadId,
         location: Location,
     ) -> Result<bool, Error> {
-        let expected = self.find_kernel_child(thread, &location);
+        let expected = self.lock_tables().kernel.take_locked_child(thread, &location);
         let _guard = self.begin_unlink_of_child(thread, &location, expected).await?;
         let removed = client.unlink(to_inode(location.parent), location.name).await?.value;
         let node = to_node(expected.map_or(removed, |child| child.id));
@@ -41,7 +43,8 @@ impl MountState {
         location: Location,
     ) -> Result<bool, Error> {
         let (parent, name) = (to_inode(location.parent), location.name.clone());
-        if let Some(Child { id: expected, .. }) = self.find_kernel_child(thread, &location) {
+        let child = self.lock_tables().kernel.take_locked_child(thread, &location);
+        if let Some(Child { id: expected, .. }) = child {
             let rmdir = Operation::RmdirExpected { parent, name: name.clone(), expected };
             if ignore_missing(client.execute(rmdir).await)?.is_some() {
                 self.prefetch_deleted_inode(to_node(expected));
@@ -56,8 +59,27 @@ impl MountState {
         Ok(true)
     }
 
+    /// Returns false if the kernel must resolve the paths again.
+    pub async fn rename_entry(
+        &self,
+        client: &Client,
+        thread: ThreadId,
+        from: Location,
+        to: Location,
+        no_replace: bool,
+    ) -> Result<bool, Error> {
+        self.lock_tables().kernel.begin_rename(thread);
+        let result = self.move_entry(client, thread, &from, &to, no_replace).await;
+        let tables = &mut *self.lock_tables();
+        if from.parent != to.parent {
+            tables.last_rename_time = Some(Instant::now());
+        }
+        tables.kernel.finish_rename(thread, &from, to, result.as_ref().ok().copied().flatten());
+        Ok(result?.is_some())
+    }
+
     /// Returns the moved inode, or `None` if the kernel must resolve the paths again.
-    pub async fn move_entry(
+    async fn move_entry(
         &self,
         client: &Client,
         thread: ThreadId,
@@ -67,7 +89,8 @@ impl MountState {
     ) -> Result<Option<InodeId>, Error> {
         let (parent, name) = (to_inode(from.parent), from.name.clone());
         let (new_parent, new_name) = (to_inode(to.parent), to.name.clone());
-        let target = self.find_kernel_child(thread, to).filter(|_| !no_replace);
+        let target =
+            self.lock_tables().kernel.take_locked_child(thread, to).filter(|_| !no_replace);
         if target.is_none() && !no_replace {
             self.check_root_replacement(client, thread, to).await?;
         }
@@ -95,7 +118,7 @@ impl MountState {
         self.finish_move(thread, client.execute(rename).await?.success, target).await
     }
 
-    /// `child` is what [`Self::find_kernel_child`] has found at `location`.
+    /// `child` is what the kernel has locked at `location`, if that is known.
     async fn begin_unlink_of_child(
         &self,
         thread: ThreadId,
@@ -132,23 +155,6 @@ impl MountState {
             self.prefetch_deleted_inode(to_node(replaced));
         }
         Ok(Some(moved))
-    }
-
-    /// Returns the inode that the kernel has locked at `location` for the request of `thread`. Of a
-    /// cached or anonymous lookup, the mount knows only a directory.
-    fn find_kernel_child(&self, thread: ThreadId, location: &Location) -> Option<Child> {
-        let tables = &mut *self.lock_tables();
-        let lookup = tables.last_lookups.remove(&thread).filter(|lookup| lookup.0 == *location);
-        let find_directory = || {
-            let id = to_inode(tables.nodes.find_directory(location)?);
-            Some(Child { id, kind: FileKind::Directory })
-        };
-        let child = lookup.map_or_else(find_directory, |lookup| lookup.1)?;
-        // The request proves that the kernel has moved the dentry here.
-        if tables.nodes.get_location(to_node(child.id)) == Some(location) {
-            tables.nodes.get_node(to_node(child.id))?.is_location_uncertain = false;
-        }
-        Some(child)
     }
 
     pub async fn is_live_directory(&self, id: InodeId) -> Result<bool, Error> {

@@ -8,9 +8,9 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use crate::internal_calls::Purpose;
+use crate::callers::threads::ThreadId;
+use crate::internal::Purpose;
 use crate::state::MountState;
-use crate::threads::ThreadId;
 
 /// For a request whose caller may hold the lock.
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_millis(250);

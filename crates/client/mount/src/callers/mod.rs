@@ -1,19 +1,45 @@
 //! The credentials with which the service checks a request.
 
+pub mod rechecks;
+mod restricted_root;
+pub mod threads;
+
 use std::io;
 
 use flushline_client::{Credentials, Error, Failure};
 use flushline_protocol::MAX_GROUP_COUNT;
 use fuser::Request;
 
-use crate::threads::{MappedIds, ThreadId, ThreadStatus};
+use crate::callers::threads::{MappedIds, ThreadId, ThreadStatus};
 
 /// Linux's uid and gid for an identity that has no mapping.
 pub(crate) const OVERFLOW_ID: u32 = 65_534;
 
+/// What a request says about its caller.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestCaller {
+    pub thread: ThreadId,
+    uid: Option<u32>,
+    gid: Option<u32>,
+}
+
+impl From<&Request> for RequestCaller {
+    fn from(request: &Request) -> Self {
+        Self { thread: request.into(), uid: request.uid(), gid: request.gid() }
+    }
+}
+
+impl RequestCaller {
+    /// The result has no supplementary groups.
+    fn to_credentials(self) -> Credentials {
+        let [uid, gid] = [self.uid, self.gid].map(|id| id.unwrap_or(OVERFLOW_ID));
+        Credentials { uid, gid, groups: Vec::new() }
+    }
+}
+
 /// FUSE does not pass supplementary groups, so they come from the status of the calling thread.
 pub(crate) fn read_credentials(request: &Request) -> Result<Credentials, Error> {
-    Ok(read_caller(request)?.0)
+    Ok(read_caller(request.into())?.0)
 }
 
 /// The service knows no capabilities. It treats the open of a caller that has one to override
@@ -22,7 +48,7 @@ pub(crate) fn read_open_credentials(
     request: &Request,
     access_mask: u8,
 ) -> Result<Credentials, Error> {
-    let (credentials, status) = read_caller(request)?;
+    let (credentials, status) = read_caller(request.into())?;
     let has_override = status.has_permission_override(access_mask == libc::R_OK as u8)
         && ThreadId::from(request).has_uid_map_of_mount().map_err(report_proc_error)?;
     Ok(if has_override { Credentials::default() } else { credentials })
@@ -40,16 +66,16 @@ pub(crate) struct RecheckCredentials {
 
 /// For a read that follows the kernel's permission check of an inode of the group `inode_gid`.
 pub(crate) fn read_recheck_credentials(
-    request: &Request,
+    caller: RequestCaller,
     inode_gid: Option<u32>,
 ) -> Result<RecheckCredentials, Error> {
-    let (mut credentials, status) = read_caller(request)?;
-    if !request.uid().is_some_and(|uid| status.has_fsuid(uid)) {
+    let (mut credentials, status) = read_caller(caller)?;
+    if !caller.uid.is_some_and(|uid| status.has_fsuid(uid)) {
         return Ok(RecheckCredentials::default());
     }
     let mut uncertain_owners = MappedIds::default();
     if status.has_permission_override(true) {
-        match ThreadId::from(request).read_mapped_ids().map_err(report_proc_error)? {
+        match caller.thread.read_mapped_ids().map_err(report_proc_error)? {
             Some(ids) => uncertain_owners = ids,
             None => return Ok(RecheckCredentials::default()),
         }
@@ -62,13 +88,13 @@ pub(crate) fn read_recheck_credentials(
     Ok(RecheckCredentials { credentials, uncertain_owners, omitted_groups })
 }
 
-fn read_caller(request: &Request) -> Result<(Credentials, ThreadStatus), Error> {
-    let (uid, gid) = (request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID));
-    let status = match uid {
+fn read_caller(caller: RequestCaller) -> Result<(Credentials, ThreadStatus), Error> {
+    let credentials = caller.to_credentials();
+    let status = match credentials.uid {
         0 => ThreadStatus::default(),
-        _ => read_status(request.into())?,
+        _ => read_status(caller.thread)?,
     };
-    Ok((Credentials { uid, gid, groups: status.list_groups() }, status))
+    Ok((Credentials { groups: status.list_groups(), ..credentials }, status))
 }
 
 pub(crate) fn read_status(thread: ThreadId) -> Result<ThreadStatus, Error> {
