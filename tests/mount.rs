@@ -274,6 +274,32 @@ fn stat_waits_for_a_directory_whose_attributes_are_in_doubt() {
 }
 
 #[test]
+fn create_and_its_open_wait_for_the_same_flush() {
+    let Some(mounts) = Mounts::start("--shards 1 --replicas 1 --disk simulated", &[]) else {
+        return;
+    };
+    // Afterwards both mounts have their ids, and no close is pending.
+    let _files =
+        ["a/first", "b/second"].map(|path| File::create(mounts.path().join(path)).unwrap());
+    let get_lsn = || mounts.cluster.get_replica_status(0, 0)["executed_lsn"].as_u64().unwrap();
+    let initial_lsn = get_lsn();
+    mounts.cluster.run("fault stall-flush --shard 0 --replica all");
+    std::thread::scope(|scope| {
+        let create = scope.spawn(|| File::create_new(mounts.path().join("a/file")));
+        wait_until("the create and the open have executed", || get_lsn() >= initial_lsn + 2);
+        assert!(!create.is_finished());
+        mounts.cluster.run("fault resume-flush --shard 0 --replica all");
+        let file = create.join().unwrap().unwrap();
+        mounts.cluster.run("fs rm /file");
+        assert_eq!(file.metadata().unwrap().nlink(), 0);
+        // The root, and three files of which only a handle keeps one.
+        let usage: serde_json::Value =
+            serde_json::from_str(&mounts.cluster.run("fs statfs")).unwrap();
+        assert_eq!(usage["inode_count"], 4);
+    });
+}
+
+#[test]
 fn file_is_one_hole_up_to_its_current_size() {
     let Some(mounts) = Mounts::start("--shards 1 --replicas 1", &[]) else { return };
     let file = File::create_new(mounts.path().join("a/file")).unwrap();

@@ -10,7 +10,7 @@ which counted as an override of permissions.
 with `EAGAIN`. The temporary files of listings get at most half of the descriptors, so a user cannot cause that failure.
 
 **Test.** tests/reproducers/leads/mount-without-descriptors-opens-as-root.py, and `temporary_file_needs_a_permit` in
-crates/client/mount/src/name_log.rs.
+crates/client/mount/src/operations/name_log.rs.
 
 **Cost.** A caller outside the mount's PID namespace can no longer open a file through a supplementary group or a capability,
 unless it is root.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{
-    Call, ClientId, ClientMessage, ClusterConfig, ClusterMap, Credentials, Durability, LeaderHint,
-    MemberRecord, Operation, Outcome, Refusal, RelayPath, RelayPayload, ReplicaId, Reply,
-    RequestId, ServerMessage, ShardId, Success, Timestamp, codec,
+    Call, ClientId, ClientMessage, ClusterConfig, ClusterMap, Credentials, Durability, InodeId,
+    LeaderHint, MemberRecord, Operation, Outcome, Refusal, RelayPath, RelayPayload, ReplicaId,
+    Reply, RequestId, ServerMessage, ShardId, Success, Timestamp, codec,
 };
 use flushline_random::derive_seed;
 use flushline_relay::{ClientRelay, ClientRelayAction, build_envelope};
@@ -19,7 +19,10 @@ pub(crate) use self::growth::MapQueries;
 use crate::leader::Confirmation;
 use crate::session::{Session, SessionTable};
 use crate::shared::{GrantEvent, Shared, Timer};
-use crate::{CallScope, Config, ConnectionGroup, Output, PREFETCH_GROUP_SIZE, RequestBatch, Route};
+use crate::{
+    CallScope, Config, ConnectionGroup, Output, PREFETCH_GROUP_SIZE, RequestBatch, Route,
+    select_shard,
+};
 
 const ALL_GROUPS: RangeInclusive<ConnectionGroup> = ConnectionGroup(0)..=ConnectionGroup(u32::MAX);
 
@@ -114,6 +117,14 @@ impl<T> ClientCore<T> {
             self.shared.refill_id_pool(shard);
         }
         self.run_shared_work();
+    }
+
+    /// Returns an unused inode id of `shard`, or `None` if that would have to wait for a grant.
+    pub fn take_id(&mut self, now: Timestamp, shard: ShardId) -> Option<InodeId> {
+        self.shared.advance_clock(now);
+        let id = self.shared.is_open(shard).then(|| self.shared.take_id(select_shard(shard)));
+        self.run_shared_work();
+        id.flatten()
     }
 
     /// Sets the age with which the following submissions start: how far an

@@ -1,13 +1,17 @@
 //! Server state that is released on drop: open files and subscriptions.
 
-use flushline_client_core::WatchEvent;
-use flushline_protocol::{Durability, InodeId, Operation, Sequence, Success};
+use flushline_client_core::{AUTOMATIC_ID, WatchEvent};
+use flushline_protocol::{
+    Attributes, Durability, Errno, FileKind, InodeId, Name, Operation, Sequence, Success,
+};
+use futures_util::future::{OptionFuture, join};
 use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::executor::spawn_inline;
+use crate::io_thread::Command;
 use crate::operations::execute_typed;
-use crate::{Client, Mutation, Result, spawn_detached};
+use crate::{Client, Error, Mutation, Result, spawn_detached};
 
 /// A watcher that falls further behind gets [`WatchEvent::Gap`] instead of the oldest events.
 pub const MAX_QUEUED_WATCH_EVENTS: usize = 16_384;
@@ -39,6 +43,34 @@ impl Client {
             Ok(execute_typed!(client, operation, Success::Opened { handle } => {
                 OpenFile { client: Some(client.leave_scope()), inode, handle }
             }))
+        })
+        .await
+    }
+
+    /// Like [`create`](Self::create) and then [`open`](Self::open), but usually with one flush for both. The
+    /// creator may open a file of any mode. If only the open fails, the file exists and the inner result says why.
+    pub async fn create_and_open(
+        &self,
+        parent: InodeId,
+        name: Name,
+        mode: u16,
+    ) -> Result<(Mutation<Attributes>, Result<Mutation<OpenFile>>)> {
+        let client = self.clone();
+        spawn_inline(async move {
+            let shard = parent.find_stripe(&name).shard();
+            let known_id = client.call_io_thread(|sender| Command::TakeId(shard, sender)).await?;
+            let (id, kind) = (known_id.unwrap_or(AUTOMATIC_ID), FileKind::File);
+            let create = Operation::Create { parent, name, id, kind, mode, device: 0 };
+            let open = OptionFuture::from(known_id.map(|id| client.open(id, 0)));
+            let (created, opened) = join(client.execute_for_attributes(create), open).await;
+            let created = created?;
+            match opened {
+                // The open may have overtaken the create.
+                None | Some(Err(Error::Errno(Errno::ENOENT))) => {
+                    Ok((created, client.open(created.value.id, 0).await))
+                }
+                Some(opened) => Ok((created, opened)),
+            }
         })
         .await
     }

@@ -11,7 +11,7 @@ use flushline_client_core::{
     CallScope, ClientCore, Config, ConnectionGroup, Failure, Output, Response, UnsavedOperation,
     WatchEvent,
 };
-use flushline_protocol::{Call, ClientId, Durability};
+use flushline_protocol::{Call, ClientId, Durability, InodeId, ShardId};
 use flushline_transport::{Waker, read_clock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{broadcast, oneshot};
@@ -53,6 +53,7 @@ pub(crate) enum Command {
     /// Takes effect once the session's provisional mutations are settled.
     CloseSession,
     PrefetchIds,
+    TakeId(ShardId, oneshot::Sender<Option<InodeId>>),
     Submit(Call, Durability, Option<Arc<LazyScope>>, ResultSender),
     Fsync(FsyncSender),
 }
@@ -190,6 +191,7 @@ impl Sessions {
             }
             Command::CloseSession => _ = core.submit_fsync(now, client, Context::CloseSession),
             Command::PrefetchIds => core.prefetch_ids(now),
+            Command::TakeId(shard, sender) => _ = sender.send(core.take_id(now, shard)),
             Command::Submit(call, durability, lazy_scope, sender) => {
                 let scope = lazy_scope.as_deref().map(|LazyScope { timeout, scope }| {
                     scope.get_or_init(|| {

@@ -85,10 +85,8 @@ impl MountState {
     ) -> Result<Option<(Attributes, FileHandle)>, Error> {
         let (parent, name) = (to_inode(location.parent), location.name.clone());
         loop {
-            match client.create(parent, name.clone(), mode).await {
-                Ok(created) => {
-                    // A creator may open a file of any mode.
-                    let file = client.open(created.value.id, 0).await;
+            match client.create_and_open(parent, name.clone(), mode).await {
+                Ok((created, file)) => {
                     let attributes = self.add_entry(location, created.value);
                     let node = to_node(attributes.id);
                     self.update_node(node, |node| node.creator = Some(thread))?;
