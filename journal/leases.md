@@ -1,0 +1,179 @@
+# Leases
+
+The protocol is designed and model-checked. The service does not use it yet; [the plan](#plan) says what remains.
+
+## The problem
+
+A `stat` of nine components on the mount sent 36 requests, and `ls -lR` of 9,209 entries 508,801, where ceph-fuse sent 1 and 1,300.
+Every absolute path reads the root's shard, so more shards do not help. A client must be able to repeat a read without a request.
+No result may become stale, nothing unsaved may be cached, and neither the stall after a failover (135 ms) nor the nightly's latency may grow.
+
+## Options
+
+All were compared on paper.
+
+| Question | Option | Result |
+|---|---|---|
+| What does a lease cover? | A directory, with its entries and the attributes of its files | A `setattr` names a file by id, so its leader needs a map to every directory that links it, also on other shards. One create ends the lease on a busy ancestor. |
+| | One lock object (chosen) | The existing locks already say what a read observes and what a change writes. A hard link or a file on another shard needs no rule of its own. |
+| What expires? | Each lease, after 2 s | A second `ls -lR` five seconds later fetches everything again, and 2,000 paths need 2,000 renewals. |
+| | The holder, on one shard (chosen) | One request renews all of a holder's leases, even after they have lapsed. |
+| Whom does a recall reach? | Every holder on the shard | The leader needs no sets of holders, but a node that changes its own directory costs 4,000 messages. |
+| | The object's holders (chosen) | The table has one element for each lease. |
+| What does a new leader delay? | Every change, for one lease | Each failover stalls for 2.2 s. |
+| | Changes of marked objects, for one lease | A mount that has walked a tree marks all of it, so its writers stall for 2.2 s although every holder is alive. |
+| | Every change, until the recorded holders have answered | The slowest of 4,000 holders, or one that failed with the leader's rack, stalls the whole shard. |
+| | What the followers remember of read rounds | A grant needs no flush, but after a power loss of a quorum nobody remembers anything. That is over a third of the nightly's failovers. |
+| | Changes of marked objects, until the recorded holders have answered (chosen) | It needs a record for each holder and each marker, and none for each pair of them. |
+| What does a marker cover? | One directory | The first walk of a tree takes a flush for each directory, and files need markers too. |
+| | 256 inode numbers (chosen) | The ids of a subtree are mostly adjacent. A neighbour can be delayed needlessly, but only while a holder is silent. |
+| What does the client cache? | Replies | Each caller needs its own, or the client repeats the rules for permissions and errors. |
+| | Stored records (chosen) | The cache is a `namespace::View`, so a cached read runs the leader's code. |
+| How does a grant travel? | In the reply | A read then waits for the flush of a marker, and `Success` gains a stored variant. |
+| | In a message beside it (chosen) | A lease never delays a read, and a lost grant costs only a miss. |
+
+## The design
+
+A lease is a shared lock that outlives its read. A *holder* is one cache, which all sessions of a process share.
+
+| Object | It covers | It is granted |
+|---|---|---|
+| `Inode` | Mode, owner, extended attributes and symlink target, and all attributes of a non-directory | For a directory; for another inode if its ctime is 2 s old. Never without links. |
+| `Contents` | A directory's size, link count, times and all its names, absent ones included | With `Inode`, if the ctime is 2 s old and the directory has no stripes |
+| `Entry` | One name of a subdirectory or a symlink | If `Contents` is refused, so that paths through a busy directory stay cached |
+| `Parent` | `..` | With a directory's `Inode` |
+| `Existence` | The right to open a file without a handle | On request, with `Inode` |
+
+Only an object's own shard grants a lease on it. A listing leases the inodes of its entries that are on that shard, up to 128 KiB.
+The age of a ctime comes from the reader's clock. It costs a mutation nothing and needs no history after a failover, and a wrong clock costs only a recall.
+
+The names in parentheses below are the variants that the model refutes.
+
+### Grants
+
+1. A grant waits at the gate for a read round (`GrantIgnoresReadRound`), for the entries that wrote its values (`GrantIgnoresUnsavedValue`), and for those that
+   wrote its markers and its holder's record (`GrantIgnoresUnsavedMarker`, `GrantIgnoresUnsavedHolder`). A record whose removal is unsaved is written again
+   (`GrantIgnoresUnsavedRemoval`). A frozen leader sends neither grants nor recalls.
+2. It omits an object that a prepared transaction has locked (`GrantIgnoresPrepare`). A file has its own lease, whichever listing brought it (`DirectoryCoversFile`).
+3. A holder with an unacknowledged recall gets no grant and no renewal (`RenewsUnacknowledgedHolder`), and nobody gets one on an object of a waiting change (`GrantsDuringRecall`).
+4. A session does not read the cache while it has a provisional mutation that it does not know to be saved. A failover may have undone that until its replay
+   (`CacheHidesProvisionalMutation`).
+
+### Recalls
+
+1. Before a change executes, sends a provisional reply, prepares or decides, the leader recalls the leases on what it writes (`PrepareIgnoresLeases`). It waits until
+   each holder has acknowledged or expired. A closed connection ends nothing (`ClosedConnectionEndsLeases`). A resolution recalls nothing, and neither does an open or a close.
+2. A holder that has lapsed gets the recall too, because a renewal makes its cache valid again. Nobody waits for it (`LapsedHolderNotRecalled`).
+3. Each holder has a *stamp*: the term, and a number from one counter of the leader. Its creation and each recall take a new number. A grant carries the present stamp.
+   The client ignores a grant with an earlier stamp than its own (`OvertakenGrantAccepted`). A later one means that the leader had forgotten it, so it first drops everything (`UnknownStampKeepsCache`).
+4. A recall names all objects since the holder's last acknowledgement (`RecallNamesOnlyLastObject`), and is repeated until the next. An acknowledgement names a whole stamp
+   (`AcknowledgementIgnoresNumber`, `AcknowledgementIgnoresTerm`).
+5. A recalled object gets no lease for 2.2 s (`NoBackoff`). That doubles, up to 64 s, if the next recall comes within twice that time.
+6. A leader forgets a holder after 60 s of silence. It refuses new objects beyond 4 million leases, and recalls all of a holder that has over half a million.
+
+### Clocks
+
+The client counts 2 s on `CLOCK_BOOTTIME` (`ClientClockStopsInPause`), from before the first attempt of its request (`DurationCountsFromReply`), and reads that clock after a call has begun.
+The leader counts 2.2 s, on a clock that advances by at most 50 ms in one step (`UnlimitedClockStep`). That limit also covers a leader that is paused between reading the time and
+receiving a request. The margin pays for two such steps (`NoMarginForClockStep`) and for a client's clock that is 4.7% slower (`NoMarginForDrift`). Only cached reads depend on these assumptions.
+
+### Failovers
+
+1. All leases end with their term. A client that learns of a new term drops the shard's cache, and acknowledges the stamp with the number 0.
+2. The new leader takes each recorded holder to hold every marked object (`NewLeaderIgnoresHolders`), until that acknowledgement. Such a holder expires 2.2 s after the election.
+   A change of an unmarked object never waits (`NewLeaderWaitsForAllObjects`).
+3. A marker stays while any holder may have an object under it, lapsed or inherited (`MarkerRemovedUnderLapsedHolder`, `MarkerRemovedUnderInheritedHolder`). A holder's record
+   goes within 0.5 s after its expiry, and not before (`HolderRecordRemovedBeforeExpiry`). So an idle client costs a failover nothing, and its next grant takes one flush.
+4. An era may have lost these records, so its leaders delay every change for one lease (`NewEraDoesNotWait`), until one of them has recorded the end of that wait (`OnlyFirstLeaderOfEraWaits`).
+
+### Opens
+
+1. With `Existence` and `Inode`, the client checks the permission and counts the descriptor itself. Only a file with links has these leases (`UnlinkedFileLeased`).
+2. It logs an ordinary handle once the file has been open for 1 s, or when it loses the lease. It acknowledges that recall only after the handle is saved (`AcknowledgementPrecedesHandle`).
+3. A change that may remove the last link recalls `Existence`. If a holder expires without an answer, the leader first *pins* the file with a handle of its own (`UnlinkDoesNotPin`).
+   It closes that once every possible holder has acknowledged or has been silent for 60 s (`PinEndsAtExpiry`).
+4. The record of a lapsed holder with `Existence` leases stays, marked as lapsed, so that later leaders pin too (`LapsedOpenerNotRecorded`). The leader recalls those leases at the lapse.
+
+A client whose handle is refused with `ENOSPC` for 60 s, and that sends nothing else, can lose an unlinked file. The shard should accept that open from its reserve.
+
+## What leases cost a writer
+
+The model checks the bound of one lease under one leader. The other figures are arithmetic.
+
+| Case | The change waits |
+|---|---|
+| No holder | Not at all. It costs one hash lookup for each object, and none while the shard has no holder. |
+| 4,000 live holders | For one round trip, and for the leader to send 4,000 recalls and execute 4,000 reads. At 32 µs for each read and as much for each recall, that is 0.26 s. |
+| A dead, paused or partitioned holder | Until 2.2 s after that holder's last renewal, plus a tick of 20 ms. This bounds every case, and each such holder causes it once. |
+| A directory that is read and written everywhere | Never, if its changes are less than 2 s apart, because its contents get no lease. If they are less than 4.4 s apart, the backoff grows until one change in 64 s waits. Rarer changes take one recall each. |
+| A failover | Only if its object is marked: until the last recorded holder has found the new leader, and at most 2.2 s after the election. |
+| A transaction | The participants recall in turn, so each can add 2.2 s if it has its own dead holder. A recall at the origin's fetch would overlap those waits. |
+| A holder that has the file open | For one more flush. |
+
+The nightly's clients name inodes by id, at 20 operations per second each, so they rarely repeat a read of a quiet object. The library should ask for a lease only on the second read of an object
+within 2 s, and the mount and path resolutions always. With the nightly's skew that gives an estimated three grants per second in the whole cluster, so most failovers find no holder.
+
+## Messages and records
+
+| Type | Content |
+|---|---|
+| `ReplyMode::Leased` | On any read: the holder, its acknowledged stamp, the time on its clock, and whether it asks for leases, also for `Existence`, or only acknowledges. A `statfs` in this mode is a renewal or an acknowledgement, so no operation is added. Relays do not combine such reads. |
+| `ServerMessage::LeaseGrant` | The holder, its stamp, the request's time, a saved position, and records: inodes in their stored form, parents, names, and pages of up to 1,024 entries. |
+| `ServerMessage::LeaseRecall` | The holder, the acknowledged and the new stamp, and up to 256 objects. With more, the two stamps are equal, which recalls everything. |
+| `Table::LeaseMarker` | A key for each marker; for each holder, whether it is caching or lapsed; and the last era that was waited out. The marker of an `Entry` is the directory and a hash of the name. A backup omits the table. |
+| A pin | A `Table::Handle` record of the client `u64::MAX`. The sweep that reclaims handles closes it. |
+
+This replaces the reserved `ReturnLease`, `ReaddirWithAttributes`, `LeaseMarked` and `LeaseUnmarked`. Markers are `Internal` entries, and a pin needs the new label `InodePinned`.
+
+## The history and the promise
+
+| Event | Meaning |
+|---|---|
+| `ClientEvent::CachedRead { id, call, completion }` | A read or an open that was answered from the cache. Its time is when the client read its clock. |
+| `Sent::LeaseGrant { holder, position }` | Recorded like a reply to a read. |
+| `EntryLabel::InodePinned(inode)` | Opens the inode for the client `u64::MAX`, until its `HandleReclaimed`. |
+| `ClientEvent::CachedClose { id }` | Ends an open that has no handle. |
+
+The rules need no knowledge of stamps, markers or timers.
+
+1. **`stale-cached-read`.** The result equals the model's at a saved position of its shard. That position includes every mutation that had returned to any client before the event,
+   provisionally or not, unless it was lost or is being replayed, and every state that an earlier read had returned. A transaction counts on all its shards from its decision on.
+2. **`client-order`.** It also includes each provisional mutation of its own session that is not lost.
+3. **`early-grant`.** A grant's position is saved, and its leadership was confirmed after the request arrived, as for a reply. `barrier` covers grants and recalls.
+4. **`open-file-deleted`.** A file exists from a cached open until its close, unless the client was silent for 60 s in between.
+5. **`liveness`.** At the end of a run, no pin remains.
+
+The simulator needs three more faults: a client whose clock is up to 4% slow, a paused client whose clock runs, and the loss or delay of only `lease-grant` or `lease-recall` messages.
+
+| Mutant | Detected by |
+|---|---|
+| `early-lease-grant`, `unconfirmed-lease-grant` | `early-grant` |
+| `overtaken-grant-accepted`, `lease-counts-from-reply`, `lapsed-holder-not-recalled`, `prepare-ignores-leases`, `new-leader-ignores-holders`, `grant-ignores-marker`, `clock-jump-expires-lease` | `stale-cached-read` |
+| `cache-hides-provisional-mutation` | `client-order` |
+| `unlink-does-not-pin`, `acknowledgement-precedes-handle` | `open-file-deleted` |
+
+## The model
+
+`crates/testing/models/tests/leases` has one shard, up to two clients and three objects. Shards are independent, because a transaction is atomic for cached reads if no participant has a lease on
+a locked object from its prepare on. Recalls and acknowledgements can be lost, repeated and reordered, and every step can be delayed for any number of ticks.
+
+Eight searches cover two failovers, an era, clock faults, two clients, two objects with a transaction, frequent changes, a provisional mutation, and opens. They have 3.3 million states and take 30 s of CPU time, and
+each of the 36 variants has a counterexample. With one more read or one more change, they have 61 million states and pass too:
+
+```text
+cargo test -p flushline-models --test leases -- --include-ignored --nocapture
+```
+
+The model takes the 60 s of silence as an event, and a marker as covering one object. It does not check the choice of what to lease, which affects only speed.
+
+The first version let a change arrive and make its first attempt a tick later. A holder could renew in between, and the wait exceeded one lease. The bound therefore counts from the recall.
+
+## Plan
+
+The three parts have disjoint files. `protocol/src/lease.rs` and the crate `service/lease`, with the table and the cache as state machines, come first and are shared.
+
+| Part | Files | Work |
+|---|---|---|
+| Leader | `lease/src/{table,stored}.rs`, `service/replica`, `service/backup`, `cluster/operator` | Grant after `run_read`. Recall in `log_mutation`, `prepare_transaction`, `decide_transaction` and the corrections of `fsck`, and at a fetch. Load the records before serving. Recall a holder when one of its sessions is evicted. Show holders and waits in the status. |
+| Client and mount | `lease/src/{cache,cached_records}.rs`, `client/*`, `src/commands`, `tests/mount`, `docs/client.md` | The core only carries the messages, and its driver owns the cache, so that a hit is answered on the calling thread. Ask on the second read by default. Return all leases at exit. Replace `--cache-timeout` by `--no-leases`. |
+| Harness | `testing/{history,checker,workload,sim,campaign}`, `protocol/src/{event,sent}.rs`, `faults`, `campaigns/` | One cache for each isolated client of the workload. The events, rules, faults and mutants above, and the campaign of a job's start. |
