@@ -89,6 +89,17 @@ impl Key {
         Self::from_parts(Table::Parent, directory.0, &[])
     }
 
+    /// The prefix of the reply slots of `client`. A record under this key marks an eviction.
+    #[inline]
+    pub fn for_session(client: ClientId) -> Self {
+        Self::from_parts(Table::Session, client.0, &[])
+    }
+
+    #[inline]
+    pub fn for_reply_slot(client: ClientId, slot: u64) -> Self {
+        Self::from_parts(Table::Session, client.0, &slot.to_be_bytes())
+    }
+
     pub fn for_record(key: &RecordKey) -> Self {
         match key {
             RecordKey::Entry(parent, name) => Self::for_entry(*parent, name),

@@ -15,7 +15,7 @@ mod deferred;
 mod gate;
 mod io;
 mod leader;
-mod prefetch;
+mod lookup_plan;
 mod replica;
 mod scans;
 mod server_core;

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use flushline_consensus::{Node, NodeConfig, NodeOutput};
 use flushline_faults::Mutant;
-use flushline_namespace::key::Key;
 use flushline_protocol::{
     AdminReply, AppliedRange, ClientMessage, ClusterConfig, ClusterMap, ConnectionId, PeerMessage,
     Refusal, ReplicaId, ReplicaStatus, RunningClock, ServerEvent, Timestamp, TransactionMessage,
@@ -19,7 +18,7 @@ use crate::context::ReplicaContext;
 use crate::deferred::{DeferredInputs, as_fsync};
 use crate::gate::{CrashScope, Gate};
 use crate::leader::Leader;
-use crate::prefetch::search_named_keys;
+use crate::lookup_plan::MAX_BATCH_REQUESTS;
 use crate::scans::Scans;
 use crate::snapshot_reads::{Snapshot, SnapshotResults};
 use crate::{Input, Output, ReplicaConfig};
@@ -39,8 +38,6 @@ pub struct Replica {
     pub(crate) leader: Option<Box<Leader>>,
     pub(crate) scans: Scans,
     pub(crate) backup_snapshots: BackupSnapshots,
-    /// A reused buffer.
-    prefetch_keys: Vec<Key>,
     /// The admin connection whose membership change is in progress.
     pub(crate) membership_requester: Option<ConnectionId>,
     announcer: Announcer,
@@ -94,7 +91,6 @@ impl Replica {
             leader: None,
             scans: Scans::default(),
             backup_snapshots: BackupSnapshots::default(),
-            prefetch_keys: Vec::new(),
             membership_requester: None,
             announcer: Announcer::default(),
             deferred: DeferredInputs::default(),
@@ -122,8 +118,7 @@ impl Replica {
         })
     }
 
-    /// Executes and removes `attempts`, in order. A first pass looks up their sessions and the records of
-    /// those that `results` lacks, so that the CPU cache misses overlap.
+    /// Executes and removes `attempts`, in order.
     pub(crate) fn handle_requests(
         &mut self,
         now: Timestamp,
@@ -131,26 +126,22 @@ impl Replica {
         results: &SnapshotResults,
     ) {
         self.advance_clock(now);
+        self.dispatch_requests(attempts, results);
+    }
+
+    fn dispatch_requests(&mut self, attempts: &mut Vec<Attempt>, results: &SnapshotResults) {
         if self.is_serving()
-            && self.context.node.is_serving()
+            && !attempts.is_empty()
             && let Some(leader) = &mut self.leader
         {
-            let requests = attempts.iter().map(|attempt| &attempt.request);
-            requests.clone().for_each(|request| leader.prefetch_session(request));
-            let others = requests.enumerate().filter(|(index, _)| !results.has_read(*index));
-            let (shard, store) = (self.context.config.shard, self.context.node.store_mut());
-            store.record_searches(results.search_count);
-            search_named_keys(
-                shard,
-                others.map(|it| it.1),
-                &mut self.prefetch_keys,
-                |keys, visit| store.prefetch_records(keys.iter().map(|key| &**key), visit),
-            );
             let executed_count = leader.execute_requests(&mut self.context, attempts, results);
             attempts.drain(..executed_count);
             self.resume_deferred_inputs();
         }
-        attempts.drain(..).for_each(|attempt| self.handle_input(now, Input::Request(attempt)));
+        for attempt in attempts.drain(..) {
+            self.dispatch_input(Input::Request(attempt));
+            self.resume_deferred_inputs();
+        }
     }
 
     /// Yields the requests that have no final answer yet.
@@ -483,10 +474,19 @@ impl Replica {
     fn resume_deferred_inputs(&mut self) {
         if self.deferral_state != self.get_serving_state() {
             self.deferral_state = self.get_serving_state();
+            let (mut attempts, results) = (Vec::new(), SnapshotResults::default());
             for input in self.deferred.take_inputs() {
-                self.dispatch_input(input);
-                self.resume_deferred_inputs();
+                if attempts.len() == MAX_BATCH_REQUESTS || !matches!(input, Input::Request(_)) {
+                    self.dispatch_requests(&mut attempts, &results);
+                }
+                if let Input::Request(attempt) = input {
+                    attempts.push(attempt);
+                } else {
+                    self.dispatch_input(input);
+                    self.resume_deferred_inputs();
+                }
             }
+            self.dispatch_requests(&mut attempts, &results);
         }
     }
 

@@ -13,10 +13,10 @@ use flushline_protocol::{
     EncodedOutcome, EncodedOutcomes, InodeId, Lock, LockMode, LogPosition, Name, Object, Operation,
     PackedEntries, Request, ShardId,
 };
-use flushline_store::{ReadJob, Reader, Undecided};
+use flushline_store::{BatchLookup, ReadJob, Reader, Undecided};
 
 use crate::attempt::Attempt;
-use crate::prefetch::search_named_keys;
+use crate::lookup_plan::LookupPlan;
 
 /// It is shared by consecutive batches of requests, and dropped before any other input.
 pub struct Snapshot {
@@ -78,16 +78,19 @@ pub fn is_simple_read(request: &Request) -> bool {
 
 impl Snapshot {
     pub fn execute_reads(&self, attempts: &[Attempt]) -> SnapshotResults {
-        let requests = attempts.iter().map(|attempt| &attempt.request);
+        let requests = attempts.iter().map(|attempt| &attempt.request).enumerate();
         let mut job = self.reader.start_job(3 * attempts.len());
-        let reads = requests.clone().filter(|request| is_simple_read(request));
-        search_named_keys(self.shard, reads, &mut Vec::new(), |keys, visit| {
-            job.prefetch_records(keys.iter().map(|key| &**key), visit)
-        });
+        let mut plan = LookupPlan::default();
+        let mut planner = plan.start(&mut job, self.shard, attempts.len());
+        for (index, request) in requests.clone().filter(|(_, request)| is_simple_read(request)) {
+            planner.add_operation(index, &request.call.operation);
+        }
+        planner.search_keys();
         let mut view =
             SnapshotView { snapshot: self, job, locks: Vec::new(), ignores_updates: true };
         let mut outcomes = EncodedOutcomes::with_capacity(attempts.len());
-        let execute_read = |request: &Request| {
+        let execute_read = |(index, request): (usize, &Request)| {
+            view.job.lookups_mut().select_group(index);
             let first_lock = view.locks.len();
             // Only a getattr returns the parts of a directory that its entries change.
             view.ignores_updates = !matches!(request.call.operation, Operation::Getattr { .. });

@@ -183,6 +183,12 @@ impl BlockCache {
         self.pending.len() < MAX_PENDING_READS.get()
     }
 
+    /// Returns the newest read, unless another may start.
+    #[inline]
+    pub fn find_limiting_read(&self) -> Option<IoId> {
+        (!self.can_start_read()).then(|| self.pending.keys().next_back().copied())?
+    }
+
     pub fn count_pending_reads(&self) -> usize {
         self.pending.len()
     }
@@ -243,14 +249,14 @@ impl BlockCache {
         if self.bad_blocks.contains(&first_id) {
             return CacheMiss(ReadToken::REPAIR);
         }
-        let limiting_id = self.pending.keys().next_back().filter(|_| !self.can_start_read());
         let start_round = Some(self.round);
-        let id = if let Some(id) = self.loading.get(&first_id).or(limiting_id) {
-            *id
-        } else {
-            let is_data = handles[0].offset < table.filter.unwrap_or(table.index).offset;
-            self.submit_read(io, table.extent.clone(), handles, start_round, is_data)
-        };
+        let id =
+            if let Some(id) = self.loading.get(&first_id).copied().or(self.find_limiting_read()) {
+                id
+            } else {
+                let is_data = handles[0].offset < table.filter.unwrap_or(table.index).offset;
+                self.submit_read(io, table.extent.clone(), handles, start_round, is_data)
+            };
         CacheMiss(ReadToken(id.0))
     }
 

@@ -6,6 +6,7 @@
 
 mod batch;
 mod batch_digest;
+mod batch_search;
 mod block;
 mod blocking;
 mod bulk;
@@ -26,11 +27,11 @@ mod io;
 mod key;
 mod log;
 mod log_writer;
+mod lookup_batch;
 mod manifest;
 mod memtable;
 mod merge;
 mod merge_step;
-mod prefetch;
 mod probation;
 mod pruning;
 mod reader;
@@ -62,6 +63,7 @@ pub use identity::{
     is_zeroed,
 };
 pub use log::{Log, MAX_SAMPLE_COUNT};
+pub use lookup_batch::{BatchLookup, LookupBatch, LookupId};
 pub use merge_step::MergeStep;
 pub use reader::{ReadJob, Reader, Undecided};
 pub use series::{PaddedRecord, RecordSeries, SUFFIX_PADDING_BYTES};

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
+use crate::batch_search::OlderLayers;
 use crate::cache::{BlockCache, SharedBlocks};
-use crate::filter::KeyHash;
-use crate::memtable::{Memtable, MemtableSnapshot, Visibility};
-use crate::prefetch::{Lookup, ROW_BYTES, search_runs};
-use crate::record_map::RecordMap;
+use crate::lookup_batch::{BatchLookup, Lookup, LookupBatch, LookupId, OlderRecord};
+use crate::memtable::{Memtable, MemtableSnapshot};
 use crate::table::Run;
 use crate::tree::Tree;
 
@@ -26,10 +25,10 @@ pub struct Reader {
     is_repairing: bool,
 }
 
-/// The lookups of one thread, with their row cache.
+/// The lookups of one thread.
 pub struct ReadJob<'a> {
     reader: &'a Reader,
-    rows: RecordMap,
+    lookups: LookupBatch,
     search_count: u64,
 }
 
@@ -46,75 +45,56 @@ impl Reader {
 
     /// `key_count` is an estimate of the number of keys that the job reads.
     pub fn start_job(&self, key_count: usize) -> ReadJob<'_> {
-        let rows = RecordMap::with_capacity(key_count, ROW_BYTES / 2 * key_count);
-        ReadJob { reader: self, rows, search_count: 0 }
+        ReadJob { reader: self, lookups: LookupBatch::with_capacity(key_count), search_count: 0 }
+    }
+}
+
+/// It finds saved values, and starts no disk read.
+impl BatchLookup for ReadJob<'_> {
+    #[inline(always)]
+    fn lookups_mut(&mut self) -> &mut LookupBatch {
+        &mut self.lookups
     }
 
-    /// Returns `None` if no memtable has `key`.
-    #[inline(always)]
-    fn find_in_memtables(
-        &self,
-        Lookup { key, hash }: Lookup,
-        ignores_updates: bool,
-    ) -> Result<Option<Option<&[u8]>>, Undecided> {
-        if let Some(value) = self.memtable.find_saved_value(key, hash, ignores_updates)? {
-            return Ok(Some(value));
-        }
-        for memtable in &self.immutable_memtables {
-            if let Some(value) = memtable.get_records(Visibility::Saved).find_value(key, hash) {
-                return Ok(Some(value));
-            }
-        }
-        Ok(None)
+    fn search_keys(&mut self, visit: impl FnMut(LookupId, &[u8], &[u8])) {
+        let Reader { memtable, immutable_memtables, runs, blocks, .. } = self.reader;
+        let summary = self.lookups.search_layers(
+            |lookup| memtable.prefetch_slot(lookup.hash),
+            |Lookup { key, hash }| memtable.find_saved_value(key, hash, true).unwrap_or(Some(None)),
+            OlderLayers { memtables: immutable_memtables.iter(), row_cache: None, runs, blocks },
+            visit,
+        );
+        self.search_count += summary.search_count;
     }
 }
 
 impl ReadJob<'_> {
-    /// Like [`crate::Store::prefetch_records`].
-    pub fn prefetch_records<'k>(
-        &mut self,
-        keys: impl Iterator<Item = &'k [u8]>,
-        mut visit: impl FnMut(&[u8], &[u8]),
-    ) {
-        let (reader, mut lookups) = (self.reader, Vec::from_iter(keys.map(Lookup::new)));
-        for lookup in &lookups {
-            reader.memtable.prefetch_slot(lookup.hash);
-            reader.immutable_memtables.iter().for_each(|older| older.prefetch_slot(lookup.hash));
-        }
-        lookups.retain(|lookup| {
-            let record = reader.find_in_memtables(*lookup, true);
-            record.unwrap_or_default().flatten().inspect(|value| visit(lookup.key, value));
-            record == Ok(None)
-        });
-        self.search_count += lookups.len() as u64;
-        search_runs(&reader.runs, &reader.blocks, &lookups, &mut self.rows, visit);
-    }
-
     /// Returns the saved value of `key`. It is undecided if the key had an unsaved version, if a block is not
     /// cached, and during a repair.
     ///
     /// With `ignores_updates`, unsaved [updates](crate::WriteBatchBuilder::mark_update) do not count, and the
     /// result may lack saved ones too.
+    #[inline]
     pub fn get(&mut self, key: &[u8], ignores_updates: bool) -> Result<Option<&[u8]>, Undecided> {
-        let (reader, hash) = (self.reader, KeyHash::new(key));
-        if reader.is_repairing {
+        if self.reader.is_repairing {
             return Err(Undecided);
         }
-        if let Some(value) = reader.find_in_memtables(Lookup { key, hash }, ignores_updates)? {
+        let id = self.lookups.find_key(key).unwrap_or_else(|| self.search_key(key));
+        let hash = self.lookups.get_hash(id);
+        if let Some(value) = self.reader.memtable.find_saved_value(key, hash, ignores_updates)? {
             return Ok(value);
         }
-        let id = self.rows.find_id(key, hash).or_else(|| {
-            self.search_count += 1;
-            search_runs(
-                &reader.runs,
-                &reader.blocks,
-                &[Lookup { key, hash }],
-                &mut self.rows,
-                |_, _| {},
-            );
-            self.rows.find_id(key, hash)
-        });
-        Ok(self.rows.get_value(id.ok_or(Undecided)?))
+        match self.lookups.get_older_record(id) {
+            OlderRecord::Known(range) => Ok(range.map(|range| self.lookups.get_value(range))),
+            _ => Err(Undecided),
+        }
+    }
+
+    #[cold]
+    fn search_key(&mut self, key: &[u8]) -> LookupId {
+        let id = self.lookups.add_ungrouped_key(key);
+        self.search_keys(|_, _, _| {});
+        id
     }
 
     /// The argument for [`crate::Store::record_searches`].

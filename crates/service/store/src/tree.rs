@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use flushline_protocol::LogPosition;
 
+use crate::batch_search::{MissingBlock, OlderLayers};
 use crate::cache::BlockSet;
 use crate::empty_ranges::EmptyRanges;
 use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
+use crate::lookup_batch::{Lookup, LookupBatch, LookupId, OlderRecord};
 use crate::memtable::{Memtable, Visibility};
 use crate::merge::Merge;
 use crate::record_map::{RecordId, RecordMap};
@@ -35,6 +37,9 @@ pub struct Tree {
     pub scanned_tombstone_count: usize,
     /// The key of the last lookup, or that at which the visitor of the last scan stopped.
     pub last_read_key: Vec<u8>,
+    pub lookups: LookupBatch,
+    /// The result of `count_rotations` for which `lookups` has its records.
+    lookup_rotation_count: u64,
     /// The results of recent lookups in `runs`. A checkpoint clears it; a compaction changes no result.
     pub row_cache: RecordMap,
     /// The lookups that have searched `runs` since the last checkpoint or compaction step.
@@ -126,32 +131,57 @@ impl Tree {
         std::iter::once(&self.memtable).chain(self.immutable_memtables.iter().map(Arc::as_ref))
     }
 
+    /// Changes whenever records move below the newest memtable.
     #[inline(always)]
-    pub fn prefetch_slots(&self, hash: KeyHash) {
-        self.memtable.prefetch_slot(hash);
-        for memtable in &self.immutable_memtables {
-            memtable.prefetch_slot(hash);
-        }
-        self.row_cache.prefetch_slot(hash);
+    fn count_rotations(&self) -> u64 {
+        self.checkpointed_count + self.immutable_memtables.len() as u64
     }
 
-    /// Returns the executed value of `key`, or `None` if that requires a search of the runs.
-    #[inline(always)]
-    pub fn find_in_memory(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
-        if let Some(value) = self.memtable.get_records(Visibility::Executed).find_value(key, hash) {
-            return Some(value);
+    /// Searches for the new keys of `lookups`, and starts the reads of the blocks that they lack.
+    pub fn search_keys(&mut self, volume: &mut Volume, visit: impl FnMut(LookupId, &[u8], &[u8])) {
+        if self.lookups.searched_count == 0 {
+            self.lookup_rotation_count = self.count_rotations();
         }
-        for memtable in &self.immutable_memtables {
-            if let Some(value) = memtable.get_records(Visibility::Saved).find_value(key, hash) {
-                return Some(value);
+        let (blocks, newest) = (volume.cache.share_blocks(), &self.memtable);
+        let summary = self.lookups.search_layers(
+            |lookup| newest.prefetch_slot(lookup.hash),
+            |Lookup { key, hash }| newest.get_records(Visibility::Executed).find_value(key, hash),
+            OlderLayers {
+                memtables: self.immutable_memtables.iter(),
+                row_cache: Some(&mut self.row_cache),
+                runs: &self.runs,
+                blocks: &blocks,
+            },
+            visit,
+        );
+        self.search_count += summary.search_count;
+        for MissingBlock { id, table, handle } in summary.missing_blocks {
+            let result = volume.inspect_block(table, handle, |_| ());
+            let older = &mut self.lookups.slots[id.0 as usize].older;
+            if *older == OlderRecord::Uncached {
+                *older = result.err().map_or(OlderRecord::Unknown, OlderRecord::Loading);
             }
         }
-        self.row_cache.find_id(key, hash).map(|id| self.row_cache.get_value(id))
     }
 
-    /// Returns the value of a key that the newest memtable lacks.
+    /// Returns the value of a key that the newest memtable lacks. `id` is that of the key in `lookups`.
     #[inline(always)]
     pub fn find_older_value(
+        &mut self,
+        volume: &mut Volume,
+        Lookup { key, hash }: Lookup,
+        id: Option<LookupId>,
+    ) -> Result<Option<&[u8]>, CacheMiss> {
+        let id = id.filter(|_| self.lookup_rotation_count == self.count_rotations());
+        match id.map(|id| self.lookups.get_older_record(id)) {
+            Some(OlderRecord::Known(range)) => Ok(range.map(|range| self.lookups.get_value(range))),
+            Some(OlderRecord::Loading(miss)) if volume.cache.is_pending(miss.0) => Err(miss),
+            _ => self.search_older_layers(volume, key, hash),
+        }
+    }
+
+    #[inline(never)]
+    fn search_older_layers(
         &mut self,
         volume: &mut Volume,
         key: &[u8],
@@ -172,7 +202,6 @@ impl Tree {
     }
 
     /// Adds the result to the row cache.
-    #[inline(never)]
     fn search_runs(
         &mut self,
         volume: &mut Volume,

@@ -20,9 +20,10 @@
 //! | `transaction` | The participants of cross-shard calls |
 //! | `requests` | Client requests on their origin |
 //!
-//! `backup`, `peers` and `striped_reads` are further methods of [`Leader`].
+//! `backup`, `batches`, `peers` and `striped_reads` are further methods of [`Leader`].
 
 mod backup;
+mod batches;
 mod corrections;
 mod exchanges;
 mod executed_records;
@@ -46,13 +47,13 @@ use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     ClientId, ConnectionId, CorrectionBatch, InDoubtTransaction, Refusal, ReplicaId, ReplicaStatus,
-    ReplyMode, Request, RequestId, Timestamp,
+    Timestamp,
 };
 use flushline_store::ReadToken;
 
 use self::exchanges::{Exchange, Exchanges};
 use self::requests::RequestExecutor;
-use self::rules::requests::{is_for_other_term, refuse_request};
+use self::rules::requests::refuse_request;
 use self::rules::route::find_deciding_shard;
 use self::scheduler::Scheduler;
 use self::scheduler::tasks::{RequestTask, Task};
@@ -65,12 +66,12 @@ use self::transaction::participant::Participant;
 use self::transaction::records::Transactions;
 pub use self::unsaved_entries::IndependenceProof;
 use self::wait::{Stop, TaskId, TaskResult, Wait};
-use crate::attempt::{Attempt, Requester};
+use crate::MAX_WAITERS;
+use crate::attempt::Requester;
 use crate::context::ReplicaContext;
 use crate::gate::{Gate, Message};
 use crate::leader::wait::Wait::{Block, LockRelease, LogSpace, Pong};
-use crate::snapshot_reads::{SnapshotRead, SnapshotResults};
-use crate::{MAX_WAITERS, WAITER_TIMEOUT};
+use crate::lookup_plan::LookupPlan;
 
 /// The resolution of retransmission timers.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -91,11 +92,14 @@ pub struct Leader {
     exchanges: Exchanges,
     transactions: Transactions,
     sweep_schedule: SweepSchedule,
+    lookup_plan: LookupPlan,
     /// Whether the stored prepares hold their locks again. Nothing executes before that.
     is_loaded: bool,
     /// Each loaded block and each transaction message since the last `advance` lets one more woken task
     /// run. Otherwise a busy leader would admit requests faster than it finishes them.
     extra_task_count: usize,
+    /// Whether the last turn of the waiters for a disk read has left both waiters and slots.
+    has_free_read_slots: bool,
     tick_deadline: Timestamp,
     cleanup_deadline: Timestamp,
 }
@@ -110,6 +114,8 @@ impl Leader {
             exchanges: Exchanges::default(),
             transactions: Transactions::default(),
             sweep_schedule: SweepSchedule::default(),
+            lookup_plan: LookupPlan::default(),
+            has_free_read_slots: false,
             is_loaded: false,
             extra_task_count: 0,
             tick_deadline: context.now,
@@ -140,78 +146,6 @@ impl Leader {
         self.extra_task_count += 1;
     }
 
-    /// Executes `attempts` in order until a crash point freezes the replica, and returns their count.
-    pub fn execute_requests(
-        &mut self,
-        context: &mut ReplicaContext,
-        attempts: &mut [Attempt],
-        results: &SnapshotResults,
-    ) -> usize {
-        for (index, attempt) in attempts.iter_mut().enumerate() {
-            if context.gate.outbox.is_frozen() {
-                return index;
-            }
-            if self.admit_request(context, attempt) {
-                self.execute_request(context, attempt, results.get_read(index));
-            } else {
-                self.record_activity(attempt.request.id.client, context.now);
-            }
-        }
-        attempts.len()
-    }
-
-    /// Returns false if `attempt` is refused, or repeats a parked request.
-    #[inline]
-    fn admit_request(&mut self, context: &mut ReplicaContext, attempt: &mut Attempt) -> bool {
-        let request = &mut attempt.request;
-        match request.mode {
-            ReplyMode::Cancel => self.stop_attempts(context, request.id),
-            // A prepare would store the mode.
-            ReplyMode::OnBehalfOf(_) if request.call.operation.is_mutation() => {
-                request.mode = ReplyMode::Sync
-            }
-            _ => {}
-        }
-        let reason = if request.call.operation.origin_shard() != context.config.shard {
-            Refusal::WrongShard
-        } else if is_for_other_term(context, request) {
-            Refusal::NotLeader(context.leader_hint_for_client())
-        } else if let Some((_, task)) = self.scheduler.find_parked_request(request.id) {
-            (task.connection, task.deadline) = (attempt.connection, context.now + WAITER_TIMEOUT);
-            return false;
-        } else if self.is_overloaded(context) {
-            Refusal::Overloaded
-        } else {
-            return true;
-        };
-        context.gate.send_refusal(attempt.requester(), reason);
-        false
-    }
-
-    /// Runs `attempt` where it is. It becomes a task only if it has left state behind, or must wait.
-    #[inline]
-    fn execute_request(
-        &mut self,
-        context: &mut ReplicaContext,
-        attempt: &mut Attempt,
-        read: Option<SnapshotRead>,
-    ) {
-        self.state.access_counts.record_operation(&attempt.request.call.operation);
-        self.run_spawned_tasks(context);
-        let task_id = self.scheduler.allocate_call_id(context.now, attempt.request.age_ms);
-        let mut prediction = None;
-        let result = match context.node.is_serving() {
-            true => self.as_executor(context).run_request(task_id, attempt, &mut prediction, read),
-            false => Err(Stop::Wait(Wait::Tick)),
-        };
-        if result.is_err() || prediction.is_some() {
-            let deadline = context.now + WAITER_TIMEOUT;
-            let task = RequestTask { attempt: attempt.clone(), deadline, prediction };
-            self.handle_task_result(context, task_id, Task::Request(task), result);
-        }
-        self.run_spawned_tasks(context);
-    }
-
     /// Returns `None` if the lock table is empty.
     pub fn count_lock_releases(&self) -> Option<u64> {
         let locks = &self.scheduler.locks;
@@ -222,26 +156,9 @@ impl Leader {
         self.scheduler.iter_parked_requests().map(|task| task.requester())
     }
 
-    /// Makes way for the cancellation of the request `id`. The cancellation takes the reply lock, so
-    /// it precedes every transaction of that request that this shard has not prepared.
-    fn stop_attempts(&mut self, context: &mut ReplicaContext, id: RequestId) {
-        if let Some((task_id, task)) = self.scheduler.find_parked_request(id)
-            && task.request.mode != ReplyMode::Cancel
-            && let Some(task) = self.scheduler.take_parked(task_id)
-        {
-            self.scheduler.leave_lock_queues(context, task_id);
-            self.finish_task(context, task_id, &task);
-        }
-        self.as_participant(context).withdraw_votes(id);
-    }
-
     /// A request that is refused or repeats a parked one also shows that `client` is alive.
     pub fn record_activity(&mut self, client: ClientId, now: Timestamp) {
         self.state.sessions.record_activity(client, now);
-    }
-
-    pub fn prefetch_session(&self, request: &Request) {
-        self.state.sessions.prefetch_session(request.id.client);
     }
 
     pub fn handle_eviction_request(
@@ -341,11 +258,10 @@ impl Leader {
             self.scheduler.wake_waiters(LogSpace);
         }
         self.run_spawned_tasks(context);
-        for _ in 0..MAX_TASKS_PER_ADVANCE.get() + std::mem::take(&mut self.extra_task_count) {
-            let Some((task_id, task)) = self.scheduler.take_woken() else { break };
-            self.run_task(context, task_id, task);
-            self.run_spawned_tasks(context);
-        }
+        let max_task_count =
+            MAX_TASKS_PER_ADVANCE.get() + std::mem::take(&mut self.extra_task_count);
+        self.run_woken_tasks(context, max_task_count);
+        self.run_read_slot_waiters(context);
         let ExecutedState { rollback_detector, first_mutation, .. } = &mut self.state;
         rollback_detector.report_first_mutation(context, &mut self.exchanges, *first_mutation);
         rollback_detector.send_final_answers(context);
@@ -359,7 +275,10 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, now: Timestamp) -> Timestamp {
-        let deadline = if self.scheduler.has_runnable() || self.exchanges.has_sendable_fetch() {
+        let deadline = if self.scheduler.has_runnable()
+            || self.has_free_read_slots
+            || self.exchanges.has_sendable_fetch()
+        {
             now
         } else if self.scheduler.parked_count() > 0
             || !self.transactions.prepared.is_empty()
@@ -515,6 +434,11 @@ impl Leader {
         }
         match result {
             Ok(()) => self.finish_task(context, task_id, &task),
+            Err(Stop::Wait(Block(token)))
+                if context.node.store().find_limiting_read() == Some(token) =>
+            {
+                self.scheduler.park(task_id, task, Wait::ReadSlot)
+            }
             Err(Stop::Wait(wait)) => self.scheduler.park(task_id, task, wait),
             Err(Stop::Malformed) => {
                 tracing::error!(shard = %context.config.shard, "a task read a malformed record that no peer can repair");

@@ -31,6 +31,8 @@ impl TaskId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Wait {
     Block(ReadToken),
+    /// The store may start another disk read. The oldest calls go first.
+    ReadSlot,
     /// The given task leaves the lock queues, or its transaction is resolved.
     LockRelease(TaskId),
     Completion(TaskId),

@@ -33,11 +33,9 @@ use self::iteration_budget::{IterationBudget, estimate_cost};
 use self::read_tasks::ReadQueue;
 pub use self::read_tasks::ReadTask;
 use self::recorder::Recorder;
+use crate::lookup_plan::MAX_BATCH_REQUESTS;
 use crate::snapshot_reads::SnapshotResults;
 use crate::{Attempt, Input, Output, Replica, ReplicaConfig};
-
-/// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
-const MAX_BATCH_REQUESTS: usize = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ServerInput {

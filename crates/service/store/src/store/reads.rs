@@ -7,12 +7,26 @@ use flushline_protocol::Lsn;
 
 use super::Store;
 use crate::filter::KeyHash;
+use crate::lookup_batch::Lookup;
 use crate::memtable::Visibility;
-use crate::{CacheMiss, ReadToken, Reader, Version};
+use crate::{BatchLookup, CacheMiss, LookupBatch, LookupId, ReadToken, Reader, Version};
 
-/// `advance` empties a full row cache. A lookup, which would discard the prefetched rows of its batch, does
+/// `advance` empties a full row cache. A lookup, which would discard the rows of waiting requests, does
 /// so only at this multiple of the size.
 const ROW_CACHE_EXCESS_FACTOR: usize = 8;
+
+/// It finds executed values, and starts the disk reads that its keys need.
+impl BatchLookup for Store {
+    #[inline(always)]
+    fn lookups_mut(&mut self) -> &mut LookupBatch {
+        &mut self.tree.lookups
+    }
+
+    fn search_keys(&mut self, visit: impl FnMut(LookupId, &[u8], &[u8])) {
+        self.prepare_lookup();
+        self.tree.search_keys(&mut self.volume, visit);
+    }
+}
 
 impl Store {
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
@@ -36,7 +50,8 @@ impl Store {
         visibility: Visibility,
     ) -> Result<Version<'_>, CacheMiss> {
         self.prepare_lookup();
-        let hash = KeyHash::new(key);
+        let id = self.tree.lookups.find_key(key);
+        let hash = id.map_or_else(|| KeyHash::new(key), |id| self.tree.lookups.get_hash(id));
         key.clone_into(&mut self.tree.last_read_key);
         let newest = self.tree.memtable.get_records(visibility).find_version(key, hash);
         if let Some(id) = newest.filter(|id| *id >= self.tree.memtable.saved_end_id()) {
@@ -45,7 +60,7 @@ impl Store {
         self.repairs.check_correct(key)?;
         let value = match newest {
             Some(id) => self.tree.memtable.get_version(id).value,
-            None => self.tree.find_older_value(&mut self.volume, key, hash)?,
+            None => self.tree.find_older_value(&mut self.volume, Lookup { key, hash }, id)?,
         };
         if value.is_none() {
             self.repairs.check_complete(|keys| keys.contains(key))?;
@@ -67,15 +82,9 @@ impl Store {
         self.tree.memtable.iter_unsaved_lsns(key, skips_updates)
     }
 
-    /// Speeds up the next lookups of `keys`, without any disk read. Calls `visit` with each key and
-    /// executed value that it finds, which may not be all that exist.
-    pub fn prefetch_records<'k>(
-        &mut self,
-        keys: impl Iterator<Item = &'k [u8]>,
-        visit: impl FnMut(&[u8], &[u8]),
-    ) {
-        self.prepare_lookup();
-        self.tree.prefetch_records(&self.volume.cache, keys, visit);
+    /// While no further disk read may start, returns the token that the lookups get instead of their own.
+    pub fn find_limiting_read(&self) -> Option<ReadToken> {
+        self.volume.cache.find_limiting_read().map(|id| ReadToken(id.0))
     }
 
     /// Lets other threads read the saved state.

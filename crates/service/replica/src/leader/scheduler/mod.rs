@@ -3,7 +3,8 @@
 pub mod prediction;
 pub mod tasks;
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use flushline_namespace::key::{Key, Table};
@@ -42,7 +43,9 @@ pub struct Scheduler {
     id_count: u64,
     /// They run as soon as the current input or task has been handled.
     spawned: VecDeque<Task>,
-    parked: FxHashMap<TaskId, Task>,
+    parked: FxHashMap<TaskId, Box<Task>>,
+    /// The waiters for [`Wait::ReadSlot`].
+    read_slot_waiters: BinaryHeap<Reverse<TaskId>>,
     waiting: FxHashMap<Wait, Vec<TaskId>>,
     /// May name tasks that have since finished.
     woken: VecDeque<TaskId>,
@@ -84,9 +87,11 @@ impl Scheduler {
             }
             _ => {}
         }
-        self.parked.insert(id, task);
-        if wait != Wait::Message {
-            self.waiting.entry(wait).or_default().push(id);
+        self.parked.insert(id, Box::new(task));
+        match wait {
+            Wait::Message => {}
+            Wait::ReadSlot => self.read_slot_waiters.push(Reverse(id)),
+            _ => self.waiting.entry(wait).or_default().push(id),
         }
     }
 
@@ -124,7 +129,7 @@ impl Scheduler {
     }
 
     pub fn iter_waiters(&self, wait: Wait) -> impl Iterator<Item = &Task> {
-        self.waiting.get(&wait).into_iter().flatten().filter_map(|id| self.parked.get(id))
+        self.waiting.get(&wait).into_iter().flatten().filter_map(|id| self.get_parked(*id))
     }
 
     pub fn has_spawned(&self) -> bool {
@@ -132,7 +137,7 @@ impl Scheduler {
     }
 
     pub fn iter_parked_requests(&self) -> impl Iterator<Item = &RequestTask> {
-        self.parked.values().filter_map(|task| match task {
+        self.parked.values().filter_map(|task| match &**task {
             Task::Request(task) => Some(task),
             _ => None,
         })
@@ -142,12 +147,22 @@ impl Scheduler {
         !self.woken.is_empty() || !self.spawned.is_empty()
     }
 
-    pub fn take_woken(&mut self) -> Option<(TaskId, Task)> {
+    /// The task stays parked.
+    pub fn pop_woken(&mut self) -> Option<TaskId> {
         let pop_id = || {
             self.wake_times.pop_front();
             self.woken.pop_front()
         };
-        std::iter::from_fn(pop_id).find_map(|id| self.parked.remove_entry(&id))
+        std::iter::from_fn(pop_id).find(|id| self.parked.contains_key(id))
+    }
+
+    pub fn has_read_slot_waiters(&self) -> bool {
+        !self.read_slot_waiters.is_empty()
+    }
+
+    /// The task stays parked, unless it has finished.
+    pub fn pop_read_slot_waiter(&mut self) -> Option<TaskId> {
+        self.read_slot_waiters.pop().map(|Reverse(id)| id)
     }
 
     /// Records `now` for the tasks that were woken since the last call, and returns the oldest time.
@@ -157,7 +172,7 @@ impl Scheduler {
     }
 
     pub fn into_parked(self) -> impl Iterator<Item = Task> {
-        self.parked.into_values()
+        self.parked.into_values().map(|task| *task)
     }
 
     pub fn take_abandoned(
@@ -182,7 +197,7 @@ impl Scheduler {
             _ => false,
         };
 
-        self.parked.extract_if(|_, task| is_abandoned(task)).collect()
+        self.parked.extract_if(|_, task| is_abandoned(task)).map(|(id, task)| (id, *task)).collect()
     }
 
     pub fn parked_count(&self) -> usize {
@@ -199,16 +214,16 @@ impl Scheduler {
     }
 
     pub fn get_parked(&self, id: TaskId) -> Option<&Task> {
-        self.parked.get(&id)
+        self.parked.get(&id).map(Box::as_ref)
     }
 
     pub fn take_parked(&mut self, id: TaskId) -> Option<Task> {
-        self.parked.remove(&id)
+        self.parked.remove(&id).map(|task| *task)
     }
 
     pub fn find_parked_request(&mut self, id: RequestId) -> Option<(TaskId, &mut RequestTask)> {
         let task_id = *self.parked_requests.get(&id)?;
-        match self.parked.get_mut(&task_id)? {
+        match &mut **self.parked.get_mut(&task_id)? {
             Task::Request(task) => Some((task_id, task)),
             _ => unreachable!("parked_requests names only request tasks"),
         }
@@ -225,7 +240,7 @@ impl Scheduler {
     /// Drops the parked vote of the aborted transaction `id`, if there is one.
     pub fn cancel_vote(&mut self, context: &mut ReplicaContext, id: TransactionId) {
         if let Some(&task_id) = self.parked_votes.get(&id)
-            && let Some(Task::Participate(proposal, _)) = self.parked.remove(&task_id)
+            && let Some(Task::Participate(proposal, _)) = self.take_parked(task_id)
         {
             self.leave_lock_queues(context, task_id);
             self.finish_proposal(context, task_id, &proposal);
@@ -356,7 +371,7 @@ mod tests {
             }
             scheduler.wake_waiters(Wait::LogSpace);
             scheduler.wake_block_waiters(token, max_backlog);
-            assert_eq!(expected.map(|_| scheduler.take_woken().unwrap().0.1), expected);
+            assert_eq!(expected.map(|_| scheduler.pop_woken().unwrap().1), expected);
         }
     }
 }

@@ -18,11 +18,13 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::draft::DraftEntry;
 use crate::context::ReplicaContext;
-use crate::leader::executed_records::{read_record, scan_prefix};
+use crate::leader::executed_records::{read_record, read_value, scan_prefix};
 use crate::leader::wait::TaskResult;
+use crate::lookup_plan::MAX_LOOKED_UP_SLOTS;
 
 /// Above this many cached sessions, the next cleanup drops all that own no handles.
 const MAX_CACHED_SESSIONS: Limit<usize> = Limit::new(LimitName::CachedSessions, 1 << 17);
@@ -62,15 +64,22 @@ pub struct Session {
     release_watermark: Lsn,
     /// Each unacknowledged record with its slot, by ascending sequence.
     replies: VecDeque<(u64, ReplyRecord)>,
-    free_slots: Vec<u64>,
+    free_slots: SmallVec<[u64; 2]>,
 }
 
 impl Session {
     /// Returns the stored session of `client`, and the LSN of its last record that can be released.
     pub fn read(context: &mut ReplicaContext, client: ClientId) -> TaskResult<(Self, Option<Lsn>)> {
-        let mut load = SessionLoad::start(context, client)?;
-        load.read_records(context, client)?;
+        let mut load = SessionLoad::start(context)?;
+        load.scan_records(context, client)?;
         Ok((load.session, load.last_lsn))
+    }
+
+    /// Loads into the CPU cache what the next request needs. The misses of consecutive calls overlap.
+    #[inline]
+    pub fn prefetch_replies(&self) {
+        let oldest = self.replies.front().map(|(_, record)| record.sequence);
+        std::hint::black_box((self.is_evicted, self.active_at, self.free_slots.len(), oldest));
     }
 
     /// Frees the slots of the mutations before `below`, and of those in `selective`.
@@ -105,6 +114,10 @@ impl Session {
 
     #[inline]
     fn insert_reply(&mut self, slot: u64, record: ReplyRecord) {
+        // Most sessions never have a second record.
+        if self.replies.capacity() == 0 {
+            self.replies.reserve_exact(1);
+        }
         match self.find_reply_index(record.sequence) {
             Ok(index) => self.replies[index] = (slot, record),
             Err(index) if index == self.replies.len() => self.replies.push_back((slot, record)),
@@ -181,7 +194,7 @@ impl Session {
     /// Requires at most [`MAX_SLOTS_PER_ENTRY`] slots.
     pub fn delete_all_records(&mut self, draft: &mut DraftEntry, client: ClientId) {
         if self.is_evicted {
-            draft.delete(&build_session_key(client));
+            draft.delete(&Key::for_session(client));
         }
         self.delete_slots(draft, client);
     }
@@ -191,7 +204,7 @@ impl Session {
         let slot_count = self.count_slots() as u64;
         let kept_count = slot_count.saturating_sub(MAX_SLOTS_PER_ENTRY as u64);
         for slot in kept_count..slot_count {
-            draft.delete(&build_slot_key(client, slot));
+            draft.delete(&Key::for_reply_slot(client, slot));
         }
         (self.replies, self.free_slots) = (VecDeque::new(), (0..kept_count).collect());
     }
@@ -205,55 +218,89 @@ impl Session {
         let last_slots = surplus_slots.iter().zip(slots).take_while(|(free, last)| *free == last);
         let deleted_count = last_slots.take(MAX_DELETED_SLOTS_PER_ENTRY.get()).count();
         for slot in self.free_slots.drain(..deleted_count) {
-            draft.delete(&build_slot_key(client, slot));
+            draft.delete(&Key::for_reply_slot(client, slot));
         }
     }
 }
 
-/// A session whose records are read up to `cursor`. Only a cached session changes its records, so
+/// A session whose records are read up to `next_slot`. Only a cached session changes its records, so
 /// the load can continue after a cache miss. Thousands of a client's requests may wait for it.
 struct SessionLoad {
     session: Session,
-    cursor: Key,
+    is_scanning: bool,
     last_lsn: Option<Lsn>,
     next_slot: u64,
 }
 
 impl SessionLoad {
-    fn start(context: &mut ReplicaContext, client: ClientId) -> TaskResult<Self> {
+    fn start(context: &mut ReplicaContext) -> TaskResult<Self> {
         let release_watermark = read_release_watermark(context)?;
         let session = Session { active_at: context.now, release_watermark, ..Session::default() };
-        Ok(Self { session, cursor: build_session_key(client), last_lsn: None, next_slot: 0 })
+        Ok(Self { session, is_scanning: false, last_lsn: None, next_slot: 0 })
     }
 
-    fn read_records(&mut self, context: &mut ReplicaContext, client: ClientId) -> TaskResult {
-        let (Self { session, cursor, last_lsn, next_slot }, prefix) =
-            (self, build_session_key(client));
-        scan_prefix(context.node.store_mut(), &prefix, &cursor.clone(), |key, value| {
-            if key == &*prefix {
-                session.is_evicted = true;
-                if !value.is_empty() {
-                    let (number, lsn): (u64, Lsn) = codec::decode(value)?;
-                    (session.eviction_number, *last_lsn) = (Some(number), Some(lsn));
-                }
-            } else {
-                let (record, selective);
-                ((record, session.release_watermark), selective) = decode_reply_slot(value)?;
-                *last_lsn = (*last_lsn).max(Some(record.position.lsn));
-                let acknowledged_below = record.acknowledged_below;
-                let slot = decode_integer(key, 1)?;
-                // A discard of damage leaves gaps, and the next slot is derived from their count.
-                session.free_slots.extend(std::mem::replace(next_slot, slot + 1)..slot);
-                session.insert_reply(slot, record);
-                session.acknowledge(acknowledged_below, selective.as_ref());
+    /// Reads a session with few slots by lookups, which the [plan](crate::lookup_plan) of a batch has prepared.
+    /// A scan would cost ten times as much, and a new leader loads the sessions of all clients at once.
+    fn look_up_records(&mut self, context: &mut ReplicaContext, client: ClientId) -> TaskResult {
+        // Only a discard leaves gaps between the slots.
+        if self.is_scanning || read_discard_watermark(context)? > Lsn(0) {
+            return self.scan_records(context, client);
+        }
+        let (session_key, store) = (Key::for_session(client), context.node.store_mut());
+        if self.next_slot == 0
+            && let Some(value) = read_value(store, &session_key)?
+        {
+            self.add_eviction(value)?;
+        }
+        while self.next_slot < MAX_LOOKED_UP_SLOTS {
+            let slot = self.next_slot;
+            let Some(value) = read_value(store, &Key::for_reply_slot(client, slot))? else {
+                return Ok(());
+            };
+            self.add_reply(slot, value)?;
+        }
+        self.scan_records(context, client)
+    }
+
+    fn scan_records(&mut self, context: &mut ReplicaContext, client: ClientId) -> TaskResult {
+        self.is_scanning = true;
+        let prefix = Key::for_session(client);
+        let start = match self.next_slot {
+            0 => prefix.clone(),
+            slot => Key::for_reply_slot(client, slot),
+        };
+        scan_prefix(context.node.store_mut(), &prefix, &start, |key, value| {
+            match key == &*prefix {
+                true => self.add_eviction(value)?,
+                false => self.add_reply(decode_integer(key, 1)?, value)?,
             }
-            *cursor = Key::from(key).into_successor();
             Ok(ControlFlow::Continue(()))
         })?;
         // A discard may have removed the record of any mutation that was sent before it.
-        let key = Key::new(Table::DiscardWatermark);
-        let discard_watermark = read_record(context.node.store_mut(), &key)?.unwrap_or_default();
-        session.release_watermark = session.release_watermark.max(discard_watermark);
+        let watermark = read_discard_watermark(context)?;
+        self.session.release_watermark = self.session.release_watermark.max(watermark);
+        Ok(())
+    }
+
+    fn add_eviction(&mut self, value: &[u8]) -> TaskResult {
+        self.session.is_evicted = true;
+        if !value.is_empty() {
+            let (number, lsn): (u64, Lsn) = codec::decode(value)?;
+            (self.session.eviction_number, self.last_lsn) = (Some(number), Some(lsn));
+        }
+        Ok(())
+    }
+
+    fn add_reply(&mut self, slot: u64, value: &[u8]) -> TaskResult {
+        let (session, record, selective);
+        session = &mut self.session;
+        ((record, session.release_watermark), selective) = decode_reply_slot(value)?;
+        self.last_lsn = self.last_lsn.max(Some(record.position.lsn));
+        let acknowledged_below = record.acknowledged_below;
+        // A discard of damage leaves gaps, and the next slot is derived from their count.
+        session.free_slots.extend(std::mem::replace(&mut self.next_slot, slot + 1)..slot);
+        session.insert_reply(slot, record);
+        session.acknowledge(acknowledged_below, selective.as_ref());
         Ok(())
     }
 }
@@ -272,18 +319,13 @@ pub struct Sessions {
     loading: FxHashMap<ClientId, SessionLoad>,
 }
 
-/// The prefix of the client's reply slots. A record under the bare prefix marks an eviction.
-fn build_session_key(client: ClientId) -> Key {
-    Key::new(Table::Session).with_integer(client.0)
-}
-
-#[inline]
-fn build_slot_key(client: ClientId, slot: u64) -> Key {
-    Key::from_parts(Table::Session, client.0, &slot.to_be_bytes())
-}
-
 pub fn read_release_watermark(context: &mut ReplicaContext) -> TaskResult<Lsn> {
     Ok(read_record(context.node.store_mut(), &Key::new(Table::ReleaseWatermark))?
+        .unwrap_or_default())
+}
+
+fn read_discard_watermark(context: &mut ReplicaContext) -> TaskResult<Lsn> {
+    Ok(read_record(context.node.store_mut(), &Key::new(Table::DiscardWatermark))?
         .unwrap_or_default())
 }
 
@@ -292,26 +334,39 @@ pub fn read_eviction_count(context: &mut ReplicaContext) -> TaskResult<u64> {
 }
 
 impl Sessions {
+    #[inline]
     pub fn load(
         &mut self,
         context: &mut ReplicaContext,
         client: ClientId,
     ) -> TaskResult<&mut Session> {
-        let vacant_entry = match self.loaded.entry(client) {
-            Entry::Occupied(entry) => return Ok(entry.into_mut()),
-            Entry::Vacant(entry) => entry,
-        };
-        let mut load = match self.loading.entry(client) {
-            Entry::Occupied(entry) => entry,
-            Entry::Vacant(entry) => entry.insert_entry(SessionLoad::start(context, client)?),
-        };
-        load.get_mut().read_records(context, client)?;
-        Ok(vacant_entry.insert(Session { active_at: context.now, ..load.remove().session }))
+        match self.loaded.entry(client) {
+            Entry::Occupied(entry) => Ok(entry.into_mut()),
+            Entry::Vacant(entry) => {
+                Ok(entry.insert(Self::continue_load(&mut self.loading, context, client)?))
+            }
+        }
     }
 
-    /// The CPU cache misses of consecutive calls overlap.
-    pub fn prefetch_session(&self, client: ClientId) {
-        std::hint::black_box(self.loaded.get(&client).map(|session| session.is_evicted));
+    #[inline(never)]
+    fn continue_load(
+        loading: &mut FxHashMap<ClientId, SessionLoad>,
+        context: &mut ReplicaContext,
+        client: ClientId,
+    ) -> TaskResult<Session> {
+        let mut load = loading.remove(&client).map_or_else(|| SessionLoad::start(context), Ok)?;
+        match load.look_up_records(context, client) {
+            Ok(()) => Ok(Session { active_at: context.now, ..load.session }),
+            Err(stop) => {
+                loading.insert(client, load);
+                Err(stop)
+            }
+        }
+    }
+
+    #[inline]
+    pub fn find_cached(&self, client: ClientId) -> Option<&Session> {
+        self.loaded.get(&client)
     }
 
     pub fn record_activity(&mut self, client: ClientId, now: Timestamp) {
@@ -350,7 +405,7 @@ impl Sessions {
             (id.sequence, session.acknowledged_below, draft.position);
         let encoded = EncodedOutcome::new(&outcome, buffer);
         if !Mutant::ReplyNotPersisted.is_active() {
-            draft.put_with(&build_slot_key(id.client, slot), |value| {
+            draft.put_with(&Key::for_reply_slot(id.client, slot), |value| {
                 codec::encode_into(
                     &ReplyRecord { sequence, acknowledged_below, position, outcome: () },
                     value,
@@ -373,7 +428,7 @@ impl Sessions {
         client: ClientId,
         eviction_number: Option<u64>,
     ) {
-        let (session, key) = (self.get_loaded(client), build_session_key(client));
+        let (session, key) = (self.get_loaded(client), Key::for_session(client));
         session.delete_slots(draft, client);
         match eviction_number {
             Some(number) => {

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use flushline_protocol::{EntryRange, LogPosition, Lsn};
-use flushline_store::{LogRetention, Store, WriteBatch, WriteBatchBuilder};
+use flushline_store::{BatchLookup, LogRetention, Store, WriteBatch, WriteBatchBuilder};
 
 use super::oracle::{Oracle, Records, sample_key};
 use super::workload::{Read, Workload};
@@ -186,7 +186,10 @@ fn check_reader(
     let reader = store.create_reader();
     let mut job = reader.start_job(1);
     if key.len().is_multiple_of(2) {
-        job.prefetch_records([key].into_iter(), |_, _| {});
+        job.lookups_mut().reset(1);
+        job.lookups_mut().add_key(0, key);
+        job.lookups_mut().select_group(0);
+        job.search_keys(|_, _, _| {});
     }
     let (value, lsn, base_lsn) = expected;
     // The updates of this workload replace whole values, so a result that lacks some can be any older value.

@@ -8,8 +8,8 @@ use flushline_disk::Image;
 use flushline_protocol::{LogPosition, Lsn, ReplicaIndex, Term};
 use flushline_random::Random;
 use flushline_store::{
-    BlockingStore, BulkLoader, CacheMiss, HardState, LogEntry, ReadToken, Snapshot, Store,
-    StoreConfig, WriteBatch,
+    BatchLookup, BlockingStore, BulkLoader, CacheMiss, HardState, LogEntry, ReadToken, Snapshot,
+    Store, StoreConfig, WriteBatch,
 };
 
 use super::CAPACITY_BYTES;
@@ -141,7 +141,11 @@ impl Workload {
             let other_keys = records.keys().step_by(7).take(4).map(|key| &key[..]);
             let executed = self.leadership.executed.map_or(records, |it| oracle.get_records(it));
             let mut is_correct = true;
-            store.prefetch_records(other_keys.chain([&key[..]]), |key, value| {
+            // The group stays selected, so the reads of the following steps also meet outdated results.
+            store.lookups_mut().reset(1);
+            other_keys.chain([&key[..]]).for_each(|key| _ = store.lookups_mut().add_key(0, key));
+            store.lookups_mut().select_group(0);
+            store.search_keys(|_, key, value| {
                 is_correct &= executed.get(key).is_some_and(|expected| **expected == *value);
             });
             if !is_correct {

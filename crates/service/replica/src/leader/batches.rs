@@ -1,0 +1,202 @@
+//! Runs new requests and woken tasks in batches, whose records are looked up together.
+
+use flushline_faults::{Limit, LimitName};
+use flushline_protocol::{Refusal, ReplyMode, Request, RequestId};
+use flushline_store::BatchLookup;
+use smallvec::SmallVec;
+
+use super::Leader;
+use crate::WAITER_TIMEOUT;
+use crate::attempt::Attempt;
+use crate::context::ReplicaContext;
+use crate::leader::rules::requests::is_for_other_term;
+use crate::leader::scheduler::tasks::{RequestTask, Task};
+use crate::leader::state::sessions::Sessions;
+use crate::leader::wait::{Stop, TaskId, Wait};
+use crate::lookup_plan::{LookupPlan, MAX_BATCH_REQUESTS};
+use crate::snapshot_reads::{SnapshotRead, SnapshotResults};
+
+/// The waiters for a disk read run in batches of this size while a slot is free. Those of the last batch
+/// may find none.
+const READ_SLOT_BATCH_SIZE: usize = 8;
+const MAX_READ_SLOT_BATCHES: Limit<usize> = Limit::new(LimitName::TasksPerAdvance, 16);
+
+type TaskBatch = SmallVec<[TaskId; MAX_BATCH_REQUESTS]>;
+
+/// A request of a batch, with its index and whether it has to read the namespace.
+type PlannedRequest<'a> = (usize, &'a Request, bool);
+
+fn look_up_records<'a>(
+    context: &mut ReplicaContext,
+    (plan, sessions): (&mut LookupPlan, &Sessions),
+    request_count: usize,
+    requests: impl Iterator<Item = PlannedRequest<'a>>,
+) {
+    let (shard, is_serving) = (context.config.shard, context.node.is_serving());
+    let mut planner = plan.start(context.node.store_mut(), shard, request_count);
+    let requests = SmallVec::<[_; MAX_BATCH_REQUESTS]>::from_iter(requests.filter(|_| is_serving));
+    let cached_sessions = SmallVec::<[_; MAX_BATCH_REQUESTS]>::from_iter(
+        requests.iter().map(|(_, request, _)| sessions.find_cached(request.id.client)),
+    );
+    cached_sessions.iter().flatten().for_each(|session| session.prefetch_replies());
+    for (&(index, request, reads_namespace), session) in requests.iter().zip(&cached_sessions) {
+        if session.is_none() && !sessions.is_cached(request.id.client) {
+            planner.add_session(index, request.id.client);
+        }
+        if reads_namespace {
+            planner.add_operation(index, &request.call.operation);
+        }
+    }
+    planner.search_keys();
+}
+
+impl Leader {
+    /// Executes `attempts` in order until a crash point freezes the replica, and returns their count.
+    pub fn execute_requests(
+        &mut self,
+        context: &mut ReplicaContext,
+        attempts: &mut [Attempt],
+        results: &SnapshotResults,
+    ) -> usize {
+        self.run_read_slot_waiters(context);
+        context.node.store_mut().record_searches(results.search_count);
+        let parked_requests = &self.scheduler.parked_requests;
+        let requests = (attempts.iter().enumerate())
+            .map(|(index, attempt)| (index, &attempt.request, !results.has_read(index)))
+            .filter(|(_, request, _)| !parked_requests.contains_key(&request.id));
+        let caches = (&mut self.lookup_plan, &self.state.sessions);
+        look_up_records(context, caches, attempts.len(), requests);
+
+        let mut index = 0;
+        while let Some(attempt) = attempts.get_mut(index)
+            && !context.gate.outbox.is_frozen()
+        {
+            context.node.store_mut().lookups_mut().select_group(index);
+            if self.admit_request(context, attempt) {
+                self.execute_request(context, attempt, results.get_read(index));
+            } else {
+                self.record_activity(attempt.request.id.client, context.now);
+            }
+            index += 1;
+        }
+        context.node.store_mut().lookups_mut().reset(0);
+        index
+    }
+
+    /// Returns false if `attempt` is refused, or repeats a parked request.
+    #[inline]
+    fn admit_request(&mut self, context: &mut ReplicaContext, attempt: &mut Attempt) -> bool {
+        let request = &mut attempt.request;
+        match request.mode {
+            ReplyMode::Cancel => self.stop_attempts(context, request.id),
+            // A prepare would store the mode.
+            ReplyMode::OnBehalfOf(_) if request.call.operation.is_mutation() => {
+                request.mode = ReplyMode::Sync
+            }
+            _ => {}
+        }
+        let reason = if request.call.operation.origin_shard() != context.config.shard {
+            Refusal::WrongShard
+        } else if is_for_other_term(context, request) {
+            Refusal::NotLeader(context.leader_hint_for_client())
+        } else if let Some((_, task)) = self.scheduler.find_parked_request(request.id) {
+            (task.connection, task.deadline) = (attempt.connection, context.now + WAITER_TIMEOUT);
+            return false;
+        } else if self.is_overloaded(context) {
+            Refusal::Overloaded
+        } else {
+            return true;
+        };
+        context.gate.send_refusal(attempt.requester(), reason);
+        false
+    }
+
+    /// Runs `attempt` where it is. It becomes a task only if it has left state behind, or must wait.
+    #[inline]
+    fn execute_request(
+        &mut self,
+        context: &mut ReplicaContext,
+        attempt: &mut Attempt,
+        read: Option<SnapshotRead>,
+    ) {
+        self.state.access_counts.record_operation(&attempt.request.call.operation);
+        self.run_spawned_tasks(context);
+        let task_id = self.scheduler.allocate_call_id(context.now, attempt.request.age_ms);
+        let mut prediction = None;
+        let result = match context.node.is_serving() {
+            true => self.as_executor(context).run_request(task_id, attempt, &mut prediction, read),
+            false => Err(Stop::Wait(Wait::Tick)),
+        };
+        if result.is_err() || prediction.is_some() {
+            let deadline = context.now + WAITER_TIMEOUT;
+            let task = RequestTask { attempt: attempt.clone(), deadline, prediction };
+            self.handle_task_result(context, task_id, Task::Request(task), result);
+        }
+        self.run_spawned_tasks(context);
+    }
+
+    /// Makes way for the cancellation of the request `id`. The cancellation takes the reply lock, so
+    /// it precedes every transaction of that request that this shard has not prepared.
+    fn stop_attempts(&mut self, context: &mut ReplicaContext, id: RequestId) {
+        if let Some((task_id, task)) = self.scheduler.find_parked_request(id)
+            && task.request.mode != ReplyMode::Cancel
+            && let Some(task) = self.scheduler.take_parked(task_id)
+        {
+            self.scheduler.leave_lock_queues(context, task_id);
+            self.finish_task(context, task_id, &task);
+        }
+        self.as_participant(context).withdraw_votes(id);
+    }
+
+    pub(super) fn run_woken_tasks(&mut self, context: &mut ReplicaContext, mut max_count: usize) {
+        loop {
+            let woken = std::iter::from_fn(|| self.scheduler.pop_woken());
+            let ids = TaskBatch::from_iter(woken.take(max_count.min(MAX_BATCH_REQUESTS)));
+            if ids.is_empty() {
+                return;
+            }
+            max_count -= ids.len();
+            self.run_parked_tasks(context, &ids);
+        }
+    }
+
+    /// Gives the free slots for disk reads to the oldest calls, before new requests can take them. Only as
+    /// many tasks run as can make progress, so a cold backlog costs time in proportion to its length.
+    #[inline]
+    pub(super) fn run_read_slot_waiters(&mut self, context: &mut ReplicaContext) {
+        for batch_number in 0.. {
+            self.has_free_read_slots = self.scheduler.has_read_slot_waiters()
+                && context.node.store().find_limiting_read().is_none();
+            if !self.has_free_read_slots || batch_number == MAX_READ_SLOT_BATCHES.get() {
+                return;
+            }
+            let waiters = std::iter::from_fn(|| self.scheduler.pop_read_slot_waiter());
+            let ids = TaskBatch::from_iter(waiters.take(READ_SLOT_BATCH_SIZE));
+            self.run_parked_tasks(context, &ids);
+        }
+    }
+
+    fn run_parked_tasks(&mut self, context: &mut ReplicaContext, ids: &[TaskId]) {
+        // Most transactions are woken by their reply record.
+        let requests = ids.iter().enumerate().filter_map(|(index, id)| {
+            match self.scheduler.get_parked(*id)? {
+                Task::Request(task) => Some((index, &task.request, task.prediction.is_none())),
+                _ => None,
+            }
+        });
+        look_up_records(
+            context,
+            (&mut self.lookup_plan, &self.state.sessions),
+            ids.len(),
+            requests,
+        );
+        for (index, &task_id) in ids.iter().enumerate() {
+            if let Some(task) = self.scheduler.take_parked(task_id) {
+                context.node.store_mut().lookups_mut().select_group(index);
+                self.run_task(context, task_id, task);
+                self.run_spawned_tasks(context);
+            }
+        }
+        context.node.store_mut().lookups_mut().reset(0);
+    }
+}
