@@ -2,6 +2,7 @@
 //! so that the mutations reach the code behind them. `CONTRIBUTING.md` lists the other tests.
 
 use std::fs;
+use std::io::{self, Write};
 
 use flushline_disk::{
     AtomicUnit, BlockDevice, CrashWriter, DiskModel, Image, IoCommand, Strategy, Trace, read_crash,
@@ -11,6 +12,7 @@ use flushline_history::{
 };
 use flushline_protocol::*;
 use flushline_random::fuzz_decoder;
+use lz4_flex::frame::{FrameDecoder, FrameEncoder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
@@ -75,8 +77,12 @@ fn crash_records_survive_mutations() {
     let path = CrashWriter::new(directory.path()).write_crash(&crash).unwrap();
     let file = fs::read(&path).unwrap();
     let (preamble, stream) = file[..file.len() - 4].split_at(12);
-    fuzz_decoder(&zstd::decode_all(stream).unwrap(), |data| {
-        let mut file = [preamble, &zstd::bulk::compress(&data, 1).unwrap()].concat();
+    let mut content = Vec::new();
+    io::copy(&mut FrameDecoder::new(stream), &mut content).unwrap();
+    fuzz_decoder(&content, |data| {
+        let mut encoder = FrameEncoder::new(preamble.to_vec());
+        encoder.write_all(&data).unwrap();
+        let mut file = encoder.finish().unwrap();
         file.extend(crc32c::crc32c(&file).to_le_bytes());
         fs::remove_file(&path).and_then(|()| fs::write(&path, file)).unwrap();
         read_crash(&path).is_ok()

@@ -18,7 +18,6 @@ pub use controller::{
     ActionOutcome, AgentCheck, INTERRUPTED_CHECK_GAP, PhaseBoundary, PhaseLog, RemoteRun, RunUsage,
     Testbed,
 };
-pub use core_times::CpuPressure;
 use flushline_workload::{LoadRequest, LoadStatus};
 pub use idle_policy::set_idle_policy;
 pub use load::{LoadProcessConfig, run_load_process};

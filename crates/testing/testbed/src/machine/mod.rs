@@ -46,9 +46,6 @@ use crate::load::LoadProcess;
 use crate::message::{CallLoad, StarvationReport, TestRequest};
 use crate::{LoadProcessConfig, LoadStatus, StarvationMonitor, TestConfig};
 
-/// Of the threads whose work can wait. A follower beside them may become a leader, and then needs the cores.
-const NICE_INCREMENT: i32 = 19;
-
 struct TestExtension {
     directory: RunDirectory,
     config: TestConfig,

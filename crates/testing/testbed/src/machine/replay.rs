@@ -14,8 +14,7 @@ use flushline_protocol::ReplicaId;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::NICE_INCREMENT;
-use crate::CpuPressure;
+use crate::set_idle_policy;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -59,11 +58,10 @@ impl CrashReplayer {
     pub fn start() -> io::Result<Self> {
         let shared = Arc::<Shared>::default();
         let weak_shared = Arc::downgrade(&shared);
-        let mut pressure = CpuPressure::new(std::thread::available_parallelism()?.get());
         std::thread::Builder::new().name("replay".into()).spawn(move || {
-            _ = rustix::process::nice(NICE_INCREMENT);
+            set_idle_policy();
             while let Some(shared) = weak_shared.upgrade() {
-                if pressure.is_high() || !shared.replay_next_chain() {
+                if !shared.replay_next_chain() {
                     std::thread::sleep(POLL_INTERVAL);
                 }
             }
