@@ -128,7 +128,8 @@ pub enum Output<T> {
         operation: Operation,
         result: Result<LogPosition, Failure>,
     },
-    /// The shard has answered an operation that had returned or settled as [`Failure::TimedOut`].
+    /// The shard has answered an operation that had returned or settled as [`Failure::TimedOut`]. If that had returned
+    /// provisionally, a success repeats what it returned.
     Resolved {
         id: RequestId,
         result: Result<Response, Failure>,

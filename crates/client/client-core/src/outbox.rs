@@ -1,12 +1,34 @@
 //! The encoded requests that wait for the driver, in one batch for each route.
 
-use flushline_protocol::{Call, ClientMessage, Operation, Request, codec};
+use flushline_protocol::{
+    Call, ClientMessage, Lsn, Operation, ReplyMode, RequestId, SelectiveAcknowledgement, Sequence,
+    codec,
+};
 use rustc_hash::FxHashMap;
+use serde::Serialize;
 
 use crate::Route;
 
 /// A larger buffer is freed after its batch.
 const MAX_RETAINED_BYTES: usize = 256 << 10;
+
+/// Has the encoding of [`ClientMessage::Request`], and the fields of its request, but borrows the call.
+#[derive(Serialize)]
+enum BorrowedMessage<'a> {
+    Request(BorrowedRequest<'a>),
+}
+
+#[derive(Serialize)]
+pub(crate) struct BorrowedRequest<'a> {
+    pub id: RequestId,
+    pub acknowledged_below: Sequence,
+    pub selective_acknowledgement: Option<Box<SelectiveAcknowledgement>>,
+    pub after: Option<Sequence>,
+    pub sent_after: Option<Lsn>,
+    pub mode: ReplyMode,
+    pub age_ms: u64,
+    pub call: &'a Call,
+}
 
 /// What decides the [transport](crate::TransportSelector) of a batch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,12 +40,13 @@ pub struct BatchSummary {
 }
 
 impl BatchSummary {
-    pub fn add_request(&mut self, request: &Request) {
+    #[inline]
+    pub fn add_request(&mut self, age_ms: u64, operation: &Operation) {
         self.request_count += 1;
-        self.max_age_ms = self.max_age_ms.max(request.age_ms);
+        self.max_age_ms = self.max_age_ms.max(age_ms);
         // Notices take the path of their subscription, and nothing limits their rate.
         self.needs_connection |=
-            matches!(request.call.operation, Operation::Watch { .. } | Operation::Unwatch { .. });
+            matches!(operation, Operation::Watch { .. } | Operation::Unwatch { .. });
     }
 }
 
@@ -57,7 +80,7 @@ impl RequestBatch {
         direct.iter_payloads().for_each(|payload| self.append_message(&wrap(payload)));
     }
 
-    fn append_message(&mut self, message: &ClientMessage) {
+    fn append_message(&mut self, message: &impl Serialize) {
         codec::encode_into(message, &mut self.bytes);
         self.ends.push(self.bytes.len());
     }
@@ -83,15 +106,11 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    /// Encodes `request`, and returns its call.
     #[inline]
-    pub fn append_request(&mut self, route: Route, request: Request) -> Call {
+    pub fn append_request(&mut self, route: Route, request: BorrowedRequest) {
         let batch = self.open_batch(route);
-        batch.summary.add_request(&request);
-        let message = ClientMessage::Request(request);
-        batch.append_message(&message);
-        let ClientMessage::Request(request) = message else { unreachable!("it is a request") };
-        request.call
+        batch.summary.add_request(request.age_ms, &request.call.operation);
+        batch.append_message(&BorrowedMessage::Request(request));
     }
 
     fn open_batch(&mut self, route: Route) -> &mut RequestBatch {

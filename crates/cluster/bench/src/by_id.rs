@@ -61,7 +61,9 @@ impl Worker for DriverWorker {
             // An operation's latency runs from the start of its batch to the end of its reply's batch.
             let (now, core) = (read_clock(), self.driver.core_mut());
             let batch_size = (self.outstanding_count - pending_count).min(MAX_BATCH_SIZE);
-            for step in queue.take_steps(batch_size) {
+            let steps = queue.take_steps(batch_size);
+            steps.clone().for_each(|step| step.prefetch_inode());
+            for step in steps {
                 submit(core, now, build_operation(step), (step.index, now));
                 pending_count += 1;
             }

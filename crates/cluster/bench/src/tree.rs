@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::ensure;
 use flushline_client::{Client, InodeId, Layout, Name, ShardId, generate_client_id};
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_random::derive_seed;
 use futures_util::future::try_join_all;
 use strum::EnumCount;
@@ -131,6 +132,11 @@ impl Tree {
 impl PhaseOperation<'_> {
     pub(crate) fn get_inode(&self) -> InodeId {
         InodeId(self.get_inode_slot().load(Ordering::Relaxed))
+    }
+
+    /// The inodes are visited in a random order, and do not fit in the CPU cache.
+    pub(crate) fn prefetch_inode(&self) {
+        prefetch_value(self.get_inode_slot());
     }
 
     pub(crate) fn get_listed_directory(&self) -> &Directory {

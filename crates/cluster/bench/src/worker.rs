@@ -39,11 +39,18 @@ impl<'a> StepQueue<'a> {
     }
 
     /// Existing inodes are visited out of creation order, which would favor the block cache.
-    pub(crate) fn take_steps(&self, max_count: usize) -> impl Iterator<Item = PhaseOperation<'a>> {
+    pub(crate) fn take_steps(
+        &self,
+        max_count: usize,
+    ) -> impl Iterator<Item = PhaseOperation<'a>> + Clone {
         let first_number = self.taken_count.fetch_add(max_count, Ordering::Relaxed);
         let factor = if self.phase.creates_inode() { 1 } else { PERMUTATION_FACTOR };
-        (first_number..self.step_count.min(first_number + max_count)).map(move |number| {
-            self.get_step((number as u128 * factor % self.step_count as u128) as usize)
+        let [mut index, stride] = [first_number, 1]
+            .map(|number| (number as u128 * factor % self.step_count as u128) as usize);
+        (first_number..self.step_count.min(first_number + max_count)).map(move |_| {
+            let next_index =
+                (index + stride).checked_sub(self.step_count).unwrap_or(index + stride);
+            self.get_step(std::mem::replace(&mut index, next_index))
         })
     }
 

@@ -11,9 +11,8 @@ use flushline_client_core::{
 };
 use flushline_protocol::{
     Call, ClientEvent, ClientId, Completion, Durability, LogPosition, Operation, OperationKind,
-    RequestId, Success, Timestamp,
+    RequestId, Timestamp,
 };
-use rustc_hash::FxHashMap;
 
 use crate::RecordBuffer;
 
@@ -56,7 +55,6 @@ impl<T> RecordedCore<T> {
     pub fn abandon_session(&mut self, client: ClientId) {
         self.core.abandon_session(client);
         self.record_outputs();
-        self.results.provisional_results.retain(|id, _| id.client != client);
         self.record_event(ClientEvent::Died(client));
     }
 
@@ -166,8 +164,7 @@ fn is_only_for_records<T>(output: &Output<T>) -> bool {
 
 #[derive(Default)]
 struct ResultRecorder {
-    /// What the application was told of each unsettled mutation.
-    provisional_results: FxHashMap<RequestId, Success>,
+    /// Of the next failure with an errno.
     error_position: LogPosition,
 }
 
@@ -189,26 +186,19 @@ impl ResultRecorder {
                     let completion = Completion::from_success(position, success);
                     return Some(ClientEvent::Completed { id, completion });
                 }
-                self.provisional_results.insert(id, success.clone());
                 ClientEvent::Provisional { id, position, success: success.clone() }
             }
             &Output::Settled { id, result: Ok(position), .. } => {
-                // Without a provisional result, the checker reports a second completion.
-                let result = Ok(self.provisional_results.remove(&id).unwrap_or(Success::Done));
-                ClientEvent::Completed { id, completion: Completion::Finished { position, result } }
+                ClientEvent::Saved { id, position }
             }
             &(Output::Returned { id, result: Err(failure), .. }
             | Output::Settled { id, result: Err(failure), .. }) => {
-                if failure != Failure::TimedOut {
-                    self.provisional_results.remove(&id);
-                }
                 ClientEvent::Completed { id, completion: self.convert_failure(failure) }
             }
             &Output::Resolved { id, ref result } => {
-                let provisional = self.provisional_results.remove(&id);
                 let completion = match result {
                     Ok(Response { position, success, .. }) => {
-                        Completion::from_success(*position, provisional.as_ref().unwrap_or(success))
+                        Completion::from_success(*position, success)
                     }
                     Err(failure) => self.convert_failure(*failure),
                 };

@@ -148,7 +148,11 @@ impl<T> Session<T> {
         if ordinal.is_some() {
             resolution.report_error_position(shared);
         }
-        let result = resolution.into_result();
+        let mut result = resolution.into_result();
+        if let (Ok(response), Some(reply)) = (&mut result, operation.state.get_provisional_reply())
+        {
+            response.success = reply.success.clone();
+        }
         self.update_handles(shared, sequence, operation, &result);
         let Some(ordinal) = ordinal else { return };
         let failure = result.as_ref().err().copied();

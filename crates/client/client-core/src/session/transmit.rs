@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, ClientId, CreditGrant, Durability, Operation, Refusal, ReplicaId, ReplyMode, Request,
-    RequestId, Sequence, ShardId, Term, Timestamp,
+    Call, ClientId, CreditGrant, Durability, Operation, Refusal, ReplicaId, ReplyMode, RequestId,
+    Sequence, ShardId, Term, Timestamp,
 };
 
 use super::operation::{Attempts, build_fsync_call, needs_all_stripes};
@@ -16,6 +16,7 @@ use crate::credits::CreditState;
 use crate::link_queue::MAX_LINK_DELAY;
 use crate::loss_detector::Expiry;
 use crate::mutation_window::MutationWindow;
+use crate::outbox::BorrowedRequest;
 use crate::shared::{Shared, Timer};
 use crate::{Failure, Output, Route};
 
@@ -150,9 +151,13 @@ impl<T> PendingOperation<T> {
 
 /// Returns the request of an fsync, or one whose other fields the caller sets.
 #[inline]
-fn build_request(id: RequestId, window: Option<&MutationWindow>, call: Call) -> Request {
+fn build_request<'a>(
+    id: RequestId,
+    window: Option<&MutationWindow>,
+    call: &'a Call,
+) -> BorrowedRequest<'a> {
     let first_pinned = window.and_then(MutationWindow::first_sequence);
-    Request {
+    BorrowedRequest {
         id,
         acknowledged_below: first_pinned.map_or(id.sequence, |first| first.min(id.sequence)),
         selective_acknowledgement: window.and_then(MutationWindow::build_selective_acknowledgement),
@@ -261,13 +266,11 @@ impl<T> Session<T> {
             shared.outputs.push_back(Output::SentLate(id));
         }
         let sent_after = attempts.sent_after;
-        // The request holds the call only for its encoding, which is cheaper than a clone.
-        let call = operation.take_call();
-        let mut request = build_request(id, window.as_deref(), call);
+        let mut request = build_request(id, window.as_deref(), &operation.call);
         (request.after, request.sent_after) = (after, sent_after);
         (request.mode, request.age_ms) = (mode, age_ms);
         let route = Route { group: self.group, replica: ReplicaId { shard, index } };
-        operation.call = shared.outbox.append_request(route, request);
+        shared.outbox.append_request(route, request);
     }
 
     /// Tells `shard` that an fsync waits for it. The reply is not needed: the fsync returns when
@@ -279,9 +282,10 @@ impl<T> Session<T> {
             && let Some(index) = shared.leader_mut(shard).get_leader_or_defer(self.client)
         {
             let id = RequestId { client: self.client, sequence };
-            let request = build_request(id, Some(window), build_fsync_call(shard));
+            let call = build_fsync_call(shard);
+            let request = build_request(id, Some(window), &call);
             let route = Route { group: self.group, replica: ReplicaId { shard, index } };
-            shared.outbox.append_request(route, Request { after: Some(after), ..request });
+            shared.outbox.append_request(route, BorrowedRequest { after: Some(after), ..request });
         }
     }
 

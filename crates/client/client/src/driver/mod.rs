@@ -309,6 +309,14 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             })?;
         }
         while let Some(event) = self.endpoint.next_event() {
+            if let Event::Frame { connection, .. } = event
+                && self.replies.get_route(connection).is_none()
+                && let Some(&route) = self.routes.get(&connection)
+            {
+                self.replies.finish_run(now, self.core.core_mut());
+                self.replies.start_run(connection, route);
+                self.rejecting_replicas.remove(&route.replica);
+            }
             if let Event::Frame { connection, payload, .. } = event
                 && let Some(route) = self.replies.get_route(connection)
                 && let Some(client) = self.replies.try_add_reply(payload)
@@ -336,9 +344,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                 }
                 Event::Frame { connection, payload, .. } => {
                     let route @ Route { replica, .. } = self.routes[&connection];
-                    self.rejecting_replicas.remove(&replica);
                     let message = decode_message(route, payload)?;
-                    record_input(&mut self.endpoint, route, &message);
                     if matches!(message, ServerMessage::Datagrams(_) | ServerMessage::Leader(_)) {
                         self.standby.cancel_attempts(route);
                     }
@@ -350,9 +356,6 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                             self.datagrams.open_session(endpoint, connection, replica, offer);
                         }
                     } else {
-                        if matches!(message, ServerMessage::Reply(_)) {
-                            self.replies.start_run(connection, route);
-                        }
                         self.core.core_mut().handle_message(now, route, message);
                     }
                 }

@@ -5,7 +5,7 @@ use flushline_protocol::{ClientId, ConnectionId, Reply, ServerMessage, Timestamp
 
 #[derive(Default)]
 pub(super) struct ReplyGroup {
-    /// The connection of the last frame, if that was a reply.
+    /// The connection of `replies`.
     source: Option<(ConnectionId, Route)>,
     replies: Vec<Reply>,
 }

@@ -33,7 +33,7 @@ impl DatagramFilter {
                 let Channel { selector, is_confirmed, datagram_requests } =
                     self.channels.entry(*connection).or_default();
                 let mut batch = BatchSummary::default();
-                batch.add_request(request);
+                batch.add_request(request.age_ms, &request.call.operation);
                 let is_datagram =
                     selector.select_transport(now, batch, *is_confirmed) == Transport::Datagram;
                 if selector.poll_ping() && self.max_bytes > 0 {
