@@ -298,3 +298,22 @@ fn flush_does_not_cover_asynchronous_writes_that_are_in_flight() {
         run_test(&text, &[("INTERFACE", interface), ("ORDER", "flush-first")], 1);
     }
 }
+
+/// VERDICT-48: after two such writes, only a second recording with one command at a time was tested.
+#[test]
+fn asynchronous_writes_that_meet_inside_a_sector_stay_in_flight() {
+    let text = format!(
+        r#"
+        filesystem = "raw"
+        size_mib = 1
+        workload = "SPLIT_SECTOR=yes python3 -BS {script} write"
+        check = "SPLIT_SECTOR=yes python3 -BS {script} check"
+    "#,
+        script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/concurrent_writes.py")
+    );
+    for (order, code) in
+        [("wait-first", 0), ("flush-first", 1)].into_iter().filter(|_| has_prerequisites())
+    {
+        run_test(&text, &[("INTERFACE", "aio"), ("ORDER", order)], code);
+    }
+}

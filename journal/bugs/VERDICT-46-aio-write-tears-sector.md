@@ -15,5 +15,5 @@ written a part of a sector.
 
 **Test.** `tests/reproducers/harness/aio-write-tears-sector.py`.
 
-**Cost.** `io_submit` on a served disk returns only when its writes are done. The disk always executed one command at a
-time.
+**Cost.** `io_submit` on a served disk returned only when its writes were done. The fix of [VERDICT-48](VERDICT-48-concurrent-writes.md) accepts the
+capability again, and joins such requests.

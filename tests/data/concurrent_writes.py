@@ -1,6 +1,7 @@
 """A workload and a check for `crash-test`, with two asynchronous writes for each acknowledged record.
 
 INTERFACE is `aio` or `io_uring`. If ORDER is `flush-first`, the flush does not wait for the writes.
+With SPLIT_SECTOR, the two writes are long and meet inside a sector, like the parts of one write.
 """
 import ctypes
 import mmap
@@ -17,7 +18,8 @@ from adjacent_writes import (
     call_kernel,
 )
 
-RECORD_COUNT, BLOCK_BYTES = 24, 4096
+SPLITS_SECTOR = "SPLIT_SECTOR" in os.environ
+RECORD_COUNT, BLOCK_BYTES = (2, 66048) if SPLITS_SECTOR else (24, 4096)
 BUFFER = mmap.mmap(-1, BLOCK_BYTES)
 BUFFER[:] = b"R" * BLOCK_BYTES
 BUFFER_ADDRESS = ctypes.addressof(ctypes.c_char.from_buffer(BUFFER))
@@ -47,6 +49,8 @@ def submit_with_io_uring(descriptor, offsets):
 
 
 def list_offsets(record):
+    if SPLITS_SECTOR:
+        return [2 * record * BLOCK_BYTES, (2 * record + 1) * BLOCK_BYTES]
     return [record * BLOCK_BYTES, (2 * RECORD_COUNT + record) * BLOCK_BYTES]
 
 
@@ -67,7 +71,7 @@ def write_records():
 def check_records():
     with open("disk", "rb") as disk, open(os.environ["FLUSHLINE_ACKNOWLEDGED"]) as records:
         data = disk.read()
-        sys.exit(not all(data[offset] for record in records for offset in list_offsets(int(record))))
+        sys.exit(not all(data[offset + BLOCK_BYTES // 2] for record in records for offset in list_offsets(int(record))))
 
 
 if __name__ == "__main__":

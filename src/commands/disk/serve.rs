@@ -2,18 +2,21 @@ use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use anyhow::Context;
 use flushline_disk::{AtomicUnit, DiskModel, Image};
-use flushline_disk_fuse::{Continuation, ServedDisk, mount_shared_disk};
+use flushline_disk_fuse::{Continuation, ServedDisk, WriteHolder, mount_shared_disk};
 use flushline_history::RunDirectory;
 
 use crate::commands::fuse_session::serve_session;
 use crate::exit::{Exit, reject_input};
 
-const JOINED_WRITE_REASON: &str = "that ended inside a sector could not occur, because procfs did not \
-    tell whether the next write belonged to the same call; use Linux 6.15 or later and the writer's PID \
-    namespace, or write whole sectors of --atomic-write-bytes";
+/// How long the first asynchronous writes stay in flight.
+const FIRST_WRITE_DELAY: Duration = Duration::from_millis(100);
+const JOINED_WRITE_REASON: &str = "that ended inside a sector could not occur, because the kernel \
+    did not tell whether the next write belonged to the same call; write whole sectors of \
+    --atomic-write-bytes from buffers that are aligned to it";
 
 /// Expose a simulated disk as the file MOUNTPOINT/disk, where fsync is a flush
 ///
@@ -56,7 +59,8 @@ impl Arguments {
         let joined_write_count = count_joined_writes(&mut disk);
         let path = self.mountpoint.canonicalize()?;
         let disk = Arc::new(Mutex::new(disk));
-        let session = mount_shared_disk(disk.clone(), &path)
+        let holder = WriteHolder::start(FIRST_WRITE_DELAY, |_| ())?;
+        let session = mount_shared_disk(disk.clone(), Some(holder), &path)
             .with_context(|| format!("cannot mount {mountpoint}"))?;
         let finish_serving = move || {
             let mut disk = disk.lock().unwrap_or_else(PoisonError::into_inner);

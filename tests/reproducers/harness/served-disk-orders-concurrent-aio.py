@@ -1,8 +1,7 @@
 # Bug: VERDICT-48
-# Expected failure: the write survived
 # Seconds: 2
 # Cores: 0.5
-"""`disk serve` completes an AIO write inside io_submit, so a flush that does not wait for the write still covers it.
+"""`disk serve` completed an AIO write inside io_submit, so a flush that did not wait for the write still covered it.
 
 Expected: a power loss that loses all pending writes loses this one in at least one of 20 attempts. With --control there is no flush.
 """

@@ -11,9 +11,9 @@ use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::termios::{OptionalActions, tcgetattr, tcsetattr};
 
 const ISOLATION_ARGUMENTS: &str =
-    "--pdeathsig KILL unshare --mount --ipc --pid --fork --kill-child --mount-proc sh";
+    "--pdeathsig KILL unshare --mount --ipc --uts --pid --fork --kill-child --mount-proc sh";
 
-/// Returns a command for `sh` as process 1 of new mount, PID and IPC namespaces, which end with the
+/// Returns a command for `sh` as process 1 of new mount, PID, IPC and UTS namespaces, which end with the
 /// thread that spawns it. Moves the calling thread to a new network namespace, for the shell to inherit.
 pub fn build_isolated_shell() -> anyhow::Result<Command> {
     enter_network_namespace().context("cannot create a network namespace")?;

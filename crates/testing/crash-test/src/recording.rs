@@ -4,7 +4,7 @@
 //! printed before that completion precedes it in the trace, and a line that depends on it follows.
 //!
 //! Asynchronous writes stay in flight for a while. The kernel then does not tell whether two of them that
-//! meet inside a sector are one call, so such a workload is recorded again with one command at a time.
+//! meet inside a sector are one call, so such a workload is also tested with one command at a time.
 
 use std::fs::{self, File};
 use std::io::Read;
@@ -27,8 +27,7 @@ use crate::{CONCURRENT_IO_COMMAND, Filesystem, InvalidTest, TestConfig};
 /// Limits the writes and the output of a workload together, since both stay in memory.
 const MAX_RECORDED_BYTES: usize = 4 << 30;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a raw disk holds its first asynchronous writes. Behind a loop device every write is
-/// asynchronous, so those get only the least delay.
+/// How long a raw disk holds its first asynchronous writes.
 const FIRST_RAW_WRITE_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -160,7 +159,8 @@ impl Recorder {
             |event: &Event| event.disk == last.disk && event.step != Step::CompleteWrites;
         let Some(index) = earlier.iter().rposition(is_command) else { return };
         let (
-            Step::Execute(IoCommand::Write { offset, data, fua }),
+            Step::Execute(IoCommand::Write { offset, data, fua })
+            | Step::Submit(IoCommand::Write { offset, data, fua }),
             Step::Execute(IoCommand::Write { offset: sector_offset, .. }),
         ) = (&mut earlier[index].step, &last.step)
         else {
@@ -183,22 +183,6 @@ impl Recorder {
 }
 
 pub fn record_workload(
-    config: &TestConfig,
-    sandbox: &Sandbox,
-    report_progress: fn(&str),
-) -> anyhow::Result<Recording> {
-    let initial_images =
-        sandbox.prepare_images(config.setup.as_deref(), config.workload_timeout_s)?;
-    let recording = record_run(config, sandbox, initial_images.clone(), true)?;
-    if recording.ambiguous_write_count == 0 {
-        return Ok(recording);
-    }
-    drop(recording);
-    report_progress("two writes met inside a sector; recording again, with one command at a time");
-    record_run(config, sandbox, initial_images, false)
-}
-
-fn record_run(
     config: &TestConfig,
     sandbox: &Sandbox,
     initial_images: Vec<Image>,
@@ -275,20 +259,21 @@ fn serve_disk(
 ) -> anyhow::Result<DiskSession> {
     fs::create_dir(mountpoint)?;
     let model = DiskModel::new(image.clone(), config.atomic_write_bytes);
-    let (mut disk, mut first_delay) =
-        (ServedDisk::new(model, 0, mountpoint)?, FIRST_RAW_WRITE_DELAY);
+    let mut disk = ServedDisk::new(model, 0, mountpoint)?;
     if config.filesystem != Filesystem::Raw {
         disk.assume_loop_device();
-        first_delay = Duration::ZERO;
     }
     let (command_recorder, progress_recorder) = (recorder.clone(), recorder.clone());
     disk.set_observer(move |command, continuation| {
         command_recorder.lock().record_command(index, command, continuation)
     });
     let record_progress = move |progress| progress_recorder.lock().record_progress(index, progress);
-    let holder =
-        is_concurrent.then(|| WriteHolder::start(first_delay, record_progress)).transpose()?;
-    mount_disk(disk, holder, mountpoint).context("cannot mount the simulated disk with FUSE")
+    let holder = is_concurrent.then(|| match config.filesystem {
+        Filesystem::Raw => WriteHolder::start(FIRST_RAW_WRITE_DELAY, record_progress),
+        _ => WriteHolder::start_for_loop_device(record_progress),
+    });
+    mount_disk(disk, holder.transpose()?, mountpoint)
+        .context("cannot mount the simulated disk with FUSE")
 }
 
 /// Follows the workload with the writeback that the kernel would do within the next minute, because

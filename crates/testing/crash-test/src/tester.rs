@@ -49,7 +49,49 @@ pub fn run_test(
     let (start_time, sandbox) =
         (Instant::now(), Sandbox::new(config.to_disk_layout(), options.is_interrupted)?);
     (options.report_progress)("recording the workload");
-    let recording = record_workload(config, &sandbox, options.report_progress)?;
+    let images = sandbox.prepare_images(config.setup.as_deref(), config.workload_timeout_s)?;
+    let test_recording = |recording: &Recording| {
+        test_recording(config, options, &sandbox, recording, directory, start_time)
+    };
+    let mut recording = record_workload(config, &sandbox, images.clone(), true)?;
+    let mut report = test_recording(&recording)?;
+    if report.failure.is_none() && recording.ambiguous_write_count > 0 {
+        (options.report_progress)(
+            "two writes met inside a sector; recording again, with one command at a time",
+        );
+        drop(recording);
+        recording = record_workload(config, &sandbox, images, false)?;
+        let first_report = std::mem::replace(&mut report, test_recording(&recording)?);
+        report.states.checked += first_report.states.checked;
+        report.states.is_exhaustive &= first_report.states.is_exhaustive;
+        report.gaps.extend(first_report.gaps);
+    }
+    if !recording.has_workload_writes {
+        report.gaps.push("the workload sent no write to a disk".into());
+    }
+    if recording.ambiguous_write_count > 0 {
+        report.gaps.push(format!(
+            "the states after {} writes that ended inside a sector were left out, because the kernel did not tell whether the next write belonged to the same call; write whole sectors of atomic_write_bytes from buffers that are aligned to it, or use Linux 6.15 or later if no adjacent write has 64 KiB or more",
+            recording.ambiguous_write_count
+        ));
+    }
+    if report.failure.is_none() && !report.gaps.is_empty() {
+        report.verdict = Verdict::Inconclusive;
+    }
+    report.wall_s = start_time.elapsed().as_secs_f64();
+    write_result(&report, directory)?;
+    Ok(report)
+}
+
+/// Writes to `directory` only after a failure.
+fn test_recording(
+    config: &TestConfig,
+    options: &TestOptions,
+    sandbox: &Sandbox,
+    recording: &Recording,
+    directory: &RunDirectory,
+    start_time: Instant,
+) -> anyhow::Result<CrashTestReport> {
     let acknowledged = recording.get_acknowledgements(recording.output.len());
     if let Err(error) = str::from_utf8(acknowledged) {
         return Err(InvalidTest(format!("workload: its output must be UTF-8 text: {error}")).into());
@@ -65,23 +107,14 @@ pub fn run_test(
             .iter()
             .filter(|event| event.step.get_write().is_some())
             .count(),
-        window_count: Replayer::count_points(&recording),
+        window_count: Replayer::count_points(recording),
         acknowledgement_count: acknowledged.iter().filter(|byte| **byte == b'\n').count(),
         ..CrashTestReport::default()
     };
     // These threads must start after the sandbox, in order to share its mount namespace.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.job_count).build()?;
-    let mut tester = Tester { config, sandbox: &sandbox, pool, report, failure: None };
-    tester.check_states(&recording, options)?;
-    if !recording.has_workload_writes {
-        tester.report.gaps.push("the workload sent no write to a disk".into());
-    }
-    if recording.ambiguous_write_count > 0 {
-        tester.report.gaps.push(format!(
-            "the states after {} writes that ended inside a sector were left out, because the kernel did not tell whether the next write belonged to the same call; write whole sectors of atomic_write_bytes from buffers that are aligned to it, or use Linux 6.15 or later if no adjacent write has 64 KiB or more",
-            recording.ambiguous_write_count
-        ));
-    }
+    let mut tester = Tester { config, sandbox, pool, report, failure: None };
+    tester.check_states(recording, options)?;
     if let Some(mut failure) = tester.failure.take() {
         // A check that leaves files outside its disks, or a failing machine, fails on any state.
         sandbox
@@ -92,17 +125,13 @@ pub fn run_test(
         tester.record_failure(&failure, None, directory)?;
         (options.report_progress)("reducing the failure");
         let reduction = tester.reduce_failure(&mut failure);
-        let file_maps = reduction.and_then(|()| tester.map_files(&recording, &failure.0));
+        let file_maps = reduction.and_then(|()| tester.map_files(recording, &failure.0));
         if let Err(error) = &file_maps {
             (options.report_progress)(&format!("the reduction ended early: {error:#}"));
         }
         tester.record_failure(&failure, file_maps.ok().as_ref(), directory)?;
-    } else if !tester.report.gaps.is_empty() {
-        tester.report.verdict = Verdict::Inconclusive;
     }
-    let report = CrashTestReport { wall_s: start_time.elapsed().as_secs_f64(), ..tester.report };
-    write_result(&report, directory)?;
-    Ok(report)
+    Ok(tester.report)
 }
 
 /// Runs the check on the state in the bundle at `path`. Returns its output if it fails.

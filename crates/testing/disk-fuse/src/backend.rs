@@ -14,10 +14,10 @@ const MAX_RESIDENT_BYTES: u64 = 256 << 20;
 pub trait Backend: BlockDevice + Send {
     fn atomic_unit(&self) -> AtomicUnit;
 
-    /// Takes a crash state while `command` is in flight. By default the control file cannot do that.
+    /// Takes a crash state while `commands` are in flight. By default the control file cannot do that.
     fn power_off(
         &mut self,
-        _command: Option<IoCommand>,
+        _commands: Vec<IoCommand>,
         _crash_id: u64,
         _seed: u64,
         _strategy: Option<Strategy>,
@@ -51,12 +51,12 @@ impl Backend for ModelBackend {
 
     fn power_off(
         &mut self,
-        command: Option<IoCommand>,
+        commands: Vec<IoCommand>,
         crash_id: u64,
         seed: u64,
         strategy: Option<Strategy>,
     ) -> Result<Crash, IoError> {
-        command.map(|command| self.model.submit(command)).transpose()?;
+        commands.into_iter().try_for_each(|command| self.model.submit(command).map(drop))?;
         Ok(self.model.power_off(crash_id, seed, strategy)?)
     }
 }

@@ -26,6 +26,19 @@ static HAS_OWN_PROCFS: LazyLock<bool> = LazyLock::new(|| {
 const SYNCHRONOUS_WRITE_CALLS: [libc::c_long; 5] =
     [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
 
+/// Each waits for its writes, but makes several write calls.
+const COPY_CALLS: [libc::c_long; 3] =
+    [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
+
+/// Whether the sender of a write request waits for the reply.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Writer {
+    Synchronous,
+    Asynchronous,
+    /// A kernel thread, or one that this process may not inspect.
+    Unknown,
+}
+
 /// Requests with different counters belong to different calls.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CallId {
@@ -56,30 +69,39 @@ fn read_thread_file(thread_id: u32, name: &str) -> Option<String> {
     Some(String::from_utf8_lossy(&fs::read(path).ok()?).into_owned())
 }
 
-/// Returns the number and the third argument of the system call in which `thread_id` waits.
-fn read_system_call(thread_id: u32, timeout: Duration) -> Option<(libc::c_long, usize)> {
+/// Returns the words that describe the system call in which `thread_id` waits, beginning with its number.
+fn read_system_call(thread_id: u32, timeout: Duration) -> Option<Vec<String>> {
     let deadline = Instant::now() + timeout;
     loop {
         let text = read_thread_file(thread_id, "syscall")?;
         if !text.starts_with("running") || Instant::now() > deadline {
-            let mut words = text.split(' ');
-            let (number, argument) = (words.next()?, words.nth(2)?.strip_prefix("0x")?);
-            return number.parse().ok().zip(usize::from_str_radix(argument, 16).ok());
+            return Some(text.split(' ').map(String::from).collect());
         }
         std::thread::yield_now();
     }
 }
 
-/// Returns the length of the call of `thread_id`, if that is a `write` or a `pwrite`.
-pub fn read_write_length(thread_id: u32) -> Option<usize> {
-    let (number, length) = read_system_call(thread_id, SLEEP_TIMEOUT)?;
-    [libc::SYS_write, libc::SYS_pwrite64].contains(&number).then_some(length)
+fn is_one_of(words: &[String], numbers: &[libc::c_long]) -> bool {
+    words[0].parse().is_ok_and(|number| numbers.contains(&number))
 }
 
-/// Returns false if the thread is still running after `timeout`.
-pub fn is_in_synchronous_write(thread_id: u32, timeout: Duration) -> bool {
-    read_system_call(thread_id, timeout)
-        .is_some_and(|(number, _)| SYNCHRONOUS_WRITE_CALLS.contains(&number))
+/// Returns the length of the call of `thread_id`, if that is a `write` or a `pwrite`.
+pub fn read_write_length(thread_id: u32) -> Option<usize> {
+    let words = read_system_call(thread_id, SLEEP_TIMEOUT)?;
+    let length = usize::from_str_radix(words.get(3)?.strip_prefix("0x")?, 16).ok();
+    length.filter(|_| is_one_of(&words, &[libc::SYS_write, libc::SYS_pwrite64]))
+}
+
+/// A thread that is still running after `timeout` counts as asynchronous.
+pub fn classify_writer(thread_id: u32, timeout: Duration) -> Writer {
+    let Some(words) = read_system_call(thread_id, timeout) else { return Writer::Unknown };
+    if is_one_of(&words, &SYNCHRONOUS_WRITE_CALLS) || is_one_of(&words, &COPY_CALLS) {
+        Writer::Synchronous
+    } else if is_kernel_thread(thread_id) {
+        Writer::Unknown
+    } else {
+        Writer::Asynchronous
+    }
 }
 
 /// `thread_id` must be waiting for the reply to a write request. It is 0 for a thread outside our
@@ -92,21 +114,23 @@ pub fn identify_call(thread_id: u32) -> CallId {
         counters.lines().find_map(|line| line.strip_prefix(prefix)?.parse().ok()).unwrap_or(0)
     };
     let submitted_bytes = if *HAS_CALL_ACCOUNTING { get_counter("write_bytes: ") } else { 0 };
-    let is_unique = submitted_bytes > 0 || is_in_synchronous_write(thread_id, SLEEP_TIMEOUT);
+    let is_unique = submitted_bytes > 0
+        || read_system_call(thread_id, SLEEP_TIMEOUT)
+            .is_some_and(|words| is_one_of(&words, &SYNCHRONOUS_WRITE_CALLS));
     CallId {
         thread_id,
         finished_write_count: get_counter("syscw: "),
         submitted_bytes,
         is_unique,
-        is_kernel_thread: read_thread_file(thread_id, "stat")
-            .is_some_and(|text| has_kernel_flag(&text)),
+        is_kernel_thread: is_kernel_thread(thread_id),
         is_single_request: false,
         is_asynchronous: false,
     }
 }
 
 /// The flags are the seventh field after the name, which can contain any character.
-fn has_kernel_flag(stat_text: &str) -> bool {
+fn is_kernel_thread(thread_id: u32) -> bool {
+    let stat_text = read_thread_file(thread_id, "stat").unwrap_or_default();
     let flags = stat_text.rsplit(')').next().and_then(|text| text.split_whitespace().nth(6));
     flags
         .and_then(|text| text.parse::<u32>().ok())

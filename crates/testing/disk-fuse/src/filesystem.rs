@@ -22,7 +22,7 @@ use fuser::{
 
 use crate::WriteHolder;
 use crate::call_id::{
-    CallId, MIN_SPLIT_LOOP_REQUEST_BYTES, SLEEP_TIMEOUT, identify_call, is_in_synchronous_write,
+    CallId, MIN_SPLIT_LOOP_REQUEST_BYTES, SLEEP_TIMEOUT, Writer, classify_writer, identify_call,
     read_write_length,
 };
 use crate::served_disk::{POWER_LOST, PowerCycle, ServedDisk};
@@ -54,24 +54,17 @@ pub struct DiskFilesystem {
 
 /// Mounts `disk` on the directory `mountpoint`. [`Session::run`] serves it until it is unmounted.
 ///
-/// With `holder`, asynchronous writes stay in flight for a while, and the control file must not cut the power.
+/// With `holder`, asynchronous writes stay in flight for a while.
 pub fn mount_disk(
     disk: ServedDisk,
     holder: Option<WriteHolder>,
     mountpoint: &Path,
 ) -> io::Result<DiskSession> {
-    create_session(Arc::new(Mutex::new(disk)), holder, mountpoint)
+    mount_shared_disk(Arc::new(Mutex::new(disk)), holder, mountpoint)
 }
 
 /// Like [`mount_disk`], for a caller that keeps access to `disk`.
 pub fn mount_shared_disk(
-    disk: Arc<Mutex<ServedDisk>>,
-    mountpoint: &Path,
-) -> io::Result<DiskSession> {
-    create_session(disk, None, mountpoint)
-}
-
-fn create_session(
     disk: Arc<Mutex<ServedDisk>>,
     holder: Option<WriteHolder>,
     mountpoint: &Path,
@@ -126,66 +119,67 @@ impl DiskFilesystem {
         }
     }
 
-    /// Holds the reply unless the writer waits for it, or the request may be a part of a sector's write.
-    fn write_concurrently(
+    /// Returns whether the writer is known or assumed to continue before the reply, and whether it may.
+    fn detect_asynchrony(
         &self,
-        holder: &WriteHolder,
         thread_id: u32,
-        (cycle, offset, data): (PowerCycle, u64, &[u8]),
-        flags: OpenFlags,
-        reply: ReplyWrite,
-    ) {
-        let mut disk = self.lock_disk();
-        let (sectors, _) = disk.align_range(offset, data.len() as u64).unwrap_or_default();
-        // A real device takes only segments of whole 512-byte blocks, so a short call is never split.
-        let is_single_request = !disk.has_loop_device()
-            && flags.0 & libc::O_DIRECT != 0
-            && data.len().is_multiple_of(512)
-            && data.len() < MIN_SPLIT_LOOP_REQUEST_BYTES;
-        let needs_call_id = !is_single_request && sectors.end - sectors.start != data.len() as u64;
+        is_direct: bool,
+        length: usize,
+        needs_call_id: bool,
+    ) -> (bool, bool) {
+        let Some(holder) = &self.holder else { return (false, false) };
         let timeout = if needs_call_id { SLEEP_TIMEOUT } else { RUNNING_WRITER_TIMEOUT };
-        let is_asynchronous =
-            disk.has_loop_device() || !is_in_synchronous_write(thread_id, timeout);
-        let get_call_id = || match is_asynchronous {
-            true => CallId { is_asynchronous, is_single_request, ..CallId::default() },
-            false => identify_call(thread_id),
+        let writer = match holder.holds_all_writes {
+            true => Writer::Asynchronous,
+            false => classify_writer(thread_id, timeout),
         };
-        let (held, may_be_continuation) =
-            (holder.release_overlapping(&sectors), disk.has_partial_sector());
-        match disk.write_bytes(cycle, offset, data, flags.0 & libc::O_DSYNC != 0, get_call_id) {
-            Ok(length) if is_asynchronous && !may_be_continuation && !disk.has_partial_sector() => {
-                holder.hold_write(held, sectors, move || reply.written(length as u32))
-            }
-            result => reply_to_write(reply, result),
+        match writer {
+            Writer::Synchronous => (false, false),
+            Writer::Asynchronous => (true, true),
+            Writer::Unknown => (is_direct, is_direct || length >= MIN_SPLIT_LOOP_REQUEST_BYTES),
         }
     }
 
-    /// Only writes of whole sectors wait. Any other one follows them at once, so that its parts stay adjacent.
-    fn queue_write(
+    /// Holds the reply unless the writer waits for it.
+    fn write_disk(
         &self,
-        holder: &WriteHolder,
-        (cycle, offset, data): (PowerCycle, u64, &[u8]),
-        fua: bool,
+        thread_id: u32,
+        write @ (cycle, offset, data): (PowerCycle, u64, &[u8]),
+        flags: OpenFlags,
         reply: ReplyWrite,
     ) {
-        let (disk, bytes) = (self.lock_disk(), offset..offset.saturating_add(data.len() as u64));
-        let sectors = disk.align_range(offset, data.len() as u64).map(|(sectors, _)| sectors);
-        let can_wait = sectors.as_ref() == Some(&bytes) && !disk.has_partial_sector();
-        // A release locks the disk.
+        let [is_direct, fua] = [libc::O_DIRECT, libc::O_DSYNC].map(|flag| flags.0 & flag != 0);
+        let disk = self.lock_disk();
+        let (sectors, _) = disk.align_range(offset, data.len() as u64).unwrap_or_default();
+        // A real device takes only segments of whole 512-byte blocks, so a short call is never split.
+        let is_single_request = !disk.has_loop_device()
+            && is_direct
+            && data.len().is_multiple_of(512)
+            && data.len() < MIN_SPLIT_LOOP_REQUEST_BYTES;
         drop(disk);
-        let (disk, data) = (self.disk.clone(), data.to_vec());
-        let execute_write = move || {
-            reply_to_write(
-                reply,
-                lock_disk(&disk).write_bytes(cycle, offset, &data, fua, CallId::default),
-            )
+        let needs_call_id = !is_single_request && sectors.end - sectors.start != data.len() as u64;
+        let (may_stay_in_flight, is_asynchronous) =
+            self.detect_asynchrony(thread_id, is_direct, data.len(), needs_call_id);
+        let held = self.holder.as_ref().map(|holder| holder.release_overlapping(&sectors));
+        let mut disk = self.lock_disk();
+        let is_interrupted = disk.is_power_off_due();
+        let get_call_id = || match is_asynchronous {
+            true => CallId { is_asynchronous, is_single_request, ..CallId::default() },
+            false => CallId {
+                is_single_request: is_interrupted
+                    && read_write_length(thread_id) == Some(data.len()),
+                ..identify_call(thread_id)
+            },
         };
-        if can_wait {
-            holder.hold_write(holder.release_overlapping(&bytes), bytes, execute_write);
-        } else {
-            drop(holder.release_overlapping(&(0..u64::MAX)));
-            execute_write();
-        }
+        let result = disk.start_write(write, fua, may_stay_in_flight, get_call_id);
+        let (Ok((length, true)), Some((holder, held))) = (&result, self.holder.as_ref().zip(held))
+        else {
+            return reply_to_write(reply, result.map(|(length, _)| length));
+        };
+        let (disk, length) = (self.disk.clone(), *length);
+        holder.hold_write(held, sectors, move || {
+            reply_to_write(reply, lock_disk(&disk).complete_write(cycle).map(|()| length));
+        });
     }
 
     fn write_control(&self, data: &[u8]) -> Result<usize, IoError> {
@@ -353,26 +347,16 @@ impl Filesystem for DiskFilesystem {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let result = if ino == CONTROL_INODE {
-            self.write_control(data)
-        } else if let Some(holder) = &self.holder {
-            let write = (PowerCycle(handle.0), offset, data);
-            return match holder.is_queue {
-                true => self.queue_write(holder, write, flags.0 & libc::O_DSYNC != 0, reply),
-                false => self.write_concurrently(holder, request.pid(), write, flags, reply),
-            };
-        } else {
-            let fua = flags.0 & libc::O_DSYNC != 0;
-            let mut disk = self.lock_disk();
-            let is_interrupted = disk.is_power_off_due();
-            disk.write_bytes(PowerCycle(handle.0), offset, data, fua, || CallId {
-                is_single_request: is_interrupted
-                    && read_write_length(request.pid()) == Some(data.len()),
-                ..identify_call(request.pid())
-            })
-        };
-        match result {
-            Ok(length) if ino == CONTROL_INODE && self.lock_disk().has_deferred_power_off() => {
+        if ino == DISK_INODE {
+            return self.write_disk(
+                request.pid(),
+                (PowerCycle(handle.0), offset, data),
+                flags,
+                reply,
+            );
+        }
+        match self.write_control(data) {
+            Ok(length) if self.lock_disk().has_deferred_power_off() => {
                 let (disk, disk_path, mount_time) =
                     (self.disk.clone(), self.disk_path.clone(), self.mount_time);
                 std::thread::spawn(move || {

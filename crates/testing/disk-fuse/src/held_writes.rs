@@ -37,19 +37,21 @@ pub struct HeldWrites {
 /// Releases the writes when they are due.
 pub struct WriteHolder {
     shared: Arc<(Mutex<HeldWrites>, Condvar)>,
-    pub(crate) is_queue: bool,
+    /// Whether every writer is known to continue before its reply.
+    pub(crate) holds_all_writes: bool,
 }
 
 impl WriteHolder {
-    /// A write of a loop device reaches the backend only at its release, as if it had waited in the
-    /// device's queue. So the backend needs no notion of a write in flight, but a power loss never keeps one.
-    pub fn start_queue() -> io::Result<Self> {
-        let mut holder = Self::start(Duration::ZERO, |_| ())?;
-        holder.is_queue = true;
+    /// Holds every write for a millisecond. The loop device must use direct I/O.
+    pub fn start_for_loop_device(
+        observer: impl FnMut(WriteProgress) + Send + 'static,
+    ) -> io::Result<Self> {
+        let mut holder = Self::start(Duration::ZERO, observer)?;
+        holder.holds_all_writes = true;
         Ok(holder)
     }
 
-    /// A write reaches the backend at once, and only `observer` learns that it is in flight.
+    /// Holds the writes whose threads do not wait for them.
     ///
     /// The Nth group of writes is held for `first_delay` divided by N, and at least for a millisecond.
     /// So a short workload shows its concurrency even on a busy machine, and a long one stays fast.
@@ -66,7 +68,7 @@ impl WriteHolder {
             is_closed: false,
         };
         let shared = Arc::new((Mutex::new(writes), Condvar::new()));
-        let holder = Self { shared: shared.clone(), is_queue: false };
+        let holder = Self { shared: shared.clone(), holds_all_writes: false };
         std::thread::Builder::new().name("held-writes".into()).spawn(move || {
             let (mut writes, has_changed) = (shared.0.lock(), &shared.1);
             while !writes.is_closed {
@@ -81,7 +83,7 @@ impl WriteHolder {
     }
 
     /// Releases the writes if one overlaps `bytes`, because the model gives such commands no order.
-    /// No write is released while the guard exists.
+    /// No write is released while the guard exists. A release locks the disk, so the caller must not.
     pub(crate) fn release_overlapping(&self, bytes: &Range<u64>) -> MutexGuard<'_, HeldWrites> {
         let mut held = self.shared.0.lock();
         if held.writes.iter().any(|(other, _)| other.start < bytes.end && bytes.start < other.end) {

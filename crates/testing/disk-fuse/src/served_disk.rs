@@ -1,4 +1,7 @@
-//! File reads, writes and `fsync` as commands of a [`Backend`], one at a time.
+//! File reads, writes and `fsync` as commands of a [`Backend`].
+//!
+//! A write that stays in flight reaches the backend at its completion or at a power loss, so a flush that
+//! arrives meanwhile does not cover it.
 //!
 //! The kernel splits a system call into requests at the page and iovec boundaries of the caller's
 //! buffer, so a request can end inside a sector that the call covers whole. No power loss may expose
@@ -6,7 +9,7 @@
 //! ended or the next request continues it.
 
 use std::cell::LazyCell;
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -56,6 +59,8 @@ pub struct ServedDisk {
     /// Takes effect when the system call that wrote `partial_sector` has ended.
     deferred_power_off: Option<PowerOff>,
     partial_sector: Option<PartialSector>,
+    /// Oldest first. They do not overlap.
+    writes_in_flight: VecDeque<IoCommand>,
     /// Whether all writes come from a loop device that makes one call for each command. Its next
     /// call can then continue the same write of a program.
     has_loop_device: bool,
@@ -79,6 +84,7 @@ impl<B: Backend + 'static> From<B> for ServedDisk {
             scheduled_power_off: None,
             deferred_power_off: None,
             partial_sector: None,
+            writes_in_flight: VecDeque::new(),
             has_loop_device: false,
             long_request_end: None,
             last_crash: None,
@@ -112,11 +118,6 @@ impl ServedDisk {
 
     pub fn has_loop_device(&self) -> bool {
         self.has_loop_device
-    }
-
-    /// Returns whether the next write request may continue the latest one inside a sector.
-    pub(crate) fn has_partial_sector(&self) -> bool {
-        self.partial_sector.is_some()
     }
 
     pub fn is_powered(&self) -> bool {
@@ -206,6 +207,18 @@ impl ServedDisk {
         fua: bool,
         identify_call: impl FnOnce() -> CallId,
     ) -> Result<usize, IoError> {
+        self.start_write((cycle, offset, data), fua, false, identify_call).map(|(length, _)| length)
+    }
+
+    /// Like [`Self::write_bytes`]. Also returns whether the write needs [`Self::complete_write`], which
+    /// requires `may_stay_in_flight`. No read or write may overlap its sectors until then.
+    pub(crate) fn start_write(
+        &mut self,
+        (cycle, offset, data): (PowerCycle, u64, &[u8]),
+        fua: bool,
+        may_stay_in_flight: bool,
+        identify_call: impl FnOnce() -> CallId,
+    ) -> Result<(usize, bool), IoError> {
         let call = LazyCell::new(identify_call);
         let is_continued = |sector: &PartialSector| {
             (sector.request_end, sector.fua) == (offset, fua)
@@ -228,7 +241,7 @@ impl ServedDisk {
             // During a mount, XFS retries a failed write forever in an unkillable process. So a
             // retry is discarded with success, which promises nothing: every flush still fails.
             if !fua && self.failed_offsets.remove(&offset) {
-                return Ok(data.len());
+                return Ok((data.len(), false));
             }
             self.failed_offsets.insert(offset);
             return Err(error);
@@ -244,13 +257,21 @@ impl ServedDisk {
         });
         let (unit_bytes, request_end) =
             (self.backend.atomic_unit().bytes(), offset + data.len() as u64);
-        let write = IoCommand::Write { offset: aligned.start, data: payload.clone(), fua };
-        (self.observer)(&write, continuation);
+        let (request_offset, mut offset, mut continuation) = (offset, aligned.start, continuation);
+        if is_continuation && may_stay_in_flight && !fua && payload.len() as u64 > unit_bytes {
+            // The next flush must cover the bytes of the previous request, so only the rest can wait.
+            let write =
+                IoCommand::Write { offset, data: payload.split_to(unit_bytes as usize), fua };
+            (self.observer)(&write, continuation.take());
+            self.backend.execute_command(write)?;
+            offset += unit_bytes;
+        }
+        (self.observer)(&IoCommand::Write { offset, data: payload.clone(), fua }, continuation);
         let is_long = data.len() >= MIN_SPLIT_LOOP_REQUEST_BYTES;
         let previous_end =
             std::mem::replace(&mut self.long_request_end, is_long.then_some(request_end));
         let has_earlier_part =
-            is_continuation || self.has_loop_device && previous_end == Some(offset);
+            is_continuation || self.has_loop_device && previous_end == Some(request_offset);
         let is_loop_command =
             || self.has_loop_device || *HAS_CALL_ACCOUNTING && call.is_kernel_thread;
         let may_continue = request_end < aligned.end
@@ -263,12 +284,11 @@ impl ServedDisk {
             request_end,
             fua,
         });
-        let mut offset = aligned.start;
         if is_continuation && fua {
             // The previous request may have been a whole call, whose bytes must survive, or a part
             // of this one, whose bytes must not survive alone. Only the joined sector satisfies both.
             if payload.is_empty() {
-                return Ok(data.len());
+                return Ok((data.len(), false));
             }
             let data = payload.split_to(unit_bytes as usize);
             self.backend.execute_command(IoCommand::Write { offset, data, fua })?;
@@ -276,7 +296,20 @@ impl ServedDisk {
         }
         let command =
             (!payload.is_empty()).then_some(IoCommand::Write { offset, data: payload, fua });
-        self.execute_request(command).map(|()| data.len())
+        let is_in_flight = may_stay_in_flight && command.is_some() && continuation.is_none();
+        match self.count_request(command)? {
+            Some(command) if is_in_flight => self.writes_in_flight.push_back(command),
+            Some(command) => _ = self.backend.execute_command(command)?,
+            None => {}
+        }
+        Ok((data.len(), is_in_flight))
+    }
+
+    /// Completes the oldest write in flight, unless `cycle` has ended.
+    pub(crate) fn complete_write(&mut self, cycle: PowerCycle) -> Result<(), IoError> {
+        self.check_power(cycle)?;
+        let write = self.writes_in_flight.pop_front().expect("a write is in flight");
+        self.backend.execute_command(write).map(drop)
     }
 
     pub fn flush_cache(&mut self, cycle: PowerCycle) -> Result<(), IoError> {
@@ -285,11 +318,13 @@ impl ServedDisk {
         self.long_request_end = None;
         self.check_power(cycle)?;
         (self.observer)(&IoCommand::Flush, None);
-        self.execute_request(Some(IoCommand::Flush))
+        self.count_request(Some(IoCommand::Flush))?;
+        self.backend.execute_command(IoCommand::Flush).map(drop)
     }
 
-    /// Counts one request towards a scheduled power loss, which leaves `command` in flight.
-    fn execute_request(&mut self, command: Option<IoCommand>) -> Result<(), IoError> {
+    /// Counts one request towards a scheduled power loss, which leaves `command` in flight. Otherwise
+    /// returns `command`.
+    fn count_request(&mut self, command: Option<IoCommand>) -> Result<Option<IoCommand>, IoError> {
         if let Some(request) = &mut self.scheduled_power_off {
             request.command_number =
                 request.command_number.and_then(|number| NonZeroU64::new(number.get() - 1));
@@ -300,7 +335,7 @@ impl ServedDisk {
             self.power_off(command, request)?;
             return Err(IoError::Failed(POWER_LOST.into()));
         }
-        command.map_or(Ok(()), |command| self.backend.execute_command(command).map(drop))
+        Ok(command)
     }
 
     fn power_off(&mut self, command: Option<IoCommand>, request: PowerOff) -> Result<(), IoError> {
@@ -309,7 +344,8 @@ impl ServedDisk {
         self.is_powered = false;
         self.partial_sector = None;
         self.failed_offsets.clear();
-        let crash = self.backend.power_off(command, crash_id, seed, request.strategy)?;
+        let commands = self.writes_in_flight.drain(..).chain(command).collect();
+        let crash = self.backend.power_off(commands, crash_id, seed, request.strategy)?;
         let CrashSummary { strategy, pending_write_count, lost_write_count, .. } = crash.summary;
         tracing::info!(crash_id, %strategy, pending_write_count, lost_write_count, "power lost");
         self.last_crash = Some(crash.summary.clone());
@@ -405,6 +441,26 @@ mod tests {
         assert_eq!(results, [false, false, true], "only a retry without FUA succeeds");
         assert!(disk.flush_cache(cycle).is_err());
         assert_eq!(disk.read_bytes(disk.power_cycle(), 4095, 2).unwrap(), b"\0d"[..]);
+    }
+
+    /// VERDICT-48.
+    #[test]
+    fn power_loss_keeps_any_subset_of_the_writes_in_flight_even_after_a_flush() {
+        let states = HashSet::<_>::from_iter((0..32).map(|seed| {
+            let (mut disk, _directory) = create_disk();
+            let cycle = disk.power_cycle();
+            for (offset, fua) in [(0, true), (4096, false)] {
+                let write = (cycle, offset, &[1; 4096][..]);
+                assert_eq!(disk.start_write(write, fua, true, CallId::default), Ok((4096, true)));
+            }
+            disk.flush_cache(cycle).unwrap();
+            let request = format!("power-off strategy=uniform seed={seed}");
+            disk.handle_request(request.parse().unwrap()).unwrap();
+            disk.handle_request(ControlRequest::PowerOn).unwrap();
+            assert!(disk.complete_write(cycle).is_err());
+            disk.read_bytes(disk.power_cycle(), 4095, 2).unwrap()
+        }));
+        assert_eq!(states.len(), 4);
     }
 
     /// VERDICT-26: the failure to record a scheduled power loss was only logged.

@@ -60,9 +60,12 @@ impl Node<'_> {
             (self.disk.attach_machine(), FuseMount(sandbox.create_directory()?));
         let mut served_disk = ServedDisk::from(attachment.clone());
         served_disk.assume_loop_device();
-        let session =
-            mount_disk(served_disk, Some(WriteHolder::start_queue()?), fuse_mount.0.path())
-                .context("cannot mount the simulated disk with FUSE")?;
+        let session = mount_disk(
+            served_disk,
+            Some(WriteHolder::start_for_loop_device(|_| ())?),
+            fuse_mount.0.path(),
+        )
+        .context("cannot mount the simulated disk with FUSE")?;
         std::thread::Builder::new().name("disk".into()).spawn(move || session.run())?;
         let mut machine = Machine::start(switch, self.index, &self.variables, &self.log_path)?;
         let disk_path = fuse_mount.0.path().join("disk");
