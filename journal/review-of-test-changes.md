@@ -151,3 +151,10 @@ These changes came with the [checker under faults](checker-under-faults.md).
 |---|---|
 | `accesses_since_an_old_prepare_need_a_file` delays the decision, because the checker now keeps no access for a decided transaction. It still requires a file after 20 s and none after 2 s, and gains the decided case, which must need none. | Not yet checked by a second reader. |
 | `crash_records_survive_mutations` wraps its mutated content in an LZ4 frame, and the test of the cores' times no longer asserts a count of busy cores. | Records have format version 3, and the replay uses the idle scheduling policy instead of that count. Not yet checked by a second reader. |
+These changes came with the overlapping faults of [failover tests](failover-test.md).
+
+| Change | Finding |
+|---|---|
+| `invalid_test_is_refused_with_its_key` rejects `shards` instead of `at_s`, which a failover test now accepts, and has four more cases. The etcd test sets `catch_up_timeout_s` to the former default of 3 s. | Not yet checked by a second reader. |
+| The check of `concurrent_writes.py` reads the middle byte of each write instead of its first. | Not yet checked by a second reader. |
+| `disk serve` exits with 3 after two long writes that meet inside a sector if they are asynchronous, or come from a loop device or an untraceable writer. It told them apart before, but kept nothing in flight. | Not yet checked by a second reader. |

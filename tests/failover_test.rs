@@ -6,6 +6,7 @@ mod common;
 use std::collections::{BTreeSet, HashSet};
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use common::{
     BackgroundProcess, build_command, print_logs, report_skipped_test, run_command, send_signal,
@@ -29,6 +30,20 @@ const TEST_TEXT: &str = r#"
     [client]
     workload = "$SERVICE put"
     read = "$SERVICE list"
+"#;
+
+/// A service of shell commands, which needs no data.
+const IDLE_TEST_TEXT: &str = r#"
+    schedule = { min_healthy_s = 0.1, power_off_s = 0.1, catch_up_timeout_s = 0.2 }
+    [nodes]
+    count = 2
+    filesystem = "ext4"
+    size_mib = 32
+    start = "sleep 999"
+    ready = "true"
+    [client]
+    workload = "while echo 1; do sleep 0.05; done"
+    read = "echo 1"
 "#;
 
 struct Test {
@@ -55,6 +70,10 @@ impl Test {
     /// `faults` are the elements of a TOML array.
     fn with_faults(faults: &str) -> Option<Self> {
         Self::create(&format!("faults = [{faults}]\n{TEST_TEXT}"))
+    }
+
+    fn with_idle_service(faults: &str) -> Option<Self> {
+        Self::create(&format!("faults = [{faults}]\n{IDLE_TEST_TEXT}"))
     }
 
     fn build_command(&self, arguments: &str) -> Command {
@@ -377,7 +396,8 @@ fn service_that_does_not_restart_violates_liveness() {
 
 #[test]
 fn etcd_example_passes_on_two_clusters_and_fails_without_fsync() {
-    let mut text = include_str!("../failover-tests/etcd.toml").to_owned();
+    let mut text =
+        format!("schedule.catch_up_timeout_s = 3\n{}", include_str!("../failover-tests/etcd.toml"));
     for count in [40, 30, 20, 10] {
         text = text.replace(&format!("count = {count}"), "count = 1");
     }
@@ -412,7 +432,15 @@ fn invalid_test_is_refused_with_its_key() {
         ("size_mib", "size", "unknown field `size`"),
         ("is_leader", "setup", "faults.0.target: \"leader\" needs nodes.is_leader"),
         ("\"kill\"", "\"bit-flip\"", "faults.0.kind: expected power-loss"),
-        ("\"kill\"", "\"kill\", at_s = 1", "faults.0.at_s: a failover test's kill accepts only"),
+        (
+            "\"kill\"",
+            "\"kill\", shards = [0]",
+            "faults.0.shards: a failover test's kill accepts only",
+        ),
+        ("\"kill\"", "\"kill\", every_s = 1", "faults.0.every_s: expected only with at_s"),
+        ("\"kill\"", "\"kill\", background = true", "faults.0.background"),
+        ("\"kill\"", "\"lossy-network\", loss_percent = 101", "faults.0.loss_percent"),
+        ("\"kill\"", "\"random-sequence\", length = 1, disk = \"old\"", "faults.0.disk"),
         ("\"kill\"", "\"kill\", recovery_losses = 1", "faults.0.recovery_losses"),
         ("\"kill\"", "\"kill\", typo = 1", "typo"),
         (fault, r#"kind = "partition", target = "cluster""#, "no node on its other side"),
@@ -508,4 +536,147 @@ fn lost_files_include_those_of_the_first_of_several_losses() {
     let violation = test.run("", 1)["violations"][0].take();
     let crash_ids = [&violation["lost_files"][0]["crash_id"], &violation["images"][0]["crash_id"]];
     assert_eq!(crash_ids, [1, 4]);
+}
+
+/// The faults in the background would last for an hour, but a power loss ends them.
+#[test]
+fn timed_faults_start_in_their_order_and_overlap_those_in_the_background() {
+    let faults = r#"{ kind = "kill", target = "quorum", runs_last = true },
+        { kind = "power-loss", target = "cluster", at_s = 0.3, trigger_timeout_s = 60 },
+        { kind = "pause", at_s = 0.2, background = true, duration_s = 3600 },
+        { kind = "flush-stall", target = "follower", at_s = 0.1, background = true, duration_s = 3600 }"#;
+    let Some(test) = Test::with_faults(faults) else { return };
+    let report = test.run("", 0);
+    let faults = report["faults"].as_array().unwrap();
+    let kinds = faults.iter().flat_map(|fault| fault["description"].as_str()?.split(' ').next());
+    assert_eq!(Vec::from_iter(kinds), ["flush-stall", "pause", "power-loss", "kill"]);
+    assert!(faults.iter().all(|fault| fault["is_checked"] == true), "{report}");
+    assert!(faults[0]["end_unix_s"].as_f64() > faults[1]["start_unix_s"].as_f64(), "{report}");
+    assert_eq!(report["failover_count"], 2);
+}
+
+#[test]
+fn random_sequence_loses_keys_only_if_the_service_does_not_flush() {
+    let fault = r#"{ kind = "random-sequence", target = "cluster", length = 40, duration_s = 0.5 },
+        { kind = "power-loss", target = "leader", trigger_timeout_s = 60, runs_last = true }"#;
+    let Some(mut test) = Test::with_faults(fault) else { return };
+    assert!(test.run("", 0)["crashes"].as_array().unwrap().len() > 2);
+    let events = test.list_impossible_events();
+    assert!(
+        !events.contains("I/O error") && !events.contains("flush without effect"),
+        "{events:?}"
+    );
+    test.variables.push(("FLUSH", "no"));
+    test.replace_text("power_off_s", "writeback_percent = 0, power_off_s");
+    test.replace_text("length = 40", "count = 20, length = 10");
+    let (code, summary) = test.run_unchecked("");
+    assert!(code == Some(1) && summary.contains("(random-sequence"), "{summary}");
+}
+
+#[test]
+fn successor_loses_power_while_the_first_leader_is_down() {
+    let fault =
+        r#"{ kind = "power-loss", target = "leader-then-successor", trigger_timeout_s = 60 }"#;
+    let Some(test) = Test::with_faults(fault) else { return };
+    test.replace_text("NODE = 1", "NODE != 0");
+    let report = test.run("", 0);
+    let nodes = report["crashes"].as_array().unwrap().iter().map(|crash| crash["node"].as_u64());
+    assert_eq!(BTreeSet::from_iter(nodes), BTreeSet::from([Some(1), Some(2)]));
+    let mut fault = report["faults"][0].clone();
+    fault["nodes"].as_array_mut().unwrap().pop();
+    assert_eq!(test.count_events("acknowledged", &fault, 0.0), 0);
+}
+
+/// The nodes of the service talk only to the client.
+#[test]
+fn network_fault_that_meets_no_packet_is_inconclusive() {
+    let faults = r#"{ kind = "lossy-network", target = "cluster", trigger_timeout_s = 60 },
+        { kind = "degrade-network", max_delay_ms = 20, duplicate_percent = 50, trigger_timeout_s = 60 },
+        { kind = "cut-links", target = "cluster", links_percent = 100, trigger_timeout_s = 60 },
+        { kind = "partition", target = "follower", trigger_timeout_s = 0.1 }"#;
+    let Some(test) = Test::with_faults(faults) else { return };
+    let gaps = test.run("", 3)["gaps"].take();
+    assert!(gaps[1].is_null() && gaps[0].as_str().unwrap().contains("`partition"), "{gaps}");
+}
+
+#[test]
+fn pending_writes_of_a_mount_are_no_flush_window_of_the_service() {
+    let fault = r#"{ kind = "power-loss", target = "cluster", recovery_losses = 16, trigger_timeout_s = 0.2 }"#;
+    let Some(test) = Test::with_idle_service(fault) else { return };
+    test.replace_text("power_off_s", "writeback_percent = 0, power_off_s");
+    assert!(test.run("", 3)["gaps"].to_string().contains("flush window"));
+}
+
+#[test]
+fn history_without_a_read_is_inconclusive() {
+    let Some(test) = Test::with_idle_service(r#"{ kind = "kill", target = "cluster" }"#) else {
+        return;
+    };
+    let events =
+        r#"{"process":0,"type":"invoke","f":"write","value":1}\n{"process":0,"type":"ok"}\n"#;
+    let command = format!("registers = '''while printf '{events}'; do sleep 0.05; done'''\nread =");
+    test.replace_text("read =", &command);
+    assert!(test.run("", 3)["gaps"].to_string().contains("no successful read"));
+}
+
+#[test]
+fn each_boot_has_its_own_memory_directories_and_host_name() {
+    let fault = r#"{ kind = "power-loss", target = "cluster", pending_writes = 0 }"#;
+    let Some(test) = Test::with_idle_service(fault) else { return };
+    let script = "name=$(basename $TMPDIR); mkdir /run/$name /dev/shm/$name && readlink /proc/self/ns/uts && sleep 999";
+    test.replace_text("sleep 999", script);
+    test.replace_text("\"true\"", "\"test -d /dev/shm/$(basename $TMPDIR)\"");
+    test.replace_text("power_off_s", "writeback_percent = 0, power_off_s");
+    assert_eq!(test.run("", 3)["failover_count"], 1);
+    let name = test.directory.path().file_name().unwrap().display();
+    assert!(["/run", "/dev/shm"].iter().all(|path| !fs::exists(format!("{path}/{name}")).unwrap()));
+    let own_namespace = fs::read_link("/proc/self/ns/uts").unwrap();
+    let log = test.read_file("cluster0/node0.log");
+    assert!(log.contains("uts:") && !log.contains(own_namespace.to_str().unwrap()), "{log}");
+}
+
+/// Each read has one more key than the previous one, and all of them take longer than `catch_up_timeout_s`.
+#[test]
+fn replica_that_is_catching_up_has_lost_nothing() {
+    let Some(test) = Test::with_idle_service(r#"{ kind = "kill", target = "cluster" }"#) else {
+        return;
+    };
+    test.replace_text("while echo 1", "seq 20; while echo 1");
+    test.replace_text("\"echo 1\"", "\"echo >> reads; seq $(wc -l < reads)\"");
+    test.run("", 0);
+}
+
+#[test]
+fn foreign_sigkill_is_an_error_of_the_machine() {
+    let Some(test) = Test::with_idle_service(r#"{ kind = "kill", target = "cluster" }"#) else {
+        return;
+    };
+    test.replace_text("sleep 999", "mkdir started || kill -9 $$; echo $$ > pid; sleep 999");
+    test.replace_text("\"true\"", "\"kill -0 $(cat pid)\"");
+    let (code, summary) = test.run_unchecked("");
+    assert!(code == Some(4) && summary.contains("SIGKILL that the test did not send"), "{summary}");
+}
+
+/// While the tester is stopped, as by Ctrl-Z, the nodes have neither disks nor a network.
+#[test]
+fn time_in_which_the_tester_is_stopped_does_not_count_against_the_service() {
+    let Some(test) = Test::with_idle_service(r#"{ kind = "kill", target = "cluster" }"#) else {
+        return;
+    };
+    test.replace_text("sleep 999", "mkdir started || touch restarted; echo $$ > pid; sleep 999");
+    let after_restart = "echo >> $TMPDIR/probes; test -e $TMPDIR/is-ready";
+    let ready = format!("kill -0 $(cat pid) && if [ -e restarted ]; then {after_restart}; fi");
+    test.replace_text("true", &ready);
+    test.replace_text("power_off_s", "recovery_timeout_s = 10, power_off_s");
+    let mut process = BackgroundProcess::spawn(&mut test.build_command("failover-test test.toml"));
+    let path = test.directory.path();
+    let count_probes = || fs::read(path.join("probes")).unwrap_or_default().len();
+    wait_until("the recovery has begun", || count_probes() > 0);
+    send_signal(process.child.id().into(), Signal::STOP);
+    std::thread::sleep(Duration::from_secs(11));
+    let earlier_count = count_probes();
+    send_signal(process.child.id().into(), Signal::CONT);
+    wait_until("the probes continue", || count_probes() > earlier_count + 4);
+    fs::write(path.join("is-ready"), "").unwrap();
+    assert_eq!(process.child.wait().unwrap().code(), Some(0));
 }

@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use flushline_crash_test::{InvalidTest, Sandbox};
-use flushline_disk::{CrashWriter, Image};
+use flushline_disk::{CrashWriter, Image, SpillFile};
 use flushline_faults::Promise;
 use flushline_random::derive_seed;
 
+use crate::active_faults::{ActiveFault, Effect};
 use crate::client::{Client, list_missing_keys};
 use crate::disk::NodeDisk;
 use crate::failure::PowerLossRecord;
@@ -22,9 +23,12 @@ use crate::power::PowerSupply;
 use crate::report::Violation;
 use crate::run::{Run, get_cluster_directory};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Between two attempts of a command.
-const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer gap between two polls counts only this much. While this process is stopped or starved, the
+/// nodes have neither disks nor a network.
+const MAX_POLL_GAP: Duration = Duration::from_millis(250);
 /// A command that hangs is killed early enough for this many attempts within the recovery timeout.
 const MIN_ATTEMPT_COUNT: u32 = 3;
 /// The exit code of a shell, which no retry changes.
@@ -39,8 +43,14 @@ pub struct Cluster<'a> {
     pub switch: Arc<Switch>,
     pub client: Client,
     pub nodes: Vec<Node<'a>>,
-    /// Those of the latest fault, which has several with `recovery_losses`.
+    /// Those since the last successful check.
     pub power_losses: Vec<PowerLossRecord>,
+    pub active_faults: Vec<ActiveFault>,
+    /// The index in the report and the name of each.
+    pub unchecked_faults: Vec<(usize, String)>,
+    /// How long the nodes have run without an active fault. The limits of the service use this clock.
+    undisturbed_time: Duration,
+    last_poll_time: Instant,
 }
 
 impl<'a> Cluster<'a> {
@@ -63,6 +73,7 @@ impl<'a> Cluster<'a> {
         ];
         let environment = run.config.environment.iter();
         variables.extend(environment.map(|(name, value)| (name.as_str(), value.clone())));
+        let spill_file = SpillFile::create_in(&directory)?;
         let nodes = Vec::from_iter(images.into_iter().enumerate().map(|(index, image)| {
             let config = run.config.nodes.to_drive_config(derive_seed(seed, index as u64));
             let own_variables = [
@@ -71,7 +82,7 @@ impl<'a> Cluster<'a> {
             ];
             Node {
                 index,
-                disk: NodeDisk::new(index, power.clone(), config, image),
+                disk: NodeDisk::new(index, power.clone(), config, image, spill_file.clone()),
                 crash_writer: CrashWriter::new(run.directory.crash_directory()),
                 variables: [&variables[..], &own_variables].concat(),
                 log_path: directory.join(format!("node{index}.log")),
@@ -79,7 +90,7 @@ impl<'a> Cluster<'a> {
                 boot: None,
             }
         }));
-        let switch = Switch::new(power.clone());
+        let switch = Switch::new(power.clone(), seed);
         let client = Client::new(Machine::start(
             &switch,
             CLIENT_INDEX,
@@ -96,6 +107,10 @@ impl<'a> Cluster<'a> {
             client,
             nodes,
             power_losses: Vec::new(),
+            active_faults: Vec::new(),
+            unchecked_faults: Vec::new(),
+            undisturbed_time: Duration::ZERO,
+            last_poll_time: Instant::now(),
         })
     }
 
@@ -103,8 +118,20 @@ impl<'a> Cluster<'a> {
         (0..self.nodes.len()).collect()
     }
 
-    pub fn get_recovery_deadline(&self) -> Instant {
-        Instant::now() + self.run.config.schedule.get_recovery_timeout()
+    /// Returns the nodes on which `nodes.start` runs.
+    pub fn list_serving_nodes(&self) -> NodeSet {
+        let is_serving = |node: &&Node| {
+            node.boot.as_ref().is_some_and(|boot| matches!(boot.stage, Stage::Serving(_)))
+        };
+        self.nodes.iter().filter(is_serving).map(|node| node.index).collect()
+    }
+
+    pub fn list_responsive_nodes(&self) -> NodeSet {
+        self.list_serving_nodes() - self.list_affected_nodes(&Effect::Paused)
+    }
+
+    fn get_recovery_deadline(&self) -> Duration {
+        self.undisturbed_time + self.run.config.schedule.get_recovery_timeout()
     }
 
     fn get_attempt_timeout(&self) -> Duration {
@@ -131,7 +158,7 @@ impl<'a> Cluster<'a> {
     pub fn start_service(&mut self) -> anyhow::Result<()> {
         self.nodes.iter_mut().for_each(|node| node.needs_setup = true);
         self.power_on(self.list_nodes())?;
-        self.wait_until_ready(self.get_recovery_deadline())?;
+        self.wait_until_ready()?;
         if let Some(setup) = &self.run.config.client.setup {
             let timeout = self.run.config.schedule.get_recovery_timeout();
             let job = self.client.machine.start_job(&build_script(setup, Some(timeout))?)?;
@@ -153,15 +180,20 @@ impl<'a> Cluster<'a> {
         })
     }
 
-    /// Continues the boots and reads the workloads' output. Fails if a command has ended that should
-    /// run, or if the test must stop.
+    /// Continues the boots, reads the workloads' output and repairs the faults that are due. Fails if a
+    /// command has ended that should run, or if the test must stop.
     fn poll_machines(&mut self) -> anyhow::Result<()> {
         self.run.check_cancellation()?;
+        let previous_time = std::mem::replace(&mut self.last_poll_time, Instant::now());
+        if self.active_faults.is_empty() {
+            self.undisturbed_time += MAX_POLL_GAP.min(self.last_poll_time - previous_time);
+        }
         for node in &mut self.nodes {
             node.disk.check_events()?;
             node.advance_boot(&self.run.config.nodes)?;
         }
-        self.client.collect_output()
+        self.client.collect_output()?;
+        self.repair_due_faults()
     }
 
     /// Returns whether `is_done` became true before `deadline`.
@@ -202,7 +234,7 @@ impl<'a> Cluster<'a> {
             }
             self.poll_machines()?;
             ensure!(
-                Instant::now() < deadline,
+                self.undisturbed_time < deadline,
                 "a command hangs; {}",
                 self.get_machine(index).read_log_tail()
             );
@@ -247,11 +279,11 @@ impl<'a> Cluster<'a> {
     /// Sleeps before the next attempt. After `deadline`, fails with `problem` and the log of machine `index`.
     fn wait_for_retry(
         &mut self,
-        deadline: Instant,
+        deadline: Duration,
         index: usize,
         problem: &str,
     ) -> anyhow::Result<()> {
-        if Instant::now() < deadline {
+        if self.undisturbed_time < deadline {
             return self.sleep(RETRY_INTERVAL);
         }
         let (timeout_s, log) =
@@ -260,22 +292,27 @@ impl<'a> Cluster<'a> {
         Err(Violation::new(Promise::Liveness, message).into())
     }
 
-    pub fn wait_until_ready(&mut self, deadline: Instant) -> anyhow::Result<()> {
-        let mut unready = self.list_nodes();
+    pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+        let (deadline, mut unready) = (self.get_recovery_deadline(), self.list_nodes());
         loop {
-            let is_serving = |&index: &usize| {
-                self.nodes[index]
-                    .boot
-                    .as_ref()
-                    .is_some_and(|boot| matches!(boot.stage, Stage::Serving(_)))
-            };
-            let serving = unready.iter().filter(is_serving).collect();
-            unready = unready - self.probe_nodes(serving, &self.run.config.nodes.ready)?;
+            let candidates = unready & self.list_responsive_nodes();
+            let ready = self.probe_nodes(candidates, &self.run.config.nodes.ready)?;
+            ready.iter().for_each(|index| self.nodes[index].get_boot().has_been_ready = true);
+            unready = unready - ready;
             let Some(index) = unready.iter().next() else { return Ok(()) };
+            let step = match self.nodes[index].boot.as_ref().map(|boot| boot.stage) {
+                Some(Stage::Mounting(_)) => {
+                    // That is no failure of the service.
+                    ensure!(self.undisturbed_time < deadline, "the mount of node {index} hangs");
+                    "the mount"
+                }
+                Some(Stage::SettingUp(_)) => "nodes.setup",
+                _ => "nodes.ready",
+            };
             self.wait_for_retry(
                 deadline,
                 index,
-                &format!("nodes.ready did not succeed on node {index}"),
+                &format!("{step} did not succeed on node {index}"),
             )?;
         }
     }
@@ -284,8 +321,8 @@ impl<'a> Cluster<'a> {
     pub fn find_leaders(&mut self, is_leader: &str) -> anyhow::Result<NodeSet> {
         let (deadline, nodes) = (self.get_recovery_deadline(), self.list_nodes());
         loop {
-            let leaders = self.probe_nodes(nodes, is_leader)?;
-            if leaders != NodeSet::default() && (leaders != nodes || self.nodes.len() == 1) {
+            let leaders = self.probe_nodes(self.list_responsive_nodes(), is_leader)?;
+            if !leaders.is_empty() && (leaders != nodes || self.nodes.len() == 1) {
                 return Ok(leaders);
             }
             let scope = if leaders == nodes { "every node" } else { "no node" };
@@ -293,18 +330,19 @@ impl<'a> Cluster<'a> {
                 "nodes.is_leader succeeds on {scope}; {}",
                 quote_log(&self.nodes[0].get_probe_log_path())
             );
-            ensure!(Instant::now() < deadline, InvalidTest(message));
+            ensure!(self.undisturbed_time < deadline, InvalidTest(message));
             self.sleep(RETRY_INTERVAL)?;
         }
     }
 
     /// Checks that all nodes are ready, that no acknowledged key is lost, and that the workloads advance.
     pub fn check_service(&mut self) -> anyhow::Result<()> {
-        self.wait_until_ready(self.get_recovery_deadline())?;
+        self.wait_until_ready()?;
         let (deadline, counts) =
             (self.get_recovery_deadline(), self.client.list_acknowledgement_counts());
-        self.wait_until(deadline, |cluster| {
-            cluster.client.find_stalled_workload(&counts).is_none()
+        self.wait_while(|cluster| {
+            cluster.undisturbed_time < deadline
+                && cluster.client.find_stalled_workload(&counts).is_some()
         })?;
         // A loss is the more useful finding, and may be what stalls the workload.
         self.check_keys()?;
@@ -320,9 +358,11 @@ impl<'a> Cluster<'a> {
         let script = build_script(command, Some(self.get_attempt_timeout()))?;
         let script = format!("{script} >{}", quote_path(&output_path)?);
         let catch_up_timeout = Duration::from_secs_f64(self.run.config.schedule.catch_up_timeout_s);
-        let (mut deadline, mut catch_up_deadline) = (self.get_recovery_deadline(), None);
+        let (mut deadline, mut catch_up_deadline) = (self.get_recovery_deadline(), Duration::MAX);
+        let mut min_missing_count = usize::MAX;
         loop {
-            let (start_time, job) = (Instant::now(), self.client.machine.start_job(&script)?);
+            let (start_time, job) =
+                (self.undisturbed_time, self.client.machine.start_job(&script)?);
             if self.wait_for_job(CLIENT_INDEX, job)? == 0 {
                 let missing_keys =
                     list_missing_keys(&self.client.keys[..key_count], &fs::read(&output_path)?);
@@ -330,8 +370,11 @@ impl<'a> Cluster<'a> {
                     return Ok(());
                 }
                 // The read may have reached a replica that lags.
-                let is_final =
-                    start_time >= *catch_up_deadline.get_or_insert(start_time + catch_up_timeout);
+                if missing_keys.len() < min_missing_count {
+                    min_missing_count = missing_keys.len();
+                    catch_up_deadline = start_time + catch_up_timeout;
+                }
+                let is_final = start_time >= catch_up_deadline && self.active_faults.is_empty();
                 ensure!(!is_final, Violation::for_lost_keys(&missing_keys, key_count));
                 deadline = self.get_recovery_deadline();
             }

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use flushline_campaign::{Fault, FaultConfig, LatencyConfig, Peers, Target};
+use flushline_campaign::{
+    ClusterConfig, Degradation, DiskContent, Fault, FaultConfig, LatencyConfig, LinkCut, Peers,
+    Target,
+};
 use flushline_crash_test::{DiskLayout, Filesystem, InvalidTest};
 use flushline_dataset::{ConfigError, check_range};
 use flushline_disk::AtomicUnit;
@@ -15,7 +18,17 @@ use smart_default::SmartDefault;
 const MAX_NODE_COUNT: usize = 31;
 const MAX_FLUSH_LATENCY_MS: f64 = 1000.0;
 const SECONDS: RangeInclusive<f64> = 0.0..=86_400.0;
-const COMMON_FAULT_KEYS: [&str; 5] = ["kind", "target", "count", "duration_s", "jitter_percent"];
+const COMMON_FAULT_KEYS: [&str; 9] = [
+    "kind",
+    "target",
+    "count",
+    "duration_s",
+    "jitter_percent",
+    "at_s",
+    "every_s",
+    "runs_last",
+    "background",
+];
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,8 +80,9 @@ pub(crate) struct ScheduleConfig {
     pub power_off_s: f64,
     #[default(60.0)]
     pub recovery_timeout_s: f64,
-    /// How long `read` is repeated before a missing key counts as lost.
-    #[default(3.0)]
+    /// How long `read` is repeated without progress before a missing key counts as lost. The default
+    /// exceeds the usual intervals at which replicas reconnect.
+    #[default(15.0)]
     pub catch_up_timeout_s: f64,
     /// The share of the power losses that a seeded writeback precedes.
     #[default(50.0)]
@@ -192,7 +206,30 @@ impl TestConfig {
 
 impl FaultEntry {
     fn validate(&self, nodes: &NodeConfig) -> Result<(), ConfigError> {
-        let FaultConfig { kind, target, .. } = &self.config;
+        let FaultConfig {
+            kind, duration_s, trigger_timeout_s, flush_stall_s, at_s, every_s, ..
+        } = &self.config;
+        self.check_keys()?;
+        kind.validate(ClusterConfig { shards: 1, replicas: nodes.count as u8 })?;
+        self.config.check_combination()?;
+        self.check_targets(nodes)?;
+        let durations = [
+            ("duration_s", duration_s),
+            ("trigger_timeout_s", trigger_timeout_s),
+            ("flush_stall_s", flush_stall_s),
+            ("at_s", at_s),
+            ("every_s", every_s),
+        ];
+        durations
+            .into_iter()
+            .try_for_each(|(key, value)| check_range(key, value.unwrap_or(0.0), SECONDS))?;
+        check_range("jitter_percent", self.config.jitter_percent.unwrap_or(0.0), 0.0..=100.0)?;
+        check_range("recovery_losses", self.recovery_losses.unwrap_or(0), 0..=100)?;
+        check_range("count", self.config.occurrence_count(), 0..=1_000_000)
+    }
+
+    fn check_keys(&self) -> Result<(), ConfigError> {
+        let kind = &self.config.kind;
         let own_keys: &[&str] = match kind {
             Fault::PowerLoss(_) => &[
                 "strategy",
@@ -202,15 +239,34 @@ impl FaultEntry {
                 "kill_s",
                 "recovery_losses",
             ],
-            Fault::Partition(_) => &["peers", "direction"],
+            Fault::Partition(_) => &["peers", "direction", "trigger_timeout_s"],
+            Fault::LossyNetwork(_) | Fault::DegradeNetwork(_) => &[
+                "peers",
+                "direction",
+                "loss_percent",
+                "duplicate_percent",
+                "max_delay_ms",
+                "trigger_timeout_s",
+            ],
+            Fault::CutLinks(_) => &["peers", "direction", "links_percent", "trigger_timeout_s"],
+            Fault::RandomSequence { .. } => &["length"],
             Fault::Kill {} | Fault::Pause {} | Fault::FlushStall {} => &[],
             _ => {
-                let expected = "power-loss, kill, pause, partition or flush-stall";
+                let expected = "power-loss, kill, pause, flush-stall, partition, lossy-network, degrade-network, cut-links or random-sequence";
                 return reject_key("kind", format!("expected {expected}, found {kind}"));
             }
         };
         let accepted_keys = [&COMMON_FAULT_KEYS[..], own_keys].concat();
-        let table = toml::Table::try_from(&self.config).expect("a fault is a TOML table");
+        let mut table = toml::Table::try_from(&self.config).expect("a fault is a TOML table");
+        if let Fault::RandomSequence { damages_sectors, disk, length } = kind {
+            check_range("length", *length, 1..=u16::MAX)?;
+            // The table has these keys even if the file does not.
+            table.retain(|key, _| match key {
+                "damages_sectors" => *damages_sectors,
+                "disk" => *disk != DiskContent::default(),
+                _ => true,
+            });
+        }
         let mut keys =
             table.keys().map(String::as_str).chain(self.recovery_losses.map(|_| "recovery_losses"));
         if let Some(key) = keys.find(|key| !accepted_keys.contains(key)) {
@@ -220,59 +276,50 @@ impl FaultEntry {
                 format!("a failover test's {kind} accepts only {accepted_keys}"),
             );
         }
+        Ok(())
+    }
+
+    fn check_targets(&self, nodes: &NodeConfig) -> Result<(), ConfigError> {
+        let FaultConfig { kind, target, .. } = &self.config;
         let has_leader = nodes.is_leader.is_some();
         let hits_all_nodes = match target {
-            Target::Leader | Target::Follower if !has_leader => {
+            Target::Leader | Target::Follower | Target::LeaderThenSuccessor if !has_leader => {
                 let message = format!(
                     "\"{target}\" needs nodes.is_leader; \"quorum\" and \"cluster\" do not"
                 );
                 return reject_key("target", message);
             }
-            Target::Follower if nodes.count == 1 => {
-                return reject_key("target", "\"follower\" needs at least 2 nodes");
+            Target::Follower | Target::LeaderThenSuccessor if nodes.count == 1 => {
+                return reject_key("target", format!("\"{target}\" needs at least 2 nodes"));
             }
-            Target::Leader | Target::Follower => nodes.count == 1,
+            Target::Leader | Target::Follower | Target::LeaderThenSuccessor => nodes.count == 1,
             Target::Quorum => nodes.count <= 2,
             Target::Cluster => true,
             _ => {
-                let message =
-                    format!("expected leader, follower, quorum or cluster, found {target}");
+                let message = format!(
+                    "expected leader, follower, quorum, cluster or leader-then-successor, found {target}"
+                );
                 return reject_key("target", message);
             }
         };
-        let mut kill_s = None;
-        match kind {
-            Fault::PowerLoss(loss) => kill_s = loss.kill_s,
-            Fault::Partition(links) => match links.peers.unwrap_or(Peers::Servers) {
-                Peers::Servers if hits_all_nodes => {
-                    return reject_key(
-                        "target",
-                        "the partition would leave no node on its other side",
-                    );
-                }
-                Peers::Servers | Peers::Clients | Peers::All => {}
-                peers => {
-                    return reject_key(
-                        "peers",
-                        format!("expected servers, clients or all, found {peers}"),
-                    );
-                }
-            },
-            _ => {}
+        let peers = match kind {
+            Fault::Partition(links) => links.peers.unwrap_or(Peers::Servers),
+            Fault::LossyNetwork(Degradation { links, .. })
+            | Fault::DegradeNetwork(Degradation { links, .. })
+            | Fault::CutLinks(LinkCut { links, .. }) => links.peers.unwrap_or(Peers::All),
+            _ => Peers::All,
+        };
+        if !matches!(peers, Peers::Servers | Peers::Clients | Peers::All | Peers::OneReplica) {
+            let message = format!("expected servers, clients, all or one-replica, found {peers}");
+            return reject_key("peers", message);
         }
-        let FaultConfig { duration_s, trigger_timeout_s, flush_stall_s, jitter_percent, .. } =
-            self.config;
-        let durations = [
-            ("duration_s", duration_s),
-            ("trigger_timeout_s", trigger_timeout_s),
-            ("flush_stall_s", flush_stall_s),
-            ("kill_s", kill_s),
-        ];
-        durations
-            .into_iter()
-            .try_for_each(|(key, value)| check_range(key, value.unwrap_or(0.0), SECONDS))?;
-        check_range("jitter_percent", jitter_percent.unwrap_or(0.0), 0.0..=100.0)?;
-        check_range("recovery_losses", self.recovery_losses.unwrap_or(0), 0..=100)?;
-        check_range("count", self.config.occurrence_count(), 0..=1_000_000)
+        let separates_nodes = peers == Peers::Servers && matches!(kind, Fault::Partition(_));
+        if hits_all_nodes && (separates_nodes || peers == Peers::OneReplica) {
+            return reject_key(
+                "target",
+                format!("the {kind} would leave no node on its other side"),
+            );
+        }
+        Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! The drive of one node, behind a FUSE file. The checker verifies its events as they occur.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -7,7 +8,7 @@ use anyhow::anyhow;
 use bytes::Bytes;
 use flushline_checker::DiskVerifier;
 use flushline_disk::{
-    AtomicUnit, BlockDevice, Crash, Image, IoCommand, IoError, IoId, IoRequest, Strategy,
+    AtomicUnit, BlockDevice, Crash, Image, IoCommand, IoError, IoId, IoRequest, SpillFile, Strategy,
 };
 use flushline_disk_fuse::Backend;
 use flushline_drive::{Drive, DriveConfig, DriveFault};
@@ -15,6 +16,9 @@ use flushline_protocol::Timestamp;
 use parking_lot::{Condvar, Mutex};
 
 use crate::power::PowerSupply;
+
+/// Of the durable content of one disk. Older data moves to the spill file.
+const MAX_RESIDENT_BYTES: u64 = 64 << 20;
 
 /// Stalls a flush, so that a power loss can interrupt it.
 #[derive(Clone, Copy)]
@@ -27,16 +31,18 @@ pub struct FlushTrigger {
 struct DiskState {
     drive: Drive,
     verifier: DiskVerifier,
-    /// The first violation that the checker has found.
-    violation: Option<String>,
+    /// The first violation that the checker has found, or the first failure of the spill file.
+    error: Option<String>,
     trigger: Option<FlushTrigger>,
-    has_stalled_flush: bool,
+    is_stalled: bool,
+    is_flushing: bool,
 }
 
 pub struct NodeDisk {
     index: usize,
     power: Arc<PowerSupply>,
     start_time: Instant,
+    spill_file: SpillFile,
     state: Mutex<DiskState>,
     has_changed: Condvar,
 }
@@ -54,9 +60,18 @@ impl DiskState {
     fn verify_events(&mut self) {
         while let Some(event) = self.drive.poll_event() {
             if let Err(message) = self.verifier.verify_event(event) {
-                self.violation.get_or_insert(message);
+                self.error.get_or_insert(format!("is faulty: {message}"));
             }
         }
+    }
+
+    fn set_stalled(&mut self, is_stalled: bool) -> io::Result<()> {
+        self.is_stalled = is_stalled;
+        self.drive.apply_fault(if is_stalled {
+            DriveFault::StallFlushes
+        } else {
+            DriveFault::ResumeFlushes
+        })
     }
 
     fn evaluate_trigger(&mut self) -> Result<(), IoError> {
@@ -66,10 +81,7 @@ impl DiskState {
         let Some(trigger) = self.trigger.as_mut().filter(is_met) else { return Ok(()) };
         match trigger.skipped_flush_count.checked_sub(1) {
             Some(count) => trigger.skipped_flush_count = count,
-            None => {
-                self.has_stalled_flush = true;
-                self.drive.apply_fault(DriveFault::StallFlushes)?;
-            }
+            None => self.set_stalled(true)?,
         }
         Ok(())
     }
@@ -81,18 +93,21 @@ impl NodeDisk {
         power: Arc<PowerSupply>,
         config: DriveConfig,
         image: Image,
+        spill_file: SpillFile,
     ) -> Arc<Self> {
         let state = Mutex::new(DiskState {
             drive: Drive::new(config, image),
             verifier: DiskVerifier::new(index as u8),
-            violation: None,
+            error: None,
             trigger: None,
-            has_stalled_flush: false,
+            is_stalled: false,
+            is_flushing: false,
         });
         Arc::new(Self {
             index,
             power,
             start_time: Instant::now(),
+            spill_file,
             state,
             has_changed: Condvar::new(),
         })
@@ -104,8 +119,8 @@ impl NodeDisk {
         Attachment { disk: self.clone(), detached_image: Arc::default() }
     }
 
-    pub fn apply_fault(&self, fault: DriveFault) -> anyhow::Result<()> {
-        self.state.lock().drive.apply_fault(fault)?;
+    pub fn set_stalled(&self, is_stalled: bool) -> anyhow::Result<()> {
+        self.state.lock().set_stalled(is_stalled)?;
         self.has_changed.notify_all();
         Ok(())
     }
@@ -115,19 +130,21 @@ impl NodeDisk {
         self.state.lock().trigger = Some(trigger);
     }
 
+    /// Returns whether a stall holds a flush that has writes to cover.
     pub fn has_stalled_flush(&self) -> bool {
-        self.state.lock().has_stalled_flush
+        let state = self.state.lock();
+        state.is_stalled && state.is_flushing && state.drive.get_status().pending_write_count > 0
     }
 
     pub fn get_durable_image(&self) -> Image {
         self.state.lock().drive.model().durable_image().clone()
     }
 
-    /// Fails if the checker has rejected a crash state or a read.
+    /// Fails if the checker has rejected a crash state or a read, or if the spill file has failed.
     pub fn check_events(&self) -> anyhow::Result<()> {
-        let violation = self.state.lock().violation.clone();
-        violation.map_or(Ok(()), |message| {
-            Err(anyhow!("the simulated disk of node {} is faulty: {message}", self.index))
+        let error = self.state.lock().error.clone();
+        error.map_or(Ok(()), |message| {
+            Err(anyhow!("the simulated disk of node {} {message}", self.index))
         })
     }
 
@@ -147,7 +164,7 @@ impl Attachment {
         let mut state = self.disk.state.lock();
         self.detach_locked(&state);
         let crash = state.drive.power_off(crash_id, seed, strategy)?;
-        (state.trigger, state.has_stalled_flush) = (None, false);
+        (state.trigger, state.is_stalled, state.is_flushing) = (None, false, false);
         state.verify_events();
         drop(state);
         self.disk.check_events()?;
@@ -185,6 +202,8 @@ impl BlockDevice for Attachment {
         loop {
             if let Some(image) = &mut *self.detached_image.lock() {
                 drop(state);
+                // After a failure, the data only stays in memory.
+                let _ = image.spill_deltas(&disk.spill_file, MAX_RESIDENT_BYTES);
                 return image.execute_command(command);
             }
             let mut deadline = None;
@@ -192,13 +211,20 @@ impl BlockDevice for Attachment {
                 let now = disk.read_clock();
                 if !std::mem::replace(&mut is_submitted, true) {
                     state.drive.submit(now, IoRequest { id: IoId(0), command: command.clone() });
-                    if command == IoCommand::Flush {
+                    state.is_flushing = command == IoCommand::Flush;
+                    if state.is_flushing {
                         state.evaluate_trigger()?;
                     }
                 }
                 state.drive.advance(now);
                 state.verify_events();
                 if let Some(completion) = state.drive.poll_completion() {
+                    state.is_flushing = false;
+                    // The service must not see this failure of the machine as an I/O error.
+                    let result = state.drive.spill_deltas(&disk.spill_file, MAX_RESIDENT_BYTES);
+                    if let Err(error) = result {
+                        state.error.get_or_insert(format!("cannot write its spill file: {error}"));
+                    }
                     return completion.result;
                 }
                 deadline = state.drive.next_deadline().map(|due| due - now);
@@ -214,5 +240,35 @@ impl BlockDevice for Attachment {
 impl Backend for Attachment {
     fn atomic_unit(&self) -> AtomicUnit {
         self.disk.state.lock().drive.model().atomic_unit()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_drive::Latency;
+
+    use super::*;
+
+    #[test]
+    fn content_beyond_the_resident_limit_leaves_memory_and_survives_a_crash() {
+        let directory = tempfile::tempdir().unwrap();
+        let (flush_latency, transfer_latency) = (Latency::ZERO, Latency::ZERO);
+        let config = DriveConfig {
+            atomic_unit: AtomicUnit::Bytes4096,
+            flush_latency,
+            transfer_latency,
+            seed: 1,
+        };
+        let (image, file) = (Image::new(1 << 30), SpillFile::create_in(directory.path()).unwrap());
+        let disk = NodeDisk::new(0, Arc::default(), config, image, file);
+        let mut attachment = disk.attach_machine();
+        for index in 0..(MAX_RESIDENT_BYTES >> 20) + 8 {
+            let (offset, data) = (index << 20, vec![index as u8 + 1; 1 << 20].into());
+            attachment.execute_command(IoCommand::Write { offset, data, fua: true }).unwrap();
+        }
+        assert!(disk.get_durable_image().resident_bytes() <= MAX_RESIDENT_BYTES);
+        attachment.crash_disk(1, 1, None).unwrap();
+        let read = IoCommand::Read { offset: 0, length: 4096 };
+        assert_eq!(disk.attach_machine().execute_command(read).unwrap(), vec![1; 4096]);
     }
 }

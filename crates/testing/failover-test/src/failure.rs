@@ -51,17 +51,22 @@ impl Cluster<'_> {
         let is_complete = result.is_ok();
         let result = result.or_else(|error| self.record_violation(error.downcast()?));
         let (run, index, path) = (self.run, self.index, self.directory.join("registers.jsonl"));
-        let (history, deadline) =
-            (std::mem::take(&mut self.client.registers), self.get_recovery_deadline());
+        let (history, deadline) = (
+            std::mem::take(&mut self.client.registers),
+            Instant::now() + run.config.schedule.get_recovery_timeout(),
+        );
         drop(self);
         if history.text.is_empty() {
             return result;
         }
         write_file(&path, &history.text)?;
         match history.check_registers(if is_complete { deadline } else { Instant::now() + EARLY_REGISTER_TIMEOUT }) {
+            RegisterResult::Linearizable if is_complete && !history.has_successful_read() => run.report.lock().gaps.push(format!(
+                "client.registers printed no successful read or cas in cluster {index}, so its history proves nothing"
+            )),
             RegisterResult::Linearizable => run.report.lock().register_operation_count += history.completed_count,
             RegisterResult::TimedOut { key } => run.report.lock().gaps.push(format!(
-                "the search for a linearization of the register {key} timed out; use a new key after a few hundred operations"
+                "the search for a linearization of the register {key} timed out; write distinct values, and use fewer clients for one key"
             )),
             RegisterResult::Violated { key, line_number } => {
                 let message = format!("the register {key} is not linearizable from line {line_number} of {} on", path.display());
@@ -218,9 +223,7 @@ pub fn replay_failure(
     let mut cluster = Cluster::new(&run, &sandbox, violation.cluster, options.seed, images)?;
     cluster.client.keys = keys;
     cluster.power_on(cluster.list_nodes())?;
-    let result = cluster
-        .wait_until_ready(cluster.get_recovery_deadline())
-        .and_then(|()| cluster.check_keys());
+    let result = cluster.wait_until_ready().and_then(|()| cluster.check_keys());
     let Err(error) = result else { return Ok(None) };
     let Violation { promise, message, lost_keys, .. } = error.downcast()?;
     let mut description = format!("{promise}: {message}");

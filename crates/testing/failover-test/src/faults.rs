@@ -1,271 +1,297 @@
-//! Injects each fault, ends it, and checks the recovery.
+//! Injects each kind of fault.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use flushline_campaign::{Direction, Fault, Links, Peers, PowerLoss, Target};
-use flushline_drive::DriveFault;
+use flushline_campaign::{ClusterConfig, Fault, FaultScope, Links, PowerLoss, Target};
+use flushline_protocol::NetworkRule;
 use flushline_random::Random;
 
 use crate::CutStep;
-use crate::cluster::Cluster;
-use crate::config::FaultEntry;
+use crate::active_faults::{Effect, read_unix_time};
+use crate::cluster::{Cluster, RETRY_INTERVAL};
 use crate::disk::FlushTrigger;
 use crate::failure::{CrashedNode, PowerLossRecord};
+use crate::network::get_replica_id;
 use crate::node::Stage;
 use crate::node_set::NodeSet;
-use crate::report::{FaultReport, NodeCrash, Violation};
+use crate::report::NodeCrash;
 use crate::run::PlannedFault;
 
-const DEFAULT_TRIGGER_TIMEOUT_S: f64 = 2.0;
+const DEFAULT_FLUSH_TIMEOUT_S: f64 = 2.0;
+const DEFAULT_PACKET_TIMEOUT_S: f64 = 10.0;
 /// An `fsync` on a journaling file system takes up to two flushes, and each must be reached.
 const MAX_SKIPPED_FLUSHES: u64 = 2;
 /// Reaches beyond the flushes of the mount, into those of the service's own recovery.
 const MAX_SKIPPED_RECOVERY_FLUSHES: u64 = 16;
 /// Follows each step of `TestOptions::cut_order`, so that a wrong order always shows.
 const CUT_STEP_DELAY: Duration = Duration::from_millis(200);
+/// The times of a random sequence are log-uniform between its duration and that divided by this.
+const SEQUENCE_TIME_RANGE: f64 = 300.0;
 
-/// A fault in progress.
-struct Injection<'a> {
-    entry: &'a FaultEntry,
-    targets: NodeSet,
-    random: Random,
-    report: FaultReport,
+/// One occurrence of a fault, while it is applied.
+pub struct Injection<'a> {
+    pub fault: &'a PlannedFault,
+    pub report_index: usize,
+    pub random: Random,
 }
 
-fn read_unix_time() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+impl Injection<'_> {
+    fn get_trigger_timeout(&self, default_s: f64) -> Duration {
+        Duration::from_secs_f64(self.fault.config.trigger_timeout_s.unwrap_or(default_s))
+    }
 }
 
 impl Cluster<'_> {
-    pub fn inject_faults(&mut self, faults: &[PlannedFault]) -> anyhow::Result<()> {
-        for (number, fault) in (1u32..).zip(faults) {
-            let (entry, random) = (fault.entry, Random::new(fault.seed));
-            let report = FaultReport {
-                cluster: self.index,
-                description: entry.config.to_string(),
-                ..Default::default()
-            };
-            let mut injection = Injection { entry, targets: NodeSet::default(), random, report };
-            let mut result = self.inject_fault(&mut injection);
-            let FaultReport { description, nodes, stall_ms, .. } = &injection.report;
-            let name = format!(
-                "fault {number} of cluster {} ({description}, nodes {nodes:?})",
-                self.index
-            );
-            match &mut result {
-                Ok(()) => (self.run.options.report_progress)(&format!(
-                    "{name}: stall of {stall_ms:.0} ms"
-                )),
-                Err(error) => {
-                    if let Some(violation) = error.downcast_mut::<Violation>() {
-                        let relation = if nodes.is_empty() { "before" } else { "after" };
-                        violation.message = format!("{relation} {name}, {violation}");
-                    }
-                }
+    /// Returns once the last step of the fault has started and its repair is scheduled.
+    pub fn apply_fault(
+        &mut self,
+        targets: NodeSet,
+        injection: &mut Injection,
+    ) -> anyhow::Result<()> {
+        let fault = injection.fault;
+        match &fault.config.kind {
+            Fault::PowerLoss(loss) => self.apply_power_loss(loss, targets, injection),
+            Fault::RandomSequence { length, .. } => {
+                (0..*length).try_for_each(|_| self.apply_random_fault(targets, injection))
             }
-            let mut report = self.run.report.lock();
-            report.failover_count += u64::from(injection.report.is_failover);
-            report.faults.extend((injection.report.start_unix_s > 0.0).then_some(injection.report));
-            drop(report);
-            result?;
-            // The check takes the whole history each time, so this keeps its total cost linear.
-            if number.is_power_of_two() && self.has_register_violation() {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    fn inject_fault(&mut self, injection: &mut Injection) -> anyhow::Result<()> {
-        let (config, fault) = (self.run.config, &injection.entry.config);
-        // The extra time keeps the faults out of phase with the service's timers.
-        let healthy_s =
-            config.schedule.min_healthy_s * (1.0 + injection.random.sample_fraction() / 2.0);
-        self.sleep(Duration::from_secs_f64(healthy_s))?;
-        let is_leader = config.nodes.is_leader.as_ref().filter(|_| fault.target != Target::Cluster);
-        let leaders =
-            is_leader.map(|command| self.find_leaders(command)).transpose()?.unwrap_or_default();
-        injection.targets = self.select_targets(fault.target, leaders, &mut injection.random);
-        injection.report.nodes = injection.targets.iter().collect();
-        self.client.take_longest_stall();
-        self.power_losses.clear();
-        self.apply_fault(injection)?;
-        self.check_service()?;
-        injection.report.stall_ms = self.client.take_longest_stall().as_secs_f64() * 1e3;
-        injection.report.is_checked = true;
-        injection.report.is_failover = match (&fault.kind, is_leader) {
-            _ if fault.target == Target::Follower => false,
-            (Fault::PowerLoss(_) | Fault::Kill {}, _) => true,
-            (_, Some(command)) => self.find_leaders(command)? != leaders,
-            (_, None) => false,
-        };
-        Ok(())
-    }
-
-    fn select_targets(&self, target: Target, leaders: NodeSet, random: &mut Random) -> NodeSet {
-        let [mut leaders, mut followers] =
-            [leaders, self.list_nodes() - leaders].map(|nodes| Vec::from_iter(nodes.iter()));
-        random.shuffle(&mut leaders);
-        random.shuffle(&mut followers);
-        let (skipped_count, count) = match target {
-            Target::Leader => (0, 1),
-            Target::Follower => (leaders.len(), 1),
-            Target::Quorum => (0, self.nodes.len() / 2 + 1),
-            _ => (0, self.nodes.len()),
-        };
-        leaders.into_iter().chain(followers).skip(skipped_count).take(count).collect()
-    }
-
-    fn apply_fault(&mut self, injection: &mut Injection) -> anyhow::Result<()> {
-        let (entry, targets) = (injection.entry, injection.targets);
-        match &entry.config.kind {
-            Fault::PowerLoss(loss) => return self.apply_power_loss(loss, injection),
-            Fault::Kill {} => self.kill_services(targets)?,
-            Fault::Pause {} => self.signal_nodes(targets, "STOP")?,
-            Fault::FlushStall {} => self.apply_drive_fault(targets, DriveFault::StallFlushes)?,
-            Fault::Partition(links) => self.partition_network(targets, links),
-            kind => unreachable!("the validation rejects {kind}"),
-        }
-        injection.report.start_unix_s = read_unix_time();
-        self.wait_for_fault_end(injection)?;
-        match &entry.config.kind {
-            Fault::Kill {} => self.restart_services(targets),
-            Fault::Pause {} => self.signal_nodes(targets, "CONT"),
-            Fault::FlushStall {} => self.apply_drive_fault(targets, DriveFault::ResumeFlushes),
-            _ => {
-                self.switch.set_blocked_links(Vec::new());
+            kind => {
+                self.start_simple_fault(kind, targets, injection)?;
+                self.schedule_repairs(fault.duration);
                 Ok(())
             }
         }
     }
 
-    fn wait_for_fault_end(&mut self, injection: &mut Injection) -> anyhow::Result<()> {
-        let fault = &injection.entry.config;
-        let duration_s = fault.duration_s.unwrap_or(self.run.config.schedule.power_off_s);
-        self.sleep(fault.apply_jitter(duration_s, &mut injection.random))?;
-        injection.report.end_unix_s = read_unix_time();
+    /// Leaves out the targets whose state does not fit `kind`.
+    fn start_simple_fault(
+        &mut self,
+        kind: &Fault,
+        mut targets: NodeSet,
+        injection: &mut Injection,
+    ) -> anyhow::Result<()> {
+        let effect = match kind {
+            Fault::Kill {} => {
+                targets = targets & self.list_serving_nodes();
+                self.kill_services(targets)?;
+                Effect::Killed
+            }
+            Fault::Pause {} => {
+                targets = targets & self.list_serving_nodes();
+                // The end of an earlier pause must not follow this signal.
+                self.add_active_fault(Effect::Paused, targets, injection.report_index);
+                self.signal_nodes(targets, "STOP")?;
+                self.record_start_time(injection, read_unix_time());
+                return Ok(());
+            }
+            Fault::FlushStall {} => {
+                targets = targets - self.power.get_unpowered_nodes();
+                self.set_disks_stalled(targets, true)?;
+                Effect::Stalled
+            }
+            _ => Effect::Network {
+                rules: self.build_rules(kind, targets, injection.random.next_u64()),
+                max_extension: match injection.fault.config.kind {
+                    Fault::RandomSequence { .. } => Duration::ZERO,
+                    _ => injection.get_trigger_timeout(DEFAULT_PACKET_TIMEOUT_S),
+                },
+            },
+        };
+        self.add_active_fault(effect, targets, injection.report_index);
+        self.record_start_time(injection, read_unix_time());
         Ok(())
+    }
+
+    fn record_start_time(&self, injection: &Injection, unix_s: f64) {
+        self.run.update_fault_report(injection.report_index, |report| {
+            if report.start_unix_s == 0.0 {
+                report.start_unix_s = unix_s;
+            }
+        });
+    }
+
+    fn build_rules(&self, kind: &Fault, targets: NodeSet, seed: u64) -> Vec<NetworkRule> {
+        let cluster = ClusterConfig { shards: 1, replicas: self.nodes.len() as u8 };
+        let targets = &Vec::from_iter(targets.iter().map(get_replica_id));
+        let rules = kind.build_rules(FaultScope { cluster, targets, seed });
+        let rules = rules.expect("the validation accepts no other kind");
+        rules.into_iter().map(|rule| NetworkRule { id: seed, ..rule }).collect()
+    }
+
+    /// Starts one part of a random sequence on some of `candidates`, and waits until the next is due.
+    fn apply_random_fault(
+        &mut self,
+        candidates: NodeSet,
+        injection: &mut Injection,
+    ) -> anyhow::Result<()> {
+        let (random, max_time) = (&mut injection.random, injection.fault.duration);
+        let [duration, interval] =
+            [(); 2].map(|()| max_time.div_f64(SEQUENCE_TIME_RANGE.powf(random.sample_fraction())));
+        let mut indexes = Vec::from_iter(candidates.iter());
+        random.shuffle(&mut indexes);
+        let count =
+            if random.sample_bool(0.4) { 1 } else { 1 + random.sample_index(indexes.len()) };
+        let targets = NodeSet::from_iter(indexes.into_iter().take(count));
+        if random.sample_bool(0.4) {
+            let (targets, loss) =
+                (targets - self.power.get_unpowered_nodes(), PowerLoss::default());
+            self.write_back_pages(targets, injection)?;
+            self.wait_for_flush_window(&loss, targets, MAX_SKIPPED_FLUSHES, interval, injection)?;
+            self.cut_power(&loss, targets, injection)?;
+        } else {
+            let partition = Fault::Partition(Links::default());
+            let kinds = [&Fault::Kill {}, &Fault::Pause {}, &Fault::FlushStall {}, &partition];
+            self.start_simple_fault(random.sample_choice(&kinds), targets, injection)?;
+        }
+        self.schedule_repairs(duration);
+        self.sleep(interval)
     }
 
     fn signal_nodes(&mut self, targets: NodeSet, name: &str) -> anyhow::Result<()> {
         self.run_jobs(targets, |node| node.get_boot().machine.signal_processes(name)).map(drop)
     }
 
-    fn apply_drive_fault(&self, targets: NodeSet, fault: DriveFault) -> anyhow::Result<()> {
-        targets.iter().try_for_each(|index| self.nodes[index].disk.apply_fault(fault))
-    }
-
-    fn partition_network(&self, targets: NodeSet, links: &Links) {
-        let peers = match links.peers {
-            Some(Peers::Clients) => NodeSet::CLIENT,
-            Some(Peers::All) => (self.list_nodes() - targets) | NodeSet::CLIENT,
-            _ => self.list_nodes() - targets,
-        };
-        self.switch.set_blocked_links(match links.direction.unwrap_or_default() {
-            Direction::Both => vec![(targets, peers), (peers, targets)],
-            Direction::Inbound => vec![(peers, targets)],
-            Direction::Outbound => vec![(targets, peers)],
-        });
-    }
-
     /// The kernel closes the connections, and keeps the page cache.
     fn kill_services(&mut self, targets: NodeSet) -> anyhow::Result<()> {
+        self.supersede_effects(targets, &[Effect::Paused]);
         targets.iter().for_each(|index| self.nodes[index].get_boot().stage = Stage::Stopped);
         self.run_jobs(targets, |node| node.get_boot().machine.reap_processes()).map(drop)
-    }
-
-    fn restart_services(&mut self, targets: NodeSet) -> anyhow::Result<()> {
-        targets.iter().try_for_each(|index| {
-            let boot = self.nodes[index].get_boot();
-            boot.stage = Stage::Serving(boot.start_command(&self.run.config.nodes.start)?);
-            Ok(())
-        })
     }
 
     fn apply_power_loss(
         &mut self,
         loss: &PowerLoss,
+        mut targets: NodeSet,
         injection: &mut Injection,
     ) -> anyhow::Result<()> {
-        let (entry, targets) = (injection.entry, injection.targets);
+        let (fault, report_index) = (injection.fault, injection.report_index);
+        let timeout = injection.get_trigger_timeout(DEFAULT_FLUSH_TIMEOUT_S);
         if let Some(kill_s) = loss.kill_s {
             self.kill_services(targets)?;
-            self.restart_services(targets)?;
+            self.repair_nodes(&Effect::Killed, targets)?;
             self.sleep(Duration::from_secs_f64(kill_s))?;
         }
-        if injection.random.sample_bool(self.run.config.schedule.writeback_percent / 100.0) {
-            let (command, seed) =
-                (&self.run.options.writeback_command, injection.random.next_u64());
-            self.run_internal_command(targets, |index| {
-                format!("{command} {}", seed ^ index as u64)
-            })?;
-        }
-        if let Some(stall_s) = entry.config.flush_stall_s {
-            self.apply_drive_fault(targets, DriveFault::StallFlushes)?;
+        self.write_back_pages(targets, injection)?;
+        if let Some(stall_s) = fault.config.flush_stall_s {
+            self.supersede_effects(targets, &[Effect::Stalled]);
+            self.set_disks_stalled(targets, true)?;
             self.sleep(Duration::from_secs_f64(stall_s))?;
         } else {
-            self.wait_for_flush_window(loss, MAX_SKIPPED_FLUSHES, injection)?;
+            self.wait_for_flush_window(loss, targets, MAX_SKIPPED_FLUSHES, timeout, injection)?;
         }
-        injection.report.start_unix_s = self.cut_power(loss, injection)?;
-        self.wait_for_fault_end(injection)?;
-        for _ in 0..entry.recovery_losses.unwrap_or(0) {
-            self.end_power_loss(targets)?;
-            self.wait_for_flush_window(loss, MAX_SKIPPED_RECOVERY_FLUSHES, injection)?;
-            self.cut_power(loss, injection)?;
+        self.cut_power(loss, targets, injection)?;
+        if fault.config.target == Target::LeaderThenSuccessor {
+            let successor = self.wait_for_successor()?;
+            self.run.update_fault_report(report_index, |report| {
+                report.nodes.extend(successor.iter());
+                report.lacks_successor = successor.is_empty();
+            });
+            self.wait_for_flush_window(loss, successor, MAX_SKIPPED_FLUSHES, timeout, injection)?;
+            self.cut_power(loss, successor, injection)?;
+            targets = targets | successor;
         }
-        self.end_power_loss(targets)
+        self.schedule_repairs(fault.duration);
+        for _ in 0..fault.choice.recovery_loss_count {
+            self.wait_while(|cluster| cluster.is_fault_active(report_index))?;
+            let max_skipped_flushes = MAX_SKIPPED_RECOVERY_FLUSHES;
+            self.wait_for_flush_window(loss, targets, max_skipped_flushes, timeout, injection)?;
+            self.cut_power(loss, targets, injection)?;
+            self.schedule_repairs(Duration::ZERO);
+        }
+        Ok(())
+    }
+
+    /// Returns a new leader once the workloads have advanced under it, or else no node.
+    fn wait_for_successor(&mut self) -> anyhow::Result<NodeSet> {
+        let config = self.run.config;
+        let is_leader = config.nodes.is_leader.as_ref().expect("the validation requires it");
+        let deadline = Instant::now() + config.schedule.get_recovery_timeout();
+        while Instant::now() < deadline {
+            let leaders = self.probe_nodes(self.list_responsive_nodes(), is_leader)?;
+            let counts = self.client.list_acknowledgement_counts();
+            if !leaders.is_empty()
+                && self.wait_until(deadline, |cluster| {
+                    cluster.client.find_stalled_workload(&counts).is_none()
+                })?
+            {
+                return Ok(leaders.iter().take(1).collect());
+            }
+            self.sleep(RETRY_INTERVAL)?;
+        }
+        Ok(NodeSet::default())
+    }
+
+    fn write_back_pages(
+        &mut self,
+        targets: NodeSet,
+        injection: &mut Injection,
+    ) -> anyhow::Result<()> {
+        if !injection.random.sample_bool(self.run.config.schedule.writeback_percent / 100.0) {
+            return Ok(());
+        }
+        // On a stalled disk it would wait for the end of the stall.
+        let targets =
+            (targets & self.list_serving_nodes()) - self.list_affected_nodes(&Effect::Stalled);
+        let (command, seed) = (&self.run.options.writeback_command, injection.random.next_u64());
+        self.run_internal_command(targets, |index| format!("{command} {}", seed ^ index as u64))
     }
 
     /// Lets each target run into a flush that does not complete, as on a drive that is briefly slow.
     fn wait_for_flush_window(
         &mut self,
         loss: &PowerLoss,
+        targets: NodeSet,
         max_skipped_flushes: u64,
-        Injection { entry, targets, random, .. }: &mut Injection,
+        timeout: Duration,
+        Injection { random, .. }: &mut Injection,
     ) -> anyhow::Result<()> {
         let trigger = FlushTrigger {
             min_pending_write_count: loss.pending_writes.unwrap_or(1),
             skipped_flush_count: random.sample_between(0, max_skipped_flushes),
         };
-        if trigger.min_pending_write_count == 0 {
+        if trigger.min_pending_write_count == 0 || targets.is_empty() {
             return Ok(());
         }
+        // A disk that is stalled already stays so until the cut.
+        self.supersede_effects(targets, &[Effect::Stalled]);
         targets.iter().for_each(|index| self.nodes[index].disk.set_trigger(trigger));
-        let count_stalled = |cluster: &Self| {
-            targets.iter().filter(|&index| cluster.nodes[index].disk.has_stalled_flush()).count()
+        let list_stalled = |cluster: &Self| -> NodeSet {
+            targets.iter().filter(|&index| cluster.nodes[index].disk.has_stalled_flush()).collect()
         };
-        let timeout = Duration::from_secs_f64(
-            entry.config.trigger_timeout_s.unwrap_or(DEFAULT_TRIGGER_TIMEOUT_S),
-        );
-        self.wait_until(Instant::now() + timeout, |cluster| count_stalled(cluster) > 0)?;
+        self.wait_until(Instant::now() + timeout, |cluster| !list_stalled(cluster).is_empty())?;
         let slow_flush_time = self.run.config.nodes.get_flush_latency().p99;
         self.wait_until(Instant::now() + slow_flush_time, |cluster| {
-            count_stalled(cluster) == targets.iter().count()
+            list_stalled(cluster) == targets
         })?;
         // A reply that does not wait for the flush needs time to reach the client.
         self.sleep(slow_flush_time.mul_f64(random.sample_fraction()))
     }
 
-    /// Returns the Unix time just after the first step.
-    fn cut_power(&mut self, loss: &PowerLoss, injection: &mut Injection) -> anyhow::Result<f64> {
-        let (targets, cut_order) = (injection.targets, self.run.options.cut_order.as_deref());
+    /// The power returns only after [`Self::schedule_repairs`].
+    fn cut_power(
+        &mut self,
+        loss: &PowerLoss,
+        targets: NodeSet,
+        injection: &mut Injection,
+    ) -> anyhow::Result<()> {
+        if targets.is_empty() {
+            return Ok(());
+        }
+        let (cut_order, mut crashed_nodes) = (self.run.options.cut_order.as_deref(), Vec::new());
+        self.supersede_effects(targets, &[Effect::Killed, Effect::Paused, Effect::Stalled]);
+        self.add_active_fault(Effect::Unpowered, targets, injection.report_index);
         targets.iter().for_each(|index| self.nodes[index].get_boot().stage = Stage::Stopped);
-        let (mut cut_time, mut crashed_nodes) = (None, Vec::new());
         for step in cut_order.unwrap_or(&CutStep::ORDER) {
             match step {
                 CutStep::Isolate => self.power.cut_power(targets),
                 CutStep::Kill => self.signal_nodes(targets, "KILL")?,
                 CutStep::Crash => {
                     for index in targets.iter() {
-                        crashed_nodes.push(self.crash_disk(
-                            index,
-                            injection.random.next_u64(),
-                            loss,
-                        )?);
+                        let seed = injection.random.next_u64();
+                        crashed_nodes.push(self.crash_disk(index, seed, loss)?);
                     }
                 }
             }
-            cut_time.get_or_insert_with(read_unix_time);
+            self.record_start_time(injection, read_unix_time());
             if cut_order.is_some() {
                 self.sleep(CUT_STEP_DELAY)?;
             }
@@ -274,7 +300,7 @@ impl Cluster<'_> {
         targets.iter().for_each(|index| self.nodes[index].boot = None);
         self.power_losses
             .push(PowerLossRecord { nodes: crashed_nodes, key_count: self.client.keys.len() });
-        Ok(cut_time.unwrap_or_default())
+        Ok(())
     }
 
     fn crash_disk(
@@ -284,22 +310,13 @@ impl Cluster<'_> {
         loss: &PowerLoss,
     ) -> anyhow::Result<CrashedNode> {
         let node = &mut self.nodes[index];
-        let attachment = node.get_boot().attachment.clone();
+        let boot = node.get_boot();
+        let (attachment, is_during_recovery) = (boot.attachment.clone(), !boot.has_been_ready);
         let crash = attachment.crash_disk(self.run.allocate_crash_id(), seed, loss.strategy)?;
         node.crash_writer.write_crash(&crash)?;
-        let summary = crash.summary.clone();
-        self.run.report.lock().crashes.push(NodeCrash {
-            summary,
-            cluster: self.index,
-            node: index,
-        });
+        let (summary, cluster) = (crash.summary.clone(), self.index);
+        let report = NodeCrash { summary, cluster, node: index, is_during_recovery };
+        self.run.report.lock().crashes.push(report);
         Ok(CrashedNode { index, crash, attachment })
-    }
-
-    fn end_power_loss(&mut self, targets: NodeSet) -> anyhow::Result<()> {
-        if let Some(record) = self.power_losses.last_mut() {
-            record.key_count = self.client.keys.len();
-        }
-        self.power_on(targets)
     }
 }

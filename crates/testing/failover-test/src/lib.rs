@@ -4,12 +4,14 @@
 //! packet and every disk command passes through this process, so one atomic store ends both for all
 //! targets of a power loss. After each fault, the service must still have every acknowledged key.
 
+mod active_faults;
 mod client;
 mod cluster;
 mod config;
 mod disk;
 mod failure;
 mod faults;
+mod linearizability;
 mod machine;
 mod network;
 mod node;
@@ -19,6 +21,7 @@ mod prerequisites;
 mod registers;
 mod report;
 mod run;
+mod schedule;
 mod writeback;
 
 pub use config::TestConfig;

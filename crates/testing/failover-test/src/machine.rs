@@ -83,10 +83,19 @@ impl Machine {
         Job(self.job_count)
     }
 
+    /// Returns a name of the file `path` that later mounts do not cover. It lasts until the next call.
+    pub fn keep_file_open(&mut self, path: &Path) -> anyhow::Result<&'static str> {
+        self.send_line(&format!("exec 4>>{}", quote_path(path)?))?;
+        Ok("/proc/1/fd/4")
+    }
+
     /// Starts the shell code `script` in a subshell.
     pub fn start_job(&mut self, script: &str) -> anyhow::Result<Job> {
         let job = self.allocate_job();
-        self.send_line(&format!("{{ ( {script} ) </dev/null 3>&-; echo {} $? >&3; }} &", job.0))?;
+        self.send_line(&format!(
+            "{{ ( {script} ) </dev/null 3>&- 4>&-; echo {} $? >&3; }} &",
+            job.0
+        ))?;
         Ok(job)
     }
 

@@ -1,21 +1,40 @@
 //! A switch in user space between the TUN interfaces of the machines. It has no route to anything else.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::time::Instant;
 
-use parking_lot::RwLock;
+use flushline_protocol::{
+    ClientId, Delivery, Endpoint, NetworkFilter, NetworkRule, ReplicaId, ReplicaIndex, ShardId,
+};
+use parking_lot::{Mutex, RwLock};
 use rustix::event::{PollFd, PollFlags, poll};
 
-use crate::node_set::{CLIENT_INDEX, NodeSet};
+use crate::node_set::CLIENT_INDEX;
 use crate::power::PowerSupply;
 
 pub const TUN_PATH: &str = "/dev/net/tun";
 const INTERFACE_NAME: &str = "eth0";
 const MTU_BYTES: usize = 9000;
 const SUBNET: [u8; 3] = [10, 99, 0];
+/// Of one sender. Further packets that a rule delays are lost.
+const MAX_DELAYED_PACKETS: usize = 8192;
+
+/// To the rules of a campaign's faults, the nodes are the replicas of one shard.
+pub fn get_replica_id(index: usize) -> ReplicaId {
+    ReplicaId { shard: ShardId(0), index: ReplicaIndex(index as u8) }
+}
+
+fn get_endpoint(index: usize) -> Endpoint {
+    match index {
+        CLIENT_INDEX => Endpoint::Client(ClientId(0)),
+        _ => Endpoint::Replica(get_replica_id(index)),
+    }
+}
 
 pub fn get_address(index: usize) -> Ipv4Addr {
     Ipv4Addr::new(SUBNET[0], SUBNET[1], SUBNET[2], index as u8 + 1)
@@ -30,16 +49,10 @@ pub fn build_interface_command(index: usize) -> String {
     )
 }
 
-#[derive(Default)]
-struct Routes {
-    interfaces: Vec<Option<Arc<File>>>,
-    /// The packets from the first set of a pair to the second are lost.
-    blocked_links: Vec<(NodeSet, NodeSet)>,
-}
-
 pub struct Switch {
     power: Arc<PowerSupply>,
-    routes: RwLock<Routes>,
+    interfaces: RwLock<Vec<Option<Arc<File>>>>,
+    filter: Mutex<NetworkFilter>,
 }
 
 /// Dropping it disconnects the machine. None of its packets is delivered afterwards.
@@ -51,15 +64,15 @@ pub struct Port {
 }
 
 impl Switch {
-    pub fn new(power: Arc<PowerSupply>) -> Arc<Self> {
-        let routes = Routes { interfaces: vec![None; CLIENT_INDEX + 1], ..Routes::default() };
-        Arc::new(Self { power, routes: RwLock::new(routes) })
+    pub fn new(power: Arc<PowerSupply>, seed: u64) -> Arc<Self> {
+        let interfaces = RwLock::new(vec![None; CLIENT_INDEX + 1]);
+        Arc::new(Self { power, interfaces, filter: Mutex::new(NetworkFilter::new(seed)) })
     }
 
     /// Creates the interface of machine `index` in the network namespace of the calling thread.
     pub fn connect_machine(self: &Arc<Self>, index: usize) -> io::Result<Port> {
         let (interface, (stop_reader, stop_writer)) = (Arc::new(create_interface()?), io::pipe()?);
-        self.routes.write().interfaces[index] = Some(interface.clone());
+        self.interfaces.write()[index] = Some(interface.clone());
         let switch = self.clone();
         std::thread::Builder::new()
             .name("switch".into())
@@ -67,39 +80,61 @@ impl Switch {
         Ok(Port { switch: self.clone(), index, _stop_pipe: stop_writer })
     }
 
-    pub fn set_blocked_links(&self, links: Vec<(NodeSet, NodeSet)>) {
-        self.routes.write().blocked_links = links;
+    pub fn set_rules(&self, rules: Vec<NetworkRule>) {
+        self.filter.lock().set_rules(rules);
+    }
+
+    pub fn has_affected_packet(&self, rule_id: u64) -> bool {
+        self.filter.lock().effective_rule_ids().contains(&rule_id)
     }
 
     fn forward_packets(&self, source: usize, interface: &Arc<File>, stop_pipe: &PipeReader) {
         let mut buffer = vec![0; usize::from(u16::MAX)];
+        let (mut delayed_packets, mut numbers) = (BTreeMap::<_, Vec<u8>>::new(), 0u64..);
         loop {
-            while let Ok(length) = (&**interface).read(&mut buffer) {
-                self.forward_packet(source, interface, &buffer[..length]);
+            let now = Instant::now();
+            for (_, packet) in delayed_packets.extract_if(..=(now, u64::MAX), |_, _| true) {
+                self.deliver_packet(source, interface, &packet);
+            }
+            if let Ok(length) = (&**interface).read(&mut buffer) {
+                let packet = &buffer[..length];
+                let Some(destination) = find_destination(packet) else { continue };
+                let [from, to] = [source, destination].map(get_endpoint);
+                let delivery = self.filter.lock().filter_packet(from, to);
+                let delays = match delivery {
+                    Delivery::Immediate => {
+                        self.deliver_packet(source, interface, packet);
+                        continue;
+                    }
+                    Delivery::Dropped => continue,
+                    Delivery::Delayed(delay) => &[delay][..],
+                    Delivery::Duplicated(first, second) => &[first, second],
+                };
+                if delayed_packets.len() < MAX_DELAYED_PACKETS {
+                    let keys = delays.iter().map(|&delay| now + delay).zip(&mut numbers);
+                    delayed_packets.extend(keys.map(|key| (key, packet.to_vec())));
+                }
+                continue;
             }
             let mut descriptors =
                 [PollFd::new(interface, PollFlags::IN), PollFd::new(stop_pipe, PollFlags::IN)];
+            let next_time = delayed_packets.keys().next().map(|(time, _)| *time);
+            let timeout = next_time.and_then(|time| (time - now).try_into().ok());
             // It fails only if a signal interrupts it.
-            let _ = poll(&mut descriptors, None);
+            let _ = poll(&mut descriptors, timeout.as_ref());
             if !descriptors[1].revents().is_empty() {
                 return;
             }
         }
     }
 
-    fn forward_packet(&self, source: usize, interface: &Arc<File>, packet: &[u8]) {
+    fn deliver_packet(&self, source: usize, interface: &Arc<File>, packet: &[u8]) {
         let Some(destination) = find_destination(packet) else { return };
-        let (routes, unpowered) = (self.routes.read(), self.power.get_unpowered_nodes());
-        let is_connected =
-            routes.interfaces[source].as_ref().is_some_and(|other| Arc::ptr_eq(other, interface));
-        let is_blocked = (routes.blocked_links.iter()).any(|(senders, receivers)| {
-            senders.contains(source) && receivers.contains(destination)
-        });
-        if is_connected
-            && !is_blocked
+        let (interfaces, unpowered) = (self.interfaces.read(), self.power.get_unpowered_nodes());
+        if interfaces[source].as_ref().is_some_and(|other| Arc::ptr_eq(other, interface))
             && !unpowered.contains(source)
             && !unpowered.contains(destination)
-            && let Some(receiver) = &routes.interfaces[destination]
+            && let Some(receiver) = &interfaces[destination]
         {
             // An interface that is still down loses the packet.
             let _ = (&**receiver).write(packet);
@@ -109,7 +144,7 @@ impl Switch {
 
 impl Drop for Port {
     fn drop(&mut self) {
-        self.switch.routes.write().interfaces[self.index] = None;
+        self.switch.interfaces.write()[self.index] = None;
     }
 }
 

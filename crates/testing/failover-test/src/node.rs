@@ -14,13 +14,17 @@ use tempfile::TempDir;
 
 use crate::config::NodeConfig;
 use crate::disk::{Attachment, NodeDisk};
-use crate::machine::{Job, Machine, build_script, quote_path};
+use crate::machine::{Job, Machine, build_script};
 use crate::network::Switch;
 use crate::report::Violation;
 
 /// Each node has its file system here, in its own mount namespace. A path that a service has stored
 /// therefore stays valid in a replay.
 pub const MOUNTPOINT: &str = "/run/flushline/node";
+/// An empty directory, on which each boot mounts the memory behind its `/run` and `/dev/shm`.
+pub const MEMORY_MOUNTPOINT: &str = "/run/flushline/memory";
+/// The exit code of a shell whose command has received SIGKILL.
+const KILLED_CODE: i32 = 137;
 
 pub struct Node<'a> {
     pub index: usize,
@@ -38,6 +42,8 @@ pub struct Boot {
     pub attachment: Attachment,
     pub machine: Machine,
     pub stage: Stage,
+    pub has_been_ready: bool,
+    probe_log_name: &'static str,
     /// Is dropped after `machine`, which uses it.
     _fuse_mount: FuseMount,
 }
@@ -52,6 +58,20 @@ pub enum Stage {
 }
 
 struct FuseMount(TempDir);
+
+/// Returns the shell command that gives a boot its own copies of the directories that a real machine has
+/// in memory. It runs in the root of the node's file system, which it moves to the new `/run`.
+fn build_overlay_command() -> String {
+    let [shared_memory, run] = [("/dev/shm", "shm"), ("/run", "run")].map(|(path, name)| {
+        let upper = format!("{MEMORY_MOUNTPOINT}/{name}");
+        format!("mount -n -t overlay -o lowerdir={path},upperdir={upper},workdir={upper}.work overlay {path}")
+    });
+    format!(
+        "mount -n -t tmpfs tmpfs {MEMORY_MOUNTPOINT} && \
+         (cd {MEMORY_MOUNTPOINT} && umask 22 && mkdir run run.work shm.work && mkdir -m 1777 shm) && \
+         {shared_memory} && {run} && mount -n --no-canonicalize --move . {MOUNTPOINT}"
+    )
+}
 
 impl Node<'_> {
     /// Starts a machine, and the mount of its file system.
@@ -70,10 +90,19 @@ impl Node<'_> {
         let mut machine = Machine::start(switch, self.index, &self.variables, &self.log_path)?;
         let disk_path = fuse_mount.0.path().join("disk");
         let mount_command = sandbox.layout.build_mount_command(&disk_path, MOUNTPOINT)?;
-        let mount_job = machine
-            .start_job(&format!("{mount_command} && cd {MOUNTPOINT} && {CONCURRENT_IO_COMMAND}"))?;
-        let stage = Stage::Mounting(mount_job);
-        self.boot = Some(Boot { attachment, machine, stage, _fuse_mount: fuse_mount });
+        let probe_log_name = machine.keep_file_open(&self.get_probe_log_path())?;
+        let stage = Stage::Mounting(machine.start_job(&format!(
+            "{mount_command} && cd {MOUNTPOINT} && {CONCURRENT_IO_COMMAND} && {}",
+            build_overlay_command()
+        ))?);
+        self.boot = Some(Boot {
+            attachment,
+            machine,
+            stage,
+            has_been_ready: false,
+            probe_log_name,
+            _fuse_mount: fuse_mount,
+        });
         Ok(())
     }
 
@@ -92,6 +121,10 @@ impl Node<'_> {
             )
         };
         match boot.stage {
+            Stage::Serving(_) if code == KILLED_CODE => bail!(
+                "a SIGKILL that the test did not send, perhaps for lack of memory, ended the service: {}",
+                describe_exit("nodes.start")
+            ),
             Stage::Serving(_) => {
                 return Err(Violation::new(Promise::Liveness, describe_exit("nodes.start")).into());
             }
@@ -113,12 +146,9 @@ impl Node<'_> {
 
     /// Starts the user's `command`, which asks the service a question.
     pub fn start_probe(&mut self, command: &str, timeout: Duration) -> anyhow::Result<Job> {
-        let log_path = quote_path(&std::path::absolute(self.get_probe_log_path())?)?;
-        let script = format!(
-            "cd {MOUNTPOINT} && {} >{log_path} 2>&1",
-            build_script(command, Some(timeout))?
-        );
-        self.get_boot().machine.start_job(&script)
+        let (script, boot) = (build_script(command, Some(timeout))?, self.get_boot());
+        boot.machine
+            .start_job(&format!("cd {MOUNTPOINT} && {script} >{} 2>&1", boot.probe_log_name))
     }
 
     /// The node must have power.

@@ -1,4 +1,4 @@
-use std::ops::{BitOr, Sub};
+use std::ops::{BitAnd, BitOr, Sub};
 
 /// The index of the client machine, which follows those of all nodes.
 pub const CLIENT_INDEX: usize = 63;
@@ -8,7 +8,9 @@ pub const CLIENT_INDEX: usize = 63;
 pub struct NodeSet(pub u64);
 
 impl NodeSet {
-    pub const CLIENT: Self = Self(1 << CLIENT_INDEX);
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
 
     pub fn contains(self, index: usize) -> bool {
         self.0 >> index & 1 == 1
@@ -22,6 +24,14 @@ impl NodeSet {
 impl FromIterator<usize> for NodeSet {
     fn from_iter<I: IntoIterator<Item = usize>>(indexes: I) -> Self {
         Self(indexes.into_iter().fold(0, |bits, index| bits | 1 << index))
+    }
+}
+
+impl BitAnd for NodeSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
     }
 }
 

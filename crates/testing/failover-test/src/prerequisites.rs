@@ -7,9 +7,9 @@ use flushline_crash_test::Filesystem;
 use rustix::fs::{Access, access};
 
 use crate::network::TUN_PATH;
-use crate::node::MOUNTPOINT;
+use crate::node::{MEMORY_MOUNTPOINT, MOUNTPOINT};
 
-/// Also creates the empty directory on which each node mounts its file system.
+/// Also creates the empty directories on which each node mounts its file systems.
 pub fn check_prerequisites(filesystem: Filesystem) -> anyhow::Result<()> {
     let mut missing = Vec::new();
     if rustix::process::geteuid().is_root() {
@@ -42,5 +42,7 @@ pub fn check_prerequisites(filesystem: Filesystem) -> anyhow::Result<()> {
         }
     }
     ensure!(missing.is_empty(), "a failover test needs {}", missing.join(", and "));
-    fs::create_dir_all(MOUNTPOINT).with_context(|| format!("cannot create {MOUNTPOINT}"))
+    [MOUNTPOINT, MEMORY_MOUNTPOINT].into_iter().try_for_each(|path| {
+        fs::create_dir_all(path).with_context(|| format!("cannot create {path}"))
+    })
 }

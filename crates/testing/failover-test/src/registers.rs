@@ -3,15 +3,13 @@
 //! The order of the lines is the order in time, so no clock is involved: a client prints `invoke` before
 //! it sends a request, and the outcome after it has the reply.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
 
-use porcupine_rs::{CheckResult, Model, Operation};
 use serde::Deserialize;
 use serde_json::Value;
 
-/// Equal JSON values have equal numbers. That of `null`, the initial value, is 0.
-type ValueId = usize;
+use crate::linearizability::{Access, Operation, SearchResult, ValueId, search_linearization};
 
 #[derive(Deserialize)]
 struct Event {
@@ -45,39 +43,10 @@ enum Function {
     Cas,
 }
 
-/// A read has only `observed`, a write only `written`, and a compare-and-set both.
-#[derive(Clone, Copy, Debug)]
-struct Access {
-    observed: Option<ValueId>,
-    written: Option<ValueId>,
-    is_certain: bool,
-}
-
 struct Call {
     access: Access,
     invoke_line: usize,
     outcome: Option<(EventKind, usize)>,
-}
-
-#[derive(Clone)]
-struct Register;
-
-impl Model for Register {
-    type State = ValueId;
-    type Op = Access;
-    type Metadata = ();
-
-    fn init() -> ValueId {
-        0
-    }
-
-    fn step(state: &ValueId, access: &Access) -> (bool, ValueId) {
-        if access.observed.is_none_or(|value| value == *state) {
-            (true, access.written.unwrap_or(*state))
-        } else {
-            (!access.is_certain, *state)
-        }
-    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -119,6 +88,7 @@ impl RegisterHistory {
         })
     }
 
+    /// The id of `null`, the initial value, is 0.
     fn identify_value(&mut self, value: &Value) -> ValueId {
         let next_id = self.value_ids.len() + 1;
         if value.is_null() {
@@ -154,31 +124,26 @@ impl RegisterHistory {
         let [observed, written] = values.map(|value| value.map(|value| self.identify_value(value)));
         let calls = self.calls_by_key.entry(event.key.to_string()).or_default();
         self.open_calls.insert(process, (event.key.to_string(), calls.len()));
-        let access = Access { observed, written, is_certain: false };
-        calls.push(Call { access, invoke_line: line, outcome: None });
+        calls.push(Call { access: Access { observed, written }, invoke_line: line, outcome: None });
         Ok(false)
+    }
+
+    /// Without that, the history is linearizable whatever the service does.
+    pub fn has_successful_read(&self) -> bool {
+        let mut calls = self.calls_by_key.values().flatten();
+        calls.any(|call| {
+            call.access.observed.is_some() && matches!(call.outcome, Some((EventKind::Ok, _)))
+        })
     }
 
     pub fn check_registers(&self, deadline: Instant) -> RegisterResult {
         let mut result = RegisterResult::Linearizable;
         for (key, calls) in &self.calls_by_key {
-            let check_prefix = |line_count| {
-                let timeout = deadline.saturating_duration_since(Instant::now());
-                if timeout.is_zero() {
-                    return CheckResult::Unknown;
-                }
-                porcupine_rs::check_operations_timeout(&list_operations(calls, line_count), timeout)
-            };
-            match check_prefix(self.line_count) {
-                CheckResult::Ok => {}
-                CheckResult::Unknown => result = RegisterResult::TimedOut { key: key.clone() },
-                CheckResult::Illegal => {
-                    let mut lines =
-                        Vec::from_iter(calls.iter().filter_map(|call| Some(call.outcome?.1)));
-                    lines.sort_unstable();
-                    let index =
-                        lines.partition_point(|&line| check_prefix(line) != CheckResult::Illegal);
-                    let line_number = lines.get(index).copied().unwrap_or(self.line_count);
+            let operations = Vec::from_iter(calls.iter().filter_map(Call::to_operation));
+            match search_linearization(&operations, deadline) {
+                SearchResult::Linearizable => {}
+                SearchResult::TimedOut => result = RegisterResult::TimedOut { key: key.clone() },
+                SearchResult::Violated { line_number } => {
                     return RegisterResult::Violated { key: key.clone(), line_number };
                 }
             }
@@ -187,30 +152,16 @@ impl RegisterHistory {
     }
 }
 
-/// Returns the operations in the first `line_count` lines. One whose outcome is unknown never returns.
-fn list_operations(calls: &[Call], line_count: usize) -> Vec<Operation<Register>> {
-    let calls = calls.iter().take_while(|call| call.invoke_line <= line_count);
-    let mut operations = Vec::from_iter(calls.filter_map(|call| {
-        let return_time = match call.outcome.filter(|(_, line)| *line <= line_count) {
-            Some((EventKind::Ok, line)) => Some(line as i64),
+impl Call {
+    /// Returns `None` if the call neither had an effect nor observed a value.
+    fn to_operation(&self) -> Option<Operation> {
+        let return_line = match self.outcome {
+            Some((EventKind::Ok, line)) => Some(line),
             Some((EventKind::Fail, _)) => return None,
-            _ => call.access.written.map(|_| None)?,
+            _ => self.access.written.map(|_| None)?,
         };
-        Some(Operation::<Register> {
-            client_id: None,
-            call_time: call.invoke_line as i64,
-            return_time: return_time.unwrap_or(i64::MAX),
-            op: Access { is_certain: return_time.is_some(), ..call.access },
-            metadata: None,
-        })
-    }));
-    // Each uncertain write doubles the search. One whose value nothing observes explains nothing.
-    let observed_values =
-        HashSet::<_>::from_iter(operations.iter().map(|operation| operation.op.observed));
-    operations.retain(|operation| {
-        operation.op.is_certain || observed_values.contains(&operation.op.written)
-    });
-    operations
+        Some(Operation { access: self.access, invoke_line: self.invoke_line, return_line })
+    }
 }
 
 #[cfg(test)]

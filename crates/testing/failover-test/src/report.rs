@@ -1,5 +1,6 @@
 //! The result of a failover test, as `report.json` and as a summary.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use flushline_campaign::Verdict;
@@ -41,6 +42,12 @@ pub struct FaultReport {
     pub start_unix_s: f64,
     /// Just before the first repair, such as the power-on.
     pub end_unix_s: f64,
+    /// False for a network fault that met no packet.
+    #[serde(default)]
+    pub has_effect: bool,
+    /// The target is `leader-then-successor`, and no successor served in time.
+    #[serde(default)]
+    pub lacks_successor: bool,
     /// Whether the service recovered and had every acknowledged key.
     pub is_checked: bool,
     /// It is checked, and it ended the processes of the leader or of a quorum, or moved the leadership.
@@ -55,6 +62,9 @@ pub struct NodeCrash {
     pub summary: CrashSummary,
     pub cluster: usize,
     pub node: usize,
+    /// The node had not been found ready since its boot.
+    #[serde(default)]
+    pub is_during_recovery: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -123,7 +133,30 @@ impl fmt::Display for LostFile {
 }
 
 impl FailoverReport {
-    pub(crate) fn count_crashes_with_pending_writes(&self) -> usize {
+    /// Returns what a test that has found no violation has failed to exercise.
+    pub(crate) fn list_coverage_gaps(&self) -> Vec<String> {
+        let mut is_effective = BTreeMap::<_, bool>::new();
+        for fault in &self.faults {
+            *is_effective.entry(&fault.description).or_default() |=
+                fault.has_effect && !fault.lacks_successor;
+        }
+        let descriptions = is_effective.into_iter().filter(|(_, is_effective)| !is_effective);
+        let mut gaps = Vec::from_iter(descriptions.map(|(description, _)| {
+            format!("no occurrence of the fault `{description}` met a packet or found a successor")
+        }));
+        // The writes of a mount's own recovery say nothing about the service.
+        let is_in_window =
+            |crash: &NodeCrash| !crash.is_during_recovery && crash.summary.pending_write_count > 0;
+        if !self.crashes.is_empty() && !self.crashes.iter().any(is_in_window) {
+            gaps.push(
+                "no power loss hit a flush window: no disk of a ready node had a pending write"
+                    .into(),
+            );
+        }
+        gaps
+    }
+
+    fn count_crashes_with_pending_writes(&self) -> usize {
         self.crashes.iter().filter(|crash| crash.summary.pending_write_count > 0).count()
     }
 }

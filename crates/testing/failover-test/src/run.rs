@@ -1,5 +1,6 @@
 //! Divides the faults among independent clusters, and keeps their common report.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -7,16 +8,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use anyhow::ensure;
-use flushline_campaign::Verdict;
+use flushline_campaign::{QueuedFault, ScheduleConfig, Verdict, queue_faults};
 use flushline_crash_test::{InvalidTest, Sandbox};
 use flushline_history::RunDirectory;
 use flushline_random::{Random, derive_seed};
 use parking_lot::Mutex;
 
 use crate::cluster::Cluster;
-use crate::config::FaultEntry;
 use crate::prerequisites::check_prerequisites;
-use crate::report::{FORMAT_VERSION, Violation};
+use crate::report::{FORMAT_VERSION, FaultReport, Violation};
 use crate::{CutStep, FailoverReport, TestConfig};
 
 pub struct TestOptions<'a> {
@@ -49,11 +49,12 @@ pub(crate) struct Run<'a> {
 #[error("another cluster has failed")]
 struct Cancelled;
 
-/// One occurrence of a fault.
+pub(crate) type PlannedFault = QueuedFault<FaultChoice>;
+
 #[derive(Clone, Copy)]
-pub(crate) struct PlannedFault<'a> {
-    pub entry: &'a FaultEntry,
-    /// Decides every choice of the occurrence.
+pub(crate) struct FaultChoice {
+    pub recovery_loss_count: u32,
+    /// Decides every further choice of the occurrence.
     pub seed: u64,
 }
 
@@ -114,6 +115,8 @@ impl<'a> Run<'a> {
 
     fn save_report(&self, report: &mut FailoverReport) -> anyhow::Result<()> {
         report.wall_s = self.start_time.elapsed().as_secs_f64();
+        report.failover_count =
+            report.faults.iter().filter(|fault| fault.is_failover).count() as u64;
         report.verdict = match (&report.violations[..], &report.errors[..], &report.gaps[..]) {
             ([_, ..], _, _) => Verdict::Violation,
             ([], [_, ..], _) => Verdict::Error,
@@ -124,18 +127,29 @@ impl<'a> Run<'a> {
         write_file(&self.directory.report_path(), &json)
     }
 
-    /// Returns all occurrences in a seeded order.
-    fn plan_faults(&self) -> Vec<PlannedFault<'a>> {
-        let entries = self.config.faults.iter();
-        let mut entries = Vec::from_iter(entries.flat_map(|entry| {
-            std::iter::repeat_n(entry, entry.config.occurrence_count() as usize)
-        }));
-        let mut random = Random::new(self.options.seed);
-        random.shuffle(&mut entries);
-        entries.into_iter().map(|entry| PlannedFault { entry, seed: random.next_u64() }).collect()
+    /// Returns the index of `fault` in the report.
+    pub fn add_fault_report(&self, fault: FaultReport) -> usize {
+        let faults = &mut self.report.lock().faults;
+        faults.push(fault);
+        faults.len() - 1
     }
 
-    fn run_cluster(&self, index: usize, faults: &[PlannedFault]) -> anyhow::Result<()> {
+    pub fn update_fault_report(&self, index: usize, update: impl FnOnce(&mut FaultReport)) {
+        update(&mut self.report.lock().faults[index]);
+    }
+
+    fn plan_faults(&self) -> VecDeque<PlannedFault> {
+        let (entries, random) = (&self.config.faults, &mut Random::new(self.options.seed));
+        let power_off_s = self.config.schedule.power_off_s;
+        let faults = entries.iter().map(|entry| entry.config.clone());
+        let schedule = ScheduleConfig { power_off_s, ..Default::default() };
+        queue_faults(faults, &schedule, random, |index, _, random| FaultChoice {
+            recovery_loss_count: entries[index].recovery_losses.unwrap_or(0),
+            seed: random.next_u64(),
+        })
+    }
+
+    fn run_cluster(&self, index: usize, faults: VecDeque<PlannedFault>) -> anyhow::Result<()> {
         let sandbox = self.create_sandbox()?;
         let image = sandbox.prepare_images(None, 0)?.remove(0);
         let images = vec![image; self.config.nodes.count];
@@ -181,10 +195,9 @@ pub fn run_test(
     let cluster_count = options.cluster_count.min(faults.len());
     let results: Vec<_> = std::thread::scope(|scope| {
         let threads = Vec::from_iter((0..cluster_count).map(|index| {
-            let own_faults =
-                Vec::from_iter(faults.iter().copied().skip(index).step_by(cluster_count));
+            let own_faults = faults.iter().skip(index).step_by(cluster_count).cloned().collect();
             scope.spawn(move || {
-                let result = run.run_cluster(index, &own_faults);
+                let result = run.run_cluster(index, own_faults);
                 run.has_failed_cluster.fetch_or(result.is_err(), Ordering::Relaxed);
                 result
             })
@@ -201,11 +214,9 @@ pub fn run_test(
         report.errors.push(format!("{error:#}"));
     }
     report.errors.dedup();
-    if report.violations.is_empty()
-        && !report.crashes.is_empty()
-        && report.count_crashes_with_pending_writes() == 0
-    {
-        report.gaps.push("no power loss hit a flush window: no disk had a pending write".into());
+    if report.violations.is_empty() && report.errors.is_empty() {
+        let gaps = report.list_coverage_gaps();
+        report.gaps.extend(gaps);
     }
     run.save_report(&mut report)?;
     Ok(report.clone())
