@@ -212,6 +212,16 @@ pub enum Mutant {
     SnapshotReadIgnoresLocks,
     /// The client never repeats a request after its early copies.
     EarlyCopyEndsRetransmission,
+    /// In a shard with witnesses, two replicas commit an entry.
+    CommitWithoutThirdVoter,
+    /// In a shard with witnesses, two replicas elect a leader.
+    ElectionWithoutThirdVoter,
+    /// A witness confirms a position before its write completes.
+    WitnessAnswersBeforeWrite,
+    /// A restarted replica counts a witness's answer, but does not wait for its position.
+    FloorIgnoresWitnesses,
+    /// A leader asks a witness to record a position that only its own disk has.
+    UnreplicatedPositionRecorded,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -276,6 +286,11 @@ impl Mutant {
             | Self::NonVoterCounts
             | Self::UncommittedExclusionCounts
             | Self::RestartWithMajority
+            | Self::CommitWithoutThirdVoter
+            | Self::ElectionWithoutThirdVoter
+            | Self::WitnessAnswersBeforeWrite
+            | Self::FloorIgnoresWitnesses
+            | Self::UnreplicatedPositionRecorded
             | Self::JointQuorumIgnored
             | Self::ConfigurationBeforeCommit
             | Self::MergeDropsUnreadBlocks

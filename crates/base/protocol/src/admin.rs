@@ -314,10 +314,11 @@ pub struct InDoubtTransaction {
 /// Shows that a shard restarted without entries that it had saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error(
-    "the shard was restored from an older copy: its log resumed at LSN {restart_lsn}, but shard \
-     {peer} has seen LSN {known_lsn} (see `cluster accept-rollback`)"
+    "the shard was restored from an older copy: its log resumed at LSN {restart_lsn}, but a member of \
+     shard {peer} has seen LSN {known_lsn} (see `cluster accept-rollback`)"
 )]
 pub struct Rollback {
+    /// The shard itself if one of its witnesses has seen `known_lsn`.
     pub peer: ShardId,
     pub known_lsn: Lsn,
     pub restart_lsn: Lsn,

@@ -91,11 +91,12 @@ pub enum ConsensusMessage {
     Removed(Era),
     HealthReport(Box<HealthReport>),
     RecordRequest(RecordRequest),
-    /// The highest term and position that a witness has durably recorded.
+    /// The highest values that a witness has durably recorded.
     RecordResponse {
         term: Term,
         nonce: Nonce,
         position: LogPosition,
+        frontier: LogPosition,
     },
     /// The sender has flushed the leader's log up to `flushed`, and acknowledges that after one more write.
     /// Meanwhile the leader may ask a witness to record it.
@@ -112,6 +113,8 @@ pub struct RecordRequest {
     pub nonce: Nonce,
     /// An entry of `term` that a quorum of replicas has flushed, or 0:0.
     pub position: LogPosition,
+    /// A committed entry of `term`, or 0:0.
+    pub frontier: LogPosition,
     /// The last one up to `position`, unless that is 0:0.
     pub configuration: Box<Configuration>,
 }
@@ -233,6 +236,8 @@ pub struct RestartResponse {
     pub acknowledged: Option<Lsn>,
     /// Of the entries up to `position`.
     pub samples: Vec<EntrySample>,
+    /// From a witness: the committed entry that it has recorded. Otherwise 0:0.
+    pub frontier: LogPosition,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -124,7 +124,7 @@ impl Received {
             ConsensusMessage::VoteResponse(VoteResponse {
                 term, nonce, is_granted: true, ..
             }) => Some(Self::Vote { from, nonce: nonce.into(), term }),
-            ConsensusMessage::RecordResponse { term, nonce, position } => {
+            ConsensusMessage::RecordResponse { term, nonce, position, .. } => {
                 Some(Self::PositionRecorded { from, nonce: nonce.into(), term, position })
             }
             ConsensusMessage::FlushReport { term, flushed: lsn } => {

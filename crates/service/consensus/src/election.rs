@@ -362,8 +362,10 @@ impl Election {
         let has_granted = |index| index == context.config.index || self.has_grant_from(index);
         let configuration = context.configuration();
         let has_quorum = match phase {
-            ElectionPhase::PreVote => configuration.has_replica_quorum(has_granted),
-            ElectionPhase::Vote => configuration.has_quorum(has_granted),
+            ElectionPhase::Vote if !Mutant::ElectionWithoutThirdVoter.is_active() => {
+                configuration.has_quorum(has_granted)
+            }
+            _ => configuration.has_replica_quorum(has_granted),
         };
         let mut forced_membership = self.find_replacement_membership(context);
         if let Some(membership) = &forced_membership {

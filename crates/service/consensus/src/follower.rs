@@ -22,6 +22,7 @@ pub struct Follower {
     matched: Lsn,
     read_round: ReadRound,
     last_response: (Nonce, Lsn, ReadRound),
+    last_flush_report: Lsn,
     last_append_time: Option<Timestamp>,
     /// The highest frontier that the leader has announced.
     leader_frontier: Lsn,
@@ -50,6 +51,7 @@ impl Follower {
             matched: Lsn(0),
             read_round: ReadRound(0),
             last_response: Default::default(),
+            last_flush_report: Lsn(0),
             last_append_time: None,
             leader_frontier: Lsn(0),
             catch_up_round: None,
@@ -121,6 +123,14 @@ impl Follower {
             self.last_response = (nonce, flushed, read_round);
             let response = ConsensusMessage::AppendResponse { term, nonce, flushed, read_round };
             context.send_message(self.leader, response);
+        }
+        if context.membership().needs_third_voter() {
+            let unmarked = matched.min(context.raft.find_unmarked_lsn());
+            if unmarked > flushed.max(self.last_flush_report) {
+                self.last_flush_report = unmarked;
+                let report = ConsensusMessage::FlushReport { term, flushed: unmarked };
+                context.send_message(self.leader, report);
+            }
         }
     }
 }

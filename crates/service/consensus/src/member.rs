@@ -124,14 +124,18 @@ impl Member {
                     query.handle_response(context.now(), from, response);
                 }
             }
-            ConsensusMessage::RecordResponse { term, nonce, position } => match &mut self.leader {
-                // Only another leader can have reached that position.
-                Some(_) if position > context.raft.last_position() => {
-                    context.raft.become_follower(term.max(context.raft.term()), None)
+            ConsensusMessage::RecordResponse { term, nonce, position, .. } => {
+                match &mut self.leader {
+                    // Only another leader can have reached that position.
+                    Some(_) if position > context.raft.last_position() => {
+                        context.raft.become_follower(term.max(context.raft.term()), None)
+                    }
+                    Some(leader) => {
+                        leader.witnesses.handle_response(context, from, nonce, position)
+                    }
+                    None => self.election.handle_record_response(context, from, term, nonce),
                 }
-                Some(leader) => leader.handle_record_response(context, from, nonce, position),
-                None => self.election.handle_record_response(context, from, term, nonce),
-            },
+            }
             ConsensusMessage::RestartQuery { .. }
             | ConsensusMessage::RecordRequest(_)
             | ConsensusMessage::Integrity(..)

@@ -4,6 +4,7 @@ mod life_cycle;
 mod senders;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ use crate::member::Member;
 use crate::payload::{encode_invalidation, split_payload};
 use crate::position::{ExecutedPosition, SavedPosition};
 use crate::restart::{RestartQuery, SpaceQuery};
+use crate::restore_evidence::RestoreEvidence;
 use crate::validation::is_well_formed;
 use crate::witness::Witness;
 use crate::{MembershipError, NodeConfig, NodeOutput, TransferError};
@@ -96,6 +98,7 @@ impl Node {
         if !is_well_formed(&message) || !self.admit_sender(from, &message, processes) {
             return;
         }
+        self.context.restore_evidence.observe_message(from, &message);
         match (&mut self.state, message) {
             (State::Witness(witness), message) => {
                 witness.handle_message(&mut self.context, from, message)
@@ -416,6 +419,12 @@ impl Node {
     /// Whether the shard is known not to run on an older copy of its disks, or has begun an era since.
     pub fn is_history_current(&self) -> bool {
         self.context.restore_evidence.is_history_current
+    }
+
+    /// Returns LSNs that a witness knows to be saved and that this leader lacks, which shows a rollback of
+    /// the replicas. A new era abandons them.
+    pub fn find_lost_entries(&self) -> Option<RangeInclusive<Lsn>> {
+        self.state.as_leader().and_then(|_| RestoreEvidence::find_lost_entries(&self.context))
     }
 
     pub fn store(&self) -> &Store {

@@ -12,7 +12,7 @@
 //! - A voter that was not asked learns of the restart from the next response of one that was.
 //! - An old disk names old voters. But a quorum of those flushed the change that replaced them, so an
 //!   answer names the next voters, and the rule applies to them too.
-//! - A witness answers like a voter whose log ends at the position that it has recorded.
+//! - While a voter is absent, a witness answers like one whose log ends at the position that it has recorded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,7 +59,8 @@ impl RestartQuery {
             responses: BTreeMap::new(),
             response_times: BTreeMap::new(),
             min_position: forced_start.map(|start| start.min_position).unwrap_or_default(),
-            ignores_witnesses: context.config.override_restart_rule,
+            ignores_witnesses: context.config.override_restart_rule
+                || Mutant::FloorIgnoresWitnesses.is_active(),
             has_reported_divergence: false,
         }
     }
@@ -295,8 +296,11 @@ impl RestartQuery {
     }
 
     fn iter_peers_ahead_of(&self, position: LogPosition) -> impl Iterator<Item = ReplicaIndex> {
+        // Once every voter has answered, no wait could bring an entry that only a witness knows of.
+        let has_absent_voter = || !self.list_awaited_voters().is_empty();
         let witnesses = (self.responses.iter().map(|(&peer, response)| (peer, response)))
-            .filter(|&(peer, _)| self.is_witness(peer) && !self.ignores_witnesses);
+            .filter(|&(peer, _)| self.is_witness(peer) && !self.ignores_witnesses)
+            .filter(move |_| has_absent_voter());
         let responses = self.iter_voter_responses().chain(witnesses);
         responses.filter(move |(_, response)| response.position > position).map(|(peer, _)| peer)
     }
@@ -506,6 +510,7 @@ mod tests {
                 configuration: Box::default(),
                 acknowledged: None,
                 samples: Vec::new(),
+                frontier: last,
             };
             query.responses.insert(ReplicaIndex(index), response);
         }

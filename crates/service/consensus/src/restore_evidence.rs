@@ -4,8 +4,14 @@
 //! replica has caught up with a current history. The shard's *history* is current if every quorum has
 //! a current disk, because the restart rule then elects a log with every saved entry. Any other history
 //! may lack saved entries and reuse their terms. It becomes current by a new era, which fences those.
+//!
+//! A rollback of whole filesystems includes the start records. A witness that was not rolled back reveals it:
+//! it names a committed entry that the leader lacks.
 
-use flushline_protocol::{Era, Lsn};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use flushline_protocol::{ConsensusMessage, Era, LogPosition, Lsn, ReplicaIndex, RestartResponse};
 
 use crate::NodeOutput;
 use crate::context::Context;
@@ -21,6 +27,8 @@ pub struct RestoreEvidence {
     pub fencing_era: Era,
     /// The end of the log when it reached the floor in a current history.
     catch_up_lsn: Option<Lsn>,
+    /// The last committed entry that each witness has named.
+    witnessed_frontiers: BTreeMap<ReplicaIndex, LogPosition>,
 }
 
 impl RestoreEvidence {
@@ -61,6 +69,31 @@ impl RestoreEvidence {
                 Self::record_start(context);
             }
         }
+    }
+
+    pub fn observe_message(&mut self, from: ReplicaIndex, message: &ConsensusMessage) {
+        if let ConsensusMessage::RecordResponse { frontier, .. }
+        | ConsensusMessage::RestartResponse(RestartResponse { frontier, .. }) = *message
+            && frontier.lsn > Lsn(0)
+        {
+            self.witnessed_frontiers.insert(from, frontier);
+        }
+    }
+
+    /// Returns the LSNs of saved entries that this leader lacks, although no era has abandoned them.
+    pub fn find_lost_entries(context: &Context) -> Option<RangeInclusive<Lsn>> {
+        let (term, log) = (context.raft.term(), context.raft.store().log());
+        let frontiers = context.restore_evidence.witnessed_frontiers.values();
+        let inherited = frontiers.filter(|it| it.term < term && it.term.era() == term.era());
+        let lost = inherited.filter_map(|&frontier| match log.find_last_within(frontier) {
+            Some(last) if last.lsn < frontier.lsn => Some(Lsn(last.lsn.0 + 1)..=frontier.lsn),
+            Some(last) => (last != frontier).then_some(frontier.lsn..=frontier.lsn),
+            // The log has dropped that LSN.
+            None => (log.base_position().term < frontier.term
+                || log.base_position().lsn < frontier.lsn)
+                .then_some(frontier.lsn..=frontier.lsn),
+        });
+        lost.max_by_key(|lsns| *lsns.end())
     }
 
     fn record_start(context: &mut Context) {

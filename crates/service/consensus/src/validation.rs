@@ -35,14 +35,18 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
         | ConsensusMessage::Removed(_) => true,
         ConsensusMessage::RestartResponse(response) => {
             is_valid_state(response.term, response.position)
+                && is_valid_position(response.frontier, response.term)
                 && is_valid_configuration(&response.configuration)
         }
         ConsensusMessage::RecordRequest(request) => {
             is_valid_term(request.term)
                 && is_valid_position(request.position, request.term)
+                && is_valid_position(request.frontier, request.term)
                 && is_valid_configuration(&request.configuration)
         }
-        ConsensusMessage::RecordResponse { term, position, .. } => is_valid_state(*term, *position),
+        ConsensusMessage::RecordResponse { term, position, frontier, .. } => {
+            is_valid_state(*term, *position) && is_valid_position(*frontier, *term)
+        }
         ConsensusMessage::SnapshotChunk(chunk) => {
             is_valid_term(chunk.term)
                 && is_valid_position(chunk.position, chunk.term)

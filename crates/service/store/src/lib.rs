@@ -40,7 +40,6 @@ mod recovery;
 mod residency;
 mod resident;
 mod scan;
-mod series;
 mod space;
 mod start_ids;
 mod store;
@@ -66,7 +65,6 @@ pub use log::{Log, MAX_SAMPLE_COUNT};
 pub use lookup_batch::{BatchLookup, LookupBatch, LookupId};
 pub use merge_step::MergeStep;
 pub use reader::{ReadJob, Reader, Undecided};
-pub use series::{PaddedRecord, RecordSeries, SUFFIX_PADDING_BYTES};
 pub use start_ids::{StartId, StartRecord};
 pub use store::{
     DiscardProgress, LogRetention, RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store,

@@ -9,7 +9,7 @@ mod witnesses;
 
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{
-    ConsensusMessage, FollowerStatus, LogPosition, Lsn, Nonce, ReplicaIndex, Term, Timestamp,
+    ConsensusMessage, FollowerStatus, LogPosition, Lsn, ReplicaIndex, Term, Timestamp,
 };
 use flushline_store::{LogRetention, ReadToken, WriteBatchBuilder};
 
@@ -50,7 +50,7 @@ pub struct Leader {
     phase: Phase,
     /// The other replicas.
     peers: Vec<Peer>,
-    witnesses: WitnessPeers,
+    pub witnesses: WitnessPeers,
     /// The position of the configuration whose members `peers` and `witnesses` hold.
     peers_position: Option<LogPosition>,
     reconfiguration: Reconfiguration,
@@ -213,13 +213,13 @@ impl Leader {
             .chain(self.witnesses.iter().map(|witness| (witness.index, witness.counted)));
         let flushed = peers.clone().chain([own]);
         let has_flushed = |member, lsn| flushed.clone().any(|it| it.0 == member && it.1 >= lsn);
-        let is_replicated = |&lsn: &Lsn| {
-            context.configuration().has_replica_quorum(|index| has_flushed(index, lsn))
-        };
         let is_saved = |&lsn: &Lsn| match &context.configuration().next {
             _ if Mutant::NonVoterCounts.is_active() => {
                 let holders = flushed.clone().filter(|(_, end)| *end >= lsn);
                 holders.count() >= context.membership().quorum_size()
+            }
+            _ if Mutant::CommitWithoutThirdVoter.is_active() => {
+                context.configuration().has_replica_quorum(|index| has_flushed(index, lsn))
             }
             Some(next) if Mutant::JointQuorumIgnored.is_active() => {
                 next.has_quorum(|index| has_flushed(index, lsn))
@@ -227,8 +227,6 @@ impl Leader {
             _ => context.configuration().has_quorum(|index| has_flushed(index, lsn)),
         };
         let candidates = flushed.clone().map(|(_, lsn)| lsn).filter(|&lsn| lsn > committed);
-        let replicated = (!self.witnesses.is_empty())
-            .then(|| candidates.clone().filter(is_replicated).max().unwrap_or(committed));
         if let Some(lsn) = candidates.filter(is_saved).max() {
             for (index, _) in peers.filter(|(_, end)| *end >= lsn) {
                 context.processes.assert_response_is_current(index);
@@ -244,20 +242,6 @@ impl Leader {
                 "a quorum of copies has committed entry {lsn}, which is of an earlier term"
             );
         }
-        // An entry of an earlier term can still be replaced, so its position may be unreachable as a floor.
-        self.witnesses.replicated =
-            replicated.filter(|&lsn| lsn >= self.first_lsn).unwrap_or_default();
-    }
-
-    /// Requires that `position` is not beyond the log.
-    pub fn handle_record_response(
-        &mut self,
-        context: &mut Context,
-        from: ReplicaIndex,
-        nonce: Nonce,
-        position: LogPosition,
-    ) {
-        self.witnesses.handle_response(context, from, nonce, position);
     }
 
     /// Handles a follower's message of this term.
@@ -274,7 +258,8 @@ impl Leader {
                 context.raft.handle_acknowledgement(from, flushed);
                 peer.snapshot_end_time.take_if(|_| flushed > Lsn(0));
                 if nonce == context.nonce && flushed <= context.raft.last_position().lsn {
-                    peer.counted = peer.counted.max(flushed);
+                    (peer.counted, peer.reported) =
+                        (peer.counted.max(flushed), peer.reported.max(flushed));
                     context.processes.record_response(from, nonce);
                 }
                 let configuration = context.raft.configurations().latest();
@@ -282,6 +267,11 @@ impl Leader {
                     context.read_rounds.handle_response(configuration, from, read_round);
                 let confirmed = confirmed.filter(|_| is_serving);
                 context.outputs.extend(confirmed.map(NodeOutput::ReadRoundConfirmed));
+            }
+            ConsensusMessage::FlushReport { flushed, .. }
+                if flushed <= context.raft.last_position().lsn =>
+            {
+                peer.reported = peer.reported.max(flushed);
             }
             ConsensusMessage::AppendRejection { rejected, hint, .. } => {
                 context.raft.handle_rejection(from, rejected, hint);
@@ -312,7 +302,7 @@ impl Leader {
 
     /// Asks every follower to acknowledge again: `index` may have forgotten another member's restart.
     pub fn handle_peer_restart(&mut self, context: &mut Context, index: ReplicaIndex) {
-        self.peers.iter_mut().for_each(|peer| peer.counted = Lsn(0));
+        self.peers.iter_mut().for_each(|peer| (peer.counted, peer.reported) = (Lsn(0), Lsn(0)));
         self.witnesses.discard_responses();
         self.heartbeat_deadline = context.now();
         if let Some(peer) = self.find_peer_mut(index) {
@@ -356,18 +346,10 @@ impl Leader {
             peer.send_appends(context, may_defer);
         }
         if !self.witnesses.is_empty() {
-            let is_third_replica_due = !may_defer && self.have_voters_flushed_frontier(context);
-            self.witnesses.send_due_requests(context, is_heartbeat, is_third_replica_due);
+            let progress = self.measure_replica_progress(context, may_defer);
+            self.witnesses.send_due_requests(context, progress, is_heartbeat);
         }
         self.advance_phase(context)
-    }
-
-    fn have_voters_flushed_frontier(&self, context: &Context) -> bool {
-        let frontier = context.raft.committed_lsn().max(self.first_lsn);
-        *context.raft.flushed_lsn() >= frontier
-            && (self.peers.iter()).all(|peer| {
-                peer.counted >= frontier || !context.configuration().is_voter(peer.index)
-            })
     }
 
     fn may_defer_appends(&mut self, context: &Context) -> bool {

@@ -18,6 +18,8 @@ pub struct Peer {
     pub last_response_time: Timestamp,
     /// The acknowledgement that counts toward a quorum: the last one since any member restarted.
     pub counted: Lsn,
+    /// The last flush report or acknowledgement since any member restarted. At least `counted`.
+    pub reported: Lsn,
     /// The most that an earlier process of the peer acknowledged in this term.
     pub discarded: Lsn,
     sent_round: ReadRound,
@@ -41,6 +43,7 @@ impl Peer {
             index,
             last_response_time: context.now(),
             counted: Lsn(0),
+            reported: Lsn(0),
             discarded: Lsn(0),
             sent_round: ReadRound(0),
             has_requested_snapshot: false,

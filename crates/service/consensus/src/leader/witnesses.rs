@@ -3,20 +3,28 @@
 //! An entry that two replicas have flushed lacks only a third voter. The third replica is preferred, because
 //! it writes the entry anyway. If it is late, the faster witness gets the position, and if that is late too,
 //! the others. A witness has one request in flight, so its load does not grow with that of the shard.
+//!
+//! A replica acknowledges an entry after two writes in turn, and reports it after the first. The witness's
+//! write therefore overlaps the second.
 
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     ConsensusMessage, FollowerStatus, LogPosition, Lsn, Nonce, RecordRequest, ReplicaIndex,
     Timestamp,
 };
 
+use super::Leader;
 use crate::context::Context;
+use crate::restore_evidence::RestoreEvidence;
 
 /// How long a commit waits for a third replica that has flushed all earlier commits.
 const THIRD_REPLICA_TIMEOUT: Duration = Duration::from_millis(1);
 /// How long a commit waits for the fastest witness.
 const FALLBACK_TIMEOUT: Duration = Duration::from_millis(3);
+/// The shortest interval of the requests to one witness while the leader saves CPU time by batching.
+const BATCH_INTERVAL: Duration = Duration::from_millis(3);
 /// In heartbeats: the interval of the requests to a witness that no commit needs.
 const IDLE_INTERVAL_FACTOR: u32 = 3;
 
@@ -35,11 +43,57 @@ pub struct WitnessPeer {
 #[derive(Default)]
 pub struct WitnessPeers {
     peers: Vec<WitnessPeer>,
-    /// An entry of the leader's term that a quorum of replicas has flushed, or 0.
-    pub replicated: Lsn,
-    /// An earlier value of `replicated` that is not committed, and when a witness gets it.
-    awaited_commit: Option<(Lsn, Timestamp)>,
+    /// A value of `ReplicaProgress::replicated` that is not covered, and when a witness gets it.
+    awaited_voter: Option<(Lsn, Timestamp)>,
     deadline: Option<Timestamp>,
+}
+
+/// Each LSN is that of an entry of the leader's term, or 0. An entry of an earlier term can still be
+/// replaced, so its position could be unreachable as a floor.
+#[derive(Clone, Copy)]
+pub struct ReplicaProgress {
+    /// A quorum of replicas has flushed the log up to here.
+    replicated: Lsn,
+    /// No witness is needed up to here: the entries are committed, or all voters have flushed them and no
+    /// quorum of replicas has acknowledged them yet.
+    covered: Lsn,
+    /// Every voter has flushed the last commit, and gets new entries at once.
+    is_third_replica_due: bool,
+}
+
+impl Leader {
+    pub(super) fn measure_replica_progress(
+        &self,
+        context: &Context,
+        may_defer: bool,
+    ) -> ReplicaProgress {
+        let (configuration, committed) = (context.configuration(), context.raft.committed_lsn());
+        let own_reported = context.raft.find_unmarked_lsn();
+        let own = (context.config.index, *context.raft.flushed_lsn(), own_reported);
+        let replicas = self.peers.iter().map(|it| (it.index, it.counted, it.reported)).chain([own]);
+        let voters = replicas.filter(|(index, ..)| configuration.is_voter(*index));
+        let find_quorum_lsn = |get_lsn: fn((ReplicaIndex, Lsn, Lsn)) -> Lsn| {
+            let is_replicated = |&lsn: &Lsn| {
+                configuration.has_replica_quorum(|index| {
+                    voters.clone().any(|voter| voter.0 == index && get_lsn(voter) >= lsn)
+                })
+            };
+            let candidates = voters.clone().map(get_lsn).filter(|&lsn| lsn > committed);
+            candidates.filter(is_replicated).max().unwrap_or(committed)
+        };
+        let mut replicated = find_quorum_lsn(|(_, _, reported)| reported);
+        if Mutant::UnreplicatedPositionRecorded.is_active() {
+            replicated = replicated.max(own_reported);
+        }
+        let lowest = voters.clone().map(|(_, _, reported)| reported).min().unwrap_or_default();
+        let is_acknowledged = find_quorum_lsn(|(_, counted, _)| counted) > committed;
+        let to_own_lsn = |lsn: Lsn| if lsn >= self.first_lsn { lsn } else { Lsn(0) };
+        ReplicaProgress {
+            replicated: to_own_lsn(replicated),
+            covered: to_own_lsn(if is_acknowledged { committed } else { committed.max(lowest) }),
+            is_third_replica_due: !may_defer && lowest >= committed.max(self.first_lsn),
+        }
+    }
 }
 
 impl WitnessPeers {
@@ -105,20 +159,21 @@ impl WitnessPeers {
         }
     }
 
-    /// `is_third_replica_due` says that every voter has the last commit, and gets new entries at once.
     pub fn send_due_requests(
         &mut self,
         context: &mut Context,
+        progress: ReplicaProgress,
         is_heartbeat: bool,
-        is_third_replica_due: bool,
     ) {
-        let (now, committed) = (context.now(), context.raft.committed_lsn());
-        self.awaited_commit.take_if(|(lsn, _)| *lsn <= committed);
+        let (now, ReplicaProgress { replicated, covered, .. }) = (context.now(), progress);
+        self.awaited_voter.take_if(|(lsn, _)| *lsn <= covered);
         self.deadline = None;
-        if self.replicated > committed {
-            let timeout = if is_third_replica_due { THIRD_REPLICA_TIMEOUT } else { Duration::ZERO };
-            let (_, time) = *self.awaited_commit.get_or_insert((self.replicated, now + timeout));
-            self.deadline = if now < time { Some(time) } else { self.request_commit(context) };
+        if replicated > covered {
+            let timeout =
+                if progress.is_third_replica_due { THIRD_REPLICA_TIMEOUT } else { Duration::ZERO };
+            let (_, time) = *self.awaited_voter.get_or_insert((replicated, now + timeout));
+            self.deadline =
+                if now < time { Some(time) } else { self.request_record(context, replicated) };
         }
         if !is_heartbeat {
             return;
@@ -130,24 +185,28 @@ impl WitnessPeers {
                 .last_request_time
                 .is_none_or(|time| now - time >= heartbeat * factor - heartbeat / 2)
             {
-                peer.send_request(context, self.replicated);
+                peer.send_request(context, replicated);
             }
         }
     }
 
     /// Sends `replicated` to the fastest voting witness that is not late, unless that has a request in flight.
-    /// Returns when it will be late.
-    fn request_commit(&mut self, context: &mut Context) -> Option<Timestamp> {
+    /// Returns when to try again.
+    fn request_record(&mut self, context: &mut Context, replicated: Lsn) -> Option<Timestamp> {
         let get_deadline = |peer: &WitnessPeer| Some(peer.in_flight?.1 + FALLBACK_TIMEOUT);
         let candidates = self.peers.iter_mut().filter(|peer| {
             let mut memberships = context.configuration().iter_memberships();
             memberships.any(|membership| membership.witnesses.contains(&peer.index))
-                && peer.counted < self.replicated
+                && peer.counted < replicated
                 && get_deadline(peer).is_none_or(|deadline| context.now() < deadline)
         });
         let peer = candidates.min_by_key(|peer| peer.latency)?;
         if peer.in_flight.is_none() {
-            peer.send_request(context, self.replicated);
+            let batch_end = peer.last_request_time.map(|time| time + BATCH_INTERVAL);
+            if context.is_batching && Some(context.now()) < batch_end {
+                return batch_end;
+            }
+            peer.send_request(context, replicated);
         }
         get_deadline(peer)
     }
@@ -177,10 +236,17 @@ impl WitnessPeer {
 /// Asks `witness` to record the current term, and its entry at `lsn` unless that is 0.
 pub fn send_record_request(context: &mut Context, witness: ReplicaIndex, lsn: Lsn) {
     let term = context.raft.term();
+    let to_position =
+        |lsn| if lsn > Lsn(0) { LogPosition { term, lsn } } else { LogPosition::default() };
+    // The disks with the lost entries may return, and must then find no committed entry that they lack.
+    let has_frontier = lsn > Lsn(0)
+        && context.raft.store().log().get_term(context.raft.committed_lsn()) == Some(term)
+        && RestoreEvidence::find_lost_entries(context).is_none();
     let request = RecordRequest {
         term,
         nonce: context.nonce,
-        position: if lsn > Lsn(0) { LogPosition { term, lsn } } else { LogPosition::default() },
+        position: to_position(lsn),
+        frontier: to_position(if has_frontier { context.raft.committed_lsn() } else { Lsn(0) }),
         configuration: Box::new(context.raft.configurations().find_up_to(lsn).clone()),
     };
     context.send_message(witness, ConsensusMessage::RecordRequest(request));

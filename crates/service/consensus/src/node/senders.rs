@@ -1,7 +1,8 @@
 //! Decides whose messages count, and reacts to the restarts that they reveal.
 
 use flushline_protocol::{
-    ConsensusMessage, Era, Membership, Nonce, ProcessList, ReplicaIndex, RestartResponse,
+    ConsensusMessage, Era, LogPosition, Membership, Nonce, ProcessList, ReplicaIndex,
+    RestartResponse,
 };
 
 use super::{Node, State};
@@ -124,6 +125,7 @@ impl Node {
             is_disk_current: self.context.restore_evidence.is_disk_current,
             configuration: Box::new(raft.configurations().find_up_to(*raft.flushed_lsn()).clone()),
             acknowledged: self.state.as_leader().map(|leader| leader.get_discarded_lsn(from)),
+            frontier: LogPosition::default(),
             samples: if self.has_data() {
                 sample_log(&self.context, flushed.last.lsn)
             } else {

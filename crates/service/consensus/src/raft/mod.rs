@@ -109,6 +109,15 @@ impl Raft {
         FlushedLsn(self.flushed)
     }
 
+    /// Like [`Self::flushed_lsn`], but including a flush that the watermark does not cover yet.
+    pub fn find_unmarked_lsn(&self) -> Lsn {
+        let state = self.store.unmarked_flushed_state();
+        let is_current = self.flushed > Lsn(0)
+            && state.hard_state == self.hard_state
+            && self.store.log().contains(state.last);
+        if is_current { self.flushed.max(state.last.lsn) } else { self.flushed }
+    }
+
     pub fn committed_lsn(&self) -> Lsn {
         self.committed
     }

@@ -9,6 +9,7 @@ mod record;
 use std::collections::BTreeMap;
 
 use flushline_device::{IoCommand, IoCompletion, IoError, IoId, IoRequest};
+use flushline_faults::Mutant;
 use flushline_protocol::{
     Configuration, ConsensusMessage, LogPosition, LogStatus, Nonce, RecordRequest, ReplicaIndex,
     RestartResponse, Role, Term, Timestamp,
@@ -59,6 +60,7 @@ impl Witness {
         let blank = WitnessRecord {
             term: Term(0),
             position: LogPosition::default(),
+            frontier: LogPosition::default(),
             configuration: Configuration::new(context.config.replica_count),
         };
         let mut witness = Self {
@@ -126,11 +128,16 @@ impl Witness {
                     configuration: Box::new(self.durable.configuration.clone()),
                     acknowledged: None,
                     samples: Vec::new(),
+                    frontier: self.durable.frontier,
                 };
                 context.send_message(from, ConsensusMessage::RestartResponse(response));
             }
             ConsensusMessage::RecordRequest(request) if self.phase == Phase::Open => {
-                let RecordRequest { term, nonce, position, configuration } = request;
+                let RecordRequest { term, nonce, position, frontier, configuration } = request;
+                self.requested.frontier =
+                    std::cmp::max_by_key(frontier, self.requested.frontier, |it| {
+                        (it.term.era(), it.lsn)
+                    });
                 self.requested.term = self.requested.term.max(term);
                 if position > self.requested.position {
                     (self.requested.position, self.requested.configuration) =
@@ -139,6 +146,8 @@ impl Witness {
                 let waiter = Waiter { nonce, term, position };
                 if self.durable.covers(waiter) {
                     self.durable.send_response(context, from, nonce);
+                } else if Mutant::WitnessAnswersBeforeWrite.is_active() {
+                    self.requested.send_response(context, from, nonce);
                 } else {
                     self.waiters.insert(from, waiter);
                 }
@@ -209,7 +218,7 @@ impl Witness {
     }
 
     pub fn get_status(&self) -> LogStatus {
-        let WitnessRecord { term, position, configuration } = self.durable.clone();
+        let WitnessRecord { term, position, configuration, .. } = self.durable.clone();
         LogStatus {
             role: match self.phase {
                 Phase::Reading | Phase::Rewriting => Role::Recovering,
@@ -234,7 +243,8 @@ impl WitnessRecord {
     }
 
     fn send_response(&self, context: &mut Context, to: ReplicaIndex, nonce: Nonce) {
-        let Self { term, position, .. } = *self;
-        context.send_message(to, ConsensusMessage::RecordResponse { term, nonce, position });
+        let Self { term, position, frontier, .. } = *self;
+        context
+            .send_message(to, ConsensusMessage::RecordResponse { term, nonce, position, frontier });
     }
 }

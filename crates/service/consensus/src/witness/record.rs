@@ -27,6 +27,9 @@ pub struct WitnessRecord {
     pub term: Term,
     /// The highest position of any request. 0:0 on a disk without data.
     pub position: LogPosition,
+    /// The committed entry with the highest LSN of the latest era. Within an era, only a history that has
+    /// lost saved entries commits a lower one later, and it must not erase that evidence.
+    pub frontier: LogPosition,
     /// The last one up to `position`.
     pub configuration: Configuration,
 }
@@ -70,7 +73,7 @@ impl WitnessRecord {
             return Err(ForeignContent::Unknown);
         }
         Ok(record.map(|(_, record)| record).filter(|record| {
-            is_valid_state(record.term, record.position)
+            [record.position, record.frontier].iter().all(|&it| is_valid_state(record.term, it))
                 && is_valid_configuration(&record.configuration)
         }))
     }
@@ -97,7 +100,8 @@ mod tests {
 
     fn build_record() -> WitnessRecord {
         let position = LogPosition { term: Term(3), lsn: Lsn(900) };
-        WitnessRecord { term: Term(4), position, configuration: Configuration::new(3) }
+        let frontier = LogPosition { lsn: Lsn(100), ..position };
+        WitnessRecord { term: Term(4), position, frontier, configuration: Configuration::new(3) }
     }
 
     #[test]
@@ -106,7 +110,7 @@ mod tests {
         let [identity, record] = [0, RECORD_OFFSET as usize].map(|offset| &disk[offset..][..508]);
         assert!(identity.starts_with(b"FLWITNS1\x07\0\0\0\0\0\0\0\x02\x01\xff\0"));
         assert_eq!(record[64..83], identity[..19]);
-        assert_eq!(record[83..98], [4, 3, 0x84, 7, 0, 0, 0, 3, 0, 1, 2, 0, 0, 3, 0]);
+        assert_eq!(record[83..100], [4, 3, 0x84, 7, 3, 100, 0, 0, 0, 3, 0, 1, 2, 0, 0, 3, 0]);
     }
 
     #[test]
@@ -122,7 +126,8 @@ mod tests {
             ..Membership::new(1)
         };
         let configuration = Configuration { position, next: Some(membership.clone()), membership };
-        let record = WitnessRecord { term: position.term, position, configuration };
+        let record =
+            WitnessRecord { term: position.term, position, frontier: position, configuration };
         assert_eq!(WitnessRecord::decode(&build_disk(&record), OWNER), Ok(Some(record)));
     }
 

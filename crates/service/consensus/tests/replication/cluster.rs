@@ -422,7 +422,7 @@ impl Cluster {
         match output {
             NodeOutput::Disk(request) => replica.drive.submit(self.now, request),
             NodeOutput::Message { to, message, processes } => {
-                check_claim(self.get_node(index), to, message.to_claim());
+                check_claim(self.get_node(index), to, &message);
                 *self.network.sent_counts.entry(message.type_name()).or_default() += 1;
                 for receiver in 0..self.replicas.len() {
                     if self.replicas[receiver].config.index == to
@@ -505,7 +505,8 @@ impl Replica {
 }
 
 /// Compares a message with the sender's flushed state, unless that is already of a later term.
-fn check_claim(sender: &Node, to: ReplicaIndex, claim: ConsensusClaim) {
+fn check_claim(sender: &Node, to: ReplicaIndex, message: &ConsensusMessage) {
+    let claim = message.to_claim();
     if !sender.is_store_open() {
         if let ConsensusClaim::FlushedState { term, position } = claim {
             let status = sender.get_status();
@@ -517,7 +518,10 @@ fn check_claim(sender: &Node, to: ReplicaIndex, claim: ConsensusClaim) {
         }
         return;
     }
-    let flushed = sender.store().flushed_state();
+    let flushed = match message {
+        ConsensusMessage::FlushReport { .. } => sender.store().unmarked_flushed_state(),
+        _ => sender.store().flushed_state(),
+    };
     let (term, is_covered) = match claim {
         ConsensusClaim::Acknowledgement { term, lsn } => (term, lsn <= flushed.last.lsn),
         ConsensusClaim::Vote { term } => (term, flushed.hard_state.vote == Some(to)),

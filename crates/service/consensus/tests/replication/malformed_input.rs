@@ -65,6 +65,7 @@ impl MessageGenerator<'_> {
                 is_disk_current: flag,
                 configuration,
                 acknowledged: Some(lsn),
+                frontier: position,
             }),
             9 => ConsensusMessage::SnapshotRequest { term, is_final: flag },
             10 => ConsensusMessage::SnapshotResponse {

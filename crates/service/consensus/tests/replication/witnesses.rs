@@ -122,7 +122,7 @@ fn empty_replica_is_rebuilt_while_another_is_absent() {
 }
 
 #[test]
-fn rollback_of_all_replicas_stops_the_shard_until_it_is_forced() {
+fn witness_reveals_the_rollback_of_all_replicas_until_an_era_begins() {
     let mut cluster = start_with_witnesses(4, 2);
     power_off_all(&mut cluster);
     (0..3).for_each(|index| cluster.apply_disk_fault(index, DriveFault::SaveImage));
@@ -137,18 +137,23 @@ fn rollback_of_all_replicas_stops_the_shard_until_it_is_forced() {
         cluster.replicas[index].config = config;
     }
     cluster.oracle = oracle;
+    cluster.load_interval = None;
     start_all_except(&mut cluster, 4);
-    cluster.run_for(millis(5000));
-    for index in 0..3 {
-        let status = cluster.get_node(index).get_status();
-        assert!(status.leader.is_none() && status.awaited_replicas.contains(&WITNESSES[0]));
+    // The evidence outlasts the leader's own records.
+    for _ in 0..2 {
+        let leader = cluster.wait_for_leader();
+        let lsns = cluster.get_node(leader).find_lost_entries().unwrap();
+        assert!(lsns.end().0 > lsns.start().0 + 5, "{lsns:?}");
+        cluster.run_for(millis(500));
+        power_off_all(&mut cluster);
+        start_all_except(&mut cluster, 4);
     }
-    for index in 0..3 {
-        cluster.kill_process(index);
-        cluster.replicas[index].config.override_restart_rule = true;
-    }
+    let (leader, now) = (cluster.wait_for_leader(), cluster.now);
+    cluster.get_node(leader).start_era(now);
     cluster.start_all();
     cluster.check_convergence();
+    let leader = cluster.wait_for_leader();
+    assert_eq!(cluster.get_node(leader).find_lost_entries(), None);
 }
 
 #[test]

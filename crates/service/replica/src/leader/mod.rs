@@ -223,6 +223,8 @@ impl Leader {
                 self.scheduler.wake_waiters(Pong(shard));
             }
             if self.is_loaded {
+                // The next tick repeats it if the log has no space.
+                _ = self.as_peer_checker(context).check_witnesses();
                 self.as_participant(context).mark_overdue_prepares();
                 self.as_participant(context).wound_blocking_prepares();
                 // A second's worth of decisions can exceed the reserve of a small disk.

@@ -27,6 +27,12 @@ impl Store {
         self.watermark.reported_prefix.state
     }
 
+    /// Like [`Self::flushed_state`], one write earlier. It survives a power loss, but damage to its last
+    /// entries may go undetected.
+    pub fn unmarked_flushed_state(&self) -> FlushedState {
+        self.log_writer.flushed.state
+    }
+
     /// Returns the watermark for the write of the superblock that the caller submits next.
     pub(super) fn advance_watermark(&mut self) -> u64 {
         self.scrubber.ignore_superblock_read();

@@ -9,7 +9,7 @@ use flushline_replica::ServerCore;
 pub struct LostDataAudit {
     /// The process started on an empty disk, or has told a peer that it has no data.
     pub has_no_data: bool,
-    /// It was forced to start, has erased a log that it knows, or may have installed a snapshot.
+    /// It was forced to start, has erased a log that it knows, or may have a snapshot or a record.
     pub is_exempt: bool,
     /// The peers with any restart response without `has_lost_data`.
     intact_peers: BTreeSet<ReplicaIndex>,
@@ -30,6 +30,10 @@ impl LostDataAudit {
     ) {
         match message {
             ConsensusMessage::SnapshotChunk(chunk) => self.is_exempt |= chunk.is_last,
+            // A witness has data from its first record on, and never votes.
+            ConsensusMessage::RecordRequest(request) => {
+                self.is_exempt |= request.position.lsn.0 > 0
+            }
             ConsensusMessage::RestartResponse(response) => {
                 match response.has_lost_data {
                     true => self.degraded_peers.insert(from),

@@ -31,11 +31,27 @@ pub struct PeerChecker<'a> {
 }
 
 impl PeerChecker<'_> {
-    /// Loads the stored checks, adds one for each peer after a restart of the shard or in a new era, and asks.
     pub fn start_peer_checks(&mut self) -> TaskResult {
-        if self.state.rollback_detector.grant_time.is_some() {
-            return Ok(());
+        if self.state.rollback_detector.grant_time.is_none() {
+            self.load_peer_checks()?;
         }
+        self.check_witnesses()
+    }
+
+    /// Stores a failed check, under the shard's own id, once a witness has shown a rollback.
+    pub fn check_witnesses(&mut self) -> TaskResult {
+        let shard = self.context.config.shard;
+        if self.state.rollback_detector.is_checked(shard)
+            && let Some(lsns) = self.context.node.find_lost_entries()
+        {
+            let (restart_lsn, known_lsn) = lsns.into_inner();
+            self.store_result(shard, Some(Rollback { peer: shard, known_lsn, restart_lsn }))?;
+        }
+        Ok(())
+    }
+
+    /// Loads the stored checks, adds one for each peer after a restart of the shard or in a new era, and asks.
+    fn load_peer_checks(&mut self) -> TaskResult {
         let peer_lsns = self.read_table(Table::PeerLsn)?;
         let mut checks = self.read_table(Table::PeerCheck)?;
         let (shard, shard_count) = (self.context.config.shard, self.context.config.shard_count);
@@ -130,16 +146,20 @@ impl PeerChecker<'_> {
         let Some(restart_lsn) = check.and_then(|check| check.get_restart_lsn()) else {
             return Ok(());
         };
+        let rollback = Rollback { peer, known_lsn, restart_lsn };
+        self.store_result(peer, (known_lsn >= restart_lsn).then_some(rollback))
+    }
+
+    fn store_result(&mut self, peer: ShardId, rollback: Option<Rollback>) -> TaskResult {
         let mut draft = self.state.draft_entry(self.context, &[])?;
         let (key, checks) =
             (build_key(Table::PeerCheck, peer), &mut self.state.rollback_detector.checks);
-        if known_lsn < restart_lsn {
-            draft.delete(&key);
-            checks.remove(&peer);
-        } else {
-            let rollback = Rollback { peer, known_lsn, restart_lsn };
+        if let Some(rollback) = rollback {
             draft.put(&key, &PeerCheck::Failed(rollback));
             checks.insert(peer, PeerCheck::Failed(rollback));
+        } else {
+            draft.delete(&key);
+            checks.remove(&peer);
         }
         self.state.rollback_detector.last_check_lsn =
             self.state.append_entry(self.context, &EntryLabel::Internal, draft).lsn;

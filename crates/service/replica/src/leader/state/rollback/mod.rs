@@ -5,7 +5,8 @@
 //! So does the first leader of an era, whose process may have outlived the entries that were abandoned.
 //!
 //! Invariant: while a peer's check is stored, that peer learns no LSN from after the restart. So if
-//! it knows one that high, this shard has lost saved entries.
+//! it knows one that high, this shard has lost saved entries. So it has if one of its own witnesses
+//! knows a committed entry that the leader lacks.
 //!
 //! A shard that cannot prove that it runs on its current disks serves nothing until every check has
 //! passed, and then begins an era. An operator ends that wait by beginning the era earlier. Its own answers are
@@ -248,6 +249,7 @@ impl RollbackDetector {
     /// Whether entries may have been lost in the current era, so that a disk that has them could return.
     pub fn has_unfenced_rollback(&self, context: &ReplicaContext) -> bool {
         self.needs_era
+            || context.node.find_lost_entries().is_some()
             || self.checks.values().any(|check| matches!(check, PeerCheck::Required(_)))
             || self.find_rollback().is_some_and(|rollback| {
                 let last_lsn = Lsn(rollback.restart_lsn.0.saturating_sub(1));
