@@ -145,7 +145,7 @@ These changes came with the [client's state for large backlogs](client-state.md)
 |---|---|
 | `large_session_expires_operations_on_time_without_a_retry_scan_per_deadline` expects five bursts of 32 retransmissions, one for each scan, instead of three bursts of any size. A silent shard now gets 32 per scan, so older requests are still due at the first two. | Not yet checked by a second reader. |
 
-These changes came with the [checker under faults](checker-under-faults.md).
+These changes came with the [witnesses](availability.md).
 
 | Change | Finding |
 |---|---|
@@ -158,3 +158,6 @@ These changes came with the overlapping faults of [failover tests](failover-test
 | `invalid_test_is_refused_with_its_key` rejects `shards` instead of `at_s`, which a failover test now accepts, and has four more cases. The etcd test sets `catch_up_timeout_s` to the former default of 3 s. | Not yet checked by a second reader. |
 | The check of `concurrent_writes.py` reads the middle byte of each write instead of its first. | Not yet checked by a second reader. |
 | `disk serve` exits with 3 after two long writes that meet inside a sector if they are asynchronous, or come from a loop device or an untraceable writer. It told them apart before, but kept nothing in flight. | Not yet checked by a second reader. |
+| Scenarios with several shards of three replicas run with two witnesses for each, which is the new default. Their lines are unchanged. `vote-to-deposed-leader.scenario` sets `placement.witnesses=0`, because its deposed leader must not learn of its successor. | Not yet checked by a second reader. |
+| The golden lines of `RestartResponse` have its new last field, within wire version 5. | Not yet checked by a second reader. |
+| Two profiles with witnesses take 4.4% of the seeds of `simulation.toml`, all of which had no profile. | Not yet checked by a second reader. |

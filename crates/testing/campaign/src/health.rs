@@ -35,7 +35,7 @@ impl CatchUpTarget {
     }
 
     /// Whether a witness with `status` has recorded the target, in the term of `leader`.
-    pub(crate) fn is_recorded(&self, status: &ReplicaStatus, leader: &ReplicaStatus) -> bool {
+    pub fn is_recorded(&self, status: &ReplicaStatus, leader: &ReplicaStatus) -> bool {
         status.log.role == Role::Witness
             && !status.is_frozen
             && status.log.term == leader.log.term

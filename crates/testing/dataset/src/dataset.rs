@@ -2,11 +2,9 @@
 //!
 //! On each shard, the inode numbers of the files follow those of the directories.
 
-use std::ops::ControlFlow;
-
-use flushline_history::{EntryVisitor, InitialNamespace};
+use flushline_history::InitialNamespace;
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, EntryRef, FileKind, InodeId, Name, NameRef, ShardId,
+    Attributes, Child, DirectoryEntry, FileKind, Inode, InodeId, Name, ShardId,
 };
 use flushline_random::{Random, derive_seed};
 
@@ -58,7 +56,6 @@ enum Children {
 }
 
 impl Listing {
-    #[inline(always)]
     pub fn get_child(&self, index: u64) -> Child {
         match &self.children {
             Children::Directories(run) => {
@@ -127,7 +124,7 @@ impl Dataset {
     }
 
     pub fn append_file_name(&self, leaf: &LeafDirectory, index: u64, buffer: &mut Vec<u8>) {
-        self.get_file_names(leaf).append_name(index, buffer);
+        self.get_file_names(leaf).visit_names(index..index + 1, buffer, |_, _| {});
     }
 
     pub(crate) fn count_directories(&self, shard: ShardId) -> u64 {
@@ -201,18 +198,18 @@ impl Dataset {
 }
 
 impl InitialNamespace for Dataset {
-    fn get_attributes(&self, id: InodeId) -> Option<Attributes> {
+    fn get_inode(&self, id: InodeId) -> Option<Inode> {
         let Some(file_index) = id.number().checked_sub(self.tree.numbers.end) else {
-            return self.get_directory_attributes(id);
+            return self.get_directory_attributes(id).map(Inode::from);
         };
         (file_index < self.count_files(id.shard())).then(|| {
             let files = self.get_file_run(id.shard(), self.sizes.find_leaf(file_index));
-            files.get_attributes(id.0 - files.first_id.0)
+            files.get_attributes(id.0 - files.first_id.0).into()
         })
     }
 
     fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        let listing = NameSequence::may_contain(name).then(|| self.get_listing(parent))??;
+        let listing = self.get_listing(parent)?;
         Some(listing.get_child(listing.names.find_index(name)?))
     }
 
@@ -220,22 +217,18 @@ impl InitialNamespace for Dataset {
         self.tree.get_parent(directory)
     }
 
-    fn visit_entries(
+    fn list_entries(
         &self,
         directory: InodeId,
         after: Option<&Name>,
-        visit: EntryVisitor,
-    ) -> ControlFlow<()> {
-        let Some(listing) = self.get_listing(directory) else { return ControlFlow::Continue(()) };
+        limit: usize,
+    ) -> Vec<DirectoryEntry> {
+        let Some(listing) = self.get_listing(directory) else { return Vec::new() };
         let first_index = after.map_or(0, |name| listing.names.count_through(name));
-        let mut buffer = Vec::new();
-        let mut writer = listing.names.start_writer(first_index, &mut buffer);
-        (first_index..listing.names.count).try_for_each(|index| {
-            let (_, end) = writer.write_next_name();
-            let name =
-                NameRef::new(&writer.get_buffer()[..end]).expect("generated names are valid");
-            visit(EntryRef { name, child: listing.get_child(index) })
-        })
+        (first_index..listing.names.count)
+            .take(limit)
+            .map(|index| listing.get_entry(index))
+            .collect()
     }
 
     fn count_shards(&self) -> u16 {

@@ -12,7 +12,6 @@ mod scan_diff;
 mod section;
 mod sizes;
 mod spread;
-mod stored_records;
 mod stored_section;
 mod tree;
 

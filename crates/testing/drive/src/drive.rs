@@ -55,6 +55,7 @@ pub enum DriveFault {
     },
     /// Ends withholding, or cancels its trigger.
     ReleaseCompletions,
+    /// On a drive that has never had a flush, such as a witness's, a write with FUA fails instead.
     FailNextFlush,
     /// See [`DiskModel::fail_flush_dropping_writes`].
     FailNextFlushDroppingWrites,
@@ -135,6 +136,7 @@ pub struct Drive {
     /// The dirty sectors of the last power loss. The checker verifies every read of them.
     crashed_sectors: RangeSet<u64>,
     is_powered: bool,
+    has_had_flush: bool,
     faults: ActiveFaults,
     allocated_offset: u64,
     read_tracker: ReadTracker,
@@ -156,6 +158,7 @@ impl Drive {
             crashed_sectors: RangeSet::new(),
             model: DiskModel::new(image, config.atomic_unit).with_destaging_seed(config.seed),
             is_powered: true,
+            has_had_flush: false,
             faults: ActiveFaults::default(),
             allocated_offset: 0,
             read_tracker: ReadTracker::default(),
@@ -190,14 +193,17 @@ impl Drive {
     /// Completes the commands that are due.
     pub fn advance(&mut self, now: Timestamp) {
         while let Some(key @ (_, id)) = self.find_next_command().filter(|(due, _)| *due <= now) {
+            let waits_for_medium = self.flushes.contains_key(&key);
             let command = self.transfers.remove(&key).or_else(|| self.flushes.remove(&key));
             let (io_id, kind) = command.expect("the next command is in a schedule");
+            self.has_had_flush |= kind == CommandKind::Flush;
+            let is_flush = kind == CommandKind::Flush || waits_for_medium && !self.has_had_flush;
             let error = match kind {
                 CommandKind::Read { is_readable: false, .. } => {
                     Some(IoError::Failed("injected read error".into()))
                 }
                 CommandKind::Write if self.faults.is_full => Some(IoError::NoSpace),
-                CommandKind::Flush if std::mem::take(&mut self.faults.fails_next_flush) => {
+                _ if is_flush && std::mem::take(&mut self.faults.fails_next_flush) => {
                     Some(IoError::Failed("injected flush failure".into()))
                 }
                 _ => None,

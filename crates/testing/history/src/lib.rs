@@ -10,7 +10,6 @@ mod log_mark;
 mod run_directory;
 mod stored_status;
 mod stream;
-mod visitor;
 
 pub use backup::{RestoredShard, hash_record};
 pub use clock_map::ClockMap;
@@ -18,11 +17,10 @@ pub use event::*;
 pub use flushline_protocol::{
     ClientEvent, Completion, EntryLabel, PageDigest, ReplyClass, Sent, ServerEvent,
 };
-pub use initial::{EntryVisitor, InitialNamespace, collect_entries};
+pub use initial::InitialNamespace;
 pub use log_mark::LogMark;
 pub use run_directory::RunDirectory;
 pub use stream::{
     HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamFollower, StreamReader,
     StreamWriter,
 };
-pub use visitor::{EventVisitor, take_value};

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use flushline_campaign::{Campaign, Fault, FaultCommand, Override};
+use flushline_protocol::ReplicaId;
 
 use crate::expansion::{Matrix, Row, expand_ranges, substitute_parameters};
 use crate::statement::{ClusterCommand, ReplicaCommand, Statement, StatementParser};
@@ -29,6 +30,7 @@ pub struct Case {
     pub row_number: usize,
     row: Row,
     pub(crate) campaign: Campaign,
+    pub(crate) witnesses: Vec<ReplicaId>,
     pub(crate) lines: Vec<Arc<Line>>,
 }
 
@@ -120,7 +122,8 @@ impl<'a> Sections<'a> {
         for (row_number, row) in (1..).zip(rows) {
             let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
             let campaign = Campaign { name, ..self.build_campaign(&row)? };
-            let mut case = Case { path: path.into(), row_number, row, campaign, lines: Vec::new() };
+            let (witnesses, lines) = (campaign.list_witnesses(), Vec::new());
+            let mut case = Case { path: path.into(), row_number, row, campaign, witnesses, lines };
             for &(number, text) in &self.statements {
                 case.add_lines(&mut parser, number, text).map_err(|message| (number, message))?;
             }
@@ -136,12 +139,20 @@ impl<'a> Sections<'a> {
             overrides
                 .push(text.parse::<Override>().map_err(|message| (number, message.to_owned()))?);
         }
-        Campaign::parse_text("", BASE_CAMPAIGN, &overrides).map_err(|error| {
-            let is_cause =
-                |setting| format!("--set {setting}").starts_with(&format!("{}=", error.location));
-            let index = overrides.iter().position(is_cause).unwrap_or(0);
-            (self.settings[index].0, error.message)
-        })
+        let mut campaign =
+            Campaign::parse_text("", BASE_CAMPAIGN, &overrides).map_err(|error| {
+                let is_cause = |setting| {
+                    format!("--set {setting}").starts_with(&format!("{}=", error.location))
+                };
+                let index = overrides.iter().position(is_cause).unwrap_or(0);
+                (self.settings[index].0, error.message)
+            })?;
+        // Each replica has a machine of its own, so those of another shard can host the witnesses.
+        let Campaign { cluster, placement, .. } = &mut campaign;
+        if cluster.shards > 1 && cluster.replicas == 3 && placement.machines.is_none() {
+            placement.witnesses.get_or_insert(2);
+        }
+        Ok(campaign)
     }
 }
 
@@ -160,7 +171,8 @@ impl Case {
         text: &str,
     ) -> Result<(), String> {
         for text in expand_ranges(&substitute_parameters(text, &self.row)?)? {
-            let statement = parser.parse_statement(&text, self.campaign.get_final_cluster());
+            let statement =
+                parser.parse_statement(&text, self.campaign.get_final_cluster(), &self.witnesses);
             let statement = statement.map_err(|message| format!("`{text}`: {message}"))?;
             // The checker takes the final size of the cluster from the campaign.
             if let Statement::Replicas { command: ReplicaCommand::Fault(command), .. } = &statement

@@ -7,7 +7,7 @@ use clap::{Command, Subcommand};
 use flushline_campaign::{
     ActionResult, BackupStep, ClusterConfig, CrashPointPattern, FaultCommand,
 };
-use flushline_protocol::{Name, parse_mode};
+use flushline_protocol::{Name, ReplicaId, parse_mode};
 
 use crate::expansion::is_name_character;
 use crate::outcome::Expectation;
@@ -294,6 +294,7 @@ impl StatementParser {
         &mut self,
         text: &str,
         cluster: ClusterConfig,
+        witnesses: &[ReplicaId],
     ) -> Result<Statement, String> {
         let split_words = |text| shlex::split(text).ok_or("expected a closing quote");
         let Some((subject, rest)) = text.split_once(':') else {
@@ -303,7 +304,7 @@ impl StatementParser {
         let is_optional = words.first().is_some_and(|word| word == "try");
         words.drain(..usize::from(is_optional));
         if is_target(subject) {
-            let targets = parse_targets(subject, cluster)?;
+            let targets = parse_targets(subject, cluster, witnesses)?;
             let result = words
                 .iter()
                 .position(|word| word == "->")

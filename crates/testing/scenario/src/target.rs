@@ -1,4 +1,4 @@
-//! The replicas that a line addresses.
+//! The members that a line addresses.
 
 use flushline_campaign::ClusterConfig;
 use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
@@ -12,7 +12,8 @@ pub struct Target {
 
 #[derive(Clone, Copy)]
 pub enum Selector {
-    All,
+    Replicas,
+    Witnesses,
     Index(ReplicaIndex),
     Role(Role),
 }
@@ -26,6 +27,19 @@ pub enum Role {
     Followers,
     /// The leader and the most advanced followers that complete a majority.
     Quorum,
+}
+
+impl Target {
+    /// False if the target names witnesses, and none of `witnesses` is among them.
+    fn has_its_witness(self, witnesses: &[ReplicaId]) -> bool {
+        match self.selector {
+            Selector::Witnesses => witnesses.iter().any(|witness| witness.shard == self.shard),
+            Selector::Index(index) if index >= ReplicaIndex::from_witness_number(1) => {
+                witnesses.contains(&ReplicaId { shard: self.shard, index })
+            }
+            _ => true,
+        }
+    }
 }
 
 impl Role {
@@ -46,32 +60,48 @@ pub fn is_target(subject: &str) -> bool {
         || subject.split('.').next() == Some("all")
 }
 
-/// Parses a list such as `s0,s1r2,s3.leader` or `all.follower`.
-pub fn parse_targets(text: &str, cluster: ClusterConfig) -> Result<Vec<Target>, String> {
+/// Parses a list such as `s0,s1r2,s2w0,s3.leader` or `all.follower`. `witnesses` are those of the cluster.
+pub fn parse_targets(
+    text: &str,
+    cluster: ClusterConfig,
+    witnesses: &[ReplicaId],
+) -> Result<Vec<Target>, String> {
     let mut targets = Vec::new();
     for item in text.split(',').map(str::trim) {
-        targets.extend(parse_item(item, cluster).ok_or_else(|| {
+        let parsed = parse_item(item, cluster).ok_or_else(|| {
             format!(
-                "expected `all` or a shard from s0 to s{}, alone or followed by r0 to r{} or by .{}; \
+                "expected `all` or a shard from s0 to s{}, alone or followed by r0 to r{}, w0, w1 or .{}, .witnesses; \
                  found `{item}` (`set cluster.shards=N` and `set cluster.replicas=N` size the cluster)",
                 cluster.shards - 1,
                 cluster.replicas - 1,
                 Role::VARIANTS.join(", ."),
             )
-        })?);
+        })?;
+        if !parsed.iter().all(|target| target.has_its_witness(witnesses)) {
+            return Err(format!(
+                "the cluster has no witness `{item}`; `set placement.witnesses=2` gives each shard two"
+            ));
+        }
+        targets.extend(parsed);
     }
     Ok(targets)
 }
 
 fn parse_item(item: &str, cluster: ClusterConfig) -> Option<Vec<Target>> {
-    let (shards, selector) = match (item.split_once('.'), item.split_once('r')) {
-        (Some((shards, role)), _) => (shards, Selector::Role(role.parse().ok()?)),
-        (_, Some((shards, index))) => {
-            let index = index.parse().ok().filter(|&index| index < cluster.replicas)?;
-            (shards, Selector::Index(ReplicaIndex(index)))
-        }
-        _ => (item, Selector::All),
-    };
+    let (shards, selector) =
+        match (item.split_once('.'), item.split_once('r'), item.split_once('w')) {
+            (Some((shards, "witnesses")), ..) => (shards, Selector::Witnesses),
+            (Some((shards, role)), ..) => (shards, Selector::Role(role.parse().ok()?)),
+            (_, Some((shards, index)), _) => {
+                let index = index.parse().ok().filter(|&index| index < cluster.replicas)?;
+                (shards, Selector::Index(ReplicaIndex(index)))
+            }
+            (.., Some((shards, number))) => {
+                let number = number.parse().ok().filter(|&number| number < 2)?;
+                (shards, Selector::Index(ReplicaIndex::from_witness_number(number)))
+            }
+            _ => (item, Selector::Replicas),
+        };
     let needs_follower = matches!(selector, Selector::Role(Role::Follower | Role::Followers));
     let shards =
         cluster.list_shards().filter(|shard| shards == "all" || shards == format!("s{shard}"));

@@ -50,6 +50,7 @@ fn invalid_line_is_rejected_with_its_number_and_the_accepted_values() {
         ("c{1..2}: create /f{1..3}", "ranges of one length"),
         ("c1: create /f{0..4000000000}", "expected 1 to 20000"),
         ("s1: kill", "from s0 to s0"),
+        ("s0w0: kill", "set placement.witnesses=2"),
         ("s0.chief: kill", ".leader, .follower"),
         ("s0: power-off --strategy none", "lose-all"),
         ("s0: drop craete", "create-reply"),

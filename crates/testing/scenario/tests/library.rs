@@ -68,6 +68,11 @@ fn scenario_fails_with_the_mutant_of_its_bug() {
         ("stripes/operations", RmdirIgnoresStripes),
         ("stripes/snapshot-of-unsaved-entry", EarlyStripeRead),
         ("stripes/times", SetattrKeepsChangeCounts),
+        ("witnesses/bad-disk-without-leader", FloorIgnoresWitnesses),
+        ("witnesses/no-third-voter", CommitWithoutThirdVoter),
+        ("witnesses/no-third-voter", ElectionWithoutThirdVoter),
+        ("witnesses/no-third-voter", WitnessAnswersBeforeWrite),
+        ("witnesses/unflushed-followers", UnreplicatedPositionRecorded),
     ] {
         let options = RunOptions { mutant: Some(mutant), ..RunOptions::default() };
         let failures = list_failures(&format!("{name}.scenario"), options);

@@ -50,6 +50,14 @@ fn shards_are_added_under_faults() {
 }
 
 #[test]
+fn shards_with_witnesses_survive_faults() {
+    let campaign = read_campaign("simulation-witnesses", &[]);
+    let sweep = run_seeds(&campaign, 0..12, &RunOptions::default(), |_| {}).unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
+    assert!(sweep.failover_count > 100, "{sweep}");
+}
+
+#[test]
 fn full_disks_refuse_growth_and_survive_faults() {
     let campaign = read_campaign("simulation-full-disks", &[]);
     let sweep = run_seeds(&campaign, 0..6, &RunOptions::default(), |_| {}).unwrap();

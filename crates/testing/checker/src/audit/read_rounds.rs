@@ -46,7 +46,6 @@ pub(super) struct ReadRounds {
 }
 
 impl ReadRounds {
-    #[inline]
     pub fn receive_read(&mut self, time: Timestamp, id: ReadId) {
         if time >= self.next_expiry {
             self.reads.retain(|_, read| time - read.time < MAX_READ_AGE);
@@ -65,13 +64,10 @@ impl ReadRounds {
         self.reads.contains_key(&id)
     }
 
-    #[inline]
     pub fn answer_read(&mut self, id: ReadId) -> Option<ArrivedRead> {
         let mut read = self.reads.remove(&id)?;
         read.unanswered_count -= 1;
-        if read.unanswered_count > 0 {
-            self.reads.insert(id, read);
-        }
+        self.reads.extend((read.unanswered_count > 0).then_some((id, read)));
         Some(read)
     }
 }

@@ -1,10 +1,8 @@
 //! The initial namespace of the tests, and operations on it: `/a/f` on shard 0, `/b` on shard 1.
 
-use std::ops::ControlFlow;
-
-use flushline_history::{EntryVisitor, InitialNamespace};
+use flushline_history::InitialNamespace;
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, FileKind, FileTime, InodeId, Name, Operation,
+    Attributes, Child, DirectoryEntry, FileKind, FileTime, Inode, InodeId, Name, Operation,
     OperationResult, ShardId, Success,
 };
 
@@ -68,8 +66,8 @@ pub fn build_found(parent: InodeId) -> OperationResult {
 }
 
 impl InitialNamespace for SmallNamespace {
-    fn get_attributes(&self, id: InodeId) -> Option<Attributes> {
-        [ROOT, A, B, F].contains(&id).then(|| get_initial_attributes(id))
+    fn get_inode(&self, id: InodeId) -> Option<Inode> {
+        [ROOT, A, B, F].contains(&id).then(|| get_initial_attributes(id).into())
     }
 
     fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
@@ -81,19 +79,17 @@ impl InitialNamespace for SmallNamespace {
         [ROOT, A, B].contains(&directory).then_some(ROOT)
     }
 
-    fn visit_entries(
+    fn list_entries(
         &self,
         directory: InodeId,
         after: Option<&Name>,
-        visit: EntryVisitor,
-    ) -> ControlFlow<()> {
+        limit: usize,
+    ) -> Vec<DirectoryEntry> {
         let entries = ENTRIES.iter().filter(|entry| entry.0 == directory).map(|&(_, name, id)| {
             let child = Child { id, kind: get_initial_attributes(id).kind };
             DirectoryEntry { name: to_name(name), child }
         });
-        entries
-            .filter(|entry| Some(&entry.name) > after)
-            .try_for_each(|entry| visit((&entry).into()))
+        entries.filter(|entry| Some(&entry.name) > after).take(limit).collect()
     }
 
     fn count_shards(&self) -> u16 {

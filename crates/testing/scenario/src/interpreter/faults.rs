@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flushline_campaign::{
     Action, ActionId, ActionResult, CatchUpTarget, DiskContent, Driver, ExitVerdict, FaultScope,
-    ProcessState, find_busy_shard, judge_exit, rank_replicas,
+    ProcessState, admit_witnesses, find_busy_shard, judge_exit, rank_replicas,
 };
 use flushline_checker::Rule;
 use flushline_faults::ProcessExit;
@@ -149,7 +149,7 @@ impl<D: Driver> Interpreter<'_, D> {
         }
     }
 
-    /// Ends every fault, and waits until each replica has caught up with a serving leader.
+    /// Ends every fault, and waits until each member has caught up with a serving leader.
     pub(super) fn recover_cluster(&mut self) -> LineResult {
         let mut actions = std::mem::take(&mut self.faults.undo_actions);
         // A paused process answers no other action.
@@ -177,6 +177,16 @@ impl<D: Driver> Interpreter<'_, D> {
                 .record_event(HarnessEvent::FaultEnded { fault_id: self.faults.ended_count });
         }
         Ok(())
+    }
+
+    pub(super) fn wait_for_witnesses(&mut self) -> LineResult {
+        let witnesses = &self.case.witnesses;
+        self.wait_until("every witness votes", |this| {
+            match admit_witnesses(this.driver, witnesses) {
+                true => Ok(()),
+                false => Err(this.describe_replicas(witnesses.iter().copied())),
+            }
+        })
     }
 
     pub(super) fn wait_until_idle(&mut self) -> LineResult {
@@ -214,7 +224,16 @@ impl<D: Driver> Interpreter<'_, D> {
             for (shard, target) in cluster.list_shards().zip(&mut targets) {
                 let replicas = cluster.list_shard_replicas(shard);
                 let statuses: Vec<_> = replicas.map(|id| this.driver.get_status(id)).collect();
-                if !target.is_shard_recovered(statuses.iter().map(Option::as_ref)) {
+                let leader = statuses.iter().flatten().find(|status| status.is_serving);
+                let is_recovered = |witness: ReplicaId, target: &CatchUpTarget| {
+                    leader.zip(this.driver.get_status(witness)).is_some_and(|(leader, status)| {
+                        leader.log.membership.witnesses.contains(&witness.index)
+                            && target.is_recorded(&status, leader)
+                    })
+                };
+                if !target.is_shard_recovered(statuses.iter().map(Option::as_ref))
+                    || !this.list_witnesses(shard).all(|witness| is_recovered(witness, target))
+                {
                     return Err(this.describe_shard(shard));
                 }
             }
@@ -273,6 +292,7 @@ impl<D: Driver> Interpreter<'_, D> {
                     let followers = self.rank_followers(leader, statuses);
                     replicas.extend(role.select_replicas(leader, followers));
                 }
+                Selector::Witnesses => replicas.extend(self.list_witnesses(shard)),
                 _ => replicas.extend(cluster.list_shard_replicas(shard)),
             }
         }
@@ -313,7 +333,12 @@ impl<D: Driver> Interpreter<'_, D> {
     }
 
     pub(super) fn describe_shard(&self, shard: ShardId) -> String {
-        self.describe_replicas(self.cluster.list_shard_replicas(shard))
+        let replicas = self.cluster.list_shard_replicas(shard);
+        self.describe_replicas(replicas.chain(self.list_witnesses(shard)))
+    }
+
+    fn list_witnesses(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> {
+        self.case.witnesses.iter().copied().filter(move |witness| witness.shard == shard)
     }
 
     pub(super) fn describe_replicas(

@@ -127,7 +127,8 @@ impl<'a, D: Driver> Interpreter<'a, D> {
     /// Returns the time of the line `expect-data-loss`.
     pub fn run_case(mut self) -> anyhow::Result<Option<Timestamp>> {
         let (case, mut location) = (self.case, "start".to_owned());
-        let result = self.wait_until_idle().and_then(|()| self.start_clients()).and_then(|()| {
+        let result = self.wait_for_witnesses().and_then(|()| self.wait_until_idle());
+        let result = result.and_then(|()| self.start_clients()).and_then(|()| {
             case.lines.iter().try_for_each(|line| {
                 location = line.number.to_string();
                 let result = self.run_line(line);

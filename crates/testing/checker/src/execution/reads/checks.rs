@@ -11,9 +11,9 @@ use super::snapshots::StripeOutbox;
 use super::versions::{ProvisionalWrite, ResolvedWrite};
 use crate::Rule;
 use crate::execution::Executor;
+use crate::execution::mutations::accesses::{Access, Conflict};
 use crate::execution::results::{Mismatch, compare_replies, evaluate_on_states, to_completion};
-use crate::execution::transactions::conflicts::{Access, AccessResults, Conflict};
-use crate::execution::transactions::explain_conflict;
+use crate::execution::transactions::{OpenPrepare, explain_conflict};
 use crate::execution::verdicts::Verdicts;
 use crate::model::{Footprint, Object, PREFETCH_CALL_COUNT};
 use crate::request::Request;
@@ -23,8 +23,8 @@ use crate::workers::Workers;
 struct ChunkResults {
     verdicts: Verdicts,
     stripes: StripeOutbox,
-    /// Of the reads after an open prepare, which may conflict with its transaction.
-    accesses: AccessResults,
+    /// The reads after an open prepare, whose resolution may conflict with them.
+    accesses: Vec<(Access, Footprint)>,
     /// The reads that follow a provisional mutation of their client which has yet to execute.
     overtaking_reads: Vec<(Box<Request>, Vec<Object>)>,
 }
@@ -42,7 +42,7 @@ impl Executor {
         let Some(end) = self.log.get_last_state() else { return };
         self.model.versions.seal_window();
         let mut chunks = std::mem::take(&mut self.reads.queued);
-        let first_open_prepare = self.conflicts.get_first_open_prepare();
+        let first_open_prepare = self.prepares.values().map(OpenPrepare::get_lsn).min();
         let checker = ReadChecker { executor: self, end, first_open_prepare };
         let mut ready = Vec::from_iter(chunks.iter_mut().filter(|chunk| chunk.min_lsn <= end));
         for results in workers.map_items(&mut ready, |chunk| checker.check_chunk(chunk)) {
@@ -50,15 +50,18 @@ impl Executor {
         }
         chunks.retain(|chunk| !chunk.requests.is_empty());
         self.reads.queued = chunks;
-        self.conflicts.end_window();
         let lowest_position = self.reads.bounds.find_bound(self.reads.earliest_invocation).position;
         self.model.discard_past(lowest_position.lsn, workers);
     }
 
     fn merge_results(&mut self, mut results: ChunkResults) {
-        self.verdicts.merge_verdicts(results.verdicts);
+        self.verdicts.findings.merge_findings(results.verdicts.findings);
+        self.verdicts.counts.add_counts(&results.verdicts.counts);
         self.stripes.events.append(&mut results.stripes.events);
-        self.conflicts.merge_results(results.accesses);
+        for (access, footprint) in results.accesses {
+            self.model.accesses.record_reads(access, &footprint);
+            self.prune_accesses(access.time);
+        }
         for (request, objects) in results.overtaking_reads {
             self.own_writes.add_read(request, objects);
         }
@@ -71,7 +74,7 @@ impl ReadChecker<'_> {
         let mut results = ChunkResults {
             verdicts: self.executor.verdicts.to_empty(),
             stripes: StripeOutbox { shard: self.executor.stripes.shard, events: Vec::new() },
-            accesses: AccessResults::default(),
+            accesses: Vec::new(),
             overtaking_reads: Vec::new(),
         };
         let mut footprint = Footprint::default();
@@ -98,7 +101,7 @@ impl ReadChecker<'_> {
         footprint: &mut Footprint,
         results: &mut ChunkResults,
     ) {
-        let (Executor { log, model, own_writes, conflicts, .. }, verdicts) =
+        let (Executor { log, model, own_writes, .. }, verdicts) =
             (self.executor, &mut results.verdicts);
         if log.find_term_start(lsn).0.term != term {
             return verdicts.report_unsaved_read(request);
@@ -113,15 +116,13 @@ impl ReadChecker<'_> {
         verdicts.check_real_time(request, earlier.unwrap_or_default());
         let time = request.completion.as_ref().map(|(time, _)| *time).unwrap_or_default();
         let access = Access { lsn, request: request.id, time };
-        if footprint.reads.iter().any(|&object| state.may_have_changed(object)) {
-            verdicts.report_mismatch(find_resolved_conflict(&state, request, access, footprint));
-            verdicts.report_mismatch(find_missed_write(&state, request, footprint));
-        }
+        verdicts.report_mismatch(find_resolved_conflict(&state, request, access, footprint));
+        verdicts.report_mismatch(find_missed_write(&state, request, footprint));
         if own_writes.is_overtaken_by(request) {
             results.overtaking_reads.push((request.clone().into(), footprint.reads.clone()));
         }
         if self.first_open_prepare.is_some_and(|prepare| prepare <= lsn) {
-            conflicts.check_access(access, footprint, &[], &mut results.accesses);
+            results.accesses.push((access, std::mem::take(footprint)));
         }
     }
 }
@@ -158,7 +159,7 @@ fn find_resolved_conflict(
         }
         _ => true,
     };
-    for changes in state.iterate_windows() {
+    for changes in &state.windows {
         let end = Lsn(access.lsn.0.saturating_add(changes.max_in_doubt_length));
         for &object in &footprint.reads {
             let writes = changes.resolved_writes.iterate_after(object, access.lsn);
@@ -193,10 +194,9 @@ fn find_missed_write(
     footprint: &Footprint,
 ) -> Option<Mismatch> {
     let is_missed = |(_, write): &(Lsn, &ProvisionalWrite)| {
-        write.replied < request.invoked
-            && write.objects.iter().any(|it| footprint.reads.contains(it))
+        write.replied < request.invoked && footprint.reads.contains(&write.object)
     };
-    let (lsn, write) = state.iterate_windows().find_map(|changes| {
+    let (lsn, write) = state.windows.iter().find_map(|changes| {
         changes.provisional_writes.iterate_after(request.id.client, state.lsn).find(is_missed)
     })?;
     Some(match state.model.find_execution(lsn) {

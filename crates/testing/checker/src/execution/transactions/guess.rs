@@ -5,10 +5,11 @@
 
 use flushline_history::Completion;
 use flushline_protocol::{
-    Attributes, Child, FileKind, InodeId, Operation, OperationResult, RequestId, ShardId, Success,
+    Attributes, Child, FileKind, Inode, InodeId, Name, Operation, OperationResult, RequestId,
+    ShardId, Success,
 };
 
-use crate::model::{CompactInode, EntryKey, SETGID, StateView};
+use crate::model::{SETGID, StateView};
 use crate::request::Request;
 
 /// A state of `shard` in which `request` probably has its real effects on the other shards.
@@ -30,7 +31,7 @@ impl StateView for Guess<'_> {
         self.shard
     }
 
-    fn get_inode(&self, id: InodeId) -> Option<CompactInode> {
+    fn get_inode(&self, id: InodeId) -> Option<Inode> {
         let call = &self.request.call;
         let kind = match call.operation {
             Operation::Mkdir { id: new, .. } if new == id.to_directory() => return None,
@@ -42,7 +43,7 @@ impl StateView for Guess<'_> {
             Some(Ok(Success::Attributes(new))) => (new.mode & SETGID, new.gid),
             _ => (0, call.caller.gid),
         };
-        Some(CompactInode::Plain(Attributes {
+        Some(Inode::from(Attributes {
             id,
             kind,
             mode: mode | 0o777,
@@ -57,7 +58,7 @@ impl StateView for Guess<'_> {
         }))
     }
 
-    fn get_entry(&self, EntryKey { parent, name, .. }: EntryKey) -> Option<Child> {
+    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
         let (id, kind) =
             match (&self.request.call.operation, get_result(self.request)?.as_ref().ok()?) {
                 (
