@@ -158,7 +158,12 @@ impl OutputAudit {
             Received::Verification { from } => _ = self.process.verified_peers.insert(from),
             Received::Frontier(lsn) => *saved_lsn = lsn.max(*saved_lsn),
             Received::VoteRequest { from, term, last } => {
-                let required = self.get_required_position();
+                let mut required = self.get_required_position();
+                let Process { restart, configuration, .. } = &self.process;
+                if restart.is_restarting {
+                    required =
+                        required.max(restart.predict_position(self.replica.index, configuration));
+                }
                 self.process.elections.receive_request(from, term, last, required);
             }
             Received::Vote { from, nonce, term } => {

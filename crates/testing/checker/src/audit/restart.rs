@@ -7,7 +7,7 @@ use flushline_protocol::{Configuration, Fingerprint, LogPosition, Membership, Re
 
 use super::membership::is_restart_covered;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct RestartAudit {
     /// The lowest term and position that each peer reported, since any of its answers may have counted.
     answers: BTreeMap<ReplicaIndex, (Term, LogPosition)>,
@@ -66,6 +66,17 @@ impl RestartAudit {
         self.reported_position =
             self.find_required_value(|(_, position)| position).unwrap_or_default();
         true
+    }
+
+    /// Returns the `reported_position` that a restarting process would get by joining now.
+    pub fn predict_position(
+        &self,
+        own: ReplicaIndex,
+        configuration: &Configuration,
+    ) -> LogPosition {
+        let mut joined = self.clone();
+        joined.join_shard(own, configuration);
+        joined.reported_position
     }
 
     /// Returns the lowest value such that the answers up to it suffice, because the process may have

@@ -38,7 +38,7 @@ super::define_scenarios! {
 }
 
 /// Has no disk stream, so its own flushes are trusted.
-const DISKLESS: ReplicaId = to_replica(S0, 2);
+pub(super) const DISKLESS: ReplicaId = to_replica(S0, 2);
 
 fn build_membership(epoch: u64, voters: &[u8]) -> Membership {
     let voters = voters.iter().copied().map(ReplicaIndex).collect();
@@ -46,7 +46,11 @@ fn build_membership(epoch: u64, voters: &[u8]) -> Membership {
 }
 
 /// The member with the highest index acknowledges the first entry before.
-fn append_configuration(history: &mut History, membership: Membership, next: Option<Membership>) {
+pub(super) fn append_configuration(
+    history: &mut History,
+    membership: Membership,
+    next: Option<Membership>,
+) {
     let (from, term) =
         (ReplicaIndex(next.as_ref().map_or(3, |next| next.index_count as u8 - 1)), Term(1));
     history.record_server(LEADER, ServerEvent::AcknowledgementReceived { from, term, lsn: Lsn(1) });
@@ -122,7 +126,7 @@ fn reuse_removed_index(history: &mut History, is_faulty: bool) {
     append_configuration(history, current, Some(Membership { index_count: 5, ..next }));
 }
 
-fn grant_vote(history: &mut History, voter: ReplicaId, to: ReplicaIndex, term: Term) {
+pub(super) fn grant_vote(history: &mut History, voter: ReplicaId, to: ReplicaIndex, term: Term) {
     history.send_message(voter, Sent::Consensus { to, claim: ConsensusClaim::Vote { term } });
 }
 
@@ -219,11 +223,11 @@ fn keep_overwritten_configuration(history: &mut History, is_faulty: bool) {
 }
 
 /// Names the follower's process and the sender's nonce by their numbers.
-fn build_stamp(process: u32, nonce: Option<u32>) -> Stamp {
+pub(super) fn build_stamp(process: u32, nonce: Option<u32>) -> Stamp {
     Stamp { to: FOLLOWER.index, process: Some(Fingerprint(process)), nonce: nonce.map(Fingerprint) }
 }
 
-fn build_append(term: Term, read_round: ReadRound, frontier: Lsn) -> Sent {
+pub(super) fn build_append(term: Term, read_round: ReadRound, frontier: Lsn) -> Sent {
     Sent::Append { stamp: build_stamp(1, Some(1)), term, read_round, frontier }
 }
 

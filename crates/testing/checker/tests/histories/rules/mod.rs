@@ -13,6 +13,7 @@ mod results;
 mod sessions;
 mod stripes;
 mod transactions;
+mod witnesses;
 
 use flushline_checker::{CheckReport, Rule};
 use flushline_protocol::Timestamp;
@@ -84,6 +85,7 @@ fn every_rule_has_a_scenario() {
         sessions::RULES,
         stripes::RULES,
         transactions::RULES,
+        witnesses::RULES,
         scheduler_rules,
         // The simulator reports and tests it.
         &[Rule::Hang],
