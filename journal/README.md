@@ -15,6 +15,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [The restart rule](restart-rule.md). **Partly superseded** by [membership.md](membership.md): a restart does not wait for every peer.
 - [Membership changes and restarts without all voters](membership.md)
 - [Serving from a majority while one disk may be old](availability.md)
+- [Placing witnesses](witness-placement.md)
 - [Snapshots on long and lossy links, and a drive that destages](snapshot-transfer.md)
 - [Leadership and health](leader-health.md)
 - [Keeping the leaders spread](leader-balance.md)

@@ -161,3 +161,11 @@ These changes came with the overlapping faults of [failover tests](failover-test
 | Scenarios with several shards of three replicas run with two witnesses for each, which is the new default. Their lines are unchanged. `vote-to-deposed-leader.scenario` sets `placement.witnesses=0`, because its deposed leader must not learn of its successor. | Not yet checked by a second reader. |
 | The golden lines of `RestartResponse` have its new last field, within wire version 5. | Not yet checked by a second reader. |
 | Two profiles with witnesses take 4.4% of the seeds of `simulation.toml`, all of which had no profile. | Not yet checked by a second reader. |
+These changes came with the [placement of witnesses](witness-placement.md).
+
+| Change | Finding |
+|---|---|
+| `jitter_varies_due_times_and_placement_groups_replicas` expects a machine's two replicas and its witnesses, all of different shards, instead of two targets in all. | Not yet checked by a second reader. |
+| `faults_hit_whole_machines_and_domains_and_the_leaders_return` expects 2 and 4 witnesses beside the 3 and 6 replicas of a machine and a domain. | Not yet checked by a second reader. |
+| Fifteen scripts pass `--max-witnesses 0`, which gives them the cluster that they had before. Each needs a spare machine without a server or a disk, a shard that only `cluster resume` starts, or the cluster of an earlier release. | Not yet checked by a second reader. `grep -rl max-witnesses tests/reproducers` lists them. |
+| HANG-60's script passes `--max-witnesses 0` too. It kills two of four machines at once, one of them without a replica, and expects the shard to serve. | Not yet checked by a second reader. **The promise has changed:** by default that machine now has the sole witness, so the shard stops until one returns or `cluster resume` runs. |

@@ -23,6 +23,8 @@ mod random_commands;
 mod restarts;
 #[path = "cluster/rollouts.rs"]
 mod rollouts;
+#[path = "cluster/witnesses.rs"]
+mod witnesses;
 
 use std::fs;
 use std::io::Write;

@@ -146,25 +146,59 @@ fn agent_resumes_its_deployment() {
     }
 }
 
+/// For an archive with the directories `cluster` and `agentN`.
+fn unpack_machines(release: &Release) -> (TempDir, TestCluster) {
+    let (archive, cluster) = (unpack_archive(release), TestCluster::create());
+    fs::rename(archive.path().join("cluster"), cluster.path()).unwrap();
+    copy_secrets(archive.path(), cluster.path(), release, &["tls.crt", "tls.key"]);
+    (archive, cluster)
+}
+
+fn start_archived_agent(
+    archive: &Path,
+    release: &Release,
+    subnet: &str,
+    number: u8,
+) -> BackgroundProcess {
+    let path = archive.join(format!("agent{number}"));
+    let deployment = path.join("deployments").read_dir().unwrap().next().unwrap().unwrap();
+    for directory in [&path, &deployment.path()] {
+        copy_secrets(archive, directory, release, &["tls.crt", "tls.key"]);
+    }
+    let mut command = build_command(&format!("agent --listen {subnet}.{number}:17400 --directory"));
+    let agent = BackgroundProcess::spawn(command.arg(&path));
+    agent.read_line(common::TIMEOUT).expect("the agent did not start");
+    agent
+}
+
+/// The archive has two shards of three replicas on five machines. Machine 1 has a replica of each.
+#[test]
+fn upgraded_cluster_gets_witnesses_and_serves_after_a_power_loss_without_one_machine() {
+    let release = Release { version: "122832d0-five-machines", ..RELEASE_0_2 };
+    let (archive, cluster) = unpack_machines(&release);
+    let start_agent = |number| start_archived_agent(archive.path(), &release, "127.255.4", number);
+    let agents = [1, 2, 3, 4, 5].map(start_agent);
+    cluster.run("cluster up");
+    common::wait_until("the shards have witnesses", || {
+        [0, 1].map(|shard| cluster.count_working_witnesses(shard)) == [2, 2]
+    });
+    cluster.run("fs mkdir /upgraded --shard 1");
+    drop(agents);
+    common::wait_until("the servers end", || common::list_processes(archive.path()).is_empty());
+    let _agents = [2, 3, 4, 5].map(start_agent);
+    common::wait_until("the shards serve", || {
+        cluster.get_status()["shards"].as_array().unwrap().iter().all(|it| it["leader"].is_u64())
+    });
+    assert_eq!(cluster.run("fs ls /") + &cluster.run("fs ls /saved"), "saved\nupgraded\nfile\n");
+    cluster.run("fs rmdir /upgraded");
+}
+
 /// The archive has the machines 1 to 5, of which 2 is removed and 5 is draining. Only 1 has a replica.
 #[test]
 fn machines_without_a_register_decide_changes_although_one_is_lost() {
     let release = Release { version: "122832d0-machines", ..RELEASE_0_2 };
-    let (archive, cluster) = (unpack_archive(&release), TestCluster::create());
-    fs::rename(archive.path().join("cluster"), cluster.path()).unwrap();
-    copy_secrets(archive.path(), cluster.path(), &release, &["tls.crt", "tls.key"]);
-    let start_agent = |number: u8| {
-        let path = archive.path().join(format!("agent{number}"));
-        let deployment = path.join("deployments").read_dir().unwrap().next().unwrap().unwrap();
-        for directory in [&path, &deployment.path()] {
-            copy_secrets(archive.path(), directory, &release, &["tls.crt", "tls.key"]);
-        }
-        let mut command =
-            build_command(&format!("agent --listen 127.255.3.{number}:17400 --directory"));
-        let agent = BackgroundProcess::spawn(command.arg(&path));
-        agent.read_line(common::TIMEOUT).expect("the agent did not start");
-        agent
-    };
+    let (archive, cluster) = unpack_machines(&release);
+    let start_agent = |number| start_archived_agent(archive.path(), &release, "127.255.3", number);
     let list_machines = |keys: &[&str]| {
         let machines = cluster.get_status()["machines"].as_array().unwrap().clone();
         let values = machines

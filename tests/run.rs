@@ -5,6 +5,8 @@ mod common;
 mod distributed_check;
 #[path = "run/machines.rs"]
 mod machines;
+#[path = "run/site_outage.rs"]
+mod site_outage;
 #[path = "run/time_report.rs"]
 mod time_report;
 

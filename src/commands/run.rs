@@ -85,6 +85,12 @@ impl Arguments {
         if campaign.schedule.external_faults && inventory.is_none() {
             return Err(reject_input("schedule.external_faults = true requires --inventory"));
         }
+        if campaign.loses_machine() && inventory.is_none() {
+            return Err(reject_input(
+                "lost_machine requires --inventory or `flushline sim`, because the agents of the \
+                 other machines replace its members",
+            ));
+        }
         if let Some(inventory) = &inventory {
             flushline_runner::check_foreign_disks(&campaign, inventory).map_err(reject_input)?;
         }

@@ -200,6 +200,13 @@ impl TestCluster {
         self.get_status()["shards"][shard]["replicas"][index].take()
     }
 
+    /// Counts the witnesses of `shard` that vote and answer.
+    pub fn count_working_witnesses(&self, shard: usize) -> usize {
+        let status = self.get_status();
+        let witnesses = status["shards"][shard]["witnesses"].as_array().unwrap().iter();
+        witnesses.filter(|it| it["role"] == "witness" && it["is_excluded"] == false).count()
+    }
+
     /// Returns the index of the leader, once all other replicas of `shard` follow it.
     #[track_caller]
     pub fn wait_until_healthy(&self, shard: usize) -> usize {

@@ -181,10 +181,13 @@ fn faults_hit_whole_machines_and_domains_and_the_leaders_return() {
     let options = format!("--inventory {}", agents.inventory_path().display());
     let mut run = TestRun::start(Some(CAMPAIGN), &options);
     let report = run.wait_for_report(0);
-    let mut target_counts: Vec<_> = report.faults.iter().map(|fault| fault.targets.len()).collect();
+    let mut target_counts = Vec::from_iter(report.faults.iter().map(|fault| {
+        let replica_count = fault.targets.iter().filter(|target| target.index.0 < 3).count();
+        (replica_count, fault.targets.len() - replica_count)
+    }));
     target_counts.sort();
     target_counts.dedup();
-    assert_eq!(target_counts, [3, 6]);
+    assert_eq!(target_counts, [(3, 2), (6, 4)], "replicas and witnesses");
     assert!(report.failover_count > 0, "{report}");
 
     let mut leaders = Vec::new();

@@ -45,7 +45,7 @@ pub enum Command {
         #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(1..i64::from(MAX_SHARD_COUNT)))]
         count: u16,
     },
-    /// Show or change when lost replicas are rebuilt
+    /// Show or change when lost replicas are rebuilt, and how many witnesses a shard gets
     Configure(RebuildOptions),
 }
 
@@ -71,17 +71,22 @@ pub struct RebuildOptions {
     /// How many rebuilds a machine sends at a time, and how many it receives [initially: 2]
     #[arg(long, value_name = "N")]
     max_concurrent_rebuilds: Option<NonZeroU32>,
+    /// The most witnesses that a shard of three replicas gets [initially: 2]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(0..=2))]
+    max_witnesses: Option<u8>,
 }
 
 impl RebuildOptions {
     pub fn has_value(&self) -> bool {
         self.rebuild_delay.or(self.max_concurrent_rebuilds).is_some()
+            || self.max_witnesses.is_some()
     }
 
     pub fn apply_to(&self, settings: &mut ClusterSettings) {
         let ClusterSettings { rebuild_delay_s, max_concurrent_rebuilds, .. } = settings;
         *rebuild_delay_s = self.rebuild_delay.unwrap_or(*rebuild_delay_s);
         *max_concurrent_rebuilds = self.max_concurrent_rebuilds.unwrap_or(*max_concurrent_rebuilds);
+        settings.max_witnesses = self.max_witnesses.or(settings.max_witnesses);
     }
 }
 
@@ -166,9 +171,12 @@ impl Command {
                     true => operator.change_settings(|settings| options.apply_to(settings))?,
                     false => operator.deployment.commit_change(|state| Ok(state.settings))?,
                 };
+                let limit = settings.max_witnesses.map(|count| format!(" --max-witnesses {count}"));
                 format!(
-                    "--rebuild-delay {} --max-concurrent-rebuilds {}",
-                    settings.rebuild_delay_s, settings.max_concurrent_rebuilds
+                    "--rebuild-delay {} --max-concurrent-rebuilds {}{}",
+                    settings.rebuild_delay_s,
+                    settings.max_concurrent_rebuilds,
+                    limit.unwrap_or_default()
                 )
             }
         })

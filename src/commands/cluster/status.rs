@@ -1,5 +1,5 @@
 use flushline_agent::ServerState;
-use flushline_operator::{ClusterReport, LinkReport, ReplicaReport, ShardReport};
+use flushline_operator::{ClusterReport, LinkReport, ReplicaReport, ShardReport, WitnessReport};
 use flushline_protocol::{ReplicaId, Role};
 
 const HEADINGS: [&str; 11] = [
@@ -11,7 +11,15 @@ const MAX_DETAIL_LINES: usize = 10;
 
 /// Returns a table, followed by a line for everything that waits or has failed.
 pub fn format_report(report: &ClusterReport) -> String {
-    let rows = report.list_replicas().map(|(id, replica)| format_row(id, replica));
+    let rows =
+        report.shards.iter().flat_map(|ShardReport { shard, replicas, witnesses, .. }| {
+            let to_id = |index| ReplicaId { shard: *shard, index };
+            let replicas =
+                replicas.iter().map(move |replica| format_row(to_id(replica.index), replica));
+            replicas.chain(
+                witnesses.iter().rev().map(move |it| format_witness_row(to_id(it.index), it)),
+            )
+        });
     let mut lines = format_table(HEADINGS, rows);
     lines.push(String::new());
     lines.extend(report.agent_errors.iter().cloned());
@@ -20,6 +28,7 @@ pub fn format_report(report: &ClusterReport) -> String {
     if let count @ 1.. = report.shards.iter().filter(|shard| !shard.is_open).count() {
         lines.push(format!("the last {count} shards are not open yet; if `cluster add-shards {count}` was interrupted, repeat it"));
     }
+    lines.extend(list_witness_details(report));
     for rebuild in &report.placement.rebuilds {
         let get_id = |index| ReplicaId { shard: rebuild.shard, index };
         let purpose = rebuild
@@ -36,6 +45,38 @@ pub fn format_report(report: &ClusterReport) -> String {
         lines.extend(list_details(id, replica).iter().map(|detail| format!("{id}: {detail}")));
     }
     lines.join("\n")
+}
+
+/// A cluster on one machine gets no line, because its replicas return together.
+fn list_witness_details(report: &ClusterReport) -> Vec<String> {
+    const CONSEQUENCE: &str = "a replica that stays down after a power loss stops";
+    let (machines, limit) = (&report.placement.machines, report.placement.witness_limit);
+    let has_witnesses =
+        |it: &ShardReport| it.possible_witness_count > 0 || !it.witnesses.is_empty();
+    if !report.shards.iter().any(has_witnesses) {
+        let line = format!(
+            "no machine or failure domain is free to be a third party, so the shards have no witnesses, \
+             and {CONSEQUENCE} its shard (see `cluster add-machine`)"
+        );
+        return Vec::from_iter((limit > 0 && machines.len() > 1).then_some(line));
+    }
+    let mut lines = Vec::new();
+    for report @ ShardReport { shard, witnesses, possible_witness_count, .. } in &report.shards {
+        match report.count_working_witnesses() {
+            0 => lines.push(format!("shard {shard} has no working witness, so {CONSEQUENCE} it")),
+            count if count < *possible_witness_count => lines
+                .push(format!("shard {shard} has {count} of {possible_witness_count} witnesses")),
+            _ => {}
+        }
+        lines.extend(witnesses.iter().filter_map(|WitnessReport { index, last_exit, .. }| {
+            Some(format!(
+                "{}: last exit: {}",
+                ReplicaId { shard: *shard, index: *index },
+                last_exit.as_ref()?
+            ))
+        }));
+    }
+    lines
 }
 
 fn describe_unavailable_shard(ShardReport { shard, replicas, .. }: &ShardReport) -> String {
@@ -63,9 +104,11 @@ pub fn format_machines(report: &ClusterReport) -> String {
             if machine.is_up { "up" } else { "down" }.to_owned(),
             machine.id.clone(),
             machine.replicas.join(" "),
+            machine.witnesses.join(" "),
         ]
     });
-    format_table(["MACHINE", "DOMAIN", "STATUS", "AGENT", "ID", "REPLICAS"], rows).join("\n")
+    let headings = ["MACHINE", "DOMAIN", "STATUS", "AGENT", "ID", "REPLICAS", "WITNESSES"];
+    format_table(headings, rows).join("\n")
 }
 
 fn format_table<const N: usize>(
@@ -82,16 +125,31 @@ fn format_table<const N: usize>(
     rows.iter().map(align_row).collect()
 }
 
-fn format_row(id: ReplicaId, replica: &ReplicaReport) -> [String; HEADINGS.len()] {
-    let role = match (replica.role, replica.state) {
-        (Some(role), _) if replica.is_frozen => format!("{role} (frozen)"),
+fn format_role(role: Option<Role>, state: Option<ServerState>) -> String {
+    match (role, state) {
         (Some(role), _) => role.to_string(),
         (None, None | Some(ServerState::Running)) => "unreachable".to_owned(),
         (None, Some(state)) => state.to_string(),
-    };
+    }
+}
+
+fn format_witness_row(id: ReplicaId, witness: &WitnessReport) -> [String; HEADINGS.len()] {
+    let mut row = HEADINGS.map(|_| "-".to_owned());
+    row[0] = id.to_string();
+    row[1] = format_role(witness.role, witness.state);
+    if let Some(pid) = witness.pid {
+        row[2] = pid.to_string();
+    }
+    if witness.role.is_some() {
+        (row[3], row[5]) = (witness.term.to_string(), witness.position.lsn.to_string());
+    }
+    row
+}
+
+fn format_row(id: ReplicaId, replica: &ReplicaReport) -> [String; HEADINGS.len()] {
     let mut row = [
         id.to_string(),
-        role,
+        format_role(replica.role, replica.state) + if replica.is_frozen { " (frozen)" } else { "" },
         replica.pid.map_or("-".to_owned(), |pid| pid.to_string()),
         replica.term.to_string(),
         replica.executed_lsn.to_string(),

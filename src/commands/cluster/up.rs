@@ -14,6 +14,8 @@ use super::machines::RebuildOptions;
 use crate::exit::reject_input;
 
 pub const CAPACITY_GIB_RANGE: std::ops::RangeInclusive<u64> = 1..=1 << 14;
+/// The shards serve without their witnesses, so a failure to place one delays a start only this long.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Create a cluster, or reopen it, and return when it serves
 #[derive(clap::Args)]
@@ -152,6 +154,12 @@ impl StartOptions {
             && deployment.absent_agents().is_empty()
         {
             deployment.grow_cluster(cluster.shards, timeout)?;
+        }
+        if deployment.absent_agents().is_empty()
+            && let Err(error) = (Operator { timeout: timeout.min(WITNESS_TIMEOUT), ..operator })
+                .wait_for_witnesses()
+        {
+            eprintln!("warning: {error}");
         }
         Ok(format!(
             "the cluster is up (shards: {}, replicas per shard: {})",

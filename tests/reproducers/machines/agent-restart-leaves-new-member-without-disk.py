@@ -16,7 +16,7 @@ from reproducer import IS_CONTROL, wait_until
 
 
 def test_rebuild(testbed):
-    testbed.start_cluster(4, "--shards 1 --rebuild-delay 3")
+    testbed.start_cluster(4, "--shards 1 --max-witnesses 0 --rebuild-delay 3")
     testbed.run_command("fs mkdir /saved")
     spare = next(machine for machine in range(4) if not testbed.list_disks(machine))
     topology_path = glob.glob(f"agent{spare}/deployments/*/topology.toml")[0]

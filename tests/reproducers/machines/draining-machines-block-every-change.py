@@ -18,7 +18,7 @@ DRAINED, TARGET, NEW = 0, REPLICA_COUNT, REPLICA_COUNT + 1
 
 
 def test_drain(testbed):
-    testbed.start_cluster(REPLICA_COUNT, f"--shards 1 --replicas {REPLICA_COUNT}")
+    testbed.start_cluster(REPLICA_COUNT, f"--shards 1 --replicas {REPLICA_COUNT} --max-witnesses 0")
     testbed.start_agent(TARGET)
     testbed.start_agent(NEW)
     testbed.run_command(f"cluster add-machine {testbed.get_address(TARGET)}")

@@ -16,7 +16,7 @@ from reproducer import IS_CONTROL, require, wait_until
 
 
 def test_growth(testbed):
-    testbed.start_cluster(4, "--shards 1")
+    testbed.start_cluster(4, "--shards 1 --max-witnesses 0")
     lost = next(machine for machine in range(4) if not testbed.list_disks(machine))
     topology_path = glob.glob("agent0/deployments/*/topology.toml")[0]
     if IS_CONTROL:

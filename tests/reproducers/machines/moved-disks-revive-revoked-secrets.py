@@ -15,7 +15,7 @@ from reproducer import IS_CONTROL, require, run_shell, wait_until
 
 
 def test_replacement(testbed):
-    testbed.start_cluster(4, "--shards 1")
+    testbed.start_cluster(4, "--shards 1 --max-witnesses 0")
     stale = next(machine for machine in range(4) if not testbed.list_disks(machine))
     lost = testbed.find_host("s0r2")
     testbed.copy_cluster_files("revoked", ["topology.toml", "client.token", "tls.crt"])

@@ -18,7 +18,7 @@ FILE_COUNT = 12000
 
 
 def test_rebuild(testbed):
-    testbed.start_cluster(3, "--shards 1 --rebuild-delay 3")
+    testbed.start_cluster(3, "--shards 1 --max-witnesses 0 --rebuild-delay 3")
     requests = [{"op": "create", "path": f"/f{index}"} for index in range(FILE_COUNT)]
     requests += [
         {"op": "setxattr", "path": f"/f{index}", "name": "user.a", "value": os.urandom(4000).hex()}

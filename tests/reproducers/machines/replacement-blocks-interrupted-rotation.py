@@ -17,7 +17,7 @@ from reproducer import IS_CONTROL, require, wait_until
 
 
 def test_replacement(testbed):
-    testbed.start_cluster(6, "--shards 2")
+    testbed.start_cluster(6, "--shards 2 --max-witnesses 0")
     hosts = sorted(testbed.find_host(f"s0r{index}") for index in range(3))
     pids = {machine: testbed.list_server_pids(machine) for machine in range(6) if machine not in hosts}
     testbed.copy_cluster_files("old", ["topology.toml", "client.token", "tls.crt"])

@@ -15,7 +15,7 @@ MACHINES = range(6)
 
 
 def test_restore(testbed):
-    testbed.start_cluster(len(MACHINES), "--shards 1")
+    testbed.start_cluster(len(MACHINES), "--shards 1 --max-witnesses 0")
     testbed.run_command("fs mkdir /before")
     testbed.run_command("cluster down")
     directories = [glob.glob(f"agent{machine}/deployments/*")[0] + "/disks" for machine in MACHINES]

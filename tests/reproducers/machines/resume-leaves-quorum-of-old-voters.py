@@ -22,7 +22,7 @@ def read_log(name):
 
 
 def test_resumption(testbed):
-    testbed.start_cluster(4, "--shards 1")
+    testbed.start_cluster(4, "--shards 1 --max-witnesses 0")
     testbed.run_command("fs mkdir /saved")
     testbed.run_command("cluster transfer-leader --shard 0 --replica 0")
     for replica in (0, 1):

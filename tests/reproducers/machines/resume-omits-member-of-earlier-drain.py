@@ -20,7 +20,7 @@ from reproducer import IS_CONTROL, require, wait_until
 
 
 def test_resumption(testbed):
-    testbed.start_cluster(5, "--shards 1")
+    testbed.start_cluster(5, "--shards 1 --max-witnesses 0")
     testbed.run_command("cluster transfer-leader --shard 0 --replica 0")
     hosts = [testbed.find_host(f"s0r{index}") for index in range(3)]
     session = testbed.start_session()

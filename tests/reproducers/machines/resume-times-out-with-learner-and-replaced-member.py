@@ -22,7 +22,7 @@ def has_received_snapshot():
 
 
 def test_resumption(testbed):
-    testbed.start_cluster(4, "--shards 1")
+    testbed.start_cluster(4, "--shards 1 --max-witnesses 0")
     hosts = [testbed.find_host(f"s0r{index}") for index in range(3)]
     (target,) = set(range(4)) - set(hosts)
     testbed.kill_agent(hosts[2])

@@ -15,7 +15,7 @@ from reproducer import IS_CONTROL, require, run_shell
 
 
 def test_drain(testbed):
-    testbed.start_cluster(4, "--shards 2 --rebuild-delay 3")
+    testbed.start_cluster(4, "--shards 2 --max-witnesses 0 --rebuild-delay 3")
     testbed.start_agent(4)
     run_shell("""nsenter --net=/run/netns/machines-4 nft 'add table ip firewall;
         add chain ip firewall input { type filter hook input priority 0; };

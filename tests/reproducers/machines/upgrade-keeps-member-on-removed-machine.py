@@ -16,7 +16,7 @@ from reproducer import IS_CONTROL, run_reproducer, run_shell
 
 def has_unopened_shard(name, command):
     cluster = Cluster(name)
-    cluster.run_command(f"cluster up --shards 1 --capacity-gib 1 {cluster.start_agents(4)}")
+    cluster.run_command(f"cluster up --shards 1 --max-witnesses 0 --capacity-gib 1 {cluster.start_agents(4)}")
     directories = [pathlib.Path(name), *sorted(pathlib.Path().glob(f"{name}-agent?/deployments/*"))]
     spare_index = next(index for index, path in enumerate(directories[1:]) if not list(path.glob("disks/*.disk")))
     # That machine cannot store the placement, so the command fails after the decision.

@@ -15,7 +15,7 @@ MACHINES = range(6)
 
 
 def test_upgrade(testbed):
-    testbed.start_cluster(len(MACHINES), "--shards 2")
+    testbed.start_cluster(len(MACHINES), "--shards 2 --max-witnesses 0")
     testbed.run_command("fs create /saved")
     testbed.run_command("cluster down")
     absent_machine = testbed.find_host("s1r0")

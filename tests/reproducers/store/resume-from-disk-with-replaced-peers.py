@@ -16,7 +16,8 @@ from reproducer import IS_CONTROL, run_reproducer, run_shell, wait_until
 
 def main():
     cluster = Cluster()
-    cluster.run_command(f"cluster up --shards 1 --capacity-gib 1 --allow-faults {cluster.start_agents(5)}")
+    inventory_option = cluster.start_agents(5)
+    cluster.run_command(f"cluster up --shards 1 --max-witnesses 0 --capacity-gib 1 --allow-faults {inventory_option}")
     cluster.run_command("fs touch /saved")
     cluster.run_command("cluster transfer-leader --shard 0 --replica 2")
     cluster.run_command("fault kill --shard 0 --replica 2")

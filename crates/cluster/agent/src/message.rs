@@ -229,6 +229,8 @@ define_requests! {
     WriteDiskChunk { replica: ReplicaId, chunk: DiskChunk } -> ();
     /// Restarts `replica` on that copy, unless its own disk has entries.
     InstallDiskCopy { replica: ReplicaId, source: ReplicaId, log_end: LogPosition } -> ();
+    /// Returns the address that `witness` will have if its shard adds it.
+    ReserveWitness { witness: ReplicaId } -> SocketAddr;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

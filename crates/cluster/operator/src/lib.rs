@@ -19,4 +19,4 @@ pub use machine_names::MachineName;
 pub use maintenance::Operator;
 pub use metrics::encode_metrics;
 pub use placement::PlacementReport;
-pub use status::{ClusterReport, LinkReport, ReplicaReport, ShardReport};
+pub use status::{ClusterReport, LinkReport, ReplicaReport, ShardReport, WitnessReport};

@@ -63,7 +63,7 @@ impl Operator<'_> {
         self.set_machine_status(machine, MachineStatus::Active)
     }
 
-    /// Returns once every replica of the machine has been rebuilt elsewhere.
+    /// Returns once every replica of the machine has been rebuilt elsewhere, and its witnesses have left.
     pub fn drain_machine(&self, machine: usize) -> Result<(), AgentError> {
         self.require_current_machine(machine)?;
         self.set_machine_status(machine, MachineStatus::Draining)?;
@@ -84,7 +84,7 @@ impl Operator<'_> {
     fn wait_for_drain(&self, machine: usize) -> Result<(), AgentError> {
         self.wait_for_moves(|state| {
             self.start_unused_shards(state, machine)?;
-            Ok(state.list_hosted_replicas(machine).count())
+            Ok(state.list_hosted_members(machine).count())
         })
     }
 

@@ -46,7 +46,7 @@ impl Operator<'_> {
     }
 
     pub fn transfer_leadership(&self, target: ReplicaId) -> Result<(), AgentError> {
-        self.deployment.check_replica(target)?;
+        self.require_replica(target)?;
         let request = AdminRequest::TransferLeadership { to: target.index };
         self.wait_until(target.shard, &format!("{target} to lead"), |statuses| {
             // A rebuild may remove `target` during the wait.
@@ -64,7 +64,7 @@ impl Operator<'_> {
 
     /// Erases the disk of `replica`, and returns once it has been rebuilt from its peers.
     pub fn replace_replica(&self, replica: ReplicaId) -> Result<(), AgentError> {
-        self.deployment.check_replica(replica)?;
+        self.require_replica(replica)?;
         if self.deployment.config().cluster.replicas == 1 {
             let message =
                 format!("{replica} is the only copy of its shard, so nothing can rebuild it");
@@ -91,7 +91,35 @@ impl Operator<'_> {
             })?;
             restarted.insert(replica);
         }
+        self.restart_witnesses(shard)?;
         self.ignore_error_if_removed(leader, self.transfer_leadership(leader))
+    }
+
+    /// Restarts each witness while all replicas are healthy, so that no commit needs one. It skips a
+    /// witness whose agent does not answer, because the other agents replace that.
+    fn restart_witnesses(&self, shard: ShardId) -> Result<(), AgentError> {
+        for witness in self.deployment.get_state().topology.list_witnesses(shard) {
+            self.wait_until_healthy(shard)?;
+            match self.deployment.restart_server(witness, RestartMode::KeepDisk) {
+                Err(AgentError::Unreachable { .. } | AgentError::NotRunning) => {}
+                result => self.ignore_error_if_removed(witness, result)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once the agents have given each open shard the witnesses for which there are machines.
+    pub fn wait_for_witnesses(&self) -> Result<(), AgentError> {
+        let state = self.deployment.get_state();
+        let shards = (0..state.topology.open_shard_count()).map(ShardId);
+        let counts = shards.zip(state.count_possible_witnesses()).filter(|&(_, count)| count > 0);
+        for (shard, count) in counts {
+            self.wait_until(shard, "its witnesses", |statuses| {
+                let membership = &statuses[&find_leader(statuses, shard)?].log.membership;
+                (membership.witnesses.len() >= count).then_some(())
+            })?;
+        }
+        self.deployment.refresh_state().map(drop)
     }
 
     /// Returns the `result` of a step on `replica`, or success if its shard has removed it.
@@ -114,6 +142,17 @@ impl Operator<'_> {
             let leader = find_leader(statuses, shard)?;
             self.try_request(leader, &AdminRequest::AcceptRollback).then_some(())
         })
+    }
+
+    /// Fails unless `member` is a current replica.
+    pub(crate) fn require_replica(&self, member: ReplicaId) -> Result<(), AgentError> {
+        self.deployment.check_replica(member)?;
+        if self.deployment.get_state().topology.is_witness(member) {
+            let message =
+                format!("{member} is a witness, which holds no data and which the agents replace");
+            return Err(AgentError::InvalidRequest(message));
+        }
+        Ok(())
     }
 
     pub(crate) fn check_shard(&self, shard: ShardId) -> Result<(), AgentError> {

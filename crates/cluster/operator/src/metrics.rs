@@ -10,7 +10,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::{ClusterReport, PlacementReport, ReplicaReport};
+use crate::{ClusterReport, ReplicaReport};
 
 /// The name, the help text and the value of a metric.
 type Metric = (&'static str, &'static str, fn(&ReplicaReport) -> f64);
@@ -78,7 +78,7 @@ pub fn encode_metrics(report: &ClusterReport) -> String {
             .for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
         registry.register(*name, *help, family);
     }
-    register_placement(&mut registry, &report.placement);
+    register_placement(&mut registry, report);
     register_latencies(&mut registry, report);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
@@ -86,7 +86,8 @@ pub fn encode_metrics(report: &ClusterReport) -> String {
     text
 }
 
-fn register_placement(registry: &mut Registry, placement: &PlacementReport) {
+fn register_placement(registry: &mut Registry, report: &ClusterReport) {
+    let placement = &report.placement;
     let mut register_gauge = |name, help, label: &'static str, samples: Vec<(String, f64)>| {
         let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
         samples
@@ -118,6 +119,16 @@ fn register_placement(registry: &mut Registry, placement: &PlacementReport) {
         "A rebuild is due and cannot start",
         "shard",
         blocked.collect(),
+    );
+    let missing = report.shards.iter().map(|shard| {
+        let count = shard.possible_witness_count.saturating_sub(shard.count_working_witnesses());
+        (shard.shard.to_string(), count as f64)
+    });
+    register_gauge(
+        "missing_witnesses",
+        "Witnesses that have a machine, and do not vote or answer",
+        "shard",
+        missing.collect(),
     );
 }
 

@@ -11,9 +11,11 @@ use crate::status::{Statuses, find_leader};
 
 #[derive(Serialize)]
 pub struct PlacementReport {
-    /// The number of changes to the cluster map since the cluster was created.
+    /// The number of changes to the replicas in the cluster map since the cluster was created.
     pub map_epoch: u64,
     pub machines: Vec<MachineReport>,
+    /// How many witnesses each shard should have if there are enough machines.
+    pub witness_limit: usize,
     pub rebuilds: Vec<RebuildReport>,
     pub blocked_rebuilds: Vec<BlockedRebuildReport>,
 }
@@ -26,6 +28,7 @@ pub struct MachineReport {
     pub status: MachineStatus,
     pub is_up: bool,
     pub replicas: Vec<String>,
+    pub witnesses: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -59,6 +62,7 @@ impl PlacementReport {
                 status: machine.status,
                 is_up: result.is_ok(),
                 replicas: state.list_hosted_replicas(index).map(|id| id.to_string()).collect(),
+                witnesses: state.list_hosted_witnesses(index).map(|id| id.to_string()).collect(),
             }
         });
         let blocked = agents.values().flatten().flat_map(|agent| &agent.blocked_rebuilds);
@@ -72,6 +76,7 @@ impl PlacementReport {
         Self {
             map_epoch: state.topology.get_epoch(),
             machines: machines.collect(),
+            witness_limit: state.get_witness_limit(),
             rebuilds: leaders.flat_map(|leader| list_rebuilds(statuses, leader)).collect(),
             blocked_rebuilds: blocked.collect(),
         }

@@ -38,6 +38,8 @@ pub struct StoppedShard {
     are_members_final: bool,
     /// Whether every quorum that can have saved an operation has a member in `present` with data.
     has_copy_in_every_quorum: bool,
+    /// The witness that has recorded the highest position, with that position.
+    witnessed: Option<(LogPosition, ReplicaId)>,
     /// The only data of the shard, after a restore of disks that predate all members.
     removed_disk: Option<RemovedDisk>,
     /// Why its disks could not be reopened or copied. It is then not resumed.
@@ -153,6 +155,7 @@ impl StoppedShard {
                     membership.voters.difference(&copies).count() < membership.quorum_size()
                 })
             }) && copies.len() >= quorum_size,
+            witnessed: None,
             removed_disk: None,
             preparation_error: None,
         }
@@ -234,7 +237,12 @@ impl fmt::Display for StoppedShard {
                 "It cannot resume until {quorum_size} members run and one has data."
             );
         };
-        if self.has_copy_in_every_quorum {
+        if let Some((recorded, witness)) = self.witnessed.filter(|it| it.0 > position) {
+            write!(
+                formatter,
+                "The witness {witness} has recorded {recorded}, so operations saved after {position} are lost."
+            )
+        } else if self.has_copy_in_every_quorum {
             write!(
                 formatter,
                 "Operations saved after {position} exist only if one of these disks is an old copy, and are then lost."
@@ -284,7 +292,22 @@ impl Operator<'_> {
         for stopped in shards.iter_mut().filter(|stopped| stopped.has_only_empty_disks()) {
             stopped.removed_disk = self.deployment.find_removed_disk(stopped.shard);
         }
-        Ok(shards)
+        self.add_witness_records(&mut shards).map(|()| shards)
+    }
+
+    /// A resumption overrules the witnesses, so its era must be above theirs.
+    fn add_witness_records(&self, shards: &mut [StoppedShard]) -> Result<(), AgentError> {
+        let topology = &self.deployment.get_state().topology;
+        let witnesses = shards.iter().flat_map(|stopped| topology.list_witnesses(stopped.shard));
+        let statuses = fetch_statuses(self.deployment, witnesses)?;
+        for stopped in shards {
+            for (&witness, status) in statuses.iter().filter(|(id, _)| id.shard == stopped.shard) {
+                stopped.era = stopped.era.max(status.log.term.era());
+                stopped.witnessed =
+                    stopped.witnessed.max(Some((status.log.flushed_position, witness)));
+            }
+        }
+        Ok(())
     }
 
     /// Describes the shards that satisfy `predicate` in one round of statuses.
@@ -326,7 +349,7 @@ impl Operator<'_> {
         for stopped in &mut shards {
             stopped.preparation_error = errors.remove(&stopped.shard);
         }
-        Ok(shards)
+        self.add_witness_records(&mut shards).map(|()| shards)
     }
 
     /// Returns the last state of those `shards` that satisfy `predicate` throughout `MIN_STOP_TIME`.
@@ -411,7 +434,7 @@ impl Operator<'_> {
 
     /// Makes a replica that waits for absent peers join without them. Returns the leader.
     pub fn force_start(&self, replica: ReplicaId) -> Result<ReplicaId, AgentError> {
-        self.deployment.check_replica(replica)?;
+        self.require_replica(replica)?;
         let statuses = fetch_statuses(self.deployment, self.list_replicas(replica.shard))?;
         let is_waiting = statuses.get(&replica).is_some_and(|status| match status.log.role {
             Role::Restarting | Role::Learner => true,
@@ -422,7 +445,9 @@ impl Operator<'_> {
             let message = format!("{replica} is not waiting for its peers");
             return Err(AgentError::InvalidRequest(message));
         }
-        let era = self.force_members(&self.reopen_disks(replica.shard)?, [replica].into_iter())?;
+        let mut stopped = [self.reopen_disks(replica.shard)?];
+        self.add_witness_records(&mut stopped)?;
+        let era = self.force_members(&stopped[0], [replica].into_iter())?;
         self.wait_for_resumption(replica.shard, era, |statuses| {
             let role = statuses.get(&replica).map(|status| status.log.role);
             matches!(role, Some(Role::Follower | Role::Leader))

@@ -38,6 +38,35 @@ pub struct ShardReport {
     /// The replica that serves clients.
     pub leader: Option<ReplicaIndex>,
     pub replicas: Vec<ReplicaReport>,
+    pub witnesses: Vec<WitnessReport>,
+    /// For how many witnesses the active machines and their failure domains have room.
+    pub possible_witness_count: usize,
+}
+
+impl ShardReport {
+    /// Counts the witnesses that vote and answer.
+    pub fn count_working_witnesses(&self) -> usize {
+        let witnesses = self.witnesses.iter();
+        witnesses
+            .filter(|witness| witness.role == Some(Role::Witness) && !witness.is_excluded)
+            .count()
+    }
+}
+
+/// The fields mean the same as in a [`ReplicaReport`].
+#[derive(Serialize)]
+pub struct WitnessReport {
+    pub index: ReplicaIndex,
+    pub address: SocketAddr,
+    #[serde(serialize_with = "serialize_role")]
+    pub role: Option<Role>,
+    pub state: Option<ServerState>,
+    pub pid: Option<u32>,
+    pub is_excluded: bool,
+    pub term: Term,
+    /// The highest position that it has recorded.
+    pub position: LogPosition,
+    pub last_exit: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -126,11 +155,15 @@ impl ClusterReport {
         let servers = agents.values().flatten().flat_map(|agent| &agent.servers);
         let mut processes =
             BTreeMap::from_iter(servers.map(|server| (server.replica, server.clone())));
-        let replicas = state.topology.list_replicas().map(|(replica, _)| replica);
+        let shards = state.topology.config().list_shards();
+        let members = shards.flat_map(|shard| state.topology.list_all_members(shard));
         let may_answer = |replica: &ReplicaId| {
             processes.get(replica).is_none_or(|process| process.state == ServerState::Running)
         };
-        let mut statuses = fetch_statuses(deployment, replicas.filter(may_answer))?;
+        let mut statuses = fetch_statuses(deployment, members.filter(may_answer))?;
+        let witness_statuses = Statuses::from_iter(
+            statuses.extract_if(.., |&member, _| state.topology.is_witness(member)),
+        );
         remove_links_to_silent_servers(&mut statuses);
         let answering = statuses.keys().copied();
         let mut counters =
@@ -149,7 +182,8 @@ impl ClusterReport {
                     && !agents.values().all(|agent| matches!(agent, Err(AgentError::NotRunning))),
         };
         let (mut excluded, mut stale_copies) = (BTreeSet::new(), BTreeSet::new());
-        for shard in state.topology.config().list_shards() {
+        let shards = state.topology.config().list_shards();
+        for (shard, possible_witness_count) in shards.zip(state.count_possible_witnesses()) {
             let members = state.topology.list_members(shard);
             let logs = state.topology.list_members(shard);
             let logs =
@@ -157,14 +191,38 @@ impl ClusterReport {
             let stale_logs =
                 logs.iter().filter(|(_, log)| is_stale_copy(log, logs.values().copied()));
             stale_copies.extend(stale_logs.map(|(&replica, _)| replica));
-            if let Some(membership) = find_latest_membership(&statuses, members) {
+            let membership = find_latest_membership(&statuses, members);
+            if let Some(membership) = membership {
                 excluded
                     .extend(membership.excluded.iter().map(|&index| ReplicaId { shard, index }));
             }
             let leader = find_leader(&statuses, shard).filter(|leader| statuses[leader].is_serving);
             let leader = leader.map(|leader| leader.index);
             let is_open = shard.0 < state.topology.open_shard_count();
-            report.shards.push(ShardReport { shard, is_open, leader, replicas: Vec::new() });
+            let witnesses = state.topology.list_witnesses(shard).filter_map(|witness| {
+                let log = witness_statuses.get(&witness).map(|status| &status.log);
+                let process = processes.remove(&witness);
+                Some(WitnessReport {
+                    index: witness.index,
+                    address: state.topology.get_address(witness)?,
+                    role: log.map(|log| log.role),
+                    state: process.as_ref().map(|process| process.state),
+                    pid: process.as_ref().and_then(|process| process.pid),
+                    is_excluded: membership
+                        .is_some_and(|it| !it.witnesses.contains(&witness.index)),
+                    term: log.map(|log| log.term).unwrap_or_default(),
+                    position: log.map(|log| log.flushed_position).unwrap_or_default(),
+                    last_exit: process.and_then(|process| process.last_exit),
+                })
+            });
+            report.shards.push(ShardReport {
+                shard,
+                is_open,
+                leader,
+                replicas: Vec::new(),
+                witnesses: witnesses.collect(),
+                possible_witness_count,
+            });
         }
         for (replica, address) in state.topology.list_replicas() {
             let (status, process) = (statuses.remove(&replica), processes.remove(&replica));

@@ -24,6 +24,8 @@ pub struct ControlConfig {
     pub balances_leaders: bool,
     /// Off in a campaign on real processes, whose faults may restart a replaced member.
     pub publishes_removals: bool,
+    /// Off in a campaign, whose faults target the witnesses with which it starts, until it loses a machine.
+    pub places_witnesses: bool,
 }
 
 /// The driver answers each call once, through [`ControlCore::handle_reply`].
@@ -43,6 +45,10 @@ pub enum ControlCall {
         machine: usize,
         replica: ReplicaId,
         required_bytes: u64,
+    },
+    ReserveWitness {
+        machine: usize,
+        witness: ReplicaId,
     },
     Admin {
         replica: ReplicaId,

@@ -17,7 +17,7 @@ use std::ops::Range;
 use flushline_faults::Mutant;
 use flushline_protocol::{MAX_SHARD_COUNT, ReplicaId, ShardId};
 
-use crate::{ClusterState, InvalidRequest, MachineStatus};
+use crate::{ClusterState, InvalidRequest};
 
 /// What happens to a file that is already at the disk path of a new member.
 #[derive(PartialEq, Eq)]
@@ -116,7 +116,7 @@ fn place_shards(
     separates_domains: bool,
 ) -> Result<BTreeMap<ReplicaId, usize>, InvalidRequest> {
     let (cluster, machines) = (state.topology.config(), &state.machines);
-    let domains = Vec::from_iter(machines.iter().map(|machine| machine.agent.get_domain()));
+    let domains = state.list_domains();
     let mut replica_counts = Vec::from_iter(
         (0..machines.len()).map(|machine| state.list_hosted_replicas(machine).count()),
     );
@@ -126,8 +126,7 @@ fn place_shards(
 
     let mut hosts = BTreeMap::new();
     for shard in shards.map(ShardId) {
-        let mut candidates = Vec::from_iter(state.list_server_machines());
-        candidates.retain(|&machine| machines[machine].status == MachineStatus::Active);
+        let mut candidates = Vec::from_iter(state.list_active_machines());
         let mut selected = Vec::new();
         for domain_count in 0..cluster.replicas {
             let Some(&host) = candidates.iter().min_by_key(|&&machine| replica_counts[machine])

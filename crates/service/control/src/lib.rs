@@ -1,7 +1,7 @@
 //! The decisions that change a cluster's members, shards and leaders, as state machines.
 //!
-//! Each machine has a [`ControlCore`], which spreads the [`ClusterState`], rebuilds members and
-//! balances leaders. An operator's command orders its change through the [`register`], and may have a
+//! Each machine has a [`ControlCore`], which spreads the [`ClusterState`], rebuilds members,
+//! places witnesses and balances leaders. An operator's command orders its change through the [`register`], and may have a
 //! [`Growth`]. The agents and the simulator drive all of them.
 
 mod agent_entry;

@@ -16,6 +16,7 @@ use flushline_protocol::{ReplicaId, ShardId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::register::{Quorum, RegisterValue, Revision};
+use crate::witness_hosts::{WitnessConstraints, get_witness_limit};
 use crate::{AgentEntry, AgentRole, InvalidRequest, MachineId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,8 +144,7 @@ impl RegisterValue for ClusterState {
     }
 
     fn get_quorum(&self) -> Quorum {
-        let is_active = |&machine: &usize| self.machines[machine].status == MachineStatus::Active;
-        Quorum::with_majority(self.list_server_machines().filter(is_active).collect())
+        Quorum::with_majority(self.list_active_machines().collect())
     }
 
     fn merge_chosen(&mut self, other: &Self) {
@@ -259,6 +259,43 @@ impl ClusterState {
         (0..self.machines.len()).filter(|&machine| self.machines[machine].is_server())
     }
 
+    pub fn list_active_machines(&self) -> impl Iterator<Item = usize> {
+        let machines = self.list_server_machines();
+        machines.filter(|&machine| self.machines[machine].status == MachineStatus::Active)
+    }
+
+    /// Lists the failure domain of each machine.
+    pub(crate) fn list_domains(&self) -> Vec<String> {
+        self.machines.iter().map(|machine| machine.agent.get_domain()).collect()
+    }
+
+    /// `domains` is the result of [`Self::list_domains`].
+    pub(crate) fn get_witness_constraints<'a>(
+        &self,
+        shard: ShardId,
+        domains: &'a [String],
+    ) -> WitnessConstraints<'a, String> {
+        let replicas = self.topology.list_members(shard);
+        let replica_hosts = replicas.filter_map(|replica| self.find_host(replica)).collect();
+        WitnessConstraints { domains, replica_hosts, limit: self.get_witness_limit() }
+    }
+
+    /// Returns how many witnesses each shard should have if there are enough machines.
+    pub fn get_witness_limit(&self) -> usize {
+        get_witness_limit(self.topology.replica_count(), self.settings.max_witnesses)
+    }
+
+    /// Returns for how many witnesses of each shard the active machines and their domains have room.
+    pub fn count_possible_witnesses(&self) -> Vec<usize> {
+        let domains = self.list_domains();
+        let count_witnesses = |shard| {
+            self.get_witness_constraints(shard, &domains)
+                .select_hosts(self.list_active_machines())
+                .len()
+        };
+        self.topology.config().list_shards().map(count_witnesses).collect()
+    }
+
     /// Lists the current replicas and witnesses on `machine`.
     pub fn list_hosted_members(&self, machine: usize) -> impl Iterator<Item = ReplicaId> {
         let members = self.machines[machine].replicas.iter().copied();
@@ -290,10 +327,8 @@ impl ClusterState {
         let used_domains: BTreeSet<_> =
             remaining.filter_map(|member| self.find_host(member)).map(get_domain).collect();
         let previous_host = self.find_host(replaced);
-        self.list_server_machines().filter(move |&machine| {
-            self.machines[machine].status == MachineStatus::Active
-                && Some(machine) != previous_host
-                && !used_domains.contains(&get_domain(machine))
+        self.list_active_machines().filter(move |&machine| {
+            Some(machine) != previous_host && !used_domains.contains(&get_domain(machine))
         })
     }
 

@@ -1,5 +1,6 @@
 //! What the fault scheduler asks of a driver, and what it needs to be told.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use flushline_disk::{Image, Strategy};
@@ -83,6 +84,12 @@ pub enum Action {
     ForceStart(ReplicaId),
     /// Changes nothing. It is skipped unless a rule with this id has dropped, duplicated or delayed a message.
     ConfirmNetworkRule(u64),
+    /// The agent of the machine of `member` takes no further part. From here on the other agents replace
+    /// silent members and place witnesses by themselves, as they do outside a campaign.
+    LoseMachine {
+        member: ReplicaId,
+        rebuild_delay_s: NonZeroU32,
+    },
 }
 
 /// What an action needs to know of a replica's machine.
@@ -239,6 +246,7 @@ impl Action {
             | Self::ConfirmNetworkRule(_)
             | Self::Load(_)
             | Self::AddShards { .. }
+            | Self::LoseMachine { .. }
             | Self::CallAdmin { .. } => {
                 return None;
             }
@@ -265,6 +273,7 @@ impl Action {
             Self::SetNetworkRules(_)
             | Self::ConfirmNetworkRule(_)
             | Self::Load(_)
+            | Self::LoseMachine { .. }
             | Self::AddShards { .. } => &[],
         }
     }

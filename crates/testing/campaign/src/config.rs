@@ -63,6 +63,11 @@ pub struct PlacementConfig {
 }
 
 impl PlacementConfig {
+    /// Returns the limit on the witnesses of a shard in a run without an inventory.
+    pub fn get_max_witnesses(self) -> Option<u8> {
+        self.witnesses.or(self.machines.is_none().then_some(0))
+    }
+
     pub(crate) fn count_machines(self, cluster: ClusterConfig) -> usize {
         let member_count = cluster.replicas + self.witnesses.unwrap_or(0);
         self.machines.unwrap_or(cluster.list_replicas().count().max(member_count.into()))
@@ -239,6 +244,8 @@ pub struct Requirements {
     pub max_lost_mutations: Option<u64>,
     /// From the due time of a timed fault to its start.
     pub max_fault_delay_s: Option<f64>,
+    /// From the return of power until every shard serves, although a machine is late or lost.
+    pub max_service_delay_s: Option<f64>,
     pub max_frozen_status_gap_ms: Option<u64>,
     pub max_server_thread_growth: Option<u64>,
     pub max_leaked_descriptors: Option<u64>,
@@ -311,6 +318,7 @@ impl Requirements {
         };
         check_key("effective_faults_percent", self.effective_faults_percent, PERCENT)?;
         check_key("max_fault_delay_s", self.max_fault_delay_s, SECONDS)?;
+        check_key("max_service_delay_s", self.max_service_delay_s, SECONDS)?;
         check_key("offered_load_percent", self.offered_load_percent, PERCENT)?;
         check_key("crashes_losing_writes_percent", self.crashes_losing_writes_percent, PERCENT)?;
         check_key("cross_shard_rename_percent", self.cross_shard_rename_percent, PERCENT)?;
@@ -350,7 +358,11 @@ impl Campaign {
 
     /// Whether a run starts servers that the initial cluster does not have.
     pub fn adds_servers(&self) -> bool {
-        self.replaces_members() || self.get_final_cluster() != self.cluster
+        self.replaces_members() || self.loses_machine() || self.get_final_cluster() != self.cluster
+    }
+
+    pub fn loses_machine(&self) -> bool {
+        self.faults.iter().any(FaultConfig::loses_machine)
     }
 
     pub fn build_store_config(&self) -> StoreConfig {

@@ -196,6 +196,13 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
             self.add_observation(observation);
         }
         finished.into_iter().try_for_each(|action| self.finish_action(action))?;
+        // Agents add members by themselves after the loss of a machine.
+        let state = self.deployment.get_state();
+        if self.run.campaign.loses_machine()
+            && self.statuses.keys().any(|&id| state.find_host(id).is_none())
+        {
+            self.deployment.refresh_state()?;
+        }
         for event in &self.events {
             if let ClusterEvent::Observation(Observation::Exited { replica, exit }) = event
                 && exit.cause == ExitCause::RecordingFailed

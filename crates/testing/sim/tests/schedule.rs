@@ -344,9 +344,13 @@ fn jitter_varies_due_times_and_placement_groups_replicas() {
     let intervals_s = report.faults.windows(2).map(|pair| pair[1].start_s - pair[0].start_s);
     let intervals_ms: BTreeSet<_> = intervals_s.map(|seconds| (1000.0 * seconds) as u64).collect();
     assert_eq!(intervals_ms.range(500..=1500).count(), 3);
-    assert!(
-        report.faults.iter().all(|fault| fault.targets.len() == 2 && list_shards(fault).len() == 2)
-    );
+    for fault in &report.faults {
+        let replica_count = fault.targets.iter().filter(|target| target.index.0 < 3).count();
+        assert_eq!(replica_count, 2);
+        // The machine also has witnesses, and no two members of one shard.
+        assert!(fault.targets.len() > replica_count);
+        assert_eq!(list_shards(fault).len(), fault.targets.len());
+    }
 }
 
 #[test]

@@ -153,3 +153,32 @@ fn stopped_client_does_not_replay_a_timed_out_mutation() {
     };
     assert_eq!([false, true].map(read_final_root_mode), [0o700, 0o777]);
 }
+
+/// Seven shards on seven machines, so that an old machine and a late one do not share every shard.
+fn run_site_outages(name: &str, overrides: &[&str], seeds: std::ops::Range<u64>) -> Verdict {
+    let small_size = [
+        "cluster.shards=7",
+        "placement={machines=7,domains=7}",
+        "namespace.files=1000",
+        "store.preset='tiny'",
+        "load.clients=16",
+        "load.watching_clients=1",
+        "load.ops_per_s=300",
+        "faults.0.at_s=0.5",
+    ];
+    let campaign = read_campaign(name, &[&small_size, overrides].concat());
+    let sweep = run_seeds(&campaign, seeds, &RunOptions::default(), |_| {}).unwrap();
+    println!("{name} with {overrides:?}: {sweep}");
+    sweep.verdict
+}
+
+#[test]
+fn site_outages_pass_only_with_witnesses() {
+    for (name, verdict_without_witnesses) in
+        [("site-outage", Verdict::Violation), ("site-outage-old-disks", Verdict::Inconclusive)]
+    {
+        assert_eq!(run_site_outages(name, &[], 0..3), Verdict::Pass);
+        let overrides = ["placement.witnesses=0", "schedule.recovery_timeout_s=10"];
+        assert_eq!(run_site_outages(name, &overrides, 0..1), verdict_without_witnesses);
+    }
+}

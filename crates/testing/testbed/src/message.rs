@@ -30,6 +30,8 @@ define_requests! {
     /// The second phase. Returns the time of the stop and the crashes.
     CutPower { targets: Vec<CrashTarget>, strategy: Option<Strategy> }
         -> (Timestamp, Vec<CrashSummary>);
+    /// Makes the agent replace silent members and place witnesses, as it does outside a campaign.
+    ManageMembers {} -> ();
     GetNetworkRules {} -> Vec<NetworkRule>;
     StartLoad { config: Box<LoadProcessConfig> } -> ();
     CallLoad { index: u32, request: LoadRequest } -> LoadStatus;

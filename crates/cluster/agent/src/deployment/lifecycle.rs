@@ -86,8 +86,13 @@ impl Deployment {
 
     /// Gives a cluster that [`Self::create`] has returned the servers of `witnesses`, each on the paired
     /// agent. The caller must add them to their shards once those serve.
-    pub fn place_witnesses(&self, witnesses: &[(ReplicaId, usize)]) -> Result<(), AgentError> {
+    pub fn place_witnesses(
+        &self,
+        witnesses: &[(ReplicaId, usize)],
+        max_witnesses: Option<u8>,
+    ) -> Result<(), AgentError> {
         let mut state = (*self.get_state()).clone();
+        state.settings.max_witnesses = max_witnesses;
         for &(witness, agent) in witnesses {
             state.place_witness(witness, agent, ([0; 4], 0).into());
         }

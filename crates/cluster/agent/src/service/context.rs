@@ -31,6 +31,8 @@ pub struct MachineContext {
     pub(super) stores_state: Mutex<bool>,
     pub(super) has_unstored_state: AtomicBool,
     pub is_detached: AtomicBool,
+    /// A campaign has lost another machine, and leaves its repair to the agents.
+    pub manages_campaign: AtomicBool,
     /// Once set, no process starts.
     pub is_ending: AtomicBool,
     /// Each heartbeat reports and clears it.
@@ -54,15 +56,19 @@ impl MachineContext {
             && self.get_state().machines[self.machine_index].is_server()
     }
 
-    /// Whether a campaign has asked the agents to replace a member. A finished run that is reopened
+    /// Whether the agents decide by themselves which members to replace, and where.
+    pub(super) fn manages_members(&self) -> bool {
+        self.is_self_managed() || self.manages_campaign.load(Ordering::Relaxed)
+    }
+
+    /// Whether a campaign has asked the agents to replace members. A finished run that is reopened
     /// for its files still has that request, but has started no server.
     pub(super) fn rebuilds_for_campaign(&self) -> bool {
         let machines = &self.get_state().machines;
         !self.is_detached.load(Ordering::Relaxed)
             && !self.is_ending.load(Ordering::Relaxed)
-            && machines
-                .iter()
-                .any(|machine| !machine.requested_replicas.is_disjoint(&machine.replicas))
+            && (self.manages_campaign.load(Ordering::Relaxed)
+                || machines.iter().any(|it| !it.requested_replicas.is_disjoint(&it.replicas)))
             && *self.stores_state.lock()
     }
 

@@ -240,6 +240,7 @@ impl Agent {
             stores_state: false.into(),
             has_unstored_state: false.into(),
             is_detached: false.into(),
+            manages_campaign: false.into(),
             is_ending: false.into(),
             has_progressed: false.into(),
         })

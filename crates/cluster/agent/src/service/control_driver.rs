@@ -13,7 +13,7 @@ use flushline_transport::read_running_clock;
 
 use super::{Machine, MachineContext, run_in_parallel};
 use crate::inventory::resolve_new_address;
-use crate::message::{GetState, MeasureCapacity, MergeState, ReserveReplica};
+use crate::message::{GetState, MeasureCapacity, MergeState, ReserveReplica, ReserveWitness};
 use crate::{ClusterState, Request};
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,7 +33,8 @@ impl ControlDriver {
             machine_index: context.machine_index,
             log_bytes: context.config.store.log_bytes,
             balances_leaders: context.is_self_managed(),
-            publishes_removals: context.is_self_managed(),
+            publishes_removals: context.manages_members(),
+            places_witnesses: context.manages_members(),
         };
         let (sender, completions) = mpsc::channel();
         Self {
@@ -98,19 +99,27 @@ fn execute_call(local: &Machine, call: &ControlCall) -> anyhow::Result<Option<Co
             Some(ControlReply::Capacities(survey_machines(context, &state)?))
         }
         ControlCall::ReserveReplica { machine, replica, required_bytes } => {
-            let mut connection =
-                context.create_connection(state.machines[machine].agent.address)?;
             let request = ReserveReplica { replica, required_bytes };
-            Some(ControlReply::Reservation(context.deployment.call_agent(
-                &mut connection,
-                Some(machine),
-                request,
-            )?))
+            Some(ControlReply::Reservation(call_machine(context, machine, request)?))
+        }
+        ControlCall::ReserveWitness { machine, witness } => {
+            let address = call_machine(context, machine, ReserveWitness { witness })?;
+            Some(ControlReply::Reservation(Ok(address)))
         }
         ControlCall::Admin { replica, ref request } => {
             Some(ControlReply::Admin(call_server(local, replica, request)?))
         }
     })
+}
+
+fn call_machine<R: Request>(
+    context: &MachineContext,
+    machine: usize,
+    request: R,
+) -> anyhow::Result<R::Reply> {
+    let mut connection =
+        context.create_connection(context.get_state().machines[machine].agent.address)?;
+    context.deployment.call_agent(&mut connection, Some(machine), request)
 }
 
 /// Tries the current address of the machine's host name if the recorded one fails.
@@ -152,15 +161,7 @@ fn survey_machines(
     state: &ClusterState,
 ) -> anyhow::Result<BTreeMap<usize, Capacity>> {
     let fetch_capacity = |&machine: &usize| {
-        let mut connection =
-            context.create_connection(state.machines[machine].agent.address).ok()?;
-        Some((
-            machine,
-            context
-                .deployment
-                .call_agent(&mut connection, Some(machine), MeasureCapacity {})
-                .ok()?,
-        ))
+        Some((machine, call_machine(context, machine, MeasureCapacity {}).ok()?))
     };
     let machines: Vec<_> = state.list_server_machines().collect();
     let groups = run_in_parallel(0..machines.len().min(MAX_SURVEY_THREADS), |offset| {

@@ -106,11 +106,14 @@ impl Machine {
                 call.answer_with(|call| self.call_register(*call.request))
             }
             WorkRequest::MeasureCapacity(call) => call.answer_with(|_| {
-                anyhow::ensure!(self.context.is_self_managed(), AgentError::NotRunning);
+                anyhow::ensure!(self.context.manages_members(), AgentError::NotRunning);
                 self.measure_capacity()
             }),
             WorkRequest::ReserveReplica(call) => {
                 call.answer_with(|call| self.reserve_replica(call.replica, call.required_bytes))
+            }
+            WorkRequest::ReserveWitness(call) => {
+                call.answer_with(|call| self.reserve_witness(call.witness))
             }
             WorkRequest::ListDisks(call) => call.answer_with(|_| {
                 let mut servers = self.list_servers();

@@ -7,24 +7,29 @@
 //! 4. When the learner has caught up, the leader promotes it and removes the replaced member in one
 //!    change. Whichever agent then hosts the leader publishes the removal.
 //!
+//! A witness of the shard leaves the chosen machine before step 2. The [`WitnessKeeper`] finds it another.
+//!
 //! All progress is in the shard's log and the cluster state, so any agent can continue a rebuild.
 
 mod plan;
+mod witness_plan;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use flushline_protocol::{
-    AdminReply, AdminRequest, MembershipChange, ReplicaId, ShardId, Timestamp,
+    AdminReply, AdminRequest, MembershipChange, ReplicaId, ReplicaIndex, ShardId, Timestamp,
 };
 
 pub use self::plan::{Capacity, RebuildBlocker};
 use self::plan::{
     RebuildStep, check_silent_machines, get_member_silence, plan_step, select_machine,
 };
+use self::witnesses::{WitnessAttempt, WitnessKeeper};
 use crate::control_core::Context;
-use crate::{ControlCall, ControlReply, LocalStatuses};
+use crate::{ClusterState, ControlCall, ControlReply, LocalStatuses};
 
 /// A step must be planned for this long before it is taken. After an election every member
 /// appears to be present at first.
@@ -51,16 +56,33 @@ struct Attempt {
 #[derive(Clone, Copy)]
 enum Phase {
     Survey,
-    Delay { target: usize, deadline: Timestamp },
-    Confirmation { target: usize },
-    Reservation { target: usize },
-    Commit { target: usize, address: SocketAddr },
+    Delay {
+        target: usize,
+        deadline: Timestamp,
+    },
+    Confirmation {
+        target: usize,
+    },
+    /// `witness` is the shard's witness on `target`.
+    Reservation {
+        target: usize,
+        witness: Option<ReplicaIndex>,
+    },
+    WitnessRemoval {
+        target: usize,
+        address: SocketAddr,
+    },
+    Commit {
+        target: usize,
+        address: SocketAddr,
+    },
 }
 
 enum Activity {
     Starting(Attempt, Phase),
     Cancelling(ShardId),
     Readmitting,
+    ChangingWitnesses(WitnessAttempt),
 }
 
 #[derive(Default)]
@@ -72,6 +94,7 @@ pub struct Rebuilder {
     /// The rebuilds that were cancelled since each shard last needed none.
     cancellation_counts: BTreeMap<ShardId, u32>,
     pub blockers: BTreeMap<ShardId, (ReplicaId, RebuildBlocker)>,
+    witnesses: WitnessKeeper,
 }
 
 impl Rebuilder {
@@ -79,6 +102,9 @@ impl Rebuilder {
         let mut leaders = statuses.clone();
         leaders.retain(|_, status| status.is_serving);
         self.plan_steps(context, &leaders);
+        if context.config.places_witnesses {
+            self.witnesses.plan_steps(context, &leaders);
+        }
         match self.activity {
             None => self.start_due_step(context, &leaders),
             Some(Activity::Starting(attempt, Phase::Delay { target, deadline }))
@@ -99,6 +125,10 @@ impl Rebuilder {
             Some((Activity::Starting(attempt, phase), reply)) => {
                 self.set_phase(attempt, attempt.handle_reply(context, phase, reply));
             }
+            Some((Activity::ChangingWitnesses(attempt), reply)) => {
+                let attempt = self.witnesses.handle_reply(context, attempt, reply);
+                self.activity = attempt.map(Activity::ChangingWitnesses);
+            }
             _ => {}
         }
     }
@@ -116,7 +146,7 @@ impl Rebuilder {
         let (state, previous_steps) =
             (&mut *context.state, std::mem::take(&mut self.pending_steps));
         for (&ReplicaId { shard, .. }, status) in leaders {
-            for member in Vec::from_iter(state.topology.list_members(shard)) {
+            for member in Vec::from_iter(state.topology.list_all_members(shard)) {
                 if context.config.publishes_removals
                     && status.log.membership.is_removed(member.index)
                 {
@@ -132,8 +162,7 @@ impl Rebuilder {
                     {
                         Duration::ZERO
                     }
-                    RebuildStep::Replace { .. } => MAX_REPEAT_DELAY
-                        .min(CONFIRMATION_DELAY * 4u32.saturating_pow(cancellation_count)),
+                    RebuildStep::Replace { .. } => get_repeat_delay(cancellation_count),
                 };
                 let previous = previous_steps.get(&shard).filter(|previous| previous.0 == step);
                 self.pending_steps.insert(shard, *previous.unwrap_or(&(step, context.now + delay)));
@@ -145,16 +174,37 @@ impl Rebuilder {
     }
 
     fn start_due_step(&mut self, context: &mut Context, leaders: &LocalStatuses) {
-        let steps = leaders
-            .keys()
-            .filter_map(|&leader| Some((leader, *self.pending_steps.get(&leader.shard)?)));
-        let due_steps = steps.filter(|(_, (_, time))| *time <= context.now);
-        let Some((leader, (step, _))) = due_steps.min_by_key(|(_, (_, time))| *time) else {
-            return;
-        };
-        let retry_delay =
-            CONFIRMATION_DELAY + RETRY_DELAY_PER_MACHINE * context.state.machines.len() as u32;
-        self.pending_steps.insert(leader.shard, (step, context.now + retry_delay));
+        let steps = leaders.keys().flat_map(|&leader| {
+            let rebuild =
+                self.pending_steps.get(&leader.shard).map(|&(step, time)| (time, Some(step)));
+            // An imminent rebuild may need the machine that a new witness would take.
+            let is_imminent = |(time, _)| time <= context.now + CONFIRMATION_DELAY;
+            let may_change_witnesses =
+                !rebuild.is_some_and(is_imminent) || self.blockers.contains_key(&leader.shard);
+            let witness_time =
+                self.witnesses.get_due_time(leader.shard).filter(|_| may_change_witnesses);
+            let steps = rebuild.into_iter().chain(witness_time.map(|time| (time, None)));
+            steps.map(move |(time, step)| (time, leader, step))
+        });
+        match steps.filter(|(time, ..)| *time <= context.now).min_by_key(|(time, ..)| *time) {
+            Some((_, leader, Some(step))) => self.start_step(context, leaders, leader, step),
+            Some((_, leader, None)) => {
+                let attempt = self.witnesses.start_attempt(context, leader);
+                self.activity = Some(Activity::ChangingWitnesses(attempt));
+            }
+            None => {}
+        }
+    }
+
+    fn start_step(
+        &mut self,
+        context: &mut Context,
+        leaders: &LocalStatuses,
+        leader: ReplicaId,
+        step: RebuildStep,
+    ) {
+        self.pending_steps
+            .insert(leader.shard, (step, context.now + get_retry_delay(context.state)));
         let (replaced, is_requested) = match step {
             RebuildStep::Replace { member, is_requested } => {
                 (ReplicaId { index: member, ..leader }, is_requested)
@@ -237,23 +287,33 @@ impl Attempt {
                         replica: successor,
                         required_bytes,
                     });
-                    Phase::Reservation { target }
+                    let witness = status.log.membership.iter_witnesses().find(|&index| {
+                        context.config.places_witnesses
+                            && context.state.find_host(ReplicaId { index, ..leader })
+                                == Some(target)
+                    });
+                    Phase::Reservation { target, witness }
                 })
             }
-            (Phase::Reservation { target }, ControlReply::Reservation(result))
+            (Phase::Reservation { target, .. }, ControlReply::Reservation(result))
                 if self.has_learner =>
             {
                 self.publish_successor(context, target, result?);
                 None
             }
-            (Phase::Reservation { target }, ControlReply::Reservation(result)) => {
-                let (address, member, replaces) = (result?, successor.index, Some(replaced.index));
-                change_membership(
-                    context,
-                    leader,
-                    MembershipChange::AddLearner { member, replaces },
-                );
-                Some(Phase::Commit { target, address })
+            (
+                Phase::Reservation { target, witness: Some(witness) },
+                ControlReply::Reservation(result),
+            ) => {
+                let address = result?;
+                change_membership(context, leader, MembershipChange::Remove(witness));
+                Some(Phase::WitnessRemoval { target, address })
+            }
+            (Phase::Reservation { target, witness: None }, ControlReply::Reservation(result)) => {
+                Some(self.add_learner(context, target, result?))
+            }
+            (Phase::WitnessRemoval { target, address }, ControlReply::Admin(AdminReply::Done)) => {
+                Some(self.add_learner(context, target, address))
             }
             (Phase::Commit { target, address }, ControlReply::Admin(AdminReply::Done)) => {
                 self.publish_successor(context, target, address);
@@ -264,9 +324,14 @@ impl Attempt {
     }
 
     fn request_confirmation(self, context: &mut Context, target: usize) -> Phase {
-        let request = AdminRequest::GetStatus { with_details: false };
-        context.calls.push(ControlCall::Admin { replica: self.leader, request });
+        request_status(context, self.leader);
         Phase::Confirmation { target }
+    }
+
+    fn add_learner(self, context: &mut Context, target: usize, address: SocketAddr) -> Phase {
+        let (member, replaces) = (self.successor.index, Some(self.replaced.index));
+        change_membership(context, self.leader, MembershipChange::AddLearner { member, replaces });
+        Phase::Commit { target, address }
     }
 
     fn publish_successor(self, context: &mut Context, target: usize, address: SocketAddr) {
@@ -274,11 +339,31 @@ impl Attempt {
         let state = &mut *context.state;
         state.machines[target].replicas.insert(self.successor);
         state.topology.map.set_address(self.successor, address);
-        let members = state.topology.list_members(self.leader.shard);
-        let mut hosts = BTreeSet::from_iter(members.filter_map(|member| state.find_host(member)));
-        hosts.remove(&context.config.machine_index);
-        context.calls.extend(hosts.into_iter().map(|machine| ControlCall::PushState { machine }));
+        push_state(context, self.leader.shard);
     }
+}
+
+fn get_retry_delay(state: &ClusterState) -> Duration {
+    CONFIRMATION_DELAY + RETRY_DELAY_PER_MACHINE * state.machines.len() as u32
+}
+
+/// Returns the delay before a shard uses another member index, after `failure_count` new members failed.
+fn get_repeat_delay(failure_count: u32) -> Duration {
+    MAX_REPEAT_DELAY.min(CONFIRMATION_DELAY * 4u32.saturating_pow(failure_count))
+}
+
+/// Sends the state to the machines of all members of `shard`, which must know each other's addresses.
+fn push_state(context: &mut Context, shard: ShardId) {
+    let members = context.state.topology.list_all_members(shard);
+    let mut hosts =
+        BTreeSet::from_iter(members.filter_map(|member| context.state.find_host(member)));
+    hosts.remove(&context.config.machine_index);
+    context.calls.extend(hosts.into_iter().map(|machine| ControlCall::PushState { machine }));
+}
+
+fn request_status(context: &mut Context, leader: ReplicaId) {
+    let request = AdminRequest::GetStatus { with_details: false };
+    context.calls.push(ControlCall::Admin { replica: leader, request });
 }
 
 fn change_membership(context: &mut Context, leader: ReplicaId, change: MembershipChange) {

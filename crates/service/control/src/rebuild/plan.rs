@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterState, MachineStatus};
 
 /// A member that its leader has heard within this time is present.
-const PRESENCE_TIMEOUT: Duration = Duration::from_millis(500);
+pub const PRESENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least time that a new member gets for its first answer.
 const LEARNER_START_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_CANCELLATIONS_PER_MACHINE: usize = 2;
@@ -220,21 +220,21 @@ pub fn select_machine(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use flushline_protocol::Topology;
     use flushline_protocol::{ClusterConfig, ClusterMap, FollowerStatus, Membership};
 
     use super::*;
     use crate::{AgentEntry, ClusterSettings, MachineRecord};
 
-    const SHARD: ShardId = ShardId(0);
+    pub const SHARD: ShardId = ShardId(0);
 
     fn get_replica(index: u8) -> ReplicaId {
         ReplicaId { shard: SHARD, index: ReplicaIndex(index) }
     }
 
     /// One machine per character, which is its domain. The first three hold the only shard.
-    fn create_state(domains: &str) -> ClusterState {
+    pub fn create_state(domains: &str) -> ClusterState {
         let create_machine = |(domain, index): (char, u8)| MachineRecord {
             replicas: (index < 3).then(|| get_replica(index)).into_iter().collect(),
             ..MachineRecord::new(AgentEntry {

@@ -132,10 +132,10 @@ impl FaultConfig {
         entries.collect()
     }
 
-    /// Adds the steps that precede the fault to its `duration`.
+    /// Adds the steps that precede and follow the fault to its `duration`.
     pub(crate) fn sum_durations(&self, duration: Duration) -> Duration {
         let loss = self.get_power_loss();
-        let steps_s = [self.flush_stall_s, loss.kill_s, loss.freeze_s];
+        let steps_s = [self.flush_stall_s, loss.kill_s, loss.freeze_s, loss.late_machine_s];
         duration + steps_s.into_iter().flatten().map(Duration::from_secs_f64).sum::<Duration>()
     }
 
@@ -164,6 +164,10 @@ impl FaultConfig {
 
     pub fn is_last(&self) -> bool {
         self.runs_last == Some(true)
+    }
+
+    pub fn loses_machine(&self) -> bool {
+        self.get_power_loss().lost_machine.is_some()
     }
 
     pub(crate) fn is_candidate(&self, shard: ShardId) -> bool {
@@ -260,6 +264,9 @@ impl FaultConfig {
                 && self.leader_down.is_none();
         let has_no_preparation =
             is_sequence || is_instant || matches!(kind, BitFlip {} | ReadError {});
+        const SITE_OUTAGE: &str = "target \"cluster\" and without shards or replaces_member";
+        let is_site_outage =
+            *target == Target::Cluster && self.shards.is_none() && self.replaces_member.is_none();
         let other_kind = &*format!("another kind than \"{kind}\"");
         // Each row has a key, whether it is invalid here, and what it needs.
         let rules = [
@@ -304,6 +311,8 @@ impl FaultConfig {
                 matches!(kind, DeposedLeader { .. }) && *target != Target::Transaction,
                 "target \"transaction\"",
             ),
+            ("late_machine_s", loss.late_machine_s.is_some() && !is_site_outage, SITE_OUTAGE),
+            ("lost_machine", self.loses_machine() && !is_site_outage, SITE_OUTAGE),
             ("kind", needs_whole_shard && *target != Target::Shard, "target \"shard\""),
         ];
         match rules.into_iter().find(|(_, is_invalid, _)| *is_invalid) {
@@ -312,8 +321,31 @@ impl FaultConfig {
         }
     }
 
+    /// These faults choose among the machines as they were at the start of the run.
+    fn check_absent_machine(&self, campaign: &Campaign) -> Result<(), ConfigError> {
+        let loss = self.get_power_loss();
+        let key = match (loss.late_machine_s, loss.lost_machine) {
+            (Some(_), _) => "late_machine_s",
+            (_, Some(_)) => "lost_machine",
+            _ => return Ok(()),
+        };
+        if campaign.replaces_members() || campaign.get_final_cluster() != campaign.cluster {
+            return reject_key(key, "expected only in a campaign that adds no members or shards");
+        }
+        let others = campaign.faults.iter().filter(|other| !std::ptr::eq(*other, self));
+        let is_last = others.clone().next().is_none()
+            || self.is_last() && others.clone().all(|other| !other.is_last());
+        if self.loses_machine() && !(is_last && self.occurrence_count() <= 1) {
+            let message =
+                "expected only with count = 1, in the only fault or the only one with runs_last";
+            return reject_key(key, message);
+        }
+        Ok(())
+    }
+
     fn check_values(&self, campaign: &Campaign) -> Result<(), ConfigError> {
         check_range("count", self.occurrence_count(), 0..=MAX_FAULT_COUNT)?;
+        self.check_absent_machine(campaign)?;
         if self.shards.as_ref().is_some_and(Vec::is_empty) {
             return reject_key("shards", "expected at least one shard, found an empty list");
         }

@@ -172,6 +172,19 @@ pub struct PowerLoss {
     pub each_crash_point: Option<bool>,
     #[arg(skip)]
     pub disk: Option<DiskContent>,
+    /// One machine returns this long after the others, and `disk` applies to one other machine.
+    #[arg(skip)]
+    pub late_machine_s: Option<f64>,
+    #[arg(skip)]
+    pub lost_machine: Option<LostMachine>,
+}
+
+/// One machine never returns from a power loss, and the agents of the others replace its members.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LostMachine {
+    /// As for `cluster configure --rebuild-delay`.
+    pub rebuild_delay_s: NonZeroU32,
 }
 
 /// A command that ends a [`Fault`], or prepares its end.
@@ -370,7 +383,18 @@ impl PowerLoss {
             crash_point,
             ("freeze_s", self.freeze_s.is_some()),
         ])?;
+        let lost_machine = ("lost_machine", self.lost_machine.is_some());
         check_exclusive(&[crash_point, ("disk", self.disk.is_some())])?;
+        check_exclusive(&[lost_machine, ("disk", self.disk.is_some())])?;
+        check_exclusive(&[
+            lost_machine,
+            ("late_machine_s", self.late_machine_s.is_some()),
+            crash_point,
+        ])?;
+        if self.late_machine_s.is_some() && self.disk == Some(DiskContent::Foreign) {
+            return reject_key("disk", "expected \"old\" or \"empty\" with late_machine_s");
+        }
+        check_seconds("late_machine_s", self.late_machine_s)?;
         if self.each_crash_point.is_some() && self.crash_point.is_none() {
             return reject_key("each_crash_point", "expected only together with crash_point");
         }

@@ -241,9 +241,11 @@ impl Requirements {
         let p99_ratio = (faulted.operation_count > 0 && !fault_free.p99.is_zero())
             .then(|| faulted.p99.div_duration_f64(fault_free.p99));
         let effective = to_percent(report.count_effective_faults(), report.planned_fault_count);
+        let service_delays_s = report.faults.iter().filter_map(|fault| fault.service_delay_s);
         let ratios = [
             ("effective_faults_percent", self.effective_faults_percent, effective),
             ("max_fault_delay_s", self.max_fault_delay_s, report.find_max_fault_delay_s()),
+            ("max_service_delay_s", self.max_service_delay_s, service_delays_s.reduce(f64::max)),
             ("offered_load_percent", self.offered_load_percent, offered),
             ("crashes_losing_writes_percent", self.crashes_losing_writes_percent, losing),
             ("replayed_crashes_percent", min_replayed, replayed),

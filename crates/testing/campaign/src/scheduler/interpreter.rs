@@ -110,6 +110,8 @@ pub(super) struct RunningFault {
     wait: Option<Wait>,
     /// When each replica that this fault keeps frozen last reported its status.
     frozen_status_times: BTreeMap<ReplicaId, Timestamp>,
+    /// Since when each shard that does not serve yet is expected to.
+    service_due_times: BTreeMap<ShardId, Timestamp>,
 }
 
 impl RunningFault {
@@ -147,6 +149,7 @@ impl RunningFault {
             outstanding_actions: BTreeMap::new(),
             wait: None,
             frozen_status_times: BTreeMap::new(),
+            service_due_times: BTreeMap::new(),
         }
     }
 
@@ -155,6 +158,13 @@ impl RunningFault {
         if point_counts.any(|&(point, count)| point == CrashPoint::SnapshotInstalled && count > 0) {
             self.record.rebuild_count += u64::from(self.restarted_replicas.remove(&replica));
         }
+        if status.is_serving
+            && status.has_saved_mutation
+            && self.terms.get(&replica.shard).is_some_and(|&term| term < status.log.term)
+            && let Some(due_time) = self.service_due_times.remove(&replica.shard)
+        {
+            self.record_service_delay(now - due_time);
+        }
         if status.is_frozen && self.record.targets.contains(&replica) {
             self.is_injected |= matches!(self.queued.config.kind, Fault::Freeze { .. });
             self.record.parked_waiters = self.record.parked_waiters.max(status.parked_fsync_count);
@@ -162,6 +172,11 @@ impl RunningFault {
                 self.frozen_status_times.insert(replica, now);
             }
         }
+    }
+
+    fn record_service_delay(&mut self, delay: Duration) {
+        let longest = self.record.service_delay_s.get_or_insert_default();
+        *longest = longest.max(delay.as_secs_f64());
     }
 
     /// Returns whether this fault kept `replica` frozen until `now`.
@@ -242,6 +257,10 @@ impl RunningFault {
             } else if let Some(step) = self.steps.pop_front() {
                 self.start_step(now, step, context);
             } else {
+                // A shard that has saved no mutation yet has needed at least this long.
+                if let Some(&due_time) = self.service_due_times.values().min() {
+                    self.record_service_delay(now - due_time);
+                }
                 return true;
             }
         }
@@ -262,7 +281,9 @@ impl RunningFault {
 
     /// Whether the fault only waits for a time, and measures nothing meanwhile.
     pub fn is_sleeping(&self) -> bool {
-        matches!(self.wait, Some(Wait::Time(_))) && self.frozen_status_times.is_empty()
+        matches!(self.wait, Some(Wait::Time(_)))
+            && self.frozen_status_times.is_empty()
+            && self.service_due_times.is_empty()
     }
 
     pub fn get_condition(&self) -> Option<Condition> {
@@ -366,6 +387,14 @@ impl RunningFault {
                     condition,
                     deadline: end.min(now + REPETITION_INTERVAL),
                 });
+            }
+            PlanStep::ExpectService(shards) => {
+                self.service_due_times.extend(shards.into_iter().map(|shard| (shard, now)));
+            }
+            PlanStep::RequireWitnesses(count) => {
+                for &shard in self.terms.keys() {
+                    context.monitor.get_shard_mut(shard).require_witnesses(count);
+                }
             }
             PlanStep::WaitForFlushFailures => self.wait = Some(Wait::FlushFailures { deadline }),
             PlanStep::WaitForRecovery => {

@@ -74,6 +74,9 @@ pub struct FaultRecord {
     pub parked_waiters: u64,
     /// The longest time for which a frozen target reported no status.
     pub frozen_status_gap_ms: Option<u64>,
+    /// With a late or lost machine: the longest time from the return of power until a shard served.
+    #[serde(default)]
+    pub service_delay_s: Option<f64>,
     /// The fault had no effect, missed the state that it waited for, or lacks an expected failover.
     pub is_ineffective: bool,
 }
@@ -129,8 +132,13 @@ impl Scheduler {
         let placement = placement.unwrap_or_else(|| Placement::new(cluster, campaign.placement));
         let mut random = Random::new(derive_seed(campaign.seed, SEED_LABEL));
         let queue = build_queue(campaign, &placement, &mut random);
-        let report =
+        let mut report =
             ScheduleReport { planned_fault_count: queue.len() as u64, ..ScheduleReport::default() };
+        if campaign.loses_machine() && !placement.tolerates_lost_machine(cluster) {
+            let reason = "lost_machine needs several replicas, and as many failure domains after the loss \
+                          of any machine";
+            report.abort_reason = Some(reason.to_owned());
+        }
         let hop_time = campaign.build_checker_config(Duration::ZERO).hop_time;
         let expects_elections = hop_time >= flushline_checker::UNSTABLE_HOP_TIME;
         let create_monitor = |shard| {
@@ -366,9 +374,9 @@ impl Scheduler {
         let event = HarnessEvent::FaultStarted { fault_id, description, shards };
         outputs.extend(fault.is_recorded().then_some(SchedulerOutput::Record(event)));
 
-        let duration = queued.duration;
+        let (duration, placement, steps) = (queued.duration, &self.placement, VecDeque::new());
         let planner =
-            Planner { fault, cluster, targets, duration, now, monitor, random, steps: [].into() };
+            Planner { fault, cluster, placement, targets, duration, now, monitor, random, steps };
         let mut steps = planner.plan_fault();
         if self.config.restore_leaders && !fault.is_background() {
             steps.push_back(plan::PlanStep::RestoreLeaders);
@@ -400,7 +408,10 @@ impl Scheduler {
             || failover_count < fault.expected_failover_count;
         queued.attempt_count += 1;
         queued.has_own_due_time = false;
-        if record.is_ineffective && queued.attempt_count < self.config.max_attempts {
+        // A lost machine cannot lose power again.
+        let is_repeatable = !queued.config.loses_machine();
+        if record.is_ineffective && is_repeatable && queued.attempt_count < self.config.max_attempts
+        {
             let timed_count = self.queue.partition_point(|fault| fault.due_offset.is_some());
             self.queue.insert(timed_count, queued);
         }

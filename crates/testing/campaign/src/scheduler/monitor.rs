@@ -151,6 +151,12 @@ impl ShardMonitor {
         self.witnesses.push(ReplicaMonitor { id, ..Default::default() });
     }
 
+    /// Makes the shard unhealthy without `count` witnesses, or as many as it has ever had.
+    pub fn require_witnesses(&mut self, count: usize) {
+        self.min_witness_count =
+            Some(count.min(self.witnesses.len() + self.removed_witnesses.len()));
+    }
+
     /// Follows the changes that agents make by themselves.
     fn update_members(&mut self, shard: ShardId, status: &ReplicaStatus) {
         let membership = &status.log.membership;

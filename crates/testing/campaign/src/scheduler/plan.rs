@@ -2,6 +2,7 @@
 
 mod random_sequence;
 mod sequences;
+mod site_outage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,11 +15,12 @@ use flushline_protocol::{
 use flushline_random::Random;
 use flushline_workload::LoadRequest;
 
+use super::Placement;
 use super::monitor::ClusterMonitor;
 use super::target::{list_shards, select_redundant_replicas};
 use super::trigger::Condition;
 use crate::{
-    Action, ClusterConfig, Direction, DiskContent, Fault, FaultConfig, FaultScope,
+    Action, ClusterConfig, Direction, DiskContent, Fault, FaultConfig, FaultScope, LostMachine,
     PENDING_WRITES_TIMEOUT, Target, Trigger, build_link_rules,
 };
 
@@ -52,6 +54,10 @@ pub(super) enum PlanStep {
     WaitAndRepeat(Condition, Vec<PlanStep>),
     /// Waits until every shard of the fault is healthy.
     WaitForRecovery,
+    /// Measures the time from here until each of the shards has saved a mutation in a new term.
+    ExpectService(BTreeSet<ShardId>),
+    /// From here on, a shard that has had this many witnesses is healthy only with as many.
+    RequireWitnesses(usize),
     /// Transfers each shard of the fault to its preferred leader. It must be the last step.
     RestoreLeaders,
 }
@@ -59,6 +65,7 @@ pub(super) enum PlanStep {
 pub(super) struct Planner<'a> {
     pub fault: &'a FaultConfig,
     pub cluster: ClusterConfig,
+    pub placement: &'a Placement,
     pub targets: Vec<ReplicaId>,
     pub duration: Duration,
     pub now: Timestamp,
@@ -259,8 +266,15 @@ impl Planner<'_> {
             self.steps.push_back(PlanStep::PowerOffSuccessor(shard));
         }
         self.add_sleep(self.duration);
-        self.plan_damaged_return();
-        self.steps.push_back(PlanStep::PowerOnStopped);
+        let loss = self.fault.get_power_loss();
+        if let Some(delay_s) = loss.late_machine_s {
+            self.plan_late_machine(Duration::from_secs_f64(delay_s));
+        } else if let Some(LostMachine { rebuild_delay_s }) = loss.lost_machine {
+            self.plan_lost_machine(rebuild_delay_s);
+        } else {
+            self.plan_damaged_return();
+            self.steps.push_back(PlanStep::PowerOnStopped);
+        }
     }
 
     /// The hardest case for the restart rule: the target was part of a bare majority that saved

@@ -23,7 +23,7 @@ impl Placement {
     pub fn new(cluster: ClusterConfig, config: PlacementConfig) -> Self {
         let (machine_count, replica_count) =
             (config.count_machines(cluster), cluster.replicas.into());
-        let max_witnesses = config.witnesses.or(Some(0));
+        let max_witnesses = config.get_max_witnesses();
         let witness_count = get_witness_limit(cluster.replicas, max_witnesses)
             .min(machine_count.saturating_sub(replica_count));
         let default_count = machine_count.min(replica_count + usize::from(witness_count == 1));
@@ -35,6 +35,32 @@ impl Placement {
         Self::from_hosts(cluster.list_replicas().zip(assignment), witnesses, |machine| {
             domains[machine]
         })
+    }
+
+    /// Returns for how many witnesses every shard still has room after the loss of the machine of `member`,
+    /// wherever its replicas are then.
+    pub(super) fn count_assured_witnesses(&self, member: ReplicaId) -> usize {
+        let sizes = self.list_remaining_domain_sizes(member);
+        match sizes.len() {
+            3 if sizes.iter().filter(|&&size| size > 1).count() >= 2 => 2,
+            domain_count => domain_count.saturating_sub(3).min(2),
+        }
+    }
+
+    /// Whether the replicas of any one machine can be rebuilt on the others.
+    pub(super) fn tolerates_lost_machine(&self, cluster: ClusterConfig) -> bool {
+        let mut sizes =
+            self.machines.iter().map(|members| self.list_remaining_domain_sizes(members[0]));
+        cluster.replicas > 1 && sizes.all(|sizes| sizes.len() >= cluster.replicas.into())
+    }
+
+    /// Counts the machines of each domain that has any beside the machine of `member`.
+    fn list_remaining_domain_sizes(&self, member: ReplicaId) -> Vec<usize> {
+        let machines = self.machines.iter().filter(|members| !members.contains(&member));
+        let count_machines = |domain: &Vec<_>| {
+            machines.clone().filter(|members| domain.contains(&members[0])).count()
+        };
+        self.domains.iter().map(count_machines).filter(|&size| size > 0).collect()
     }
 
     /// Each member is paired with its machine.

@@ -1,18 +1,23 @@
-//! Runs a [`ControlCore`] for each simulated agent, from the first replacement or growth onward.
+//! Runs a [`ControlCore`] for each simulated agent, from the first replacement, growth or loss of a
+//! machine onward.
 //!
-//! Agent N hosts member N of each original shard. Calls between agents are delayed, and some lose
-//! their reply. A power loss of a server restarts its agent, which keeps only its cluster state.
+//! After the loss of a machine, the agents are those of the campaign's placement. Otherwise agent N hosts
+//! replica N of each original shard. Calls between agents are delayed, and some lose their reply. A power loss of a server restarts its agent, which keeps only its cluster state.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flushline_campaign::{Campaign, Placement, PlacementConfig};
 use flushline_control::{
-    AgentEntry, ClusterSettings, ClusterState, ControlCall, ControlConfig, ControlCore,
+    AgentEntry, Capacity, ClusterSettings, ClusterState, ControlCall, ControlConfig, ControlCore,
     ControlReply, MachineRecord,
 };
-use flushline_protocol::{AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, Topology};
+use flushline_protocol::{
+    AdminReply, AdminRequest, ClusterMap, ConnectionId, MembershipChange, ReplicaId, Topology,
+};
 use flushline_replica::Input;
 
 use super::{Cluster, Event};
@@ -35,17 +40,56 @@ pub enum AgentEvent {
 
 #[derive(Default)]
 pub struct Agents {
+    placement: PlacementConfig,
+    lost_agent: Option<usize>,
     cores: Vec<ControlCore>,
     states: Vec<ClusterState>,
     /// The unanswered calls, each with its caller.
     calls: BTreeMap<ConnectionId, (usize, ControlCall)>,
 }
 
+impl Agents {
+    pub fn new(campaign: &Campaign) -> Self {
+        Self { placement: campaign.placement, ..Self::default() }
+    }
+}
+
+fn create_machine_record(index: usize, members: impl Iterator<Item = ReplicaId>) -> MachineRecord {
+    let agent = AgentEntry::new((Ipv4Addr::from_bits(index as u32), 0).into());
+    MachineRecord { replicas: members.collect(), ..MachineRecord::new(agent) }
+}
+
 impl<T> Cluster<T> {
+    /// No agent may have started yet.
+    pub(super) fn lose_machine(&mut self, member: ReplicaId, rebuild_delay_s: NonZeroU32) {
+        let Placement { machines, domains, .. } =
+            Placement::new(self.config, self.agents.placement);
+        self.agents.lost_agent = machines.iter().position(|members| members.contains(&member));
+        let records = machines.iter().enumerate().map(|(index, members)| {
+            let mut record = create_machine_record(index, members.iter().copied());
+            let domain = domains.iter().position(|domain| domain.contains(&members[0]));
+            record.agent.domain = domain.map(|domain| domain.to_string());
+            record
+        });
+        let settings = ClusterSettings {
+            rebuild_delay_s,
+            max_witnesses: self.agents.placement.get_max_witnesses(),
+            ..ClusterSettings::new(self.store_config.capacity_bytes)
+        };
+        self.start_agents(records.collect(), settings);
+    }
+
     /// Returns the merged states of all agents, as an operator's command does.
     pub(super) fn fetch_cluster_state(&mut self) -> ClusterState {
         if self.agents.states.is_empty() {
-            self.start_agents();
+            let machines = (0..self.config.replicas).map(|index| {
+                let replicas = self.config.list_replicas().filter(|id| id.index.0 == index);
+                create_machine_record(index.into(), replicas)
+            });
+            self.start_agents(
+                machines.collect(),
+                ClusterSettings::new(self.store_config.capacity_bytes),
+            );
         }
         let mut state = self.agents.states[0].clone();
         self.agents.states.iter().for_each(|other| _ = state.merge(other));
@@ -67,10 +111,21 @@ impl<T> Cluster<T> {
             return;
         }
         let map = Arc::new(state.topology.map.clone());
-        let replicas = Vec::from_iter(state.list_hosted_replicas(agent));
+        let replicas = Vec::from_iter(state.list_hosted_members(agent));
         Arc::make_mut(&mut self.map).merge(&map);
         let has_grown = { previous }.merge_added_shards(&map);
-        for replica in replicas {
+        // A new member is polled before its own agent has started it.
+        for member in map.config().list_shards().flat_map(|shard| map.list_all_members(shard)) {
+            match self.has_machine(member) {
+                true => {}
+                false if map.is_witness(member) => self.add_witness_machine(member),
+                false => self.add_successor_machine(member),
+            }
+        }
+        // A witness of a campaign that rebuilds only in place has no agent.
+        let witnesses = map.config().list_shards().flat_map(|shard| map.list_witnesses(shard));
+        let witnesses = witnesses.filter(|_| agent == 0 && self.agents.lost_agent.is_none());
+        for replica in Vec::from_iter(replicas.into_iter().chain(witnesses)) {
             let machine = self.get_machine(replica);
             if machine.process_number == 0 && machine.drive.get_status().is_powered {
                 self.start_process(replica, Vec::new());
@@ -117,22 +172,20 @@ impl<T> Cluster<T> {
         }
     }
 
-    fn start_agents(&mut self) {
-        let create_machine = |index: u8| MachineRecord {
-            replicas: self.config.list_replicas().filter(|id| id.index.0 == index).collect(),
-            ..MachineRecord::new(AgentEntry::new(([0, 0, 0, index], 0).into()))
-        };
+    fn start_agents(&mut self, machines: Vec<MachineRecord>, settings: ClusterSettings) {
         let state = ClusterState {
             revision: Default::default(),
             topology: Topology { cluster_id: None, map: (*self.map).clone() },
-            machines: (0..self.config.replicas).map(create_machine).collect(),
-            settings: ClusterSettings::new(self.store_config.capacity_bytes),
+            machines,
+            settings,
         };
         for agent in state.list_server_machines() {
             let core = self.create_control_core(agent);
             self.agents.cores.push(core);
             self.agents.states.push(state.clone());
-            self.schedule_agent_event(ADVANCE_INTERVAL, AgentEvent::Timer { agent });
+            if self.agents.lost_agent != Some(agent) {
+                self.schedule_agent_event(ADVANCE_INTERVAL, AgentEvent::Timer { agent });
+            }
         }
     }
 
@@ -143,6 +196,7 @@ impl<T> Cluster<T> {
             log_bytes,
             balances_leaders: false,
             publishes_removals: true,
+            places_witnesses: self.agents.lost_agent.is_some(),
         };
         ControlCore::new(config, self.random.next_u64())
     }
@@ -178,6 +232,11 @@ impl<T> Cluster<T> {
     fn execute_agent_call(&mut self, connection: ConnectionId) {
         let Some((caller, call)) = self.agents.calls.get(&connection).cloned() else { return };
         let reply = match call {
+            ControlCall::FetchState { machine, .. } | ControlCall::PushState { machine }
+                if self.agents.lost_agent == Some(machine) =>
+            {
+                return;
+            }
             ControlCall::FetchState { machine, known_digest } => {
                 let state = &self.agents.states[machine];
                 (state.compute_digest() != known_digest).then(|| ControlReply::State(state.clone()))
@@ -186,16 +245,39 @@ impl<T> Cluster<T> {
                 self.merge_agent_state(machine, &self.agents.states[caller].clone());
                 None
             }
-            ControlCall::SurveyMachines => unreachable!("a campaign rebuilds only in place"),
-            ControlCall::ReserveReplica { .. } => Some(ControlReply::Reservation(Ok(NO_ADDRESS))),
+            ControlCall::SurveyMachines => {
+                Some(ControlReply::Capacities(self.measure_capacities()))
+            }
+            ControlCall::ReserveReplica { .. } | ControlCall::ReserveWitness { .. } => {
+                Some(ControlReply::Reservation(Ok(NO_ADDRESS)))
+            }
             ControlCall::Admin { replica, .. } if self.get_machine(replica).process.is_none() => {
                 None
             }
             ControlCall::Admin { replica, request } => {
+                if let AdminRequest::ChangeMembership(MembershipChange::AddLearner {
+                    member,
+                    replaces: Some(replaced),
+                }) = request
+                {
+                    let [replaced, successor] =
+                        [replaced, member].map(|index| ReplicaId { index, ..replica });
+                    self.network.fabric.replace_member(replaced, successor);
+                }
                 return self.deliver_input(replica, Input::Admin { connection, request });
             }
         };
         self.send_agent_reply(connection, reply);
+    }
+
+    /// Every machine has ample space.
+    fn measure_capacities(&self) -> BTreeMap<usize, Capacity> {
+        let states = self.agents.states.iter().enumerate();
+        let capacities = states.map(|(agent, state)| {
+            let replica_count = state.list_hosted_replicas(agent).count();
+            (agent, Capacity { free_bytes: u64::MAX, rebuild_count: 0, replica_count })
+        });
+        capacities.filter(|&(agent, _)| self.agents.lost_agent != Some(agent)).collect()
     }
 
     fn send_agent_reply(&mut self, connection: ConnectionId, reply: Option<ControlReply>) {

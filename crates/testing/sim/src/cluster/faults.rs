@@ -117,8 +117,10 @@ impl<T> Cluster<T> {
             machine if machine.drive.get_status().is_powered => ProcessState::Stopped,
             _ => ProcessState::PoweredOff,
         };
-        matches!(action, Action::SetNetworkRules(_) | Action::AddShards { .. })
-            || action.replicas().iter().map(get_state).any(|state| action.is_applicable(state))
+        matches!(
+            action,
+            Action::SetNetworkRules(_) | Action::AddShards { .. } | Action::LoseMachine { .. }
+        ) || action.replicas().iter().map(get_state).any(|state| action.is_applicable(state))
     }
 
     fn execute_action(&mut self, id: ActionId, fault_id: u32, action: Action) {
@@ -150,6 +152,9 @@ impl<T> Cluster<T> {
                 self.get_machine_mut(replica).config.node.override_restart_rule = false;
             }
             Action::ReplaceMember(replica) => self.start_replacement(replica),
+            Action::LoseMachine { member, rebuild_delay_s } => {
+                self.lose_machine(member, rebuild_delay_s)
+            }
             Action::AddShards { first, count } => {
                 return self.start_growth(id, first.0 + count);
             }

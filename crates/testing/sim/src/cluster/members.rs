@@ -37,6 +37,13 @@ impl<T> Cluster<T> {
         Arc::make_mut(&mut self.map).add_witness(witness, NO_ADDRESS);
     }
 
+    /// Provides a blank drive for a replica that its shard was not created with.
+    pub(super) fn add_successor_machine(&mut self, replica: ReplicaId) {
+        let mut config = self.get_machine(ReplicaId { index: ReplicaIndex(0), ..replica }).config;
+        config.node.index = replica.index;
+        self.add_machine(config, Image::new(config.node.store.capacity_bytes));
+    }
+
     pub(super) fn add_machine(&mut self, config: ReplicaConfig, image: Image) {
         let drive =
             Drive::new(DriveConfig { seed: self.random.next_u64(), ..self.drive_config }, image);
@@ -52,9 +59,7 @@ impl<T> Cluster<T> {
         let machines = self.machines[usize::from(replaced.shard.0)].values();
         let index = ReplicaIndex(machines.filter(|it| !it.config.node.is_witness).count() as u8);
         let replica = ReplicaId { index, ..replaced };
-        let mut config = self.get_machine(replaced).config;
-        config.node.index = replica.index;
-        self.add_machine(config, Image::new(config.node.store.capacity_bytes));
+        self.add_successor_machine(replica);
         self.network.fabric.replace_member(replaced, replica);
         Arc::make_mut(&mut self.map).set_address(replica, NO_ADDRESS);
         state.request_in_place_rebuild(replaced);

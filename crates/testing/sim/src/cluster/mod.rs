@@ -123,7 +123,7 @@ impl<T> Cluster<T> {
             network: Network::new(campaign, &mut random),
             machines: Vec::new(),
             store_config: campaign.build_store_config(),
-            agents: Default::default(),
+            agents: agents::Agents::new(campaign),
             drive_config: build_drive_config(campaign),
             random,
             cpu: Cpu::new(campaign.cpu),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::num::NonZeroU32;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ use flushline_transport::read_clock;
 
 use super::Testbed;
 use crate::message::{
-    ApplyAction, CrashTarget, CutPower, GetNetworkRules, OTHER_WRITES_TIMEOUT, WithholdCompletions,
+    ApplyAction, CrashTarget, CutPower, GetNetworkRules, ManageMembers, OTHER_WRITES_TIMEOUT,
+    WithholdCompletions,
 };
 
 /// Another fault may hit a new shard before it is opened.
@@ -57,6 +59,11 @@ impl Testbed {
                 self.grow_cluster(first.0 + count, GROWTH_TIMEOUT)?;
                 (ActionResult::Applied, time)
             }
+            (&Action::LoseMachine { member, rebuild_delay_s }, _) => {
+                let time = read_clock();
+                self.lose_machine(self.find_agent(member)?, rebuild_delay_s)?;
+                (ActionResult::Applied, time)
+            }
             (_, &[replica]) => {
                 let agent = self.find_agent(replica)?;
                 let (result, time) = self.call_agent(agent, request)?;
@@ -69,6 +76,16 @@ impl Testbed {
             }
         };
         Ok(ActionOutcome { result, time, last_time: time, crashes: Vec::new() })
+    }
+
+    /// The lost agent keeps running, because it has the history of its servers.
+    fn lose_machine(&self, agent: usize, rebuild_delay_s: NonZeroU32) -> Result<(), AgentError> {
+        let others = self.change_state(|state| {
+            state.settings.rebuild_delay_s = rebuild_delay_s;
+            state.settings.version += 1;
+            Ok(Vec::from_iter(state.list_server_machines().filter(|&other| other != agent)))
+        })?;
+        self.call_many(others.into_iter().map(|other| (other, ManageMembers {}))).map(drop)
     }
 
     fn power_off(

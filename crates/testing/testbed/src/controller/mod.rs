@@ -80,7 +80,8 @@ impl Testbed {
         let is_unused = Deployment::load_config(&directory)?.is_none();
         let secrets = Mutex::new(is_unused.then(|| RunSecrets(directory.clone())));
         let testbed = Self::new(Deployment::create(&directory, config, inventory)?)?;
-        testbed.place_witnesses(&testbed.assign_witnesses(campaign))?;
+        testbed
+            .place_witnesses(&testbed.assign_witnesses(campaign), campaign.placement.witnesses)?;
         let agents = (0..testbed.agents().len()).filter(|&agent| testbed.may_restart(agent));
         agents.for_each(|agent| testbed.expect_restarts(agent));
         Ok(Self { secrets, ..testbed })
@@ -111,8 +112,12 @@ impl Testbed {
         let assignment =
             Vec::from_iter(cluster.list_replicas().filter_map(|id| state.find_host(id)));
         let domains = state.machines.iter().map(|it| it.is_server().then(|| it.agent.get_domain()));
-        let max_witnesses = campaign.placement.witnesses.or(Some(0));
-        assign_witnesses(cluster, &assignment, &Vec::from_iter(domains), max_witnesses)
+        assign_witnesses(
+            cluster,
+            &assignment,
+            &Vec::from_iter(domains),
+            campaign.placement.witnesses,
+        )
     }
 
     /// Lists the current replicas and witnesses of the shards with which the cluster was created.

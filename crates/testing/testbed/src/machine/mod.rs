@@ -189,6 +189,10 @@ impl Extension for TestExtension {
             TestRequest::CutPower(call) => {
                 call.answer_with(|call| self.cut_power(machine, call.targets, call.strategy))
             }
+            TestRequest::ManageMembers(call) => call.answer_with(|_| {
+                machine.context.manages_campaign.store(true, Ordering::Relaxed);
+                Ok(())
+            }),
             TestRequest::GetNetworkRules(call) => {
                 call.answer_with(|_| Ok(self.network_rules.lock().clone()))
             }

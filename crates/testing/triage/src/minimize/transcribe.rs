@@ -290,7 +290,10 @@ fn translate_action(action: &Action) -> Option<String> {
         Action::Drive(_, DriveFault::SetFull(true)) => "fill-disk".into(),
         Action::Drive(_, DriveFault::SetFull(false)) => "free-disk".into(),
         Action::JumpClock { forward, .. } => format!("jump-clock {}", forward.as_millis()),
-        Action::AddShards { .. } | Action::ReplaceMember(_) | Action::ForceStart(_) => return None,
+        Action::AddShards { .. }
+        | Action::LoseMachine { .. }
+        | Action::ReplaceMember(_)
+        | Action::ForceStart(_) => return None,
         Action::TransferLeadership { .. } => "lead".into(),
         Action::Kill(_)
         | Action::Pause(_)

@@ -46,6 +46,7 @@ impl Agent {
             log_bytes: LOG_BYTES,
             balances_leaders: true,
             publishes_removals: true,
+            places_witnesses: false,
         };
         let core = ControlCore::new(config, seed);
         Self {
@@ -223,6 +224,7 @@ impl Simulation {
                 let address = self.model.machines[machine].record.agent.address;
                 Some(ControlReply::Reservation(result.map(|()| address)))
             }
+            ControlCall::ReserveWitness { .. } => unreachable!("the agents place no witness"),
             ControlCall::Admin { replica, ref request } => self
                 .execute_admin_request(caller, replica, request, is_reply_lost)?
                 .map(ControlReply::Admin),
