@@ -3,6 +3,7 @@
 
 mod decoder;
 mod encoder;
+mod fixed_buffer;
 #[cfg(test)]
 mod tests;
 mod varint;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use self::decoder::Decoder;
 use self::encoder::Encoder;
+pub use self::fixed_buffer::FixedBuffer;
 
 /// Exchanged when a connection opens. Postcard has no field tags, so any change to a message other
 /// than a new last variant needs a new version.

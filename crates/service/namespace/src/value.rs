@@ -1,11 +1,11 @@
 //! Store values. A shard holds hundreds of millions of them, so they omit whatever the key implies.
 
-use flushline_protocol::codec::{self, DecodeError};
+use flushline_protocol::codec::{self, DecodeError, FixedBuffer};
 use flushline_protocol::{
     Attributes, Child, EntryRef, FileKind, FileTime, Inode, InodeId, MAX_SHARD_COUNT,
     NamespaceRecord, Permissions, ShardId,
 };
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::key::{self, Key, Table};
 
@@ -21,7 +21,7 @@ impl From<DecodeError> for MalformedRecord {
 
 /// The fields that every inode stores. The *tail* follows unless all its fields are empty: the device
 /// number, the open count, the symlink target and the extended attributes.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct InodeHead {
     access: InodeAccess,
     size: u64,
@@ -32,7 +32,7 @@ struct InodeHead {
 }
 
 /// The fields that decide whether a directory may be used.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct InodeAccess {
     kind_and_mode: u16,
     uid: u32,
@@ -69,22 +69,23 @@ pub fn encode_inode(inode: &Inode, buffer: &mut Vec<u8>) {
     }
 }
 
-/// This is the whole value of an inode that has nothing but `attributes`, and no device number.
-#[inline]
-pub fn encode_inode_head(attributes: &Attributes, buffer: &mut Vec<u8>) {
-    let head = InodeHead {
-        access: InodeAccess {
-            kind_and_mode: (attributes.kind as u16) << MODE_BITS | attributes.mode,
-            uid: attributes.uid,
-            gid: attributes.gid,
-            link_count: attributes.link_count,
-        },
-        size: attributes.size,
-        mtime: attributes.mtime.0,
-        ctime_after_mtime: attributes.ctime.0.wrapping_sub(attributes.mtime.0),
-        atime_after_mtime: attributes.atime.0.wrapping_sub(attributes.mtime.0),
-    };
-    codec::encode_into(&head, buffer);
+fn encode_inode_head(attributes: &Attributes, buffer: &mut Vec<u8>) {
+    pack_inode_head(attributes).append_to(buffer);
+}
+
+/// Encodes an `InodeHead`. That is the whole value of an inode that has nothing but `attributes`, and no device number.
+#[inline(always)]
+pub fn pack_inode_head(attributes: &Attributes) -> FixedBuffer<56> {
+    let (mut head, mtime) = (FixedBuffer::default(), attributes.mtime.0);
+    head.push_short_varint(((attributes.kind as u16) << MODE_BITS | attributes.mode).into());
+    head.push_short_varint(attributes.uid.into());
+    head.push_short_varint(attributes.gid.into());
+    head.push_short_varint(attributes.link_count.into());
+    head.push_varint(attributes.size);
+    head.push_fixint(mtime);
+    head.push_signed_varint(attributes.ctime.0.wrapping_sub(mtime));
+    head.push_signed_varint(attributes.atime.0.wrapping_sub(mtime));
+    head
 }
 
 /// Returns the attributes, and what follows the device number in the tail.
@@ -148,12 +149,19 @@ pub fn rewrite_attributes(
 
 const KIND_BITS: u32 = 3;
 
-/// Writes the child's number and kind as one integer, then its shard if that is not the parent's.
 pub fn encode_child(parent: InodeId, child: Child, buffer: &mut Vec<u8>) {
-    codec::encode_into(&(child.id.number() << KIND_BITS | child.kind as u64), buffer);
+    pack_child(parent, child).append_to(buffer);
+}
+
+/// Encodes the child's number and kind as one integer, then its shard if that is not the parent's.
+#[inline(always)]
+pub fn pack_child(parent: InodeId, child: Child) -> FixedBuffer<24> {
+    let mut value = FixedBuffer::default();
+    value.push_varint(child.id.number() << KIND_BITS | child.kind as u64);
     if child.id.shard() != parent.shard() {
-        codec::encode_into(&child.id.shard(), buffer);
+        value.push_short_varint(child.id.shard().0.into());
     }
+    value
 }
 
 #[inline]

@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::MalformedData;
 use crate::cpu_cache::{LINE_BYTES, prefetch_bytes, prefetch_line};
 use crate::encoding::{read_varints, write_varints};
 use crate::key::{compare_keys, count_shared_bytes};
+use crate::{MalformedData, RecordSeries};
 
 pub const RESTART_INTERVAL: usize = 16;
 const MAX_PREFIX_BYTES: usize = u8::MAX as usize;
@@ -30,6 +30,8 @@ pub struct BlockBuilder {
     prefix: Vec<u8>,
     record_count: usize,
     last_key: Vec<u8>,
+    /// For [`Self::add_series`].
+    series_buffer: Vec<u8>,
 }
 
 impl BlockBuilder {
@@ -69,6 +71,34 @@ impl BlockBuilder {
         self.last_key.truncate(shared_length);
         self.last_key.extend_from_slice(suffix);
         self.record_count += 1;
+    }
+
+    /// Adds up to `max_count` records of `series`, whose previous record must be the last added one. Stops before a
+    /// restart, and once the block has `max_bytes`. Returns their number.
+    #[inline(always)]
+    pub fn add_series<const N: usize>(
+        &mut self,
+        series: &mut impl RecordSeries<N>,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> usize {
+        let max_count =
+            max_count.min(self.record_count.next_multiple_of(RESTART_INTERVAL) - self.record_count);
+        if max_count == 0 {
+            return 0;
+        }
+        let free_bytes = max_bytes.saturating_sub(self.records.len());
+        let (mut count, mut length) = (0, 0);
+        loop {
+            let record = series.generate_record();
+            (count, length) = (count + 1, record.encode_at(&mut self.series_buffer, length));
+            if count == max_count || length >= free_bytes {
+                record.key().clone_into(&mut self.last_key);
+                self.records.extend_from_slice(&self.series_buffer[..length]);
+                self.record_count += count;
+                return count;
+            }
+        }
     }
 
     fn add_restart(&mut self, key: &[u8]) {

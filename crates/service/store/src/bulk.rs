@@ -10,7 +10,7 @@ use crate::io::pad_to_sectors;
 use crate::manifest::{Manifest, Superblock};
 use crate::space::{Allocator, Extent};
 use crate::table::{BuiltTable, Run, TableBuilder};
-use crate::{BatchDigest, DiskIdentity, StoreConfig, StoreError};
+use crate::{BatchDigest, DiskIdentity, RecordSeries, StoreConfig, StoreError};
 
 /// The tables of consecutive records, built in memory. Only their location is not final.
 pub struct TableBatch {
@@ -33,13 +33,27 @@ impl TableBatch {
     }
 
     /// Panics unless `key` is greater than the previous key.
-    #[inline]
     pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
         assert!(self.builder.is_in_order(key), "key {key:?} is not greater than the previous key");
-        if self.builder.is_full_for(key, Some(value)) {
+        if !self.builder.try_add_record(key, 0, Some(value)) {
             self.finish_table()?;
+            self.builder.add_record(key, Some(value));
         }
-        self.builder.add_record(key, Some(value));
+        Ok(())
+    }
+
+    /// Adds the next `count` records of `series`, at a third of the cost of single ones. It checks the order
+    /// of only some of them.
+    pub fn add_series<const N: usize>(
+        &mut self,
+        mut series: impl RecordSeries<N>,
+        mut count: usize,
+    ) -> Result<(), StoreError> {
+        while count > 0 {
+            let record = series.generate_record();
+            self.add_record(record.key(), record.value.as_slice())?;
+            count -= 1 + self.builder.add_series(&mut series, count - 1);
+        }
         Ok(())
     }
 

@@ -112,14 +112,14 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
             allocator: Default::default(),
         };
         let mut visit_record = |key: &[u8], value: Option<&[u8]>| {
-            if key >= keys.end {
-                return ControlFlow::Break(());
-            }
             visit(key, value);
             ControlFlow::Continue(())
         };
         let mut next_key = keys.start.to_vec();
-        while merge.visit_records(&mut volume, &mut next_key, &mut visit_record).is_err() {
+        while merge
+            .visit_range(&mut volume, &mut next_key, Some(keys.end), &mut visit_record)
+            .is_err()
+        {
             volume.cache.evict_blocks(0, u64::MAX);
             while let Some(output) = volume.io.poll_output() {
                 let StoreOutput::Io(request) = output else { continue };

@@ -40,6 +40,7 @@ mod recovery;
 mod residency;
 mod resident;
 mod scan;
+mod series;
 mod space;
 mod start_ids;
 mod store;
@@ -65,6 +66,7 @@ pub use log::{Log, MAX_SAMPLE_COUNT};
 pub use lookup_batch::{BatchLookup, LookupBatch, LookupId};
 pub use merge_step::MergeStep;
 pub use reader::{ReadJob, Reader, Undecided};
+pub use series::{PaddedRecord, RecordSeries, SUFFIX_PADDING_BYTES};
 pub use start_ids::{StartId, StartRecord};
 pub use store::{
     DiscardProgress, LogRetention, RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store,

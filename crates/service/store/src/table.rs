@@ -19,7 +19,7 @@ use crate::io::pad_to_sectors;
 use crate::key::{KeyPrefix, PrefixedKey, compare_keys};
 use crate::resident::{Residency, ResidentTable};
 use crate::space::{ALIGNMENT_BYTES, Allocator, Extent};
-use crate::{StoreConfig, StoreError};
+use crate::{RecordSeries, StoreConfig, StoreError};
 
 /// The most that one record adds to a table besides its value and two copies of its key: varints and
 /// a restart in the data block and in the index, the block's handle, and three checksums.
@@ -209,6 +209,29 @@ impl TableBuilder {
             self.add_measured_record(key, min_shared_length, value, next_bytes);
         }
         fits
+    }
+
+    /// Like [`BlockBuilder::add_series`]. Adds nothing near the end of a table, or if the keys must be hashed.
+    #[inline(always)]
+    pub fn add_series<const N: usize>(
+        &mut self,
+        series: &mut impl RecordSeries<N>,
+        max_count: usize,
+    ) -> usize {
+        let block_bytes = self.config.block_bytes;
+        let has_space =
+            self.size_bytes + 2 * block_bytes as u64 <= self.table_bytes.min(self.max_bytes);
+        if !has_space || !self.is_oldest_run || self.is_resident {
+            return 0;
+        }
+        let count = self.block.add_series(series, max_count, block_bytes);
+        if count > 0 {
+            self.size_bytes = self.compute_bytes_with(self.block.last_key(), None);
+        }
+        if self.block.size_bytes() >= block_bytes {
+            self.finish_data_block();
+        }
+        count
     }
 
     #[inline(always)]

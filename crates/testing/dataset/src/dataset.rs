@@ -56,6 +56,7 @@ enum Children {
 }
 
 impl Listing {
+    #[inline(always)]
     pub fn get_child(&self, index: u64) -> Child {
         match &self.children {
             Children::Directories(run) => {
@@ -124,7 +125,7 @@ impl Dataset {
     }
 
     pub fn append_file_name(&self, leaf: &LeafDirectory, index: u64, buffer: &mut Vec<u8>) {
-        self.get_file_names(leaf).visit_names(index..index + 1, buffer, |_, _| {});
+        self.get_file_names(leaf).append_name(index, buffer);
     }
 
     pub(crate) fn count_directories(&self, shard: ShardId) -> u64 {

@@ -12,6 +12,7 @@ mod scan_diff;
 mod section;
 mod sizes;
 mod spread;
+mod stored_records;
 mod stored_section;
 mod tree;
 

@@ -31,18 +31,14 @@ pub fn load_shard(
     cluster: ClusterId,
 ) -> Result<LoadedShard, StoreError> {
     let build_tables = |(index, section): (u64, Section)| {
-        let (mut batch, mut result) = (TableBatch::new(config, cluster, index), Ok(()));
-        section.visit_stored_records(|key, value| {
-            if let Err(error) = batch.add_record(key, value) {
-                result = Err(error);
-            }
-        });
+        let mut batch = TableBatch::new(config, cluster, index);
+        section.write_stored_records(&mut batch)?;
         if section.last.is_none() {
             let counters =
                 encode_counters(dataset.get_next_number(shard), dataset.count_inodes(shard));
             counters.iter().try_for_each(|(key, value)| batch.add_record(key, value))?;
         }
-        result.and_then(|()| Ok((batch.compute_digest()?, batch)))
+        Ok::<_, StoreError>((batch.compute_digest()?, batch))
     };
     let mut loader = BulkLoader::new(device, config, cluster, shard);
     let mut digests = Vec::new();

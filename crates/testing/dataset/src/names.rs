@@ -3,8 +3,6 @@
 //! The names of one directory share a stem, which a fixed-width counter follows. So they are in
 //! byte order by construction, and a name gives its index without a search.
 
-use std::ops::Range;
-
 use flushline_protocol::{MAX_NAME_BYTES, Name};
 use flushline_random::derive_seed;
 
@@ -76,25 +74,17 @@ impl NameSequence {
         Name::new(&self.format_name(index)[..self.name_bytes]).expect("generated names are valid")
     }
 
-    /// Writes each name of `indexes` after the initial content of `buffer`, and visits the result.
-    /// The last name stays in `buffer`.
+    /// Returns a writer of the names from `index` on, each of which follows the initial content of `buffer`.
     #[inline]
-    pub fn visit_names(
-        &self,
-        indexes: Range<u64>,
-        buffer: &mut Vec<u8>,
-        mut visit: impl FnMut(u64, &[u8]),
-    ) {
-        let (suffix_offset, end) = (buffer.len() + self.stem_bytes, buffer.len() + self.name_bytes);
+    pub fn start_writer<'a>(&'a self, index: u64, buffer: &'a mut Vec<u8>) -> NameWriter<'a> {
+        let name_offset = buffer.len();
         buffer.extend_from_slice(&self.template);
-        let mut start_date = self.format_date(indexes.start);
-        for index in indexes {
-            let end_date = self.format_date(index + 1);
-            self.write_suffix(start_date, end_date, &mut buffer[suffix_offset..]);
-            visit(index, &buffer[..end]);
-            start_date = end_date;
-        }
-        buffer.truncate(end);
+        let start_date = self.format_date(index);
+        NameWriter { names: self, buffer, name_offset, index, previous_date: 0, start_date }
+    }
+
+    pub fn append_name(&self, index: u64, buffer: &mut Vec<u8>) {
+        buffer.extend_from_slice(&self.format_name(index)[..self.name_bytes]);
     }
 
     pub fn find_index(&self, name: &Name) -> Option<u64> {
@@ -120,7 +110,7 @@ impl NameSequence {
 
     /// `output` starts at the suffix, and continues to the end of the template. Every copy has a
     /// constant length, so that none is a call.
-    #[inline]
+    #[inline(always)]
     fn write_suffix(&self, start_date: u128, end_date: u128, output: &mut [u8]) {
         let suffix_bytes = self.name_bytes - self.stem_bytes;
         output[..16].copy_from_slice(&start_date.to_le_bytes());
@@ -134,7 +124,7 @@ impl NameSequence {
 
     /// Returns the counter of `index` as a year, then a pseudorandom month and day, then hyphens, as
     /// little-endian text.
-    #[inline]
+    #[inline(always)]
     fn format_date(&self, index: u64) -> u128 {
         let hash = derive_seed(self.seed, index);
         let (month, day) = (1 + hash % 12, 1 + (hash >> 32) % 28);
@@ -146,6 +136,35 @@ impl NameSequence {
         }
         let last_bits = 8 * (self.counter_digits % 4);
         text << last_bits | format_digits(counter % 10_000) >> (32 - last_bits)
+    }
+}
+
+pub(crate) struct NameWriter<'a> {
+    names: &'a NameSequence,
+    buffer: &'a mut [u8],
+    name_offset: usize,
+    index: u64,
+    previous_date: u128,
+    start_date: u128,
+}
+
+impl NameWriter<'_> {
+    /// The initial content of the buffer, the last name, and padding.
+    #[inline(always)]
+    pub fn get_buffer(&self) -> &[u8] {
+        self.buffer
+    }
+
+    /// Returns the offsets in the buffer of the name's first difference from the previous one, and of its end.
+    #[inline(always)]
+    pub fn write_next_name(&mut self) -> (usize, usize) {
+        self.index += 1;
+        let (start_date, end_date) = (self.start_date, self.names.format_date(self.index));
+        let suffix_offset = self.name_offset + self.names.stem_bytes;
+        self.names.write_suffix(start_date, end_date, &mut self.buffer[suffix_offset..]);
+        let equal_bytes = (start_date ^ self.previous_date).trailing_zeros() as usize / 8;
+        (self.previous_date, self.start_date) = (start_date, end_date);
+        (suffix_offset + equal_bytes, self.name_offset + self.names.name_bytes)
     }
 }
 

@@ -9,7 +9,7 @@ use flushline_history::ScanEvent;
 use flushline_namespace::value::{MalformedRecord, decode_record, encode_record};
 use flushline_protocol::{Lsn, NamespaceRecord, ShardId};
 
-use crate::section::EncodedRecords;
+use crate::stored_records::EncodedRecords;
 use crate::{Dataset, SECTION_RECORD_COUNT, Section};
 
 /// Compares the records of one replica with consecutive sections of the initial namespace.

@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use flushline_history::InitialNamespace;
 use flushline_namespace::key::{Key, Table};
-use flushline_namespace::value::{encode_child, encode_inode_head, encode_record};
+use flushline_namespace::value::encode_record;
 use flushline_protocol::{InodeId, NamespaceRecord, RecordKey, ShardId};
 
 use crate::Dataset;
 use crate::attributes::FileRun;
+use crate::stored_records::{EncodedRecords, EntrySeries, FileInodeSeries, RecordSink};
 
 /// About 8 MB on disk: four tables, so that few of them are partly filled.
 pub const SECTION_RECORD_COUNT: u64 = 1 << 18;
@@ -38,22 +39,6 @@ pub struct Section<'a> {
     pub after: Option<RecordKey>,
     /// `None` in the last section, which extends to the end of the namespace.
     pub last: Option<RecordKey>,
-}
-
-/// Stored keys and values, in order.
-#[derive(Default)]
-pub(crate) struct EncodedRecords {
-    data: Vec<u8>,
-    /// For each record, the offsets in `data` of its key, of its value and of its end.
-    offsets: Vec<[u32; 3]>,
-}
-
-impl EncodedRecords {
-    #[inline]
-    pub fn get_record(&self, index: usize) -> Option<(&[u8], &[u8])> {
-        let [key, value, end] = *self.offsets.get(index)?;
-        Some(self.data[key as usize..end as usize].split_at((value - key) as usize))
-    }
 }
 
 impl Dataset {
@@ -146,43 +131,40 @@ impl<'a> Section<'a> {
     }
 
     fn encode_records(&self) -> EncodedRecords {
-        let record_count = self.count_records() as usize;
-        let (mut data, mut offsets) =
-            (Vec::with_capacity(96 * record_count), Vec::with_capacity(record_count));
-        self.visit_stored_records(|key, value| {
-            let start = data.len() as u32;
-            data.extend_from_slice(key);
-            data.extend_from_slice(value);
-            offsets.push([start, start + key.len() as u32, data.len() as u32]);
-        });
-        EncodedRecords { data, offsets }
+        let mut records = EncodedRecords::with_capacity(self.count_records() as usize);
+        let Ok(()) = self.write_stored_records(&mut records);
+        records
     }
 
-    pub(crate) fn visit_stored_records(&self, mut visit: impl FnMut(&[u8], &[u8])) {
-        let (mut key, mut value) = (Vec::new(), Vec::new());
+    pub(crate) fn write_stored_records<S: RecordSink>(&self, sink: &mut S) -> Result<(), S::Error> {
+        let (mut entry_key, mut inode_key, mut value) = (Vec::new(), [0; _], Vec::new());
         for (series, indexes) in self.spans.iter().cloned() {
-            if let Series::Entries(parent) = series {
-                // Allocating and validating a `Name` would cost more than the rest of the record.
-                let listing = self.dataset.get_listing(parent).expect(IS_DIRECTORY);
-                Key::for_directory(parent)[..].clone_into(&mut key);
-                listing.names.visit_names(indexes, &mut key, |index, key| {
-                    value.clear();
-                    encode_child(parent, listing.get_child(index), &mut value);
-                    visit(key, &value);
-                });
-            } else if let Series::FileInodes(files) = series {
-                for attributes in indexes.map(|index| files.get_attributes(index)) {
-                    value.clear();
-                    encode_inode_head(&attributes, &mut value);
-                    visit(&Key::for_inode(attributes.id), &value);
+            let (index, count) = (indexes.start, (indexes.end - indexes.start) as usize);
+            match series {
+                Series::Entries(parent) => {
+                    let listing = self.dataset.get_listing(parent).expect(IS_DIRECTORY);
+                    sink.add_series(
+                        EntrySeries::new(parent, &listing, index, &mut entry_key),
+                        count,
+                    )?;
                 }
-            } else {
-                self.visit_span(series, indexes, |record| {
-                    value.clear();
-                    visit(&encode_record(&record, &mut value), &value);
-                });
+                Series::FileInodes(files) => {
+                    sink.add_series(FileInodeSeries { files, index, key: &mut inode_key }, count)?;
+                }
+                Series::DirectoryInodes | Series::Parents => {
+                    let mut result = Ok(());
+                    self.visit_span(series, indexes, |record| {
+                        value.clear();
+                        let key = encode_record(&record, &mut value);
+                        if result.is_ok() {
+                            result = sink.add_record(&key, &value);
+                        }
+                    });
+                    result?;
+                }
             }
         }
+        Ok(())
     }
 
     fn visit_records(&self, mut visit: impl FnMut(NamespaceRecord)) {

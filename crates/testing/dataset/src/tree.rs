@@ -141,7 +141,12 @@ impl Tree {
 
     /// Permutes the indexes of the leaves, so that any run of them is spread evenly.
     pub fn permute_leaf(&self, index: u64) -> u64 {
-        (u128::from(index) * u128::from(self.leaf_multiplier) % u128::from(self.leaf_count)) as u64
+        // A division of 128 bits is a slow library call.
+        let product = u128::from(index) * u128::from(self.leaf_multiplier);
+        u64::try_from(product).map_or_else(
+            |_| (product % u128::from(self.leaf_count)) as u64,
+            |product| product % self.leaf_count,
+        )
     }
 
     /// Returns the index of the level of `id`, and its offset there.

@@ -42,7 +42,7 @@ macro_rules! begin_compounds {
 }
 
 #[inline(always)]
-fn encode_zigzag(value: i64) -> u64 {
+pub(super) fn encode_zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)) as u64
 }
 

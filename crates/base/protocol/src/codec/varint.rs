@@ -22,12 +22,22 @@ fn append_long_varint(value: u64, buffer: &mut Vec<u8>) {
         let bytes = [value as u8 | 0x80, (value >> 7) as u8 | 0x80, (value >> 14) as u8];
         return buffer.extend_from_slice(&bytes);
     }
+    let (bytes, length) = encode_varint(value);
+    // A copy of constant length needs no call of `memcpy`.
+    let end = buffer.len() + length;
+    buffer.extend_from_slice(&bytes);
+    buffer.truncate(end);
+}
+
+/// Returns the padded encoding and its length. Below 2^56 it has no branch that depends on `value`.
+#[inline(always)]
+pub fn encode_varint(value: u64) -> ([u8; 10], usize) {
     let mut word = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
     word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
     word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
     let (mut bytes, top_byte) = ([0; 10], (value >> WORD_BITS) as u8);
     let length = if top_byte == 0 {
-        let last_index = word.ilog2() as usize / 8;
+        let last_index = (word | 1).ilog2() as usize / 8;
         word |= HIGH_BITS & ((1 << (8 * last_index)) - 1);
         last_index + 1
     } else {
@@ -36,10 +46,7 @@ fn append_long_varint(value: u64, buffer: &mut Vec<u8>) {
         9 + usize::from(top_byte >> 7)
     };
     bytes[..8].copy_from_slice(&word.to_le_bytes());
-    // A copy of constant length needs no call of `memcpy`.
-    let end = buffer.len() + length;
-    buffer.extend_from_slice(&bytes);
-    buffer.truncate(end);
+    (bytes, length)
 }
 
 /// Returns the integer at the start of `input` and its length, which is 0 if the integer is incomplete or
