@@ -70,13 +70,16 @@ pub fn encode_inode(inode: &Inode, buffer: &mut Vec<u8>) {
 }
 
 fn encode_inode_head(attributes: &Attributes, buffer: &mut Vec<u8>) {
-    pack_inode_head(attributes).append_to(buffer);
+    let mut head = FixedBuffer::default();
+    pack_inode_head(attributes, &mut head);
+    head.append_to(buffer);
 }
 
-/// Encodes an `InodeHead`. That is the whole value of an inode that has nothing but `attributes`, and no device number.
+/// Replaces `head` by an `InodeHead`. That is the whole value of an inode that has nothing but `attributes`, and no device number.
 #[inline(always)]
-pub fn pack_inode_head(attributes: &Attributes) -> FixedBuffer<56> {
-    let (mut head, mtime) = (FixedBuffer::default(), attributes.mtime.0);
+pub fn pack_inode_head(attributes: &Attributes, head: &mut FixedBuffer<56>) {
+    let mtime = attributes.mtime.0;
+    head.clear();
     head.push_short_varint(((attributes.kind as u16) << MODE_BITS | attributes.mode).into());
     head.push_short_varint(attributes.uid.into());
     head.push_short_varint(attributes.gid.into());
@@ -85,7 +88,6 @@ pub fn pack_inode_head(attributes: &Attributes) -> FixedBuffer<56> {
     head.push_fixint(mtime);
     head.push_signed_varint(attributes.ctime.0.wrapping_sub(mtime));
     head.push_signed_varint(attributes.atime.0.wrapping_sub(mtime));
-    head
 }
 
 /// Returns the attributes, and what follows the device number in the tail.

@@ -101,6 +101,43 @@ pub fn may_contain(filter: &[u8], hash: KeyHash) -> bool {
     FilterLine::new(filter, hash).may_contain(hash)
 }
 
+/// The filter of a resident table. It takes 16 bits per key, and a test reads one word.
+pub struct WordFilter(Box<[u64]>);
+
+impl WordFilter {
+    const KEYS_PER_WORD: usize = 4;
+
+    pub fn new(hashes: &[KeyHash]) -> Self {
+        let mut words = vec![0; hashes.len() / Self::KEYS_PER_WORD + 1];
+        for hash in hashes {
+            let index = hash.reduce_to(words.len());
+            words[index] |= Self::compute_mask(*hash);
+        }
+        Self(words.into())
+    }
+
+    /// Returns up to six bits. Each rotation sets two of them.
+    #[inline(always)]
+    fn compute_mask(hash: KeyHash) -> u64 {
+        let rotate = |bit: u32, shift: u32| (1u64 | 1 << bit).rotate_left(hash.to_u32() >> shift);
+        rotate(7, 0) | rotate(17, 6) | rotate(29, 12)
+    }
+
+    #[inline(always)]
+    pub fn get_word(&self, hash: KeyHash) -> &u64 {
+        &self.0[hash.reduce_to(self.0.len())]
+    }
+
+    #[inline(always)]
+    pub fn may_contain(&self, hash: KeyHash) -> bool {
+        Self::compute_mask(hash) & !self.get_word(hash) == 0
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+}
+
 /// The offset of a data block, and the number of its keys.
 const SECTION_HEADER_BYTES: usize = 2 * size_of::<u32>();
 

@@ -82,6 +82,10 @@ fn filter_has_no_false_negatives_and_few_false_positives() {
     let false_positives = (10_000..110_000).filter(|key| may_contain(&filter, hash_key(*key)));
     assert!(false_positives.count() < 1500);
     assert!(may_contain(&[], hash_key(0)));
+
+    let filter = crate::filter::WordFilter::new(&Vec::from_iter((0..10_000).map(hash_key)));
+    assert!((0..10_000).all(|key| filter.may_contain(hash_key(key))));
+    assert!((10_000..110_000).filter(|key| filter.may_contain(hash_key(*key))).count() < 1500);
 }
 
 #[test]

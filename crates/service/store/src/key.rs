@@ -65,6 +65,12 @@ impl KeyPrefix {
         (self.0 >> 120) as u8
     }
 
+    /// The last 8 bytes.
+    #[inline(always)]
+    pub fn get_last_word(self) -> u64 {
+        (self.0 as u64) << 32 | u64::from(self.1)
+    }
+
     /// The first 16 bytes.
     #[inline(always)]
     pub fn to_u128(self) -> u128 {

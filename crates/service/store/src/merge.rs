@@ -10,7 +10,7 @@ use flushline_protocol::KeyRange;
 use crate::CacheMiss;
 use crate::block::BlockCursor;
 use crate::cache::{BlockHandle, BlockId, BlockSet};
-use crate::cpu_cache::prefetch_line;
+use crate::cpu_cache::prefetch_bytes;
 use crate::cursors::{Cursor, merge_cursors};
 use crate::filter::{FilterLine, KeyHash, has_groups, hash_enclosing_group};
 use crate::key::count_shared_bytes;
@@ -153,7 +153,7 @@ impl Merge<'_> {
                     .map(|filter| FilterLine::new(filter, hash))
             };
             let lines = starts.iter().filter_map(|(tables, _)| find_line(tables));
-            lines.for_each(|line| prefetch_line(&line.0[0]));
+            lines.for_each(|line| prefetch_bytes(line.0));
             starts
                 .retain(|(tables, _)| find_line(tables).is_none_or(|line| line.may_contain(hash)));
         }

@@ -207,7 +207,7 @@ fn decode_table(
             hashes.push(KeyHash::new(block.key()));
         }
         if !index.advance().ok()? {
-            return ResidentTable::index_records(data.clone(), &handles, *filter, &hashes);
+            return ResidentTable::index_records(data.clone(), &handles, filter.is_some(), &hashes);
         }
     }
 }

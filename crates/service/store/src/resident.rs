@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::block::{RESTART_INTERVAL, match_record, visit_locations};
 use crate::cache::BlockHandle;
 use crate::cpu_cache::{prefetch_bytes, prefetch_line};
-use crate::filter::{FilterLine, KeyHash, may_contain};
+use crate::filter::{KeyHash, WordFilter};
 
 /// Bounds the memory of a resident table, as a multiple of its size on the disk. A record has at least four bytes.
 pub const MAX_EXPANSION_FACTOR: usize = 3;
@@ -35,8 +35,8 @@ impl From<Option<ResidentTable>> for Residency {
 
 pub struct ResidentTable {
     data: Bytes,
-    /// A copy, whose lines are aligned like the CPU's. It is a sixth of `slots`, and so more often cached.
-    filter: Box<[u8]>,
+    /// Absent in the oldest run. It is a third of `slots`, and so more often in a CPU cache.
+    filter: Option<WordFilter>,
     /// Zero, or a [`Location`] in the bits of `location_mask` and its key's hash in the others. Three fifths
     /// of them are used, with linear probing.
     slots: Box<[u32]>,
@@ -72,13 +72,13 @@ impl ResidentTable {
     pub fn index_records(
         data: Bytes,
         data_blocks: &[BlockHandle],
-        filter: Option<BlockHandle>,
+        needs_filter: bool,
         hashes: &[KeyHash],
     ) -> Option<Self> {
         let records_bytes = data_blocks.last()?.to_range().end;
         let end = Location { restart_offset: records_bytes, skipped_count: 0 }.encode();
         let mut table = Self {
-            filter: filter.map_or(&[][..], |handle| &data[handle.to_content_range()]).into(),
+            filter: needs_filter.then(|| WordFilter::new(hashes)),
             slots: vec![0; hashes.len() * 5 / 3 + 1].into(),
             location_mask: u32::try_from(end.next_power_of_two() - 1).ok()?,
             mean_record_bytes: records_bytes.checked_div(hashes.len())?,
@@ -106,17 +106,19 @@ impl ResidentTable {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.data.len() + self.filter.len() + size_of_val(&*self.slots)
+        self.data.len()
+            + self.filter.as_ref().map_or(0, WordFilter::size_bytes)
+            + size_of_val(&*self.slots)
     }
 
     /// Returns `None` if `handle`, which may come from a malformed index, is not within the table.
-    pub fn get_block(&self, handle: BlockHandle) -> Option<Bytes> {
-        Some(self.data.slice_ref(self.data.get(handle.to_content_range())?))
+    #[inline]
+    pub fn borrow_block(&self, handle: BlockHandle) -> Option<&[u8]> {
+        self.data.get(handle.to_content_range())
     }
 
-    /// Empty in the oldest run.
-    pub fn get_filter(&self) -> &[u8] {
-        &self.filter
+    pub fn get_block(&self, handle: BlockHandle) -> Option<Bytes> {
+        Some(self.data.slice_ref(self.borrow_block(handle)?))
     }
 
     #[inline(always)]
@@ -149,23 +151,23 @@ impl ResidentTable {
     }
 
     /// Prefetches what [`Self::prefetch_record`] reads first.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_slot(&self, hash: KeyHash) {
-        if self.filter.is_empty() {
-            prefetch_line(&self.slots[self.get_first_slot_index(hash)]);
-        } else {
-            prefetch_line(&FilterLine::new(&self.filter, hash).0[0]);
+        match &self.filter {
+            Some(filter) => prefetch_line(filter.get_word(hash)),
+            None => prefetch_line(&self.slots[self.get_first_slot_index(hash)]),
         }
     }
 
+    /// Returns false if no key has `hash`. Otherwise it prefetches the record that probably has.
     #[inline(always)]
-    fn is_excluded(&self, hash: KeyHash) -> bool {
-        !self.filter.is_empty() && !may_contain(&self.filter, hash)
+    pub fn prefetch_record(&self, hash: KeyHash) -> bool {
+        self.filter.as_ref().is_none_or(|filter| filter.may_contain(hash))
+            && self.prefetch_interval(hash)
     }
 
-    /// Returns false if no key has `hash`. Otherwise it prefetches the record that probably has.
-    #[inline]
-    pub fn prefetch_record(&self, hash: KeyHash) -> bool {
+    #[inline(never)]
+    fn prefetch_interval(&self, hash: KeyHash) -> bool {
         let prefetch_records = |Location { restart_offset, skipped_count }| {
             // A restart is about twice as long as the other records.
             let end_offset = restart_offset + (skipped_count + 2) * self.mean_record_bytes;
@@ -173,7 +175,7 @@ impl ResidentTable {
             prefetch_bytes(&self.data[restart_offset..end_offset.min(max_offset)]);
             Some(())
         };
-        !self.is_excluded(hash) && self.probe_slots(hash, prefetch_records).is_some()
+        self.probe_slots(hash, prefetch_records).is_some()
     }
 
     /// `Some(None)` is a tombstone.
@@ -212,7 +214,7 @@ fn lookups_match_a_sorted_set() {
         for hash_key in [KeyHash::new, |_: &[u8]| KeyHash::new(&[])] {
             let hashes = Vec::from_iter(keys.iter().map(|key| hash_key(key)));
             let table =
-                ResidentTable::index_records(data.clone().into(), &handles, None, &hashes).unwrap();
+                ResidentTable::index_records(data.clone().into(), &handles, true, &hashes).unwrap();
             for key in (0..100).map(|_| draw_key()).chain(keys.clone()) {
                 let found = table.find_record(&key, hash_key(&key));
                 let expected = keys.contains(&key).then(|| get_value(&key));

@@ -14,10 +14,10 @@ pub struct PaddedRecord<'a, const N: usize> {
     pub key_length: usize,
     /// Exactly what the key shares with that of the previous record of its series. Ignored in the first.
     pub shared_length: usize,
-    pub value: FixedBuffer<N>,
+    pub value: &'a FixedBuffer<N>,
 }
 
-/// An endless series of records in ascending order. `N` is the capacity for a value.
+/// Records in ascending order. `N` is the capacity for a value.
 pub trait RecordSeries<const N: usize> {
     fn generate_record(&mut self) -> PaddedRecord<'_, N>;
 }

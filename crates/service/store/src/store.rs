@@ -394,7 +394,7 @@ impl Store {
         &self.log
     }
 
-    /// Whether a leader must stop proposing. `append` still works; its flush waits for space.
+    /// Whether a leader must stop proposing. `append_range` still works; its flush waits for space.
     pub fn is_full(&self) -> bool {
         // Only applied entries can be truncated. So the others must leave space for a new leader's
         // first entry, even on a follower that wrote a frame for each of them.
@@ -428,7 +428,7 @@ impl Store {
     }
 
     /// Stores `configuration` with the first checkpoint that covers its position. Call it with the
-    /// `apply` of its entry, or with the `finish_install` of a snapshot.
+    /// `apply_range` of its entry, or with the `finish_install` of a snapshot.
     pub fn apply_configuration(&mut self, configuration: Configuration) {
         self.configurations.push(configuration);
     }

@@ -348,7 +348,8 @@ impl TableBuilder {
         let data = Bytes::from(data);
         let residency = self.is_resident.then(|| {
             let handles = &self.handles[..data_block_count];
-            ResidentTable::index_records(data.clone(), handles, filter, &self.hashes).into()
+            ResidentTable::index_records(data.clone(), handles, filter.is_some(), &self.hashes)
+                .into()
         });
         self.handles.clear();
         self.hashes.clear();

@@ -72,11 +72,11 @@ impl Volume {
     /// Returns the table's filter, or an empty one if it has none in memory.
     #[inline]
     pub fn find_loaded_filter<'a>(&'a self, table: &'a Table) -> &'a [u8] {
-        if let Some(resident) = table.get_resident() {
-            return resident.get_filter();
+        let Some(handle) = table.filter else { return &[] };
+        match table.get_resident() {
+            Some(resident) => resident.borrow_block(handle).unwrap_or_default(),
+            None => self.cache.get_block(BlockId::new(&table.extent, handle)).map_or(&[], |it| it),
         }
-        let id = table.filter.map(|handle| BlockId::new(&table.extent, handle));
-        id.and_then(|id| self.cache.get_block(id)).map_or(&[], |filter| filter)
     }
 
     /// Returns a cursor on the entry of the first data block whose last key is at least `key`.

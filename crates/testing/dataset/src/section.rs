@@ -137,7 +137,7 @@ impl<'a> Section<'a> {
     }
 
     pub(crate) fn write_stored_records<S: RecordSink>(&self, sink: &mut S) -> Result<(), S::Error> {
-        let (mut entry_key, mut inode_key, mut value) = (Vec::new(), [0; _], Vec::new());
+        let (mut entry_key, mut inodes, mut value) = (Vec::new(), Default::default(), Vec::new());
         for (series, indexes) in self.spans.iter().cloned() {
             let (index, count) = (indexes.start, (indexes.end - indexes.start) as usize);
             match series {
@@ -149,7 +149,7 @@ impl<'a> Section<'a> {
                     )?;
                 }
                 Series::FileInodes(files) => {
-                    sink.add_series(FileInodeSeries { files, index, key: &mut inode_key }, count)?;
+                    sink.add_series(FileInodeSeries::new(files, index, &mut inodes), count)?;
                 }
                 Series::DirectoryInodes | Series::Parents => {
                     let mut result = Ok(());

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use flushline_namespace::key::Table;
 use flushline_namespace::value::{pack_child, pack_inode_head};
 use flushline_protocol::InodeId;
+use flushline_protocol::codec::FixedBuffer;
 use flushline_store::{PaddedRecord, RecordSeries, SUFFIX_PADDING_BYTES, StoreError, TableBatch};
 
 use crate::attributes::FileRun;
@@ -95,6 +96,7 @@ pub(crate) struct EntrySeries<'a> {
     listing: &'a Listing,
     index: u64,
     names: NameWriter<'a>,
+    value: FixedBuffer<24>,
 }
 
 impl<'a> EntrySeries<'a> {
@@ -102,36 +104,84 @@ impl<'a> EntrySeries<'a> {
     pub fn new(parent: InodeId, listing: &'a Listing, index: u64, key: &'a mut Vec<u8>) -> Self {
         key.resize(ID_KEY_BYTES, 0);
         write_id_key(Table::Entry, parent, key);
-        Self { parent, listing, index, names: listing.names.start_writer(index, key) }
+        Self {
+            parent,
+            listing,
+            index,
+            names: listing.names.start_writer(index, key),
+            value: FixedBuffer::default(),
+        }
     }
 }
 
 impl RecordSeries<24> for EntrySeries<'_> {
     #[inline(always)]
     fn generate_record(&mut self) -> PaddedRecord<'_, 24> {
-        let value = pack_child(self.parent, self.listing.get_child(self.index));
+        self.value = pack_child(self.parent, self.listing.get_child(self.index));
         let (shared_length, key_length) = self.names.write_next_name();
         self.index += 1;
-        PaddedRecord { padded_key: self.names.get_buffer(), key_length, shared_length, value }
+        PaddedRecord {
+            padded_key: self.names.get_buffer(),
+            key_length,
+            shared_length,
+            value: &self.value,
+        }
+    }
+}
+
+/// The values of the next inodes. Each takes a long chain of multiplications, and those of different inodes overlap
+/// only in a short loop.
+pub(crate) struct InodeBuffer {
+    key: [u8; ID_KEY_BYTES + SUFFIX_PADDING_BYTES],
+    values: [FixedBuffer<56>; 32],
+}
+
+impl Default for InodeBuffer {
+    fn default() -> Self {
+        Self { key: [0; _], values: [FixedBuffer::default(); _] }
     }
 }
 
 pub(crate) struct FileInodeSeries<'a> {
-    pub files: FileRun,
-    pub index: u64,
-    /// A reused buffer.
-    pub key: &'a mut [u8; ID_KEY_BYTES + SUFFIX_PADDING_BYTES],
+    files: FileRun,
+    first_index: u64,
+    index: u64,
+    buffer: &'a mut InodeBuffer,
+}
+
+impl<'a> FileInodeSeries<'a> {
+    /// Starts at file `index`, and is valid up to the end of `files`.
+    pub fn new(files: FileRun, index: u64, buffer: &'a mut InodeBuffer) -> Self {
+        Self { files, first_index: index, index, buffer }
+    }
+
+    #[inline(never)]
+    fn fill_buffer(&mut self) {
+        let files = self.files;
+        for (value, index) in self.buffer.values.iter_mut().zip(self.index..files.count) {
+            pack_inode_head(&files.get_attributes(index), value);
+        }
+    }
 }
 
 impl RecordSeries<56> for FileInodeSeries<'_> {
     #[inline(always)]
     fn generate_record(&mut self) -> PaddedRecord<'_, 56> {
-        let attributes = self.files.get_attributes(self.index);
+        let value_index = (self.index - self.first_index) as usize % self.buffer.values.len();
+        if value_index == 0 {
+            self.fill_buffer();
+        }
+        let (id, InodeBuffer { key, values }) =
+            (InodeId(self.files.first_id.0 + self.index), &mut *self.buffer);
         self.index += 1;
-        write_id_key(Table::Inode, attributes.id, self.key);
+        write_id_key(Table::Inode, id, key);
         // An increment changes the lowest byte that is not zero afterwards, and those below it.
-        let shared_length = ID_KEY_BYTES - 1 - attributes.id.0.trailing_zeros() as usize / 8;
-        let value = pack_inode_head(&attributes);
-        PaddedRecord { padded_key: self.key, key_length: ID_KEY_BYTES, shared_length, value }
+        let shared_length = ID_KEY_BYTES - 1 - id.0.trailing_zeros() as usize / 8;
+        PaddedRecord {
+            padded_key: key,
+            key_length: ID_KEY_BYTES,
+            shared_length,
+            value: &values[value_index],
+        }
     }
 }

@@ -286,9 +286,10 @@ fn digests_give_the_differences_of_a_decoding_scan() {
         batch.finish(),
         flushline_protocol::LogPosition { term: flushline_protocol::Term(1), lsn: Lsn(1) },
     );
-    store.store.append(flushline_store::LogEntry { position, payload: batch.as_bytes().clone() });
+    let range = EntryRange::from_payload(position, batch.as_bytes());
+    store.store.append_range(range.clone());
     store.run_until_idle().unwrap();
-    store.store.apply(position, &batch);
+    store.store.apply_range(&range, |payload| Some(payload)).unwrap();
     store.store.request_checkpoint();
     store.run_until_idle().unwrap();
     let mut image = store.device;

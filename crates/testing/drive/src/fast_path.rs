@@ -19,6 +19,7 @@ use bytes::Bytes;
 use flushline_device::{AsyncDevice, AsyncFileDevice, FileDevice};
 use flushline_disk::{IoCommand, IoCompletion, IoId, IoRequest};
 use flushline_random::Random;
+use memmap2::Mmap;
 use rangemap::RangeSet;
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use rustix::time::{
@@ -38,6 +39,10 @@ const MAX_FLUSH_COMPLETION_BYTES: usize = 64;
 /// The host serves this many misses of the page cache, so that a warm base starts no reader thread. After
 /// them the base counts as cold, and the reader gets all its reads.
 const MAX_HOSTED_MISSES: usize = 64;
+
+/// A read of the base from this size on shares the pages of the page cache. A copy would need new pages, whose
+/// faults take the server longer than indexing the table in them.
+const MIN_MAPPED_BYTES: usize = 256 << 10;
 
 /// The host's first message. The ring's file precedes it.
 #[derive(Serialize, Deserialize)]
@@ -78,6 +83,8 @@ pub struct FastPath {
     /// The byte ranges of the FUA writes in flight through the ring, also after the host has taken them over.
     fua_ranges: BTreeMap<IoId, Range<u64>>,
     base_file: Option<File>,
+    /// Absent if the address space is limited.
+    mapped_base: Option<Bytes>,
     /// Reads what the page cache lacks. The host would read one range at a time, and complete no
     /// other command meanwhile.
     pub base_reader: Option<AsyncFileDevice>,
@@ -93,6 +100,10 @@ impl FastPath {
     pub fn new(greeting: Greeting, ring: Ring) -> io::Result<Self> {
         let base_device =
             greeting.base_path.as_deref().map(FileDevice::open_read_only).transpose()?;
+        let base_file = greeting.base_path.map(File::open).transpose()?;
+        #[expect(unsafe_code)]
+        // SAFETY: a base is never written or truncated.
+        let mapped_base = base_file.as_ref().and_then(|file| unsafe { Mmap::map(file) }.ok());
         Ok(Self {
             config: greeting.config,
             capacity_bytes: greeting.capacity_bytes,
@@ -103,7 +114,8 @@ impl FastPath {
             flushes: Vec::new(),
             hosted_writes: HashSet::new(),
             fua_ranges: BTreeMap::new(),
-            base_file: greeting.base_path.map(File::open).transpose()?,
+            base_file,
+            mapped_base: mapped_base.map(Bytes::from_owner),
             base_reader: base_device.map(AsyncFileDevice::start).transpose()?,
             hosted_miss_count: 0,
             changed_ranges: greeting.changed_ranges.into_iter().collect(),
@@ -272,20 +284,27 @@ impl FastPath {
         else {
             return None;
         };
-        let mut data = vec![0; length as usize];
-        let result = match preadv2(
-            file,
-            &mut [IoSliceMut::new(&mut data)],
-            offset,
-            ReadWriteFlags::NOWAIT,
-        ) {
+        let range = offset as usize..offset as usize + length as usize;
+        match &self.mapped_base {
+            // The last byte stands for the range. Any page that is missing is read when it is accessed.
+            Some(base) if range.len() >= MIN_MAPPED_BYTES && range.end <= base.len() => {
+                read_without_blocking(file, range.end as u64 - 1, 1).map(|_| base.slice(range))
+            }
+            _ => read_without_blocking(file, offset, range.len()),
+        }
+    }
+}
+
+fn read_without_blocking(file: &File, offset: u64, length: usize) -> Option<Bytes> {
+    let mut data = vec![0; length];
+    let result =
+        match preadv2(file, &mut [IoSliceMut::new(&mut data)], offset, ReadWriteFlags::NOWAIT) {
             Err(Errno::OPNOTSUPP) if is_in_memory(file) => {
                 rustix::io::pread(file, &mut data, offset)
             }
             result => result,
         };
-        (result == Ok(data.len())).then(|| data.into())
-    }
+    (result == Ok(length)).then(|| data.into())
 }
 
 /// tmpfs never blocks, but rejects `RWF_NOWAIT`.

@@ -201,6 +201,16 @@ fn reads_see_the_base_the_deltas_and_the_cache_of_an_earlier_process() {
     let mut link = connect_link(directory.path());
     execute_command(&mut link, build_write(800, 4)).unwrap();
     assert_eq!([200, 400, 600, 800].map(|sector| read_sector(&mut link, sector)), [1, 2, 3, 4]);
+
+    // A large read of the base shares its pages, which a later write does not change.
+    let read = IoCommand::Read { offset: 1024 * 512, length: 1024 * 512 };
+    let before = execute_command(&mut link, read.clone()).unwrap();
+    execute_command(&mut link, build_write(2047, 5)).unwrap();
+    assert_eq!(
+        execute_command(&mut link, read).unwrap(),
+        [vec![1; 1023 * 512], vec![5; 512]].concat()
+    );
+    assert_eq!(before, vec![1; 1024 * 512]);
 }
 
 /// Writes and flushes increasing counter values until `is_stopped`, and publishes each flushed one.

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use flushline_disk::{AtomicUnit, BlockDevice, Crash, DiskModel, Image, IoCommand, IoCompletion};
-use flushline_protocol::{LogPosition, Lsn, Term};
-use flushline_store::{BlockingStore, BulkLoader, LogEntry, StoreConfig, StoreOutput};
+use flushline_protocol::{EntryRange, LogPosition, Lsn, Term};
+use flushline_store::{BlockingStore, BulkLoader, StoreConfig, StoreOutput};
 use flushline_triage::explore::{Exploration, ExploreOptions, Violation, explore_crash};
 
 const CAPACITY_BYTES: u64 = 8 << 20;
@@ -27,9 +27,10 @@ fn build_disk_with_payloads(
     let superblock = blocking.device.execute_command(IoCommand::Read { offset: 0, length: 512 });
     for lsn in 1..=FLUSHED_ENTRY_COUNT + pending_count {
         let position = LogPosition { term: Term(1), lsn: Lsn(lsn) };
-        blocking
-            .store
-            .append(LogEntry { position, payload: vec![lsn as u8; get_payload_bytes(lsn)].into() });
+        blocking.store.append_range(EntryRange::from_payload(
+            position,
+            &vec![lsn as u8; get_payload_bytes(lsn)],
+        ));
         if lsn <= FLUSHED_ENTRY_COUNT {
             blocking.run_until_idle().unwrap();
         }

@@ -19,6 +19,11 @@ impl<const N: usize> Default for FixedBuffer<N> {
 
 impl<const N: usize> FixedBuffer<N> {
     #[inline(always)]
+    pub fn clear(&mut self) {
+        self.length = 0;
+    }
+
+    #[inline(always)]
     fn push_padded<const M: usize>(&mut self, bytes: [u8; M], length: usize) {
         self.bytes[self.length..self.length + M].copy_from_slice(&bytes);
         self.length += length;

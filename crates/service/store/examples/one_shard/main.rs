@@ -16,9 +16,9 @@ use clap::Parser;
 use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_disk::{AtomicUnit, BlockDevice, DiskModel, FileDevice, Image, IoCommand, IoError};
 use flushline_namespace::key::Key;
-use flushline_protocol::{LogPosition, Lsn, Term};
+use flushline_protocol::{EntryRange, LogPosition, Lsn, Term};
 use flushline_random::Random;
-use flushline_store::{BlockingStore, LogEntry, Store, StoreConfig, WriteBatch, WriteBatchBuilder};
+use flushline_store::{BlockingStore, Store, StoreConfig, WriteBatchBuilder};
 
 use crate::mutations::{Mutations, SHARD, Write, encode_entry};
 
@@ -135,8 +135,9 @@ fn commit_writes(store: &mut Store, writes: &[Write]) {
     writes.iter().for_each(|(key, value)| batch.push(key, value.as_deref()));
     let batch = batch.finish();
     let position = LogPosition { term: Term(1), lsn: Lsn(store.log().last_position().lsn.0 + 1) };
-    store.append(LogEntry { position, payload: batch.as_bytes().clone() });
-    store.apply(position, &batch);
+    let range = EntryRange::from_payload(position, batch.as_bytes());
+    store.append_range(range.clone());
+    store.apply_range(&range, |payload| Some(payload)).expect("the batch is valid");
 }
 
 /// Prints the cost per operation, and resets the device's counters.
@@ -266,8 +267,8 @@ fn run_power_losses(
 }
 
 fn replay_log(store: &mut Store) -> Result<()> {
-    while let Some(entry) = store.log().get_entry(Lsn(store.applied_position().lsn.0 + 1)) {
-        store.apply(entry.position, &WriteBatch::decode(entry.payload.clone())?);
+    for range in Vec::from_iter(store.log().iter_ranges_after(store.applied_position().lsn)) {
+        store.apply_range(&range, |payload| Some(payload))?;
     }
     Ok(())
 }

@@ -285,6 +285,8 @@ impl Memtable {
 
     pub fn index_queued_writes(&mut self) {
         assert!(self.queue.is_empty() || self.unsaved.is_empty(), "unsaved versions come last");
+        self.get_records(Visibility::Saved)
+            .prefetch_versions(self.queue.iter().map(|write| write.hash));
         for index in 0..self.queue.len() {
             let (_, growth) = self.insert_version(self.queue[index]);
             self.count_saved(growth);

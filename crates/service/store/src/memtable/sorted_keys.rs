@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use super::sort::sort_indexes;
+use super::sort::{sort_indexes, sort_prefixes};
 use super::versions::{KeyId, Records};
 use crate::key::KeyPrefix;
 
@@ -23,17 +23,18 @@ pub struct SortedKeys {
     key_count: usize,
 }
 
-/// Reads only the keys whose prefix is not unique, because each is a CPU cache miss.
-fn sort_new_keys(records: Records, keys: &mut [SortKey]) {
-    keys.sort_unstable_by_key(|(prefix, _)| *prefix);
-    for ties in keys.chunk_by_mut(|left, right| left.0 == right.0) {
-        if ties.len() <= MAX_COMPARED_TIES {
-            ties.sort_unstable_by_key(|(_, id)| records.get_key(*id));
-        } else {
+/// Appends `keys` in order. Reads only the keys whose prefix is not unique, because each is a CPU cache miss.
+fn append_sorted(records: Records, keys: &[SortKey], output: &mut Vec<SortKey>) {
+    let start = output.len();
+    output.extend(sort_prefixes(keys.len(), |index| keys[index].0).map(|index| keys[index]));
+    for ties in output[start..].chunk_by_mut(|left, right| left.0 == right.0) {
+        if ties.len() > MAX_COMPARED_TIES {
             let ids = Vec::from_iter(ties.iter().map(|(_, id)| *id));
             let whole_keys = Vec::from_iter(ids.iter().map(|id| records.get_key(*id)));
             std::iter::zip(ties, sort_indexes(&whole_keys))
                 .for_each(|(tie, index)| tie.1 = ids[index]);
+        } else if ties.len() > 1 {
+            ties.sort_unstable_by_key(|(_, id)| records.get_key(*id));
         }
     }
 }
@@ -57,11 +58,7 @@ impl SortedKeys {
         let mut keys = Vec::with_capacity(self.key_count + new_count);
         self.leaves.iter().for_each(|leaf| keys.extend_from_slice(leaf));
         let is_sorted = keys.is_empty();
-        for group in new_groups {
-            let start = keys.len();
-            keys.extend_from_slice(group.as_ref());
-            sort_new_keys(records, &mut keys[start..]);
-        }
+        new_groups.iter().for_each(|group| append_sorted(records, group.as_ref(), &mut keys));
         if !is_sorted {
             // The sort detects the two ordered parts, and merges them.
             keys.sort_by(|&(prefix, id), &(other, other_id)| {

@@ -292,6 +292,22 @@ impl<'a> Records<'a> {
         self.find_version(key, hash).map(|id| self.get_write(id).1)
     }
 
+    /// Prefetches the newest versions that the insertions of `hashes` will probably compare. Each is a chain of four
+    /// CPU cache misses, and these overlap only in loops without unpredictable branches.
+    #[inline]
+    pub fn prefetch_versions(self, hashes: impl Iterator<Item = KeyHash>) {
+        let (VersionIndex { slots, nodes, .. }, mut key_ids, mut count) = (self.index, [0; 64], 0);
+        for hash in hashes.take(key_ids.len()) {
+            let slot = slots[hash.to_u32() as usize & (slots.len() - 1)].load(Relaxed);
+            key_ids[count] = slot as u32;
+            count += usize::from(((slot >> 32) as u32 == hash.to_u32()) & (slot != 0));
+        }
+        for id in &mut key_ids[..count] {
+            *id = nodes[*id as usize].newest.load(Relaxed).max(*id);
+        }
+        key_ids[..count].iter().for_each(|id| self.prefetch_key(KeyId(*id)));
+    }
+
     #[inline]
     pub fn prefetch_node(self, id: KeyId) {
         prefetch_or_load(&self.index.nodes[id.0 as usize].offset, |offset| offset.load(Relaxed));

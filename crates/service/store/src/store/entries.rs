@@ -10,7 +10,7 @@ use super::Store;
 use crate::batch::iter_writes;
 use crate::frame::MAX_CHANGE_BYTES;
 use crate::log::LogChange;
-use crate::{HardState, LogEntry, MalformedData, WriteBatch, WriteBatchBuilder};
+use crate::{HardState, MalformedData, WriteBatchBuilder};
 
 /// A proposed range exceeds this size only if it has a single entry.
 const MAX_PROPOSED_RANGE_BYTES: usize = 64 << 10;
@@ -103,11 +103,6 @@ impl Store {
         self.change_log(LogChange::AppendRange(range));
     }
 
-    /// Like [`Self::append_range`], for one entry.
-    pub fn append(&mut self, entry: LogEntry) {
-        self.append_range(EntryRange::from_payload(entry.position, &entry.payload));
-    }
-
     /// Call it before appending entries of the new term: a crash keeps a prefix of the changes.
     pub fn set_hard_state(&mut self, hard_state: HardState) {
         self.change_log(LogChange::HardState(hard_state));
@@ -125,7 +120,7 @@ impl Store {
     }
 
     /// Applies committed entries, which need not be flushed locally. `find_writes` returns the suffix of
-    /// a payload that is its encoded [`WriteBatch`]. An error concerns the entry after the applied one.
+    /// a payload that is its encoded [`crate::WriteBatch`]. An error concerns the entry after the applied one.
     pub fn apply_range(
         &mut self,
         range: &EntryRange,
@@ -153,12 +148,6 @@ impl Store {
         });
         self.publish_applied_writes();
         result
-    }
-
-    /// Like [`Self::apply_range`], for one entry whose writes are `batch`.
-    pub fn apply(&mut self, position: LogPosition, batch: &WriteBatch) {
-        let range = EntryRange::from_payload(position, batch.as_bytes());
-        self.apply_range(&range, |payload| Some(payload)).expect("a `WriteBatch` is valid");
     }
 
     /// Returns whether it has started another memtable.

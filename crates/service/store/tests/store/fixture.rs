@@ -1,8 +1,8 @@
 //! Small stores with numbered records.
 
 use flushline_disk::{BlockDevice, Image};
-use flushline_protocol::{LogPosition, Lsn, Term};
-use flushline_store::{BlockingStore, BulkLoader, LogEntry, Store, StoreConfig, WriteBatchBuilder};
+use flushline_protocol::{EntryRange, LogPosition, Lsn, Term};
+use flushline_store::{BlockingStore, BulkLoader, Store, StoreConfig, WriteBatchBuilder};
 
 pub const CAPACITY_BYTES: u64 = 8 << 20;
 pub const VALUE: [u8; 100] = [7; 100];
@@ -41,8 +41,19 @@ pub fn put_record(store: &mut Store, key: u64) {
 
 pub fn apply_batch(store: &mut Store, batch: WriteBatchBuilder) {
     let (position, batch) = (get_next_position(store), batch.finish());
-    store.append(LogEntry { position, payload: batch.as_bytes().clone() });
-    store.apply(position, &batch);
+    append_entry(store, position, batch.as_bytes());
+    apply_entry(store, position, batch.as_bytes());
+}
+
+pub fn append_entry(store: &mut Store, position: LogPosition, payload: &[u8]) {
+    store.append_range(EntryRange::from_payload(position, payload));
+}
+
+/// Applies the entry at `position` as if its payload were the write batch `writes`.
+pub fn apply_entry(store: &mut Store, position: LogPosition, writes: &[u8]) {
+    store
+        .apply_range(&EntryRange::from_payload(position, writes), |payload| Some(payload))
+        .unwrap();
 }
 
 pub fn edit_sector(image: &mut Image, sector: u64, edit: impl FnOnce(&mut [u8; 512])) {

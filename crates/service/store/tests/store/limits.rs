@@ -5,12 +5,13 @@ use std::ops::ControlFlow;
 use flushline_disk::{AtomicUnit, BlockDevice, DiskModel, IoCommand, IoCompletion, Strategy};
 use flushline_protocol::{LogPosition, Lsn, Term};
 use flushline_store::{
-    BlockingStore, LogEntry, MAX_ENTRY_BYTES, StoreConfig, StoreError, StoreOutput, WriteBatch,
+    BlockingStore, LogEntry, MAX_ENTRY_BYTES, StoreConfig, StoreError, StoreOutput,
     WriteBatchBuilder,
 };
 
 use crate::fixture::{
-    apply_batch, build_config, get_next_position, list_keys, load_image, load_store, put_record,
+    append_entry, apply_batch, apply_entry, build_config, get_next_position, list_keys, load_image,
+    load_store, put_record,
 };
 use crate::simulation::workload::export_chunks;
 
@@ -25,7 +26,8 @@ fn writes_continue_during_a_flush_stall_and_a_full_log_recovers() {
     let BlockingStore { mut store, mut device } = opened;
     // This is more than the ring holds.
     for _ in 0..30_000 {
-        store.append(LogEntry { position: get_next_position(&store), payload: vec![].into() });
+        let position = get_next_position(&store);
+        append_entry(&mut store, position, &[]);
         store.advance();
         while let Some(output) = store.poll_output() {
             assert!(!matches!(output, StoreOutput::Flushed(_)));
@@ -46,7 +48,8 @@ fn writes_continue_during_a_flush_stall_and_a_full_log_recovers() {
     let mut recovered = BlockingStore::open(device, config).unwrap();
     assert!(recovered.store.is_full());
     assert_eq!(recovered.store.log().iter().count(), written_count);
-    recovered.store.apply(recovered.store.log().last_position(), &WriteBatch::default());
+    let last_position = recovered.store.log().last_position();
+    apply_entry(&mut recovered.store, last_position, &[]);
     recovered.run_until_idle().unwrap();
     assert!(!recovered.store.is_full());
 }
@@ -57,11 +60,11 @@ fn largest_entries_wrap_the_ring_and_survive_each_restart() {
     for index in 0..40 {
         let position = get_next_position(&store.store);
         let entry = LogEntry { position, payload: vec![index; MAX_ENTRY_BYTES].into() };
-        store.store.append(entry.clone());
+        append_entry(&mut store.store, position, &entry.payload);
         store.run_until_idle().unwrap();
         store = BlockingStore::open(store.device, build_config()).unwrap();
         assert_eq!(store.store.log().get_entry(position.lsn), Some(entry));
-        store.store.apply(position, &WriteBatch::default());
+        apply_entry(&mut store.store, position, &[]);
         store.run_until_idle().unwrap();
         assert!(!store.store.is_full());
     }
@@ -75,18 +78,18 @@ fn ring_full_of_uncommitted_entries_recovers_and_accepts_their_replacement() {
         let mut store = load_store(0);
         for index in 0..applied_count + 50 {
             let position = get_next_position(&store.store);
-            store.store.append(LogEntry { position, payload: vec![0; PAYLOAD_BYTES].into() });
+            append_entry(&mut store.store, position, &vec![0; PAYLOAD_BYTES]);
             store.run_until_idle().unwrap();
             if index < applied_count {
-                store.store.apply(position, &WriteBatch::default());
+                apply_entry(&mut store.store, position, &[]);
             }
         }
         assert!(store.store.flushed_state().version < store.store.log_version());
 
         store = BlockingStore::open(store.device, build_config()).unwrap();
         let position = LogPosition { term: Term(2), lsn: Lsn(applied_count + 1) };
-        store.store.append(LogEntry { position, payload: vec![0; PAYLOAD_BYTES].into() });
-        store.store.apply(position, &WriteBatch::default());
+        append_entry(&mut store.store, position, &vec![0; PAYLOAD_BYTES]);
+        apply_entry(&mut store.store, position, &[]);
         store.run_until_idle().unwrap();
         assert_eq!(store.store.flushed_state().last, position);
         store = BlockingStore::open(store.device, build_config()).unwrap();

@@ -12,7 +12,9 @@ use flushline_store::{
     WriteBatchBuilder,
 };
 
-use crate::fixture::{VALUE, build_config, flip_bit, list_keys, load_store, put_record};
+use crate::fixture::{
+    VALUE, append_entry, apply_entry, build_config, flip_bit, list_keys, load_store, put_record,
+};
 
 const KEY_COUNT: u64 = 400;
 const STEP_COUNT: usize = 1500;
@@ -45,9 +47,9 @@ fn apply_next_entry(store: &mut BlockingStore<Image>, batches: &[WriteBatch]) ->
     let Some(batch) = batches.get(lsn.0 as usize - 1) else { return false };
     let position = LogPosition { term: Term(1), lsn };
     if !store.log().contains(position) {
-        store.append(LogEntry { position, payload: batch.as_bytes().clone() });
+        append_entry(store, position, batch.as_bytes());
     }
-    store.apply(position, batch);
+    apply_entry(store, position, batch.as_bytes());
     true
 }
 
@@ -200,7 +202,7 @@ fn open_and_replay(image: Image) -> BlockingStore<Image> {
     let store = &mut blocking.store;
     for LogEntry { position, payload } in Vec::from_iter(store.log().iter()) {
         if position > store.applied_position() {
-            store.apply(position, &WriteBatch::decode(payload).unwrap());
+            apply_entry(store, position, &payload);
         }
     }
     blocking

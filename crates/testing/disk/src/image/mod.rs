@@ -89,6 +89,11 @@ impl Image {
         self.base.path()
     }
 
+    /// Whether no byte of the range, which is as for [`Self::read_at`], may differ from the base.
+    pub fn is_unchanged(&self, offset: u64, length: usize) -> bool {
+        self.split_range(offset, length).all(|(index, ..)| !self.deltas.chunks.contains_key(&index))
+    }
+
     /// Fills `buffer`. The range must be aligned to 512 bytes and within the capacity.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         for (index, start, range) in self.split_range(offset, buffer.len()) {

@@ -107,7 +107,7 @@ impl TestExtension {
     }
 
     /// Removes the base image of `shard` from the page cache, if the test asks for a cold one.
-    pub(super) fn evict_cold_image(&self, shard: ShardId) -> anyhow::Result<()> {
+    fn evict_cold_image(&self, shard: ShardId) -> anyhow::Result<()> {
         if self.config.has_cold_cache && self.config.drive.is_some() {
             FileDevice::open_read_only(&self.directory.base_image_path(shard))?
                 .evict_page_cache()?;

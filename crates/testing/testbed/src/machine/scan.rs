@@ -11,7 +11,7 @@ use bytes::Bytes;
 use flushline_agent::{Machine, ManagedServer, run_in_parallel};
 use flushline_campaign::IDLE_TIMEOUT;
 use flushline_dataset::{Dataset, SECTION_RECORD_COUNT, ScanDiff, Section};
-use flushline_disk::{BlockDevice, FileDevice, IoCommand, IoError};
+use flushline_disk::{AtomicUnit, BlockDevice, FileDevice, Image, IoCommand, IoError};
 use flushline_history::{Event, ScanEvent, Source, StreamWriter};
 use flushline_protocol::{AdminReply, AdminRequest, Lsn, MAX_SCAN_RECORDS};
 use flushline_store::CheckpointReader;
@@ -72,10 +72,6 @@ impl TestExtension {
             self.section_digests.lock().get(&server.replica.shard).cloned().unwrap_or_default();
         let record_counts = sections.enumerate().par_bridge().map(|(index, section)| {
             let is_decoded = index.is_multiple_of(DECODED_SECTION_INTERVAL);
-            if is_decoded {
-                // Reading into reused pages is faster than growing the page cache of a virtual machine.
-                self.evict_cold_image(server.replica.shard)?;
-            }
             let digest = digests.get(index).copied().filter(|_| !is_decoded);
             let stored = checkpoint.as_ref().and_then(|checkpoint| {
                 let result = section.compare_checkpoint(checkpoint, digest);
@@ -108,7 +104,7 @@ impl TestExtension {
         while read_clock() < deadline {
             let disk_reader: DiskReader = if let Ok(drive) = self.get_drive(server.replica) {
                 let image = drive.clone_model()?.durable_image().clone();
-                Box::new(move |command| image.clone().execute_command(command))
+                create_image_reader(image, self.config.has_cold_cache)?
             } else {
                 let file = FileDevice::open_read_only(&server.disk_path())?;
                 Box::new(move |command| file.execute_shared(command))
@@ -123,6 +119,22 @@ impl TestExtension {
         tracing::warn!(replica = %server.replica, %applied, "no checkpoint is readable, so the server is scanned");
         Ok(None)
     }
+}
+
+/// A cold base is read directly. Filling the page cache with it would take more CPU time than the scan.
+fn create_image_reader(image: Image, is_cold: bool) -> std::io::Result<DiskReader> {
+    let base = image.base_path().filter(|_| is_cold).map(FileDevice::open_read_only).transpose()?;
+    Ok(Box::new(move |command| {
+        command.validate(AtomicUnit::Bytes512, image.capacity_bytes())?;
+        match (&base, command) {
+            (Some(base), IoCommand::Read { offset, length })
+                if image.is_unchanged(offset, length as usize) =>
+            {
+                base.execute_shared(IoCommand::DirectRead { offset, length })
+            }
+            (_, command) => image.clone().execute_command(command),
+        }
+    }))
 }
 
 fn compare_served_section(

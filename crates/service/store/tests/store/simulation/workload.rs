@@ -5,11 +5,11 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use flushline_disk::Image;
-use flushline_protocol::{LogPosition, Lsn, ReplicaIndex, Term};
+use flushline_protocol::{EntryRange, LogPosition, Lsn, ReplicaIndex, Term};
 use flushline_random::Random;
 use flushline_store::{
-    BatchLookup, BlockingStore, BulkLoader, CacheMiss, HardState, LogEntry, ReadToken, Snapshot,
-    Store, StoreConfig, WriteBatch,
+    BatchLookup, BlockingStore, BulkLoader, CacheMiss, HardState, ReadToken, Snapshot, Store,
+    StoreConfig,
 };
 
 use super::CAPACITY_BYTES;
@@ -73,7 +73,8 @@ impl Workload {
             0..65 => {
                 for lsn in applied + 1..=self.random.sample_between(applied, last) {
                     let entry = store.log().get_entry(Lsn(lsn)).unwrap();
-                    store.apply(entry.position, &WriteBatch::decode(entry.payload).unwrap());
+                    let range = EntryRange::from_payload(entry.position, &entry.payload);
+                    store.apply_range(&range, |payload| Some(payload)).unwrap();
                 }
             }
             65..68 => {
@@ -112,7 +113,7 @@ impl Workload {
         let previous = LogPosition { term: store.log().get_term(kept_lsn).unwrap(), lsn: kept_lsn };
         let position = LogPosition { term: self.term, lsn: Lsn(kept_lsn.0 + 1) };
         let payload = oracle.add_entry(&mut self.random, previous, position, self.max_value_bytes);
-        store.append(LogEntry { position, payload });
+        store.append_range(EntryRange::from_payload(position, &payload));
         oracle.record_change(store);
     }
 

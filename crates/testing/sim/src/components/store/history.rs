@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use flushline_protocol::{ClusterId, LogPosition, Lsn, ReplicaIndex, ShardId, Term};
+use flushline_protocol::{ClusterId, EntryRange, LogPosition, Lsn, ReplicaIndex, ShardId, Term};
 use flushline_random::Random;
 use flushline_store::{
     BatchDigest, BlockingStore, BulkLoader, CacheMiss, DiskIdentity, HardState, LogEntry,
@@ -137,7 +137,7 @@ pub fn append_entry(store: &mut Store, entry: &LogEntry) {
     if store.log().hard_state().term != entry.position.term {
         store.set_hard_state(HardState { term: entry.position.term, vote: None });
     }
-    store.append(entry.clone());
+    store.append_range(EntryRange::from_payload(entry.position, &entry.payload));
 }
 
 /// A malformed payload gives no writes, which the next comparison reports.
@@ -146,7 +146,12 @@ pub fn decode_writes(entry: &LogEntry) -> WriteBatch {
 }
 
 pub fn apply_entry(store: &mut Store, entry: &LogEntry) {
-    store.apply(entry.position, &decode_writes(entry));
+    apply_writes(store, entry.position, &decode_writes(entry));
+}
+
+pub fn apply_writes(store: &mut Store, position: LogPosition, batch: &WriteBatch) {
+    let range = EntryRange::from_payload(position, batch.as_bytes());
+    store.apply_range(&range, |payload| Some(payload)).expect("a `WriteBatch` is valid");
 }
 
 pub fn commit_entry(store: &mut Store, entry: &LogEntry) {

@@ -10,8 +10,8 @@ use flushline_store::{LogEntry, ScrubProgress, StoreError, WriteBatchBuilder};
 
 use super::disk::{Damage, SUPERBLOCK};
 use super::history::{
-    History, Records, Replica, append_entry, check_lookup, check_scan, commit_entry, decode_writes,
-    list_keys, run_scrub, set_record, take_checkpoint, try_read,
+    History, Records, Replica, append_entry, apply_writes, check_lookup, check_scan, commit_entry,
+    decode_writes, list_keys, run_scrub, set_record, take_checkpoint, try_read,
 };
 
 const ROUND_COUNT: usize = 14;
@@ -115,7 +115,7 @@ impl Simulation {
         batch.push(&key, (!is_deleted).then(|| history.sample_value()).as_deref());
         commit_entry(&mut peer.store, &entry);
         append_entry(&mut replica.store, &entry);
-        replica.store.apply(entry.position, &batch.finish());
+        apply_writes(&mut replica.store, entry.position, &batch.finish());
         take_checkpoint(replica)?;
         let (mut keys, mut wrong_keys) = (KeyRange::default(), None);
         loop {
