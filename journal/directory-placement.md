@@ -44,14 +44,42 @@ An import asks all shards once and then counts its own entries.
 | An import of 3.5 million files in 5,760 leaves | 7.6 to 8.3 s | 6.5 to 6.9 s |
 | Its largest shard, over the mean | 1.04 to 1.10 | 1.30 to 1.45 |
 
+## The worst shard
+
+The averages hid that a shard takes every path below the directories that it holds. With eight top-level directories, the worst shard left 61%.
+But all paths need the root's shard anyway, so the directories that carry large shares can stay there for free. A second script placed eleven trees, among them
+binary and random ones, breadth first, depth first and in a random order, with six seeds each. The table has the worst of all those runs.
+
+| Rule | Paths lost with the worst shard | Largest |
+|---|---|---|
+| The rule above | 77% | 1.5 |
+| Stay on the root's shard while the product of the ancestors' subdirectory counts is at most 8 | 37% | 1.9 |
+| The same up to 32 | 34% | 8.2 |
+| The top four levels stay until the root's shard has twice the inodes of the hashed one, and 64 more | 34% | 1.5 |
+| **The same, with the smaller of two hashed shards** | 20% | 1.4 |
+| The same for three levels, and a hash after 8 subdirectories | 28% | 1.4 |
+| Four levels, and a hash after 8 subdirectories | 29% | 1.4 |
+
+The product estimates a directory's share well if siblings are made first. Depth first, most of them do not exist yet, and whole subtrees stayed.
+The depth costs up to three `lookup_parent` calls, only if the decision depends on it, and never for a directory that the process has made.
+
+No rule can know whether `/a` will be a deep tree or one flat directory. A new cluster's first 16 directories used to spread, and now stay together
+unless each is filled before the next is made. That is how the subdirectories of any parent in a filled cluster already behaved.
+
+## One mechanism
+
+At first only `Client::mkdir` used the placer, and the core still hashed an `AUTOMATIC_ID`. The core now runs the placer, so `Driver` gets the same
+placement, and the simulator's random calls exercise it under faults. A query that takes over 1 s stays pending, and counts as failed until it has an answer.
+The rest of the load names its shards, by the same hash as before, so the campaigns keep their shares of cross-shard operations. An import has a placer
+of its own, because it counts files before it sends them.
+
 ## Cost
 
-A process's first mkdir in a directory that it did not create takes one more round trip, and up to 1 s if the hashed shard is down. Most mkdirs
-and rmdirs below the top levels are no longer transactions. Campaigns and `bench` use the core directly and keep their placement, so the nightly is unchanged.
+A process's first mkdir in a directory that it did not create takes one more round trip, and up to 1 s if a hashed shard is down. Most mkdirs
+and rmdirs below the top levels are no longer transactions.
 
 ## What remains
 
-- A shard takes every path below the directories that it holds. With a few large top-level directories, that is far more than its share.
 - A shard that died within the last second can still be chosen. One that has just filled up costs a mkdir a second attempt. An import notices neither after its start.
 - Processes that all read a parent before any has created its subdirectory each see an empty parent, and stay on its shard.
 - Directories never move, so files that are added later can still unbalance the shards.

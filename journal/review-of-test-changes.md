@@ -144,6 +144,8 @@ These changes came with the [client's state for large backlogs](client-state.md)
 | Change | Finding |
 |---|---|
 | `large_session_expires_operations_on_time_without_a_retry_scan_per_deadline` expects five bursts of 32 retransmissions, one for each scan, instead of three bursts of any size. A silent shard now gets 32 per scan, so older requests are still due at the first two. | Not yet checked by a second reader. |
+| `deep_paths_need_few_shards_and_files_stay_balanced` has four more trees, and bounds the worst shard of each instead of the mean. The test of the fallback gives the root 16 subdirectories instead of one, since only then does a directory leave it. | Not yet checked by a second reader. |
+| `evicted_grant_session_is_replaced_and_a_failed_grant_fails_its_waiters` names the shard of its mkdir, because an automatic id now begins with queries. A third of the random mkdirs follow the new [placement](directory-placement.md) instead of a hash. | Not yet checked by a second reader. |
 
 These changes came with the [witnesses](availability.md).
 

@@ -14,8 +14,8 @@ use flushline_relay::RelayConfig;
 pub const PREFETCH_GROUP_SIZE: usize = 24;
 
 /// As the `id` of a create, symlink or mkdir: the core takes a granted id. A file goes to the shard
-/// of its entry, and a directory to a shard chosen by a hash of its parent and name.
-/// A [`DirectoryPlacer`](crate::DirectoryPlacer) keeps subtrees together and avoids unavailable shards.
+/// of its entry. For a directory, the core's [`DirectoryPlacer`](crate::DirectoryPlacer) keeps subtrees together
+/// and avoids unavailable shards.
 pub const AUTOMATIC_ID: InodeId = InodeId(u64::MAX);
 
 /// Returns the `id` for a mkdir that makes the core take a granted id of `shard`.
@@ -47,7 +47,7 @@ pub struct Config {
     pub shard_count: u16,
     /// Replicas per shard.
     pub replica_count: u8,
-    /// The session in which the core requests inode ids. Like every client id, it must be unique
+    /// The session in which the core requests inode ids and what it needs to place directories. Like every client id, it must be unique
     /// in the cluster. It also seeds the jitter of retries.
     pub grant_client: ClientId,
     /// The time from submission after which an operation that is not saved fails.

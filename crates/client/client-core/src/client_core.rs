@@ -1,6 +1,7 @@
 //! Routes inputs and timers to the sessions.
 
 mod growth;
+mod placement;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -16,9 +17,10 @@ use flushline_random::derive_seed;
 use flushline_relay::{ClientRelay, ClientRelayAction, build_envelope};
 
 pub(crate) use self::growth::MapQueries;
+pub(crate) use self::placement::Placements;
 use crate::leader::Confirmation;
 use crate::session::{Session, SessionTable};
-use crate::shared::{GrantEvent, Shared, Timer};
+use crate::shared::{Shared, SharedEvent, Timer};
 use crate::{
     CallScope, Config, ConnectionGroup, Output, PREFETCH_GROUP_SIZE, RequestBatch, Route,
     select_shard,
@@ -396,6 +398,7 @@ impl<T> ClientCore<T> {
             match self.shared.timers.pop_first().expect("a timer is due").1 {
                 Timer::Probe(shard) => self.shared.handle_probe_timer(shard),
                 Timer::Backlog(shard) => self.shared.sendable_shards.push(shard),
+                Timer::Placement(query) => self.handle_placement_timer(query),
                 Timer::MapQuery => self.handle_map_query_timer(),
                 Timer::Expiry(id) => {
                     if let Some(session) = self.sessions.get_mut(id.client) {
@@ -569,8 +572,8 @@ impl<T> ClientCore<T> {
     /// Runs the work that one session has caused for others.
     #[inline]
     fn run_shared_work(&mut self) {
-        if !self.shared.grant_events.is_empty() || !self.shared.sendable_shards.is_empty() {
-            self.process_grant_events();
+        if !self.shared.events.is_empty() || !self.shared.sendable_shards.is_empty() {
+            self.process_shared_events();
             self.send_queued_requests();
         }
     }
@@ -592,11 +595,15 @@ impl<T> ClientCore<T> {
         }
     }
 
-    fn process_grant_events(&mut self) {
-        while let Some(event) = self.shared.grant_events.pop_front() {
+    fn process_shared_events(&mut self) {
+        while let Some(event) = self.shared.events.pop_front() {
             match event {
-                GrantEvent::Needed(shard) => self.request_grant(shard),
-                GrantEvent::Completed(shard, result) => {
+                SharedEvent::QueryNeeded(query) => self.send_placement_query(query),
+                SharedEvent::QueryCompleted(query, success) => {
+                    self.handle_placement_answer(query, success.as_ref())
+                }
+                SharedEvent::GrantNeeded(shard) => self.request_grant(shard),
+                SharedEvent::GrantCompleted(shard, result) => {
                     let pool = self.shared.id_pool_mut(shard);
                     pool.is_grant_pending = false;
                     for id in std::mem::take(&mut pool.waiters) {
@@ -610,16 +617,20 @@ impl<T> ClientCore<T> {
     }
 
     fn request_grant(&mut self, shard: ShardId) {
+        let ids_per_grant = self.shared.config.ids_per_grant;
+        let pending_count = self.shared.leader_mut(shard).pending_count();
+        let count = self.shared.id_pool_mut(shard).choose_grant_size(ids_per_grant, pending_count);
+        self.submit_shared_call(Operation::GrantIds { shard, count });
+    }
+
+    /// Submits `operation` in the core's own session, which it replaces after an eviction.
+    fn submit_shared_call(&mut self, operation: Operation) {
         let mut client = self.shared.config.grant_client;
         if self.sessions.get(client).is_none_or(Session::is_evicted) {
             client = ClientId(derive_seed(client.0, 0));
             self.shared.config.grant_client = client;
             self.open_session(client, ConnectionGroup::default());
         }
-        let ids_per_grant = self.shared.config.ids_per_grant;
-        let pending_count = self.shared.leader_mut(shard).pending_count();
-        let count = self.shared.id_pool_mut(shard).choose_grant_size(ids_per_grant, pending_count);
-        let operation = Operation::GrantIds { shard, count };
         let session = self.sessions.get_open(client);
         session.submit_internal(&mut self.shared, Credentials::default(), operation);
     }

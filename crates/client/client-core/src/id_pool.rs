@@ -1,12 +1,11 @@
-//! The granted inode ids of one shard, and the placement of new inodes.
+//! The granted inode ids of one shard, and the shard of a new file.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use flushline_protocol::{InodeId, MAX_GRANT_IDS, Operation, RequestId, STRIPED_ID_ALIGNMENT};
 
-use crate::placement::place_by_hash;
-use crate::{is_placeholder, select_shard, select_stripes};
+use crate::{is_placeholder, select_shard};
 
 #[derive(Default)]
 pub(crate) struct IdPool {
@@ -56,20 +55,12 @@ impl IdPool {
     }
 }
 
-/// Replaces a placeholder `id` in `operation` by [`select_shard`] of the shard that must grant it.
-pub(crate) fn choose_shard(operation: &mut Operation, shard_count: u16) {
-    match operation {
-        Operation::Create { parent, name, id, .. }
-        | Operation::Symlink { parent, name, id, .. }
-            if is_placeholder(*id) =>
-        {
-            *id = select_shard(parent.find_stripe(name).shard());
-        }
-        Operation::Mkdir { parent, name, id, .. }
-            if Some(*id) == select_stripes(id.stripe_count()) =>
-        {
-            *id = place_by_hash(*parent, name, id.stripe_count(), shard_count);
-        }
-        _ => {}
+/// Replaces the placeholder `id` of a file by [`select_shard`] of the shard of its entry.
+pub(crate) fn choose_file_shard(operation: &mut Operation) {
+    if let Operation::Create { parent, name, id, .. } | Operation::Symlink { parent, name, id, .. } =
+        operation
+        && is_placeholder(*id)
+    {
+        *id = select_shard(parent.find_stripe(name).shard());
     }
 }

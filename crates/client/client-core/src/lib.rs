@@ -27,7 +27,7 @@ pub use api::*;
 pub use client_core::{ClientCore, CoreHost};
 pub use outbox::{BatchSummary, RequestBatch};
 pub use path::{MissingComponent, PathCache, PathResolver, Progress, Resolution, StepId};
-pub use placement::{DirectoryPlacer, PlacementQuery};
+pub use placement::{DirectoryPlacer, PlacementQuery, select_by_hash};
 pub use recent_map::RecentMap;
 pub use session::CallScope;
 pub use transport_selector::{Transport, TransportSelector};

@@ -50,11 +50,11 @@ use self::sent_operations::SentOperations;
 use self::subscriptions::Subscriptions;
 pub(crate) use self::table::SessionTable;
 use self::windows::Windows;
-use crate::id_pool::choose_shard;
+use crate::id_pool::choose_file_shard;
 use crate::loss_detector::LatencyClass;
 use crate::shared::{Shared, Timer};
 use crate::small_deque::SmallDeque;
-use crate::{ConnectionGroup, Failure, Output, Response, is_placeholder};
+use crate::{ConnectionGroup, Failure, Output, Response, is_placeholder, select_stripes};
 
 /// The fields are ordered by their use. A read needs those up to `operations`, and a mutation the next few too.
 #[repr(C, align(64))]
@@ -153,7 +153,7 @@ impl<T> Session<T> {
         context: Option<T>,
     ) -> RequestId {
         let id = self.allocate_id();
-        choose_shard(&mut call.operation, shared.config.shard_count);
+        choose_file_shard(&mut call.operation);
         let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
         let own_deadline = shared.now + shared.config.operation_timeout;
         let deadline = scope.map_or(own_deadline, |scope| scope.deadline.min(own_deadline));
@@ -378,12 +378,22 @@ impl<T> Session<T> {
     }
 
     /// Completes the call with an inode id, records its invocation, and sends or queues it.
-    fn start_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+    pub(crate) fn start_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
         let Some(operation) = self.operations.get_mut(sequence) else { return };
         let id = RequestId { client: self.client, sequence };
         let CallParameters { shard, is_mutation, .. } = operation.parameters;
         if !shared.has_shard(shard) || operation.needs_open_shard() && !shared.is_open(shard) {
             return shared.wait_for_shard(id, shard);
+        }
+        if let Operation::Mkdir { parent, name, id: inode, .. } = &mut operation.call.operation
+            && Some(*inode) == select_stripes(inode.stripe_count())
+        {
+            let (start_time, entry) = (operation.parameters.scheduled_time, (*parent, &*name));
+            let Some(placed) = shared.place_directory(id, start_time, entry, inode.stripe_count())
+            else {
+                return;
+            };
+            *inode = placed;
         }
         let new_ids = is_mutation.then(|| operation.call.operation.iter_new_ids_mut());
         for inode in new_ids.into_iter().flatten().filter(|id| is_placeholder(**id)) {
@@ -399,6 +409,9 @@ impl<T> Session<T> {
             if shared.config.is_recording {
                 operation.unsent_ids.push(granted);
             }
+        }
+        if let Operation::Mkdir { parent, id: directory, .. } = operation.call.operation {
+            shared.record_new_directory(parent, directory);
         }
         operation.record_invocation(shared, id);
         if let Operation::Watch { directory } | Operation::Unwatch { directory } =

@@ -7,17 +7,17 @@ use std::time::Duration;
 use flushline_faults::Mutant;
 use flushline_protocol::{
     ClientEvent, ClientId, ClientMessage, ClusterMap, InodeId, OutputQueue, ReplicaId, RequestId,
-    RunningClock, ShardId, Timestamp,
+    RunningClock, ShardId, Success, Timestamp,
 };
 use flushline_random::Random;
 
-use crate::client_core::MapQueries;
+use crate::client_core::{MapQueries, Placements};
 use crate::credits::Credits;
 use crate::id_pool::IdPool;
 use crate::leader::LeaderTracker;
 use crate::outbox::Outbox;
 use crate::session::OperationPool;
-use crate::{Config, Failure, Output};
+use crate::{Config, Failure, Output, PlacementQuery};
 
 /// How often the sessions are scanned while any operation is pending.
 pub(crate) const SCAN_INTERVAL: Duration = Duration::from_millis(200);
@@ -42,12 +42,16 @@ pub(crate) enum Timer {
     MapQuery,
     /// The shard's backlog window opens.
     Backlog(ShardId),
+    /// A placement stops waiting for the query.
+    Placement(PlacementQuery),
 }
 
 /// Work that one session causes for others. The core runs it before it returns to the driver.
-pub(crate) enum GrantEvent {
-    Needed(ShardId),
-    Completed(ShardId, Result<(), Failure>),
+pub(crate) enum SharedEvent {
+    GrantNeeded(ShardId),
+    GrantCompleted(ShardId, Result<(), Failure>),
+    QueryNeeded(PlacementQuery),
+    QueryCompleted(PlacementQuery, Option<Success>),
 }
 
 pub(crate) struct Shared<T> {
@@ -67,11 +71,12 @@ pub(crate) struct Shared<T> {
     pub(crate) outbox: Outbox,
     pub(crate) operation_pool: OperationPool<T>,
     pub(crate) outputs: OutputQueue<Output<T>>,
-    pub(crate) grant_events: VecDeque<GrantEvent>,
+    pub(crate) events: VecDeque<SharedEvent>,
     /// The core sends their queued requests before it returns to the driver.
     pub(crate) sendable_shards: Vec<ShardId>,
     pub(crate) random: Random,
     pub(crate) map_queries: MapQueries,
+    pub(crate) placements: Placements,
     leaders: Vec<LeaderTracker>,
     id_pools: Vec<IdPool>,
 }
@@ -87,12 +92,13 @@ impl<T> Shared<T> {
             schedule_delay: Duration::ZERO,
             timers: BTreeSet::new(),
             map_queries: MapQueries::default(),
+            placements: Placements::default(),
             is_scan_scheduled: false,
             queries: VecDeque::new(),
             outbox: Outbox::default(),
             operation_pool: OperationPool::new(),
             outputs: OutputQueue::default(),
-            grant_events: VecDeque::new(),
+            events: VecDeque::new(),
             sendable_shards: Vec::new(),
             random: Random::new(config.grant_client.0),
             leaders: (0..config.shard_count).map(|_| LeaderTracker::new(&config)).collect(),
@@ -291,7 +297,7 @@ impl<T> Shared<T> {
         let pool = self.id_pool_mut(shard);
         if !pool.is_grant_pending && pool.count_ids() <= threshold {
             pool.is_grant_pending = true;
-            self.grant_events.push_back(GrantEvent::Needed(shard));
+            self.events.push_back(SharedEvent::GrantNeeded(shard));
         }
     }
 }

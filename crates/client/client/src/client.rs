@@ -16,7 +16,6 @@ use tokio::sync::{broadcast, oneshot};
 use crate::executor::spawn_inline;
 use crate::fsync_result::UnreportedLosses;
 use crate::io_thread::{Command, IoThread, LazyScope, ResultSender, ScopeTimeout, WatchSession};
-use crate::placement::PlacementState;
 use crate::resolution::PathState;
 use crate::{Cluster, ConnectError, Error, Result, generate_client_id};
 
@@ -36,25 +35,20 @@ pub struct Client {
 pub(crate) struct Session {
     id: ClientId,
     io_thread: Arc<IoThread>,
-    caches: Arc<Caches>,
+    /// All sessions of one client share it.
+    paths: Arc<PathState>,
     unreported_losses: UnreportedLosses,
-}
-
-/// What all sessions of one client share.
-struct Caches {
-    paths: PathState,
-    placement: PlacementState,
 }
 
 impl Session {
     fn open(
         io_thread: Arc<IoThread>,
-        caches: Arc<Caches>,
+        paths: Arc<PathState>,
         watch: Option<WatchSession>,
     ) -> Arc<Self> {
         let id = generate_client_id();
         io_thread.send_command(id, Command::OpenSession(watch));
-        Arc::new(Self { id, io_thread, caches, unreported_losses: Arc::default() })
+        Arc::new(Self { id, io_thread, paths, unreported_losses: Arc::default() })
     }
 }
 
@@ -76,12 +70,9 @@ impl Client {
     pub fn new(config: Config, cluster: Cluster) -> io::Result<Self> {
         let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
         let caller = Credentials { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups };
-        let caches = Arc::new(Caches {
-            paths: PathState::new(&config),
-            placement: PlacementState::new(&config),
-        });
+        let paths = Arc::new(PathState::new(&config));
         let io_thread = IoThread::spawn(Config { is_recording: false, ..config }, cluster)?;
-        let session = Session::open(io_thread, caches, None);
+        let session = Session::open(io_thread, paths, None);
         Ok(Self { session, caller, durability: Durability::Sync, scope: None })
     }
 
@@ -109,7 +100,7 @@ impl Client {
     /// After [`Error::Stopped`], it also starts a new I/O thread.
     pub fn open_session(&self) -> Self {
         let io_thread = self.session.io_thread.restart_if_stopped();
-        let session = Session::open(io_thread, Arc::clone(&self.session.caches), None);
+        let session = Session::open(io_thread, Arc::clone(&self.session.paths), None);
         Self { session, ..self.leave_scope() }
     }
 
@@ -196,16 +187,16 @@ impl Client {
     pub(crate) fn open_watch_session(&self, events: broadcast::Sender<WatchEvent>) -> Self {
         let watch = Some(WatchSession { owner: self.session.id, events });
         let io_thread = Arc::clone(&self.session.io_thread);
-        let caches = Arc::clone(&self.session.caches);
-        Self { session: Session::open(io_thread, caches, watch), ..self.leave_scope() }
+        let paths = Arc::clone(&self.session.paths);
+        Self { session: Session::open(io_thread, paths, watch), ..self.leave_scope() }
     }
 
     pub(crate) fn path_state(&self) -> &PathState {
-        &self.session.caches.paths
+        &self.session.paths
     }
 
-    pub(crate) fn placement_state(&self) -> &PlacementState {
-        &self.session.caches.placement
+    pub(crate) fn get_config(&self) -> &Config {
+        &self.session.io_thread.config
     }
 
     pub(crate) fn get_stop_error(&self) -> Error {

@@ -71,7 +71,7 @@ pub(crate) struct IoThread {
     /// False while the thread is certain to read the queue again before it blocks.
     needs_wakeup: AtomicBool,
     shard_count: AtomicU16,
-    config: Config,
+    pub(crate) config: Config,
     /// The error that ended the thread, and what its driver knew of the cluster then.
     stop_state: OnceLock<(Arc<DriverError>, Cluster)>,
 }

@@ -47,22 +47,17 @@ impl Client {
     ) -> Result<Mutation<Attributes>> {
         let mut id = layout.to_placeholder()?;
         if layout.first_shard.is_none() {
-            let place_and_create = |client: Self| async move {
-                let build_mkdir = |id| Operation::Mkdir { parent, name: name.clone(), id, mode };
-                let id = client.place_directory(parent, &name, layout.stripe_count).await;
-                match client.execute_mkdir(build_mkdir(id)).await {
-                    // A shard has filled up since its last answer.
-                    Err(Error::Errno(Errno::ENOSPC))
-                        if id.is_striped() || id.shard() != parent.find_stripe(&name).shard() =>
-                    {
-                        client.placement_state().discard_answers(id);
-                        let id = client.place_directory(parent, &name, layout.stripe_count).await;
-                        client.execute_mkdir(build_mkdir(id)).await
+            let operation = Operation::Mkdir { parent, name, id, mode };
+            let create_directory = |client: Self| async move {
+                match client.execute_for_attributes(operation.clone()).await {
+                    // The selected shard may have filled up since its last answer.
+                    Err(Error::Errno(Errno::ENOSPC)) => {
+                        client.execute_for_attributes(operation).await
                     }
                     result => result,
                 }
             };
-            return self.run_call(place_and_create).await;
+            return self.run_call(create_directory).await;
         }
         // The placeholder of one shard stands for automatic placement, so that shard needs a granted id.
         if let Some(shard) = layout.first_shard
@@ -74,12 +69,6 @@ impl Client {
             let granted = InodeId(first.0.next_multiple_of(STRIPED_ID_ALIGNMENT));
             id = granted.to_striped(layout.stripe_count).ok_or(Errno::EINVAL)?;
         }
-        self.execute_mkdir(Operation::Mkdir { parent, name, id, mode }).await
-    }
-
-    async fn execute_mkdir(&self, operation: Operation) -> Result<Mutation<Attributes>> {
-        let directory = self.execute_for_attributes(operation).await?;
-        self.placement_state().record_empty_directory(directory.value.id);
-        Ok(directory)
+        self.execute_for_attributes(Operation::Mkdir { parent, name, id, mode }).await
     }
 }

@@ -367,7 +367,7 @@ impl Generator {
         let operation = match kind {
             FileKind::Directory => {
                 let id = select_shard(self.targets.sample_second_shard(parent.shard()));
-                let id = self.targets.sample_striped_id().unwrap_or(id);
+                let id = self.targets.sample_striped_id(parent, &name).unwrap_or(id);
                 Operation::Mkdir { parent, name, id, mode: 0o775 }
             }
             FileKind::Symlink => {

@@ -142,8 +142,10 @@ impl Generator {
         } else if name == to_name(FILE_NAME) {
             Operation::Create { parent, name, id, kind: FileKind::File, mode: 0o644, device: 0 }
         } else {
-            let striped_id = self.targets.sample_stripes(self.targets.config.striped_path_percent);
-            Operation::Mkdir { parent, name, id: striped_id.unwrap_or(id), mode: 0o755 }
+            let stripe_count =
+                self.targets.sample_stripe_count(self.targets.config.striped_path_percent);
+            let id = self.targets.select_by_hash(parent, &name, stripe_count);
+            Operation::Mkdir { parent, name, id, mode: 0o755 }
         })
     }
 }

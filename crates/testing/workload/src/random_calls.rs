@@ -187,7 +187,7 @@ impl Generator {
             Kind::Mkdir => {
                 let placements = [AUTOMATIC_ID, select_shard(shard), select_shard(parent.shard())];
                 let placement = random.sample_choice(&placements);
-                let placement = self.targets.sample_striped_id().unwrap_or(placement);
+                let placement = self.targets.sample_striped_id(parent, &name).unwrap_or(placement);
                 Mkdir { parent, name, id: self.sample_new_id(placement), mode }
             }
             Kind::Symlink => {

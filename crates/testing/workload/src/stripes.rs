@@ -1,6 +1,6 @@
 //! Striped directories in the load: one that all workloads share, and those of other mkdirs.
 
-use flushline_client_core::{Failure, select_stripes};
+use flushline_client_core::{Failure, select_by_hash};
 use flushline_protocol::{Errno, InodeId, MAX_STRIPE_COUNT, Name, Operation, Success};
 
 use crate::generator::{Effect, Submission};
@@ -47,7 +47,7 @@ impl Targets {
             return None;
         }
         let (parent, name) = (InodeId::ROOT, Name::new(SHARED_NAME).expect("the name is valid"));
-        let id = select_stripes(self.get_max_stripe_count()).expect("the count is valid");
+        let id = self.select_by_hash(parent, &name, self.get_max_stripe_count());
         let operation = match self.shared_directory.exists {
             true => Operation::Lookup { parent, name },
             false => Operation::Mkdir { parent, name, id, mode: 0o777 },
@@ -72,16 +72,21 @@ impl Targets {
     }
 
     /// Returns the `id` of a mkdir, if that is to create a striped directory.
-    pub fn sample_striped_id(&mut self) -> Option<InodeId> {
-        self.sample_stripes(self.config.striped_mkdir_percent)
+    pub fn sample_striped_id(&mut self, parent: InodeId, name: &Name) -> Option<InodeId> {
+        let stripe_count = self.sample_stripe_count(self.config.striped_mkdir_percent);
+        (stripe_count > 1).then(|| self.select_by_hash(parent, name, stripe_count))
     }
 
-    /// Returns the `id` of a striped directory in `percent` of the calls.
-    pub fn sample_stripes(&mut self, percent: f64) -> Option<InodeId> {
+    /// Returns more than 1 in `percent` of the calls.
+    pub fn sample_stripe_count(&mut self, percent: f64) -> u16 {
         let max_count = self.get_max_stripe_count();
         let is_striped = percent > 0.0 && max_count > 1 && self.sample_percent(percent);
-        is_striped
-            .then(|| select_stripes(self.random.sample_between(2, max_count.into()) as u16))?
+        if is_striped { self.random.sample_between(2, max_count.into()) as u16 } else { 1 }
+    }
+
+    /// Returns the `id` of a mkdir. The client's own placement would avoid cross-shard operations and faults.
+    pub fn select_by_hash(&self, parent: InodeId, name: &Name, stripe_count: u16) -> InodeId {
+        select_by_hash(parent, name, stripe_count, self.shard_count as u16)
     }
 
     /// Returns a name that ends in `suffix` and sorts among those of its own stripe of `directory`, if

@@ -6,8 +6,8 @@ use flushline_protocol::{
 };
 
 use super::{CallState, PendingOperation, Resolution, Session, Stage};
-use crate::shared::{GrantEvent, Shared};
-use crate::{Failure, Output, Response, UnsavedOperation};
+use crate::shared::{Shared, SharedEvent};
+use crate::{Failure, Output, PlacementQuery, Response, UnsavedOperation};
 
 impl<T> PendingOperation<T> {
     fn to_completion(&self, resolution: &Resolution) -> Completion {
@@ -272,6 +272,9 @@ impl<T> Session<T> {
             let ordinal = ordinal.unwrap_or_else(|| self.allocate_ordinal());
             self.record_outcome(ordinal, id.sequence, &pending.call.operation, Some(failure));
         }
+        if let Err(failure) = result {
+            shared.record_failure(&pending.call.operation, failure);
+        }
         if pending.parameters.is_mutation && !self.is_pending(id.sequence) {
             self.update_handles(shared, id.sequence, pending, &result);
         }
@@ -287,11 +290,15 @@ impl<T> Session<T> {
                 shared.outputs.push_back(Output::Settled { id, operation, result });
             }
             _ => {
+                if let Some(query) = PlacementQuery::from_operation(&pending.call.operation) {
+                    let success = result.ok().map(|response| response.success);
+                    return shared.events.push_back(SharedEvent::QueryCompleted(query, success));
+                }
                 let Operation::GrantIds { shard, .. } = pending.call.operation else { return };
                 if let Ok(Response { success: Success::Granted { first, count }, .. }) = result {
                     shared.id_pool_mut(shard).add_range(first, count);
                 }
-                shared.grant_events.push_back(GrantEvent::Completed(shard, result.map(drop)));
+                shared.events.push_back(SharedEvent::GrantCompleted(shard, result.map(drop)));
             }
         }
     }

@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use flushline_client_core::{DirectoryPlacer, PlacementQuery};
+use flushline_client_core::{AUTOMATIC_ID, DirectoryPlacer, PlacementQuery};
 use flushline_protocol::{
-    Attributes, FileKind, FileTime, InodeId, Name, ShardId, Success, Timestamp,
+    Attributes, Child, Errno, FileKind, FileTime, InodeId, Name, Operation, Outcome, Request,
+    ShardId, Success, Timestamp,
 };
+
+use crate::fixture::*;
 
 const SHARD_COUNT: u16 = 16;
 const FILES_PER_LEAF: u64 = 10;
@@ -17,8 +20,10 @@ struct Cluster {
     now: Timestamp,
     inode_counts: [u64; SHARD_COUNT as usize],
     subdirectory_counts: BTreeMap<InodeId, u32>,
+    parents: BTreeMap<InodeId, InodeId>,
     dead_shards: BTreeSet<u16>,
     full_shards: BTreeSet<u16>,
+    is_parent_locked: bool,
     directory_count: u64,
     /// The number of times that a placement has waited for its queries.
     round_count: usize,
@@ -34,6 +39,11 @@ impl Cluster {
                     used_bytes: 1 + u64::from(self.full_shards.contains(&shard)),
                 })
             }
+            PlacementQuery::Ancestor(id) => Some(Success::Found {
+                child: Child { id: self.parents[&id], kind: FileKind::Directory },
+                attributes: None,
+            }),
+            PlacementQuery::Parent(_) if self.is_parent_locked => None,
             PlacementQuery::Parent(id) => Some(Success::Attributes(Attributes {
                 id,
                 kind: FileKind::Directory,
@@ -67,7 +77,11 @@ impl Cluster {
             }
             match result {
                 Ok(id) if stripe_count > 1 => return id,
-                Ok(id) => return InodeId::new(id.shard(), 1 + self.directory_count),
+                Ok(id) => {
+                    let id = InodeId::new(id.shard(), 1 + self.directory_count);
+                    self.parents.insert(id, parent);
+                    return id;
+                }
                 Err(_) => self.round_count += 1,
             }
         }
@@ -102,6 +116,10 @@ fn deep_paths_need_few_shards_and_files_stay_balanced() {
         [20, 20, 20, 1, 1, 1, 1, 1, 1, 1, 1],
         [30, 2, 3, 2, 3, 2, 2, 2, 1, 1, 1],
         [8, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2],
+        [2; 11],
+        [3, 3, 3, 3, 3, 3, 3, 1, 1, 1, 1],
+        [1, 4, 4, 4, 4, 4, 1, 1, 1, 1, 1],
+        [12, 1, 1, 10, 10, 1, 1, 1, 1, 1, 1],
     ] {
         for is_depth_first in [false, true] {
             let paths = Cluster::default().create_tree(&fanouts, is_depth_first);
@@ -120,11 +138,7 @@ fn deep_paths_need_few_shards_and_files_stay_balanced() {
             println!(
                 "{fanouts:?}, {is_depth_first}: {lost_percent}% lost, at most {max_lost_percent}%, largest {load_percent}%"
             );
-            assert!(
-                lost_percent < 20
-                    && (fanouts[0] != 1 || max_lost_percent < 20)
-                    && load_percent <= 200
-            );
+            assert!(max_lost_percent < 20 && load_percent <= 200);
         }
     }
 }
@@ -173,10 +187,78 @@ fn separate_processes_spread_the_subdirectories_of_a_wide_parent() {
 fn placement_waits_at_most_twice_and_falls_back_to_the_shard_of_the_entry() {
     for directory_count in 0..50 {
         let dead_shards = (1..SHARD_COUNT).collect();
-        let subdirectory_counts = [(InodeId::ROOT, 1)].into();
+        let subdirectory_counts = [(InodeId::ROOT, 16)].into();
         let mut cluster =
             Cluster { dead_shards, directory_count, subdirectory_counts, ..Cluster::default() };
         assert_eq!(cluster.create_directory(InodeId::ROOT, 1).shard(), ShardId(0));
         assert!(cluster.round_count <= 2);
+    }
+}
+
+/// Submits a mkdir in the root with an automatic id, and answers what precedes it as `cluster` would.
+fn submit_mkdir(fixture: &mut Fixture, cluster: &Cluster) -> Request {
+    let (parent, name) = (InodeId::ROOT, build_name());
+    fixture.submit_sync(Operation::Mkdir { parent, name, id: AUTOMATIC_ID, mode: 0o755 });
+    loop {
+        let requests = fixture.take_all_requests();
+        if requests.is_empty() {
+            fixture.advance_ms(100);
+        }
+        for request in requests {
+            let success = match request.call.operation {
+                Operation::Mkdir { .. } => return request,
+                Operation::GrantIds { shard, count } => {
+                    Some(Success::Granted { first: InodeId::new(shard, 100), count })
+                }
+                Operation::Statfs { shard } => cluster.answer_query(PlacementQuery::Shard(shard)),
+                Operation::Getattr { inode } => cluster.answer_query(PlacementQuery::Parent(inode)),
+                ref operation => panic!("unexpected {operation:?}"),
+            };
+            success.into_iter().for_each(|it| fixture.send_reply(&request, Outcome::Succeeded(it)));
+        }
+    }
+}
+
+fn get_new_shard(mut request: Request) -> u16 {
+    request.call.operation.new_id_mut().unwrap().shard().0
+}
+
+#[test]
+fn an_automatic_id_stays_with_the_parent_unless_another_shard_is_smaller_and_available() {
+    for (local_count, is_other_dead, expected_shard, expected_delay_ms) in
+        [(10, false, 0, 0), (1000, false, 1, 0), (1000, true, 0, 1000)]
+    {
+        let (mut fixture, mut cluster) = (Fixture::new(), Cluster::default());
+        cluster.inode_counts[0] = local_count;
+        cluster.dead_shards.extend(is_other_dead.then_some(1));
+        for _ in 0..3 {
+            let request = submit_mkdir(&mut fixture, &cluster);
+            fixture.send_success(&request);
+            assert_eq!(get_new_shard(request), expected_shard);
+            assert_eq!(fixture.now, Timestamp(0) + Duration::from_millis(expected_delay_ms));
+        }
+    }
+}
+
+#[test]
+fn a_shard_that_has_filled_up_gets_no_further_directory() {
+    let (mut fixture, mut cluster) = (Fixture::new(), Cluster::default());
+    cluster.inode_counts[0] = 1000;
+    let request = submit_mkdir(&mut fixture, &cluster);
+    fixture.send_reply(&request, Outcome::Failed(Errno::ENOSPC));
+    cluster.full_shards.insert(1);
+    assert_eq!([request, submit_mkdir(&mut fixture, &cluster)].map(get_new_shard), [1, 0]);
+}
+
+#[test]
+fn a_parent_whose_getattr_is_blocked_delays_only_the_first_mkdir() {
+    let (mut fixture, cluster) =
+        (Fixture::new(), Cluster { is_parent_locked: true, ..Cluster::default() });
+    for expected_delay_ms in [1000, 0, 0] {
+        let start_time = fixture.now;
+        let request = submit_mkdir(&mut fixture, &cluster);
+        assert_eq!(fixture.now - start_time, Duration::from_millis(expected_delay_ms));
+        fixture.send_success(&request);
+        fixture.advance_ms(3000);
     }
 }

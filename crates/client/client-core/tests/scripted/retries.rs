@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Output, Route, select_shard};
+use flushline_client_core::{ConnectionGroup, Failure, Output, Route, select_shard};
 use flushline_protocol::{
     ClientEvent, ClientId, ClientMessage, Durability, Errno, InodeId, Lsn,
     MAX_ACKNOWLEDGEMENT_EXCEPTIONS, MAX_UNACKNOWLEDGED_MUTATIONS, Operation, Outcome, Refusal,
@@ -352,7 +352,7 @@ fn inode_ids_come_from_grants_that_are_requested_ahead() {
 #[test]
 fn evicted_grant_session_is_replaced_and_a_failed_grant_fails_its_waiters() {
     let mut fixture = Fixture::new();
-    let sequence = fixture.submit_sync(build_mkdir(AUTOMATIC_ID));
+    let sequence = fixture.submit_sync(build_mkdir(select_shard(ShardId(0))));
     let [grant] = fixture.take_requests();
     fixture.send_refusal(&grant, Refusal::Evicted);
     let [grant] = fixture.take_requests();

@@ -72,7 +72,7 @@ pub async fn import_tree(
     let destination = Destination::open(client, path, marker, &digests, &first_chunk[0]).await?;
     client.prefetch_ids();
 
-    let placer = client.create_directory_placer().await;
+    let placer = client.create_directory_placer(destination.id).await;
     let mut pipeline =
         Pipeline::new(client, placer, destination.id, destination.is_resumed, is_tree);
     let result =

@@ -456,6 +456,7 @@ impl<'a> Pipeline<'a> {
                         Error::UnexpectedReply(OperationKind::Import),
                     ));
                 };
+                self.placer.record_parent(id, entry.parent);
                 self.release_directory(path, id);
             }
         }
