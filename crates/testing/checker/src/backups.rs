@@ -152,11 +152,9 @@ impl<'a> ClusterCut<'a> {
         let mut change = cut.change;
         let initial_count = records.inode_count;
 
-        cut.restoring_effects.iter().for_each(|effect| records.apply_effect(effect.clone()));
+        cut.restoring_effects.iter().for_each(|effect| _ = records.replace_record(effect));
         for part in cut.parts.iter().filter(|part| self.contains(part.decision)) {
-            part.effects
-                .iter()
-                .for_each(|effect| change.apply_effect(&mut records, effect.clone()));
+            part.effects.iter().for_each(|effect| _ = change.apply_effect(&mut records, effect));
         }
         let inode_count = initial_count.wrapping_add_signed(change.inode_count);
         Err(if actual.internal != InternalRecordCounts::default() {

@@ -135,7 +135,7 @@ fn summarize_shard(shard: &mut ShardChecker, end: &RunEnd) -> ShardSummary {
         shard: executor.model.state.shard,
         log,
         findings,
-        counts: std::mem::take(&mut executor.verdicts.counts),
+        counts: executor.verdicts.to_counts(),
         cuts: std::mem::take(&mut executor.cuts),
         max_orphaned_subscription_count: subscriptions.count_renewed_before(end.undisturbed_since),
         requested_evictions: executor.sessions.requested_evictions.iter().copied().collect(),

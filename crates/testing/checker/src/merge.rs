@@ -6,14 +6,16 @@ use flushline_protocol::Timestamp;
 pub(crate) type Batch<T> = Vec<(Timestamp, T)>;
 
 /// Drains `batches` by time, and items of equal time by the index of their batch.
-pub(crate) fn merge_batches<T>(
+pub(crate) fn merge_batches<T>(batches: &mut [Batch<T>], handle_item: impl FnMut(Timestamp, T)) {
+    merge_with_prefetch(batches, |_| {}, handle_item);
+}
+
+/// Like [`merge_batches`]. Before each item, `prefetch_items` gets the rest of that item's batch.
+pub(crate) fn merge_with_prefetch<T>(
     batches: &mut [Batch<T>],
+    prefetch_items: impl Fn(&[(Timestamp, T)]),
     mut handle_item: impl FnMut(Timestamp, T),
 ) {
-    if batches.iter().filter(|batch| !batch.is_empty()).count() < 2 {
-        let items = batches.iter_mut().flat_map(|batch| batch.drain(..));
-        return items.for_each(|(time, item)| handle_item(time, item));
-    }
     // Only keys are sorted, so each item moves once. The stable sort merges the ascending runs.
     let mut keys = Vec::with_capacity(batches.iter().map(Vec::len).sum());
     for (index, batch) in batches.iter().enumerate() {
@@ -23,6 +25,7 @@ pub(crate) fn merge_batches<T>(
     let mut drains: Vec<_> = batches.iter_mut().map(|batch| batch.drain(..)).collect();
     for (_, index) in keys {
         let (time, item) = drains[index].next().expect("each key has an item");
+        prefetch_items(drains[index].as_slice());
         handle_item(time, item);
     }
 }

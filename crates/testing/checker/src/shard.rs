@@ -15,8 +15,9 @@ use crate::audit::{
     RetirementAudit, SentFacts, ShardEvent, TransactionAudit,
 };
 use crate::cluster::Horizon;
+use crate::cpu_cache::prefetch_value;
 use crate::execution::{Executor, ReadBatch, SnapshotAudit, WatchTransition};
-use crate::merge::{Batch, merge_batches};
+use crate::merge::{Batch, merge_with_prefetch};
 use crate::model::ShardState;
 use crate::request::{ProvisionalResult, Request};
 use crate::rule::Findings;
@@ -45,6 +46,20 @@ pub(crate) enum ShardInput {
     Scan(ReplicaId, Box<ScanEvent>),
     /// Of the records that the scan has reported so far.
     ScanDigest(ReplicaId, u64),
+}
+
+/// Loads the boxes of the next `inputs` of one batch, and then what they point to.
+fn prefetch_inputs(inputs: &[(Timestamp, ShardInput)]) {
+    match inputs.get(3) {
+        Some((_, ShardInput::Mutation(request))) => prefetch_value(&**request),
+        Some((_, ShardInput::Provisional(_, result))) => prefetch_value(&**result),
+        Some((_, ShardInput::Completed(_, completion))) => prefetch_value(&**completion),
+        Some((_, ShardInput::Notice(notice))) => prefetch_value(&**notice),
+        _ => {}
+    }
+    if let Some((_, ShardInput::Mutation(request))) = inputs.get(1) {
+        request.provisional.iter().for_each(|reply| prefetch_value(&reply.time));
+    }
 }
 
 pub(crate) struct ShardChecker {
@@ -93,7 +108,9 @@ impl ShardChecker {
     pub fn process_inbox(&mut self, horizon: Horizon) -> Vec<(ShardId, Entry)> {
         self.resolutions.forget_resolved_prepares();
         let mut inbox = std::mem::take(&mut self.inbox);
-        merge_batches(&mut inbox, |time, input| self.handle_input(time, input));
+        merge_with_prefetch(&mut inbox, prefetch_inputs, |time, input| {
+            self.handle_input(time, input)
+        });
         self.log.check_acknowledgements(&mut self.findings);
         self.executor.end_inputs(horizon);
         for scan in self.scans.values_mut() {
@@ -127,7 +144,7 @@ impl ShardChecker {
         let verdicts = &self.executor.verdicts;
         let findings = [&self.findings, &verdicts.findings, &self.transactions.findings];
         Progress {
-            checked_count: verdicts.counts.by_kind.values().sum(),
+            checked_count: verdicts.count_checked(),
             violation_count: findings.into_iter().map(Findings::count_occurrences).sum(),
         }
     }

@@ -2,9 +2,11 @@
 //!
 //! On each shard, the inode numbers of the files follow those of the directories.
 
-use flushline_history::InitialNamespace;
+use std::ops::ControlFlow;
+
+use flushline_history::{EntryVisitor, InitialNamespace};
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, FileKind, Inode, InodeId, Name, ShardId,
+    Attributes, Child, DirectoryEntry, EntryRef, FileKind, InodeId, Name, NameRef, ShardId,
 };
 use flushline_random::{Random, derive_seed};
 
@@ -199,18 +201,18 @@ impl Dataset {
 }
 
 impl InitialNamespace for Dataset {
-    fn get_inode(&self, id: InodeId) -> Option<Inode> {
+    fn get_attributes(&self, id: InodeId) -> Option<Attributes> {
         let Some(file_index) = id.number().checked_sub(self.tree.numbers.end) else {
-            return self.get_directory_attributes(id).map(Inode::from);
+            return self.get_directory_attributes(id);
         };
         (file_index < self.count_files(id.shard())).then(|| {
             let files = self.get_file_run(id.shard(), self.sizes.find_leaf(file_index));
-            files.get_attributes(id.0 - files.first_id.0).into()
+            files.get_attributes(id.0 - files.first_id.0)
         })
     }
 
     fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        let listing = self.get_listing(parent)?;
+        let listing = NameSequence::may_contain(name).then(|| self.get_listing(parent))??;
         Some(listing.get_child(listing.names.find_index(name)?))
     }
 
@@ -218,18 +220,22 @@ impl InitialNamespace for Dataset {
         self.tree.get_parent(directory)
     }
 
-    fn list_entries(
+    fn visit_entries(
         &self,
         directory: InodeId,
         after: Option<&Name>,
-        limit: usize,
-    ) -> Vec<DirectoryEntry> {
-        let Some(listing) = self.get_listing(directory) else { return Vec::new() };
+        visit: EntryVisitor,
+    ) -> ControlFlow<()> {
+        let Some(listing) = self.get_listing(directory) else { return ControlFlow::Continue(()) };
         let first_index = after.map_or(0, |name| listing.names.count_through(name));
-        (first_index..listing.names.count)
-            .take(limit)
-            .map(|index| listing.get_entry(index))
-            .collect()
+        let mut buffer = Vec::new();
+        let mut writer = listing.names.start_writer(first_index, &mut buffer);
+        (first_index..listing.names.count).try_for_each(|index| {
+            let (_, end) = writer.write_next_name();
+            let name =
+                NameRef::new(&writer.get_buffer()[..end]).expect("generated names are valid");
+            visit(EntryRef { name, child: listing.get_child(index) })
+        })
     }
 
     fn count_shards(&self) -> u16 {

@@ -87,6 +87,14 @@ impl NameSequence {
         buffer.extend_from_slice(&self.format_name(index)[..self.name_bytes]);
     }
 
+    /// Returns false only if no sequence has `name`. It examines the last bytes, which tell most other names
+    /// from these without building a sequence.
+    pub fn may_contain(name: &Name) -> bool {
+        let name = name.as_bytes();
+        let suffix = &name[name.len().saturating_sub(DATE_DIGITS + EXTENSION.len())..];
+        suffix.iter().all(|&byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+    }
+
     pub fn find_index(&self, name: &Name) -> Option<u64> {
         let digits = name.as_bytes().get(self.stem_bytes..self.stem_bytes + self.counter_digits)?;
         let counter: u64 = str::from_utf8(digits).ok()?.parse().ok()?;

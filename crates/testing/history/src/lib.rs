@@ -17,7 +17,7 @@ pub use event::*;
 pub use flushline_protocol::{
     ClientEvent, Completion, EntryLabel, PageDigest, ReplyClass, Sent, ServerEvent,
 };
-pub use initial::InitialNamespace;
+pub use initial::{EntryVisitor, InitialNamespace, collect_entries};
 pub use log_mark::LogMark;
 pub use run_directory::RunDirectory;
 pub use stream::{

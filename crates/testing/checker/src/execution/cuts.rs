@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::verdicts::LatestInvocation;
 use crate::audit::Entry;
-use crate::model::{Effect, RestoredChange, ShardState};
+use crate::model::{Effect, Replaced, RestoredChange, ShardState};
 use crate::request::Request;
 
 /// The local effects of a transaction that was in doubt at a cut, and then committed.
@@ -119,17 +119,23 @@ impl Cuts {
     }
 
     /// Applies `effect` of `entry` to `state`.
-    pub(super) fn apply_effect(&mut self, state: &mut ShardState, entry: &Entry, effect: Effect) {
+    #[inline]
+    pub(super) fn apply_effect(
+        &mut self,
+        state: &mut ShardState,
+        entry: &Entry,
+        effect: &Effect,
+    ) -> Replaced {
         if self.first_change.is_none() && effect.to_object().is_some() {
             self.first_change = Some(entry.clone());
         }
-        let Some(change) = &mut self.change else { return state.apply_effect(effect) };
+        let Some(change) = &mut self.change else { return state.replace_record(effect) };
         for (&index, key) in
             self.in_doubt_indexes.iter().zip(std::iter::from_fn(|| effect.to_key()))
         {
             let slot = self.cuts[index].undo_log.entry(key);
             slot.or_insert_with_key(|key| state.build_restoring_effect(key.clone()));
         }
-        change.apply_effect(state, effect);
+        change.apply_effect(state, effect)
     }
 }

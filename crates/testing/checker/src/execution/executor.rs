@@ -8,10 +8,10 @@ use flushline_protocol::{
     Call, ClientId, InodeId, LogPosition, Lsn, Operation, RequestId, Timestamp, TransactionId,
 };
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::cuts::Cuts;
 use super::entry_queue::EntryQueue;
-use super::mutations::accesses::Access;
 use super::mutations::dependencies::DependencyAudit;
 use super::mutations::{Mutations, check_mutation};
 use super::notices::NoticeAudit;
@@ -25,11 +25,14 @@ use super::results::{Mismatch, check_result};
 use super::sessions::SessionAudit;
 use super::shard_model::{Execution, ShardModel};
 use super::transactions::OpenPrepare;
+use super::transactions::conflicts::{Access, ConflictAudit};
 use super::transactions::lookahead::Lookahead;
+use super::transactions::votes::prefetch_transactions;
 use super::verdicts::Verdicts;
 use crate::Rule;
 use crate::audit::{Entry, SentFacts};
 use crate::cluster::Horizon;
+use crate::cpu_cache::prefetch_value;
 use crate::model::{Effect, Footprint, PREFETCH_CALL_COUNT, ShardState, evaluate_call};
 use crate::partition::END_OF_TIME;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};
@@ -52,6 +55,7 @@ pub(crate) struct Executor {
     pub facts: BTreeMap<Lsn, Vec<SentFacts>>,
     pub(super) mutations: Mutations,
     pub(super) prepares: FxHashMap<TransactionId, OpenPrepare>,
+    pub(super) conflicts: ConflictAudit,
     pub(super) lookahead: Lookahead,
     pub(super) reads: Reads,
     pub(super) own_writes: OwnWriteAudit,
@@ -59,8 +63,8 @@ pub(crate) struct Executor {
     abandoned_cuts: VecDeque<(Lsn, Entry)>,
     scratch_footprint: Footprint,
     spill_timer: SpillTimer,
-    /// When `prune_accesses` last looked for an old prepare.
-    access_spill_time: Timestamp,
+    /// When `spill_waiting_notices` last looked for an old prepare.
+    notice_spill_time: Timestamp,
 }
 
 impl Executor {
@@ -78,13 +82,14 @@ impl Executor {
             facts: BTreeMap::new(),
             mutations: Mutations::default(),
             prepares: FxHashMap::default(),
+            conflicts: ConflictAudit::new(spill.clone()),
             lookahead: Lookahead::default(),
             reads: Reads::new(clock_uncertainty),
             own_writes: OwnWriteAudit::default(),
             abandoned_cuts: VecDeque::new(),
             scratch_footprint: Footprint::default(),
             spill_timer: SpillTimer::new(spill),
-            access_spill_time: Timestamp(0),
+            notice_spill_time: Timestamp(0),
         }
     }
 
@@ -208,6 +213,7 @@ impl Executor {
     pub(super) fn execute_entries(&mut self, workers: &Workers) {
         let mut footprint = std::mem::take(&mut self.scratch_footprint);
         self.log.start_pass();
+        let first_lsn = self.log.executed.lsn;
         while !self.verdicts.is_stopped {
             let lsn = self.log.executed.lsn;
             if self.notices.has_unsettled_changes() {
@@ -215,21 +221,23 @@ impl Executor {
             }
             self.order_reads();
             // The model has passed the position of a late retransmission.
-            let sent_facts =
-                self.facts.extract_if(..=lsn, |_, _| true).filter(|facts| facts.0 == lsn);
-            for facts in sent_facts.flat_map(|(_, facts)| facts) {
-                facts.compare_with_model(&self.model.state, &mut self.verdicts.findings);
+            while let Some(slot) = self.facts.first_entry().filter(|slot| *slot.key() <= lsn) {
+                let (facts_lsn, all_facts) = slot.remove_entry();
+                for facts in all_facts.iter().filter(|_| facts_lsn == lsn) {
+                    facts.compare_with_model(&self.model.state, &mut self.verdicts.findings);
+                }
             }
             while let Some((_, cut)) = self.abandoned_cuts.pop_front_if(|cut| cut.0 <= lsn) {
                 self.execute_entry(cut, &mut footprint);
             }
-            if lsn.0.is_multiple_of(PREFETCH_CALL_COUNT as u64) {
-                self.prefetch_entries(0);
+            if (lsn.0 - first_lsn.0).is_multiple_of(PREFETCH_CALL_COUNT as u64) {
+                self.prefetch_entries(0, &self.lookahead);
             }
             let Some(entry) = self.take_ready_entry() else { break };
             self.execute_entry(entry, &mut footprint);
         }
         self.scratch_footprint = footprint;
+        self.model.state.index_names(workers);
         self.verdicts.is_stopped |= self.spill_timer.context.has_error();
         if !self.verdicts.is_stopped {
             self.notices.check_observations(
@@ -241,12 +249,25 @@ impl Executor {
     }
 
     /// `index` is that of the first of the unexecuted entries to prefetch.
-    pub(super) fn prefetch_entries(&self, index: usize) {
-        let entries = self.log.entries.range(index..).take(PREFETCH_CALL_COUNT);
-        self.model.state.prefetch_records(entries.filter_map(|entry| match entry.label {
-            EntryLabel::Executed(id) => self.mutations.unexecuted.get(&id).map(Box::as_ref),
-            _ => None,
-        }));
+    pub(super) fn prefetch_entries(&self, index: usize, lookahead: &Lookahead) {
+        let mut requests = SmallVec::<[&Request; PREFETCH_CALL_COUNT]>::new();
+        let mut transactions = SmallVec::<[_; PREFETCH_CALL_COUNT]>::new();
+        for entry in self.log.entries.range(index..).take(PREFETCH_CALL_COUNT) {
+            match entry.label {
+                EntryLabel::Executed(id) => {
+                    if let Some(request) = self.mutations.unexecuted.get(&id) {
+                        prefetch_value(&**request);
+                        requests.push(request);
+                    }
+                }
+                EntryLabel::Prepared { .. } | EntryLabel::Decided { .. } => transactions
+                    .extend(lookahead.transactions.get(&entry.position.lsn).map(Box::as_ref)),
+                _ => {}
+            }
+        }
+        prefetch_transactions(transactions.iter().copied());
+        let spanning = transactions.iter().filter_map(|transaction| transaction.request.as_deref());
+        self.model.state.prefetch_records(requests.iter().copied().chain(spanning));
     }
 
     /// Places the reads of the executed entry in the witness order.
@@ -265,7 +286,7 @@ impl Executor {
 
     /// Returns the highest executed LSN up to which no prepare is open.
     fn get_resolved_lsn(&self) -> Lsn {
-        let first_open = self.prepares.values().map(OpenPrepare::get_lsn).min();
+        let first_open = self.conflicts.get_first_open_prepare();
         first_open.map_or(self.log.executed.lsn, |lsn| Lsn(lsn.0 - 1))
     }
 
@@ -305,6 +326,7 @@ impl Executor {
             }
             EntryLabel::BackupCut => {
                 let open_prepares = self.prepares.values().map(OpenPrepare::get_lsn).collect();
+                self.model.state.index_names(&Workers::default());
                 self.cuts.add_cut(entry, &self.model.state, open_prepares);
             }
             EntryLabel::Released(client) => {
@@ -377,94 +399,80 @@ impl Executor {
         self.verdicts.stop_on_error::<()>(Err(mismatch));
     }
 
-    /// Applies this shard's part of a mutation, and drains the effects of `footprint`.
+    /// Applies this shard's part of a mutation.
     pub(super) fn apply_footprint(
         &mut self,
         entry: Entry,
         prepare: Option<Box<Entry>>,
         request: Box<Request>,
-        footprint: &mut Footprint,
+        footprint: &Footprint,
     ) {
         let Self { model, verdicts, dependencies, .. } = self;
-        let Entry { position, time, .. } = entry;
-        let access = Access { lsn: position.lsn, request: request.id, time };
-        let execution =
-            Execution { entry, prepare, request, writes: footprint.list_writes().collect() };
-        let Execution { entry, request, writes, prepare } = &execution;
-        let prepare = prepare.as_ref().map(|prepare| prepare.position.lsn);
-        let dependency = prepare
-            .is_none()
-            .then(|| dependencies.check_dependency(model, position, request, footprint, verdicts));
-        model.accesses.record_writes(access, dependency, writes);
-        if !self.prepares.is_empty() {
-            model.accesses.record_reads(access, footprint);
-        }
-        let changes = &mut model.versions.current;
-        changes.add_effects(position.lsn, time, &footprint.effects, &model.state);
-        if let Some(prepare) = prepare {
-            changes.add_resolution(position.lsn, prepare, request.id, &footprint.effects);
-        }
-        if let Some(replied) = self.own_writes.find_reply_time(request.id) {
-            changes.add_provisional_writes(position.lsn, request.id, replied, writes);
-        }
-        verdicts.report_mismatch(self.own_writes.remove_provisional(request, writes));
-        self.mutations.check_deferred(request.id, Some(entry), &self.log, verdicts);
-        self.stripes.add_mutation(entry, request, &footprint.effects);
-
+        let Entry { position: position @ LogPosition { lsn, .. }, time, .. } = entry;
+        let (prepare_lsn, mut writes) =
+            (prepare.as_ref().map(|it| it.position.lsn), SmallVec::new());
         model.deleted_inodes.add_deletions(&footprint.effects, &model.state);
-        for effect in footprint.effects.drain(..) {
-            match effect {
+        for effect in &footprint.effects {
+            match *effect {
                 Effect::SetEntry { parent, ref name, child } => {
-                    self.notices.add_change(position, prepare, request, parent, name, child)
+                    self.notices.add_change(position, prepare_lsn, &request, parent, name, child)
                 }
                 Effect::SetHandle { handle, is_open, .. } => {
                     self.sessions.update_handles(handle.client, is_open)
                 }
                 _ => {}
             }
-            if let Some((object, previous)) =
-                model.path_changes.add_effect(position.lsn, &effect, &model.state)
-            {
-                changes.add_path_change(object, position.lsn, previous);
+            let path_change = model.path_changes.add_effect(lsn, effect, &model.state);
+            let inode_count = model.state.inode_count;
+            let replaced = self.cuts.apply_effect(&mut model.state, &entry, effect);
+            let Some(object) = effect.to_object() else { continue };
+            writes.push(object);
+            model.versions.add_change((lsn, time), (object, effect), replaced, inode_count);
+            if let Some(previous) = path_change {
+                model.versions.current.add_path_change(object, lsn, previous);
             }
-            self.cuts.apply_effect(&mut model.state, entry, effect);
         }
+        let changes = &mut model.versions.current;
+        if let Some(prepare) = prepare_lsn {
+            changes.add_resolution(lsn, prepare, request.id, &footprint.effects);
+        }
+        if let Some((replied, mismatch)) = self.own_writes.remove_provisional(&request, &writes) {
+            changes.add_provisional_writes(lsn, request.id, replied, &writes);
+            verdicts.report_mismatch(mismatch);
+        }
+        if prepare.is_none() {
+            dependencies.add_mutation(
+                model,
+                (position, &request),
+                [&footprint.reads, &writes],
+                verdicts,
+            );
+        }
+        self.conflicts.add_mutation(Access { lsn, request: request.id, time }, footprint, &writes);
+        self.mutations.check_deferred(request.id, Some(&entry), &self.log, verdicts);
+        self.stripes.add_mutation(&entry, &request, &footprint.effects);
         // A transaction may be decided long after its request arrived, and on another shard.
         if matches!(entry.label, EntryLabel::Executed(_)) {
             self.sessions.add_version(request.version);
             self.sessions.add_request(request.id.client, request.invoked);
             self.sessions.bound_arrival(request.id.client, entry.time);
         }
-
-        model.add_execution(execution);
+        model.add_execution(Execution { entry, prepare, request, writes });
         if self.spill_timer.poll_deadline(time) {
             model.state.spill_records();
             self.notices.spill_changes();
         }
-        self.prune_accesses(time);
+        self.spill_waiting_notices(time);
     }
 
-    /// Drops the accesses that no check needs, and spills those and the notices that wait for an old prepare.
-    pub(super) fn prune_accesses(&mut self, now: Timestamp) {
-        let (spill, accesses) = (&self.spill_timer.context, &mut self.model.accesses);
-        let max_age = spill.get_config().get_max_waiting_time();
-        let is_due = now - self.access_spill_time >= max_age;
-        if !is_due && !accesses.needs_pruning() {
-            return;
-        }
-        let executed = self.log.executed.lsn;
-        let frontier = self.dependencies.get_lowest_frontier().unwrap_or(executed).min(executed);
-        let prepares = self.prepares.values();
-        let needs_spill = is_due && prepares.clone().any(|it| now - it.entry.time >= max_age);
-        if needs_spill || accesses.needs_pruning() {
-            accesses.prune_before(prepares.map(OpenPrepare::get_lsn).fold(frontier, Ord::min));
-        }
-        if needs_spill {
-            accesses.spill_before(frontier, spill);
-            self.notices.spill_observations(self.get_resolved_lsn());
-        }
-        if is_due {
-            self.access_spill_time = now;
+    /// Spills the notices that wait for an old prepare.
+    fn spill_waiting_notices(&mut self, now: Timestamp) {
+        let max_age = self.spill_timer.context.get_config().get_max_waiting_time();
+        if now - self.notice_spill_time >= max_age {
+            self.notice_spill_time = now;
+            if self.prepares.values().any(|prepare| now - prepare.entry.time >= max_age) {
+                self.notices.spill_observations(self.get_resolved_lsn());
+            }
         }
     }
 
@@ -493,6 +501,7 @@ impl Executor {
         (self.lookahead, self.stripes.events) = Default::default();
         self.mutations.unexecuted.retain(|_, request| request.completion.is_none());
         self.notices.discard_observations();
+        self.conflicts = ConflictAudit::new(self.spill_timer.context.clone());
         drop(self.reads.take_queued());
         self.model.versions = Versions::new(self.spill_timer.context.clone());
     }

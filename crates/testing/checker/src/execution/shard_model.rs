@@ -5,13 +5,13 @@ use std::collections::VecDeque;
 use flushline_protocol::{Lsn, RequestId};
 use smallvec::SmallVec;
 
-use super::mutations::accesses::AccessTable;
 use super::reads::deleted_inodes::DeletedInodes;
 use super::reads::path_changes::PathChanges;
 use super::reads::versions::Versions;
 use crate::Step;
 use crate::audit::Entry;
-use crate::model::{Object, ShardState};
+use crate::cpu_cache::prefetch_value;
+use crate::model::{Object, PREFETCH_CALL_COUNT, ShardState, prefetch_allocations};
 use crate::request::Request;
 use crate::workers::Workers;
 
@@ -30,13 +30,26 @@ pub(super) struct Execution {
     pub writes: SmallVec<[Object; 3]>,
 }
 
+/// Its requests have left the CPU cache, so its destructor prefetches them.
+struct DiscardedChunk(Vec<Execution>);
+
+impl Drop for DiscardedChunk {
+    fn drop(&mut self) {
+        while let Some(start) = self.0.len().checked_sub(PREFETCH_CALL_COUNT) {
+            let requests = self.0[start..].iter().map(|execution| &*execution.request);
+            requests.clone().for_each(prefetch_value);
+            requests.for_each(prefetch_allocations);
+            self.0.truncate(start);
+        }
+    }
+}
+
 pub(crate) struct ShardModel {
     pub state: ShardState,
     /// The last entry that changed a record.
     pub last_change: Lsn,
     /// Whether the disk traces and the faults allow the shard to be low on space.
     pub may_be_full: bool,
-    pub(super) accesses: AccessTable,
     pub(super) path_changes: PathChanges,
     pub(super) deleted_inodes: DeletedInodes,
     pub(super) versions: Versions,
@@ -45,14 +58,13 @@ pub(crate) struct ShardModel {
 
 impl ShardModel {
     pub(super) fn new(state: ShardState) -> Self {
-        let (last_change, may_be_full, accesses, path_changes, deleted_inodes, recent_executions) =
+        let (last_change, may_be_full, path_changes, deleted_inodes, recent_executions) =
             Default::default();
         Self {
             versions: Versions::new(state.get_spill_context().clone()),
             state,
             last_change,
             may_be_full,
-            accesses,
             path_changes,
             deleted_inodes,
             recent_executions,
@@ -75,7 +87,9 @@ impl ShardModel {
         self.deleted_inodes.discard_oldest();
         let kept_count = RECENT_EXECUTION_COUNT / EXECUTION_CHUNK_SIZE + 1;
         let count = self.recent_executions.len().saturating_sub(kept_count);
-        workers.drop_in_background(Vec::from_iter(self.recent_executions.drain(..count)));
+        workers.drop_in_background(
+            self.recent_executions.drain(..count).map(DiscardedChunk).collect(),
+        );
     }
 
     pub(super) fn find_execution(&self, lsn: Lsn) -> Option<&Execution> {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use flushline_protocol::{RequestId, ShardId, Timestamp};
+use flushline_protocol::{OperationKind, RequestId, ShardId, Timestamp};
+use strum::IntoEnumIterator;
 
 use super::results::Mismatch;
 use crate::request::Request;
@@ -19,14 +20,24 @@ pub(crate) struct Verdicts {
     clock_uncertainty: Duration,
     spill: SpillContext,
     pub findings: Findings,
-    pub counts: OperationCounts,
+    /// Indexed by [`OperationKind`].
+    kind_counts: Vec<u64>,
+    pub(super) cross_shard_count: u64,
     pub is_stopped: bool,
 }
 
 impl Verdicts {
     pub(super) fn new(shard: ShardId, clock_uncertainty: Duration, spill: SpillContext) -> Self {
-        let (findings, counts, is_stopped) = Default::default();
-        Self { shard, clock_uncertainty, spill, findings, counts, is_stopped }
+        let (findings, kind_counts, cross_shard_count, is_stopped) = Default::default();
+        Self {
+            shard,
+            clock_uncertainty,
+            spill,
+            findings,
+            kind_counts,
+            cross_shard_count,
+            is_stopped,
+        }
     }
 
     /// Returns the verdicts of the same shard without any operation.
@@ -34,6 +45,7 @@ impl Verdicts {
         Self::new(self.shard, self.clock_uncertainty, self.spill.clone())
     }
 
+    #[inline]
     pub(super) fn report_mismatch(&mut self, mismatch: impl Into<Option<Mismatch>>) {
         if let Some(mismatch) = mismatch.into().filter(|_| !self.spill.has_error()) {
             let (rule, time) = (mismatch.rule, mismatch.get_time());
@@ -49,7 +61,33 @@ impl Verdicts {
     }
 
     pub(super) fn count_operation(&mut self, request: &Request) {
-        *self.counts.by_kind.entry(request.call.operation.kind()).or_default() += 1;
+        *self.get_kind_count(request.call.operation.kind() as usize) += 1;
+    }
+
+    #[inline]
+    fn get_kind_count(&mut self, index: usize) -> &mut u64 {
+        if index >= self.kind_counts.len() {
+            self.kind_counts.resize(index + 1, 0);
+        }
+        &mut self.kind_counts[index]
+    }
+
+    /// `other` is the result of [`Self::to_empty`] after some reads.
+    pub(super) fn merge_verdicts(&mut self, other: Self) {
+        self.findings.merge_findings(other.findings);
+        for (index, count) in other.kind_counts.into_iter().enumerate() {
+            *self.get_kind_count(index) += count;
+        }
+    }
+
+    pub fn count_checked(&self) -> u64 {
+        self.kind_counts.iter().sum()
+    }
+
+    pub fn to_counts(&self) -> OperationCounts {
+        let by_kind = OperationKind::iter().zip(self.kind_counts.iter().copied());
+        let by_kind = by_kind.filter(|&(_, count)| count > 0).collect();
+        OperationCounts { by_kind, cross_shard: self.cross_shard_count, ..Default::default() }
     }
 
     /// The last check of an operation with a result.

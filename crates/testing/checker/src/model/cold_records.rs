@@ -3,11 +3,12 @@
 use std::ops::Bound;
 
 use flushline_history::InitialNamespace;
-use flushline_protocol::{Child, Inode, InodeId, MAX_NAME_BYTES, Name};
+use flushline_protocol::{Child, InodeId, MAX_NAME_BYTES, Name};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::state::HotRecords;
+use super::{CompactInode, EntryKey};
 use crate::spill::{ColdKey, ColdTable, Row};
 
 /// The first number of a key. The second is an inode id.
@@ -38,12 +39,25 @@ fn decode_entry((key, child): (ColdKey, Option<Child>)) -> (InodeId, Name, Optio
 pub(super) struct ColdRecords(pub ColdTable);
 
 impl ColdRecords {
-    pub fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Option<Child>> {
-        self.0.get_value(|| RecordKind::Entry.build_key(parent, name.as_bytes()))
+    /// Returns the entry as of the last spill.
+    pub fn get_spilled_entry(
+        &self,
+        key: EntryKey,
+        initial: &dyn InitialNamespace,
+    ) -> Option<Child> {
+        let changed =
+            self.0.get_value(|| RecordKind::Entry.build_key(key.parent, key.name.as_bytes()));
+        changed.unwrap_or_else(|| initial.get_entry(key.parent, key.name))
     }
 
-    pub fn get_inode(&self, id: InodeId) -> Option<Option<Inode>> {
-        self.0.get_value(|| RecordKind::Inode.build_key(id, &[]))
+    /// The same for an inode.
+    pub fn get_spilled_inode(
+        &self,
+        id: InodeId,
+        initial: &dyn InitialNamespace,
+    ) -> Option<CompactInode> {
+        let changed = self.0.get_value(|| RecordKind::Inode.build_key(id, &[]));
+        changed.unwrap_or_else(|| initial.get_attributes(id).map(CompactInode::Plain))
     }
 
     pub fn get_parent(&self, directory: InodeId) -> Option<Option<InodeId>> {
@@ -67,7 +81,7 @@ impl ColdRecords {
     }
 
     pub fn iterate_inode_ids(&self) -> impl Iterator<Item = InodeId> {
-        self.iterate_ids::<Inode>(RecordKind::Inode)
+        self.iterate_ids::<CompactInode>(RecordKind::Inode)
     }
 
     /// Yields the directories that have a changed parent pointer.
@@ -87,18 +101,13 @@ impl ColdRecords {
     }
 
     pub fn write_records(&mut self, hot: HotRecords, initial: &dyn InitialNamespace) {
-        let entries = hot.entries.into_iter().flat_map(|(parent, entries)| {
-            entries.into_iter().map(move |(name, child)| {
-                let key = RecordKind::Entry.build_key(parent, name.as_bytes());
-                build_row(key, child, || initial.get_entry(parent, &name).is_some())
-            })
+        let entries = hot.names.iterate_entries().map(|(parent, name, child)| {
+            let key = RecordKind::Entry.build_key(parent, name.as_bytes());
+            build_row(key, child, || initial.get_entry(parent, &name.into()).is_some())
         });
         let inodes = hot.inodes.into_iter().map(|(id, inode)| {
-            build_row(
-                RecordKind::Inode.build_key(id, &[]),
-                inode.map(|inode| inode.to_inode()),
-                || initial.get_inode(id).is_some(),
-            )
+            let key = RecordKind::Inode.build_key(id, &[]);
+            build_row(key, inode, || initial.get_attributes(id).is_some())
         });
         let parents = hot.parents.into_iter().map(|(id, parent)| {
             let key = RecordKind::Parent.build_key(id, &[]);

@@ -4,10 +4,12 @@
 use std::num::Wrapping;
 use std::ops::Add;
 
-use flushline_protocol::{FileKind, Inode, InodeId, NamespaceRecord, RecordKey, codec};
+use flushline_protocol::{
+    DirectoryEntry, FileKind, Inode, InodeId, NamespaceRecord, RecordKey, codec,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::ShardState;
+use super::{Effect, Replaced, ShardState};
 use crate::workers::Workers;
 
 /// The keys that one task hashes, and the tasks whose keys are in memory at once.
@@ -95,6 +97,24 @@ impl StateDigest {
 }
 
 impl ShardState {
+    /// `effect` has just replaced `replaced`.
+    pub(super) fn update_digest(&mut self, effect: &Effect, replaced: &Replaced) {
+        let Some(key) = effect.to_key() else { return };
+        let old = match (&key, replaced) {
+            (&RecordKey::Entry(parent, ref name), &Replaced::Entry(Some(child))) => {
+                let entry = DirectoryEntry { name: name.clone(), child };
+                Some(NamespaceRecord::Entry { parent, entry })
+            }
+            (_, Replaced::Inode(Some(inode))) => Some(NamespaceRecord::Inode(inode.to_inode())),
+            (&RecordKey::Parent(directory), &Replaced::Parent(Some(parent))) => {
+                Some(NamespaceRecord::Parent { directory, parent })
+            }
+            _ => None,
+        };
+        let new = self.get_record(&key);
+        self.digest.get_or_insert_default().replace_record(old, new);
+    }
+
     /// Computes `digest` from the changed records, unless it is present.
     pub fn start_digest(&mut self, workers: &Workers) {
         if self.digest.is_some() {

@@ -1,13 +1,15 @@
 //! The steps that operations share, and the operations that need no module of their own.
 
+use std::ops::ControlFlow;
+
 use flushline_protocol::Errno::{self, *};
 use flushline_protocol::{
     Attributes, Child, Credentials, FileKind, FileTime, Inode, InodeId, LogPosition, MAX_GRANT_IDS,
-    MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, Name, Operation, OperationResult, RequestId, Sequence,
-    ShardId, Success,
+    MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, Name, Operation, OperationResult, PackedEntries, RequestId,
+    Sequence, ShardId, Success,
 };
 
-use super::{CallTime, Effect, Footprint, Object, PageRange, StateView};
+use super::{CallTime, CompactInode, Effect, EntryKey, Footprint, Object, PageRange, StateView};
 use crate::request::{HistoryVersion, Request};
 
 pub(super) const READ: u16 = 4;
@@ -177,12 +179,14 @@ impl<'a> Evaluation<'a> {
         ))
     }
 
+    #[inline]
     pub fn get_state(&self, shard: ShardId) -> Checked<&'a dyn StateView> {
         let state = self.states.iter().find(|state| state.get_shard() == shard);
         state.copied().ok_or(Failure::ForeignShard(shard))
     }
 
     /// Records the read, and returns the state that holds `object`.
+    #[inline]
     fn read_object(&mut self, object: Object) -> Checked<&'a dyn StateView> {
         self.footprint.reads.push(object);
         self.get_state(object.shard())
@@ -195,12 +199,17 @@ impl<'a> Evaluation<'a> {
 
     /// Like [`Self::read_inode`], but accepts a hidden stripe.
     pub fn read_stripe(&mut self, id: InodeId) -> Checked<Inode> {
-        Ok(self.read_object(Object::Inode(id))?.get_inode(id).ok_or(ENOENT)?)
+        Ok(self.read_object(Object::Inode(id))?.get_inode(id).ok_or(ENOENT)?.to_inode())
+    }
+
+    #[inline]
+    fn read_stripe_attributes(&mut self, id: InodeId) -> Checked<Attributes> {
+        Ok(self.read_object(Object::Inode(id))?.get_attributes(id).ok_or(ENOENT)?)
     }
 
     pub fn read_entry(&mut self, parent: InodeId, name: &Name) -> Checked<Option<Child>> {
-        let parent = parent.find_stripe(name);
-        Ok(self.read_object(Object::from_entry(parent, name))?.get_entry(parent, name))
+        let key = EntryKey::new(parent.find_stripe(name), name);
+        Ok(self.read_object(key.to_object())?.get_entry(key))
     }
 
     pub fn read_parent(&mut self, directory: InodeId) -> Checked<InodeId> {
@@ -225,8 +234,10 @@ impl<'a> Evaluation<'a> {
         self.read_directory_stripe(parent.find_stripe(name), EXECUTE)
     }
 
+    /// The size, the link count and the times of the result are those of [`StateView::get_permissions`].
+    #[inline]
     pub fn read_directory_stripe(&mut self, id: InodeId, bits: u16) -> Checked<Attributes> {
-        let attributes = self.read_stripe(id)?.attributes;
+        let attributes = self.read_object(Object::Inode(id))?.get_permissions(id).ok_or(ENOENT)?;
         require_condition(attributes.kind == FileKind::Directory, ENOTDIR)?;
         require_condition(attributes.link_count > 0, ENOENT)?;
         self.check_access(&attributes, bits)?;
@@ -255,7 +266,9 @@ impl<'a> Evaluation<'a> {
     pub fn write_inode(&mut self, inode: Inode) {
         let exists = inode.attributes.link_count > 0 || inode.open_count > 0;
         let id = inode.attributes.id;
-        self.footprint.effects.push(Effect::SetInode { id, inode: exists.then_some(inode) });
+        self.footprint
+            .effects
+            .push(Effect::SetInode { id, inode: exists.then(|| CompactInode::from(inode)) });
     }
 
     /// Like [`Self::return_inode`], with a new ctime. The stripes of `inode` must be merged.
@@ -281,8 +294,11 @@ impl<'a> Evaluation<'a> {
         let stripe = self.search_directory(parent, name)?.id;
         let child = self.read_entry(parent, name)?.ok_or(ENOENT)?;
         let is_local_file = child.kind != FileKind::Directory && child.id.shard() == stripe.shard();
-        let inode = is_local_file.then(|| self.read_inode(child.id)).transpose()?;
-        Ok(Success::Found { child, attributes: inode.map(|inode| inode.attributes) })
+        if !is_local_file {
+            return Ok(Success::Found { child, attributes: None });
+        }
+        reject_hidden_stripe(child.id)?;
+        Ok(Success::Found { child, attributes: Some(self.read_stripe_attributes(child.id)?) })
     }
 
     fn lookup_parent(&mut self, directory: InodeId) -> Checked {
@@ -292,6 +308,12 @@ impl<'a> Evaluation<'a> {
     }
 
     fn getattr(&mut self, id: InodeId) -> Checked {
+        reject_hidden_stripe(id)?;
+        if !super::is_stripe(id) {
+            let attributes = self.read_stripe_attributes(id)?;
+            self.read_contents(&attributes);
+            return Ok(Success::Attributes(attributes));
+        }
         let inode = self.read_stripe(self.find_local_stripe(id)?)?;
         self.read_contents(&inode.attributes);
         Ok(super::stripes::build_getattr_part(&inode))
@@ -303,13 +325,19 @@ impl<'a> Evaluation<'a> {
         self.read_directory_stripe(directory, READ)?;
         let limit = limit as usize;
         let state = self.read_object(Object::Contents(directory))?;
-        let entries = state.list_entries(directory, after, limit + 1);
-        let mut entries = entries.ok_or(Failure::ForeignShard(directory.shard()))?;
-        let is_last = entries.len() <= limit;
-        let next_name = entries.get(limit).map(|entry| entry.name.clone());
+        let (mut entries, mut next_name) = (PackedEntries::with_capacity(limit), None);
+        let visited = state.visit_entries(directory, after, &mut |entry| {
+            if entries.len() == limit {
+                next_name = Some(entry.name.into());
+                return ControlFlow::Break(());
+            }
+            entries.push(entry);
+            ControlFlow::Continue(())
+        });
+        visited.ok_or(Failure::ForeignShard(directory.shard()))?;
+        let is_last = next_name.is_none();
         self.footprint.page = Some(PageRange { directory, after: after.cloned(), next_name });
-        entries.truncate(limit);
-        Ok(Success::Page { entries: entries.into(), is_last })
+        Ok(Success::Page { entries, is_last })
     }
 
     fn readlink(&mut self, id: InodeId) -> Checked {

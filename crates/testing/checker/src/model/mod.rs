@@ -6,10 +6,12 @@
 
 mod attributes;
 mod cold_records;
+mod compact_inode;
 mod digest;
 mod entries;
 mod evaluation;
 mod import;
+mod name_index;
 mod pages;
 mod prefetch;
 mod restored;
@@ -20,16 +22,17 @@ mod view;
 
 use std::fmt;
 
-use flushline_protocol::{Attributes, Child, Inode, InodeId, Name, RecordKey, RequestId, ShardId};
+use flushline_protocol::{Attributes, Child, InodeId, Name, RecordKey, RequestId, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::compact_inode::CompactInode;
 pub(crate) use self::digest::{StateDigest, count_contents, count_names};
 pub(crate) use self::evaluation::{ForeignShard, SETGID, evaluate_call};
-pub(crate) use self::pages::build_page;
-pub(crate) use self::prefetch::PREFETCH_CALL_COUNT;
+pub(crate) use self::pages::visit_changed_entries;
+pub(crate) use self::prefetch::{PREFETCH_CALL_COUNT, prefetch_allocations};
 pub(crate) use self::restored::RestoredChange;
-pub(crate) use self::state::{CompactInode, ShardState};
+pub(crate) use self::state::{Replaced, ShardState};
 pub(crate) use self::stripes::{is_stripe, merge_stripe_results};
 use self::times::CallTime;
 pub(crate) use self::view::{Excerpt, Overlay, StateView};
@@ -48,9 +51,35 @@ pub(crate) enum Object {
     Parent(InodeId),
 }
 
+/// Names a directory entry. Its hash is computed once for all tables.
+#[derive(Clone, Copy)]
+pub(crate) struct EntryKey<'a> {
+    pub parent: InodeId,
+    pub name: &'a Name,
+    name_hash: u64,
+}
+
+/// Stands for an [`EntryKey`] in a table.
+type EntryHash = (InodeId, u64);
+
+impl<'a> EntryKey<'a> {
+    #[inline]
+    pub fn new(parent: InodeId, name: &'a Name) -> Self {
+        Self { parent, name, name_hash: xxh3_64(name.as_bytes()) }
+    }
+
+    pub fn to_object(self) -> Object {
+        Object::Entry { parent: self.parent, name_hash: self.name_hash }
+    }
+
+    fn to_hash(self) -> EntryHash {
+        (self.parent, self.name_hash)
+    }
+}
+
 impl Object {
     pub fn from_entry(parent: InodeId, name: &Name) -> Self {
-        Self::Entry { parent, name_hash: xxh3_64(name.as_bytes()) }
+        EntryKey::new(parent, name).to_object()
     }
 
     pub fn shard(self) -> ShardId {
@@ -84,7 +113,7 @@ pub(crate) enum Effect {
     },
     SetInode {
         id: InodeId,
-        inode: Option<Inode>,
+        inode: Option<CompactInode>,
     },
     UpdateContents {
         directory: InodeId,
@@ -181,11 +210,6 @@ pub(crate) struct PageRange {
 }
 
 impl PageRange {
-    pub fn is_changed_by(&self, effect: &Effect) -> bool {
-        let Effect::SetEntry { parent, name, .. } = effect else { return false };
-        *parent == self.directory && self.has_name(name)
-    }
-
     pub fn has_name(&self, name: &Name) -> bool {
         Some(name) > self.after.as_ref()
             && self.next_name.as_ref().is_none_or(|next_name| name <= next_name)
@@ -207,9 +231,5 @@ impl Footprint {
         self.reads.retain(|object| object.shard() == shard);
         self.effects.retain(|effect| effect.shard() == shard);
         self
-    }
-
-    pub fn list_writes(&self) -> impl Iterator<Item = Object> {
-        self.effects.iter().filter_map(Effect::to_object)
     }
 }

@@ -1,41 +1,38 @@
-//! Lists a directory through a layer of changes.
+//! Lists a directory through a layer of changes, without allocating a name.
 
-use std::borrow::Borrow;
+use std::ops::ControlFlow;
 
-use flushline_protocol::{Child, DirectoryEntry, Name};
+use flushline_history::EntryVisitor;
+use flushline_protocol::{Child, EntryRef, NameRef};
 
-/// Returns the first `limit` of `entries` after `changes`. Both are in the order of their names.
-pub(crate) fn build_page(
-    entries: impl Iterator<Item = DirectoryEntry>,
-    changes: impl Iterator<Item = (impl Borrow<Name>, Option<Child>)>,
-    limit: usize,
-) -> Vec<DirectoryEntry> {
-    let (mut entries, mut page) = (entries.peekable(), Vec::with_capacity(limit));
-    for (name, child) in changes {
-        let name = name.borrow();
-        let preceding = std::iter::from_fn(|| entries.next_if(|entry| entry.name < *name));
-        page.extend(preceding.take(limit - page.len()));
-        if page.len() == limit {
-            return page;
+/// Passes to `visit` the entries of `visit_base` after `changes`. Both are in the order of their names.
+pub(crate) fn visit_changed_entries<N>(
+    visit_base: impl FnOnce(EntryVisitor) -> ControlFlow<()>,
+    (mut changes, to_name): (
+        impl Iterator<Item = (N, Option<Child>)>,
+        impl for<'a> Fn(&'a N) -> NameRef<'a>,
+    ),
+    visit: EntryVisitor,
+) -> ControlFlow<()> {
+    let mut next = changes.next();
+    let visit_change = |(name, child): &(N, Option<Child>), visit: EntryVisitor| {
+        child.map_or(ControlFlow::Continue(()), |child| {
+            visit(EntryRef { name: to_name(name), child })
+        })
+    };
+    visit_base(&mut |entry| {
+        while let Some(change) = &next {
+            let order = to_name(&change.0).cmp(&entry.name);
+            if order.is_gt() {
+                break;
+            }
+            visit_change(change, visit)?;
+            next = changes.next();
+            if order.is_eq() {
+                return ControlFlow::Continue(());
+            }
         }
-        entries.next_if(|entry| entry.name == *name);
-        page.extend(child.map(|child| DirectoryEntry { name: name.clone(), child }));
-    }
-    page.extend(entries.take(limit - page.len()));
-    page
-}
-
-/// Yields every entry after `after`. `list_page` returns up to `page_size` entries after a name.
-pub(super) fn iterate_pages(
-    after: Option<&Name>,
-    page_size: usize,
-    list_page: impl Fn(Option<&Name>) -> Vec<DirectoryEntry>,
-) -> impl Iterator<Item = DirectoryEntry> {
-    let mut cursor = Some(after.cloned());
-    let pages = std::iter::from_fn(move || {
-        let page = list_page(cursor.take()?.as_ref());
-        cursor = page.get(page_size - 1).map(|last| Some(last.name.clone()));
-        Some(page)
-    });
-    pages.flatten()
+        visit(entry)
+    })?;
+    next.into_iter().chain(changes).try_for_each(|change| visit_change(&change, visit))
 }

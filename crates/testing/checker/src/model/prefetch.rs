@@ -2,47 +2,72 @@
 //!
 //! An evaluation waits for each of its cache misses in turn. The short loops here let them overlap.
 
-use std::hint::black_box;
-
 use flushline_protocol::{InodeId, Name, Operation};
 use smallvec::SmallVec;
 
-use super::{Object, ShardState};
+use super::{EntryKey, ShardState};
+use crate::cpu_cache::prefetch_value;
 use crate::request::Request;
 
 /// The records of so many calls stay in the cache until they are evaluated.
 pub(crate) const PREFETCH_CALL_COUNT: usize = 32;
 
-/// Returns the first inode that `operation` reads, with the name that it looks up there.
-fn find_target(operation: &Operation) -> Option<(InodeId, Option<&Name>)> {
+/// Visits each inode that `operation` names, with the name that it looks up there.
+#[inline]
+fn visit_targets<'a>(operation: &'a Operation, mut visit: impl FnMut(InodeId, Option<&'a Name>)) {
     use Operation::*;
     match operation {
         Lookup { parent, name }
         | Traverse { parent, name, .. }
-        | Create { parent, name, .. }
         | Unlink { parent, name }
-        | Rename { parent, name, .. } => Some((*parent, Some(name))),
-        Getattr { inode } | Setattr { inode, .. } => Some((*inode, None)),
-        _ => None,
+        | Rmdir { parent, name } => visit(*parent, Some(name)),
+        Create { parent, name, id, .. }
+        | Mkdir { parent, name, id, .. }
+        | Link { parent, name, inode: id } => {
+            visit(*parent, Some(name));
+            visit(*id, None);
+        }
+        Rename { parent, name, new_parent, new_name, .. } => {
+            visit(*parent, Some(name));
+            visit(*new_parent, Some(new_name));
+        }
+        Getattr { inode } | Setattr { inode, .. } | Readdir { directory: inode, .. } => {
+            visit(*inode, None)
+        }
+        _ => {}
     }
+}
+
+/// Loads the names and the provisional result of `request`.
+#[inline]
+pub(crate) fn prefetch_allocations(request: &Request) {
+    request.provisional.as_deref().into_iter().for_each(prefetch_value);
+    visit_targets(&request.call.operation, |_, name| {
+        name.into_iter().for_each(|name| prefetch_value(name.as_bytes()))
+    });
 }
 
 impl ShardState {
     /// It has no effect on any result.
     pub fn prefetch_records<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
-        type List<T> = SmallVec<[T; PREFETCH_CALL_COUNT]>;
-        let requests = List::from_iter(requests);
-        let targets =
-            List::from_iter(requests.iter().filter_map(|it| find_target(&it.call.operation)));
-        let names = targets.iter().filter_map(|&(id, name)| Some((id, name?)));
-        black_box(names.clone().fold(0, |sum, (_, name)| {
-            sum ^ name.as_bytes()[0] ^ name.as_bytes()[name.as_bytes().len() - 1]
-        }));
-        let objects = List::from_iter(names.map(|(id, name)| Object::from_entry(id, name)));
-        let children = objects.iter().filter_map(|object| *self.hot.entries_by_hash.get(object)?);
-        let children = List::from_iter(children.map(|child| child.id));
-        for id in targets.iter().map(|target| target.0).chain(children) {
-            black_box(self.hot.inodes.get(&id).map(Option::is_some));
+        type List<T> = SmallVec<[T; 3 * PREFETCH_CALL_COUNT]>;
+        let (mut ids, mut names) = (List::new(), List::new());
+        for request in requests {
+            prefetch_allocations(request);
+            visit_targets(&request.call.operation, |id, name| {
+                if id.shard() == self.shard {
+                    ids.push(id);
+                    name.into_iter().for_each(|name| names.push((id, name)));
+                }
+            });
         }
+        let keys =
+            List::from_iter(names.iter().map(|&(id, name)| EntryKey::new(id, name).to_hash()));
+        for key in &keys {
+            if let Some(child) = self.hot.entries.get(key).and_then(|entry| entry.get_child()) {
+                ids.push(child.id);
+            }
+        }
+        ids.iter().filter_map(|id| self.hot.inodes.get(id)).for_each(prefetch_value);
     }
 }

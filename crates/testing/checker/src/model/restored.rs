@@ -6,7 +6,7 @@ use flushline_history::hash_record;
 use flushline_protocol::{NamespaceRecord, RecordKey};
 use serde::{Deserialize, Serialize};
 
-use super::{Effect, ShardState};
+use super::{Effect, Replaced, ShardState};
 
 /// The difference between the restored records of two states.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -27,11 +27,12 @@ impl RestoredChange {
     }
 
     /// Applies `effect` to `state`, and adds what that changes.
-    pub fn apply_effect(&mut self, state: &mut ShardState, effect: Effect) {
-        let Some(key) = effect.to_key() else { return state.apply_effect(effect) };
+    pub fn apply_effect(&mut self, state: &mut ShardState, effect: &Effect) -> Replaced {
+        let Some(key) = effect.to_key() else { return state.replace_record(effect) };
         self.add_record(state, &key, -1);
-        state.apply_effect(effect);
+        let replaced = state.replace_record(effect);
         self.add_record(state, &key, 1);
+        replaced
     }
 
     fn add_record(&mut self, state: &ShardState, key: &RecordKey, sign: i64) {
@@ -54,7 +55,7 @@ impl ShardState {
             RecordKey::Entry(parent, name) => {
                 Effect::SetEntry { child: self.get_entry(parent, &name), parent, name }
             }
-            RecordKey::Inode(id) => Effect::SetInode { id, inode: self.get_inode(id) },
+            RecordKey::Inode(id) => Effect::SetInode { id, inode: self.get_compact_inode(id) },
             RecordKey::Parent(directory) => {
                 Effect::SetParent { directory, parent: self.get_parent(directory) }
             }

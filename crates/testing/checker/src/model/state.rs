@@ -1,70 +1,85 @@
 //! The state of one shard: the initial namespace under two overlays of changes, the cold one on disk
 //! and the hot one in memory.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use flushline_history::InitialNamespace;
+use flushline_history::{EntryVisitor, InitialNamespace};
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, Inode, InodeId, Name, NamespaceRecord, RecordKey, RequestId,
-    ShardId,
+    Attributes, Child, DirectoryEntry, FileKind, Inode, InodeId, Name, NameRef, NamespaceRecord,
+    RecordKey, RequestId, ShardId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::cold_records::ColdRecords;
-use super::pages::{build_page, iterate_pages};
-use super::{Effect, Object, StateDigest};
+use super::name_index::NameIndex;
+use super::{CompactInode, Effect, EntryHash, EntryKey, StateDigest, visit_changed_entries};
 use crate::spill::{ColdTable, SpillContext};
+use crate::workers::Workers;
 
-/// An [`Inode`] in half the space, since few have more than attributes.
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
-pub(crate) enum CompactInode {
-    Plain(Attributes),
-    Extended(Box<Inode>),
+/// An optional child and a flag, in the space of a child.
+#[derive(Clone, Copy)]
+pub(super) struct HotEntry {
+    id: InodeId,
+    kind: Option<FileKind>,
+    /// Whether the entry existed at the last spill.
+    is_spilled: bool,
 }
 
-impl From<Inode> for CompactInode {
-    fn from(inode: Inode) -> Self {
-        let Inode { attributes, open_count, symlink_target, xattrs } = &inode;
-        if *open_count == 0 && symlink_target.is_empty() && xattrs.is_empty() {
-            Self::Plain(*attributes)
-        } else {
-            Self::Extended(inode.into())
-        }
-    }
-}
-
-impl CompactInode {
-    pub fn to_inode(&self) -> Inode {
-        match self {
-            Self::Plain(attributes) => Inode::from(*attributes),
-            Self::Extended(inode) => Inode::clone(inode),
+impl HotEntry {
+    fn new(child: Option<Child>, is_spilled: bool) -> Self {
+        Self {
+            id: child.map(|it| it.id).unwrap_or_default(),
+            kind: child.map(|it| it.kind),
+            is_spilled,
         }
     }
 
-    /// Applies an `UpdateContents`.
-    pub(super) fn update_contents(&mut self, effect: &Effect) {
-        effect.update_contents(match self {
-            Self::Plain(attributes) => attributes,
-            Self::Extended(inode) => &mut inode.attributes,
-        });
-        if effect.is_counted_import() {
-            let mut stripe = self.to_inode();
-            super::stripes::increment_import_count(&mut stripe);
-            *self = stripe.into();
-        }
+    pub fn get_child(&self) -> Option<Child> {
+        Some(Child { id: self.id, kind: self.kind? })
     }
 }
 
-/// The records that changed since the last spill. `None` marks a deleted one.
+/// The records that changed since the last spill. A deleted one is `None` if it existed at that spill.
 #[derive(Default)]
 pub(super) struct HotRecords {
     pub inodes: FxHashMap<InodeId, Option<CompactInode>>,
-    pub entries: FxHashMap<InodeId, BTreeMap<Name, Option<Child>>>,
-    /// The same as `entries`. A search by name would miss the cache at every comparison.
-    pub entries_by_hash: FxHashMap<Object, Option<Child>>,
+    pub entries: FxHashMap<EntryHash, HotEntry>,
+    /// The same as `entries`, for listings.
+    pub names: NameIndex,
     pub parents: FxHashMap<InodeId, Option<InodeId>>,
+}
+
+/// The value that the record of an effect had.
+pub(crate) enum Replaced {
+    Entry(Option<Child>),
+    Inode(Option<CompactInode>),
+    Parent(Option<InodeId>),
+    /// The effect changes no record.
+    Nothing,
+}
+
+/// Sets `key` in a table of [`HotRecords`], and returns its previous value.
+#[inline]
+fn replace_value<K: Eq + Hash, V>(
+    table: &mut FxHashMap<K, Option<V>>,
+    key: K,
+    value: Option<V>,
+    get_spilled: impl Fn() -> Option<V>,
+) -> Option<V> {
+    match table.entry(key) {
+        Entry::Occupied(slot) if value.is_none() && get_spilled().is_none() => slot.remove(),
+        Entry::Occupied(mut slot) => slot.insert(value),
+        Entry::Vacant(slot) => {
+            let spilled = get_spilled();
+            if value.is_some() || spilled.is_some() {
+                slot.insert(value);
+            }
+            spilled
+        }
+    }
 }
 
 pub(crate) struct ShardState {
@@ -99,28 +114,32 @@ impl ShardState {
     }
 
     pub fn get_inode(&self, id: InodeId) -> Option<Inode> {
-        let changed = self
-            .hot
-            .inodes
-            .get(&id)
-            .map(|inode| inode.as_ref().map(CompactInode::to_inode))
-            .or_else(|| self.cold.get_inode(id));
-        changed.unwrap_or_else(|| self.initial.get_inode(id))
+        self.get_compact_inode(id).as_ref().map(CompactInode::to_inode)
     }
 
+    #[inline]
     pub fn get_compact_inode(&self, id: InodeId) -> Option<CompactInode> {
-        self.hot.inodes.get(&id).cloned().unwrap_or_else(|| {
-            self.cold
-                .get_inode(id)
-                .unwrap_or_else(|| self.initial.get_inode(id))
-                .map(CompactInode::from)
-        })
+        let hot = self.hot.inodes.get(&id).cloned();
+        hot.unwrap_or_else(|| self.cold.get_spilled_inode(id, &*self.initial))
+    }
+
+    #[inline]
+    pub fn get_attributes(&self, id: InodeId) -> Option<Attributes> {
+        match self.hot.inodes.get(&id) {
+            Some(inode) => Some(*inode.as_ref()?.get_attributes()),
+            None if !self.cold.0.has_database() => self.initial.get_attributes(id),
+            None => Some(*self.cold.get_spilled_inode(id, &*self.initial)?.get_attributes()),
+        }
     }
 
     pub fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        let hot = self.hot.entries_by_hash.get(&Object::from_entry(parent, name)).copied();
-        let changed = hot.or_else(|| self.cold.get_entry(parent, name));
-        changed.unwrap_or_else(|| self.initial.get_entry(parent, name))
+        self.find_child(EntryKey::new(parent, name))
+    }
+
+    #[inline]
+    pub fn find_child(&self, key: EntryKey) -> Option<Child> {
+        let hot = self.hot.entries.get(&key.to_hash()).map(HotEntry::get_child);
+        hot.unwrap_or_else(|| self.cold.get_spilled_entry(key, &*self.initial))
     }
 
     pub fn get_parent(&self, directory: InodeId) -> Option<InodeId> {
@@ -147,11 +166,10 @@ impl ShardState {
 
     /// Yields each entry that may differ from the initial namespace, with its directory.
     pub fn iterate_written_entries(&self) -> impl Iterator<Item = (InodeId, Name, Option<Child>)> {
-        let hot = self.hot.entries.iter().flat_map(|(&parent, entries)| {
-            entries.iter().map(move |(name, &child)| (parent, name.clone(), child))
-        });
+        let hot = self.hot.names.iterate_entries();
+        let hot = hot.map(|(parent, name, child)| (parent, name.into(), child));
         hot.chain(self.cold.iterate_entries().filter(|(parent, name, _)| {
-            !self.hot.entries_by_hash.contains_key(&Object::from_entry(*parent, name))
+            !self.hot.entries.contains_key(&EntryKey::new(*parent, name).to_hash())
         }))
     }
 
@@ -188,113 +206,125 @@ impl ShardState {
         Self::new(self.shard, self.initial.clone(), self.get_spill_context().clone())
     }
 
-    /// Returns up to `limit` entries with names greater than `after`, in byte order.
+    /// Visits the entries with names greater than `after`, in byte order.
+    pub fn visit_entries(
+        &self,
+        directory: InodeId,
+        after: Option<&Name>,
+        visit: EntryVisitor,
+    ) -> ControlFlow<()> {
+        let visit_initial =
+            |visit: EntryVisitor| self.initial.visit_entries(directory, after, visit);
+        let visit_spilled = |visit: EntryVisitor| {
+            if !self.cold.0.has_database() {
+                return visit_initial(visit);
+            }
+            let changes = self.cold.iterate_directory(directory, after);
+            visit_changed_entries(visit_initial, (changes, Name::to_ref), visit)
+        };
+        fn copy_name<'a>(name: &'a NameRef) -> NameRef<'a> {
+            *name
+        }
+        match self.hot.names.iterate_directory(directory, after.map(Name::to_ref)) {
+            Some(changes) => visit_changed_entries(visit_spilled, (changes, copy_name), visit),
+            None => visit_spilled(visit),
+        }
+    }
+
+    #[cfg(test)]
     pub fn list_entries(
         &self,
         directory: InodeId,
         after: Option<&Name>,
         limit: usize,
     ) -> Vec<DirectoryEntry> {
-        let list_spilled =
-            |after: Option<&Name>| self.list_spilled_entries(directory, after, limit);
-        let Some(hot) = self.hot.entries.get(&directory) else { return list_spilled(after) };
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        let changes = hot.range::<Name, _>((start, Bound::Unbounded));
-        let changes = changes.map(|(name, &child)| (name, child));
-        build_page(iterate_pages(after, limit, list_spilled), changes, limit)
-    }
-
-    /// Like [`Self::list_entries`] at the last spill.
-    fn list_spilled_entries(
-        &self,
-        directory: InodeId,
-        after: Option<&Name>,
-        limit: usize,
-    ) -> Vec<DirectoryEntry> {
-        let list_initial =
-            |after: Option<&Name>| self.initial.list_entries(directory, after, limit);
-        if !self.cold.0.has_database() {
-            return list_initial(after);
-        }
-        let changes = self.cold.iterate_directory(directory, after);
-        build_page(iterate_pages(after, limit, list_initial), changes, limit)
+        flushline_history::collect_entries(limit, |visit| {
+            self.visit_entries(directory, after, visit)
+        })
     }
 
     /// Moves the hot records to disk, and frees their tables.
     pub fn spill_records(&mut self) {
+        self.index_names(&Workers::default());
         self.cold.write_records(std::mem::take(&mut self.hot), &*self.initial);
     }
 
-    pub fn apply_effect(&mut self, effect: Effect) {
-        let Some((mut digest, key)) =
-            self.digest.and_then(|digest| Some((digest, effect.to_key()?)))
-        else {
-            return self.store_effect(effect);
-        };
-        let old = self.get_record(&key);
-        self.store_effect(effect);
-        digest.replace_record(old, self.get_record(&key));
-        self.digest = Some(digest);
+    /// Call it between [`Self::replace_record`] and any listing or iteration of the entries.
+    pub fn index_names(&mut self, workers: &Workers) {
+        self.hot.names.apply_changes(workers);
     }
 
-    fn store_effect(&mut self, effect: Effect) {
-        // A deletion leaves a tombstone only if the record existed at the last spill.
-        let (hot, cold, initial) = (&mut self.hot, &self.cold, &self.initial);
-        let get_spilled_entry = |parent, name: &Name| {
-            cold.get_entry(parent, name).unwrap_or_else(|| initial.get_entry(parent, name))
-        };
-        let get_spilled_inode = |id| cold.get_inode(id).unwrap_or_else(|| initial.get_inode(id));
-        let get_spilled_parent = |id| cold.get_parent(id).unwrap_or_else(|| initial.get_parent(id));
-        match effect {
-            Effect::SetEntry { parent, name, child } => {
-                let entries = hot.entries.entry(parent).or_default();
-                let object = Object::from_entry(parent, &name);
-                if child.is_some() || get_spilled_entry(parent, &name).is_some() {
-                    entries.insert(name, child);
-                    hot.entries_by_hash.insert(object, child);
-                } else {
-                    entries.remove(&name);
-                    hot.entries_by_hash.remove(&object);
-                }
-                if entries.is_empty() {
-                    hot.entries.remove(&parent);
-                }
-            }
-            Effect::SetInode { id, inode } => {
-                self.inode_count += u64::from(inode.is_some());
-                let previous = if inode.is_some() || get_spilled_inode(id).is_some() {
-                    hot.inodes.insert(id, inode.map(CompactInode::from))
-                } else {
-                    hot.inodes.remove(&id)
+    #[cfg(test)]
+    pub fn apply_effect(&mut self, effect: Effect) {
+        self.replace_record(&effect);
+        self.index_names(&Workers::default());
+    }
+
+    #[inline]
+    pub fn replace_record(&mut self, effect: &Effect) -> Replaced {
+        let replaced = self.store_effect(effect);
+        if self.digest.is_some() {
+            self.update_digest(effect, &replaced);
+        }
+        replaced
+    }
+
+    fn store_effect(&mut self, effect: &Effect) -> Replaced {
+        let (hot, cold, initial) = (&mut self.hot, &self.cold, &*self.initial);
+        match *effect {
+            Effect::SetEntry { parent, ref name, child } => {
+                let key = EntryKey::new(parent, name);
+                let slot = hot.entries.entry(key.to_hash());
+                let previous = match &slot {
+                    Entry::Occupied(slot) => *slot.get(),
+                    Entry::Vacant(_) => {
+                        let spilled = cold.get_spilled_entry(key, initial);
+                        HotEntry::new(spilled, spilled.is_some())
+                    }
                 };
-                let existed = previous
-                    .map_or_else(|| get_spilled_inode(id).is_some(), |inode| inode.is_some());
-                self.inode_count -= u64::from(existed);
+                if child.is_some() || previous.is_spilled {
+                    slot.insert_entry(HotEntry::new(child, previous.is_spilled));
+                    hot.names.insert_entry(parent, name.to_ref(), child);
+                } else if let Entry::Occupied(slot) = slot {
+                    slot.remove();
+                    hot.names.remove_entry(parent, name.to_ref());
+                }
+                return Replaced::Entry(previous.get_child());
+            }
+            Effect::SetInode { id, ref inode } => {
+                let get_spilled = || cold.get_spilled_inode(id, initial);
+                let previous = replace_value(&mut hot.inodes, id, inode.clone(), get_spilled);
+                self.inode_count += u64::from(inode.is_some());
+                self.inode_count -= u64::from(previous.is_some());
+                return Replaced::Inode(previous);
             }
             Effect::UpdateContents { directory, .. } => {
                 let slot = hot.inodes.entry(directory);
+                let inode = slot.or_insert_with(|| cold.get_spilled_inode(directory, initial));
+                let previous = inode.clone();
                 // The directory is absent only after a conflict, which the caller reports.
-                if let Some(inode) =
-                    slot.or_insert_with(|| get_spilled_inode(directory).map(CompactInode::from))
-                {
-                    inode.update_contents(&effect);
-                }
+                inode.iter_mut().for_each(|inode| inode.update_contents(effect));
+                return Replaced::Inode(previous);
             }
             Effect::SetParent { directory, parent } => {
-                if parent.is_some() || get_spilled_parent(directory).is_some() {
-                    hot.parents.insert(directory, parent);
-                } else {
-                    hot.parents.remove(&directory);
-                }
+                let get_spilled =
+                    || cold.get_parent(directory).unwrap_or_else(|| initial.get_parent(directory));
+                return Replaced::Parent(replace_value(
+                    &mut hot.parents,
+                    directory,
+                    parent,
+                    get_spilled,
+                ));
             }
             Effect::SetHandle { inode, handle, is_open: true } => {
-                self.handles.insert((inode, handle));
+                _ = self.handles.insert((inode, handle))
             }
             Effect::SetHandle { inode, handle, is_open: false } => {
-                self.handles.remove(&(inode, handle));
+                _ = self.handles.remove(&(inode, handle))
             }
             Effect::SetNextNumber { number, .. } => self.next_number = number,
         }
+        Replaced::Nothing
     }
 }
 
@@ -334,7 +364,7 @@ mod tests {
             let time = Default::default();
             let effect = match random.sample_below(4) {
                 0 => Effect::SetEntry { parent: directory, name: name.clone(), child },
-                1 => Effect::SetInode { id, inode: exists.then_some(inode) },
+                1 => Effect::SetInode { id, inode: exists.then(|| inode.into()) },
                 2 => Effect::SetParent { directory: id, parent: exists.then_some(directory) },
                 _ => Effect::UpdateContents {
                     directory: id,
@@ -350,8 +380,8 @@ mod tests {
                 actual.spill_records();
             }
 
-            let HotRecords { inodes, entries_by_hash, parents, .. } = &actual.hot;
-            assert!(inodes.len() + entries_by_hash.len() + parents.len() < EFFECT_COUNT_PER_SPILL);
+            let HotRecords { inodes, entries, parents, .. } = &actual.hot;
+            assert!(inodes.len() + entries.len() + parents.len() < EFFECT_COUNT_PER_SPILL);
             assert_eq!(actual.inode_count, expected.inode_count);
             let limit = 1 + random.sample_index(8);
             for after in [None, Some(&name)] {
@@ -373,15 +403,16 @@ mod tests {
             let name = Name::new(number.to_string()).unwrap();
             let child = exists.then_some(Child { id, kind: FileKind::Directory });
             state.apply_effect(Effect::SetEntry { parent, name, child });
-            state.apply_effect(Effect::SetInode { id, inode: exists.then(|| inode.clone()) });
+            state
+                .apply_effect(Effect::SetInode { id, inode: exists.then(|| inode.clone().into()) });
             state.apply_effect(Effect::SetParent {
                 directory: id,
                 parent: exists.then_some(parent),
             });
         };
         let count_hot_records = |ShardState { hot, .. }: &ShardState| {
-            let entry_count = hot.entries.values().map(BTreeMap::len).sum();
-            [entry_count, hot.entries_by_hash.len(), hot.inodes.len(), hot.parents.len()]
+            let entry_count = hot.names.iterate_entries().count();
+            [entry_count, hot.entries.len(), hot.inodes.len(), hot.parents.len()]
         };
         let (cold_number, hot_number) = (5000, 5001);
         set_records(&mut state, cold_number, true);

@@ -110,9 +110,9 @@ impl Evaluation<'_> {
     /// Returns whether a stripe on a participant has an entry, which makes the others irrelevant.
     pub fn has_entries(&mut self, directory: InodeId) -> Checked<bool> {
         let is_occupied = |stripe: &InodeId| {
-            let inode =
-                self.get_state(stripe.shard()).ok().and_then(|state| state.get_inode(*stripe));
-            inode.is_some_and(|inode| inode.attributes.size > 0)
+            let attributes =
+                self.get_state(stripe.shard()).ok().and_then(|state| state.get_attributes(*stripe));
+            attributes.is_some_and(|attributes| attributes.size > 0)
         };
         let Some(stripe) = directory.iter_stripes().find(is_occupied) else { return Ok(false) };
         let attributes = self.read_stripe(stripe)?.attributes;
@@ -150,12 +150,11 @@ impl Evaluation<'_> {
     /// Writes a new, touched or removed striped `directory` to each of its stripes.
     pub fn write_stripes(&mut self, directory: Inode) -> Checked<()> {
         let merged = directory.attributes;
-        let previous = self.get_state(merged.id.shard())?.get_inode(merged.id);
-        let was_removed = previous.is_some_and(|inode| !has_hidden_stripes(&inode.attributes));
+        let previous = self.get_state(merged.id.shard())?.get_attributes(merged.id);
+        let was_removed = previous.is_some_and(|attributes| !has_hidden_stripes(&attributes));
         let mut directory = Some(Inode { symlink_target: Default::default(), ..directory });
         for id in merged.id.iter_stripes().take(if was_removed { 1 } else { usize::MAX }) {
-            let own =
-                self.get_state(id.shard())?.get_inode(id).map_or(merged, |inode| inode.attributes);
+            let own = self.get_state(id.shard())?.get_attributes(id).unwrap_or(merged);
             let link_count = own.link_count.min(merged.link_count);
             let attributes = Attributes { id, size: own.size, link_count, ..merged };
             self.read_contents(&attributes);

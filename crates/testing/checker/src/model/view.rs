@@ -3,38 +3,50 @@
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 
-use flushline_protocol::{Child, DirectoryEntry, Inode, InodeId, Name, RequestId, ShardId};
+use flushline_history::EntryVisitor;
+use flushline_protocol::{Attributes, Child, InodeId, Name, RequestId, ShardId};
 use rustc_hash::FxHashMap;
 
-use super::{CompactInode, Effect, Object, ShardState};
+use super::{CompactInode, Effect, EntryHash, EntryKey, ShardState};
 
 pub(crate) trait StateView {
     fn get_shard(&self) -> ShardId;
-    fn get_inode(&self, id: InodeId) -> Option<Inode>;
-    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child>;
+    fn get_inode(&self, id: InodeId) -> Option<CompactInode>;
+    fn get_entry(&self, key: EntryKey) -> Option<Child>;
     fn get_parent(&self, directory: InodeId) -> Option<InodeId>;
     fn get_next_number(&self) -> u64;
     fn has_handle(&self, inode: InodeId, handle: RequestId) -> bool;
+
+    fn get_attributes(&self, id: InodeId) -> Option<Attributes> {
+        Some(*self.get_inode(id)?.get_attributes())
+    }
+
+    /// Like [`Self::get_attributes`], but what an update of the contents changes may be of a later state.
+    fn get_permissions(&self, id: InodeId) -> Option<Attributes> {
+        self.get_attributes(id)
+    }
 
     /// Only the views on which reads are evaluated count and list records.
     fn count_inodes(&self) -> Option<u64> {
         None
     }
 
-    /// Like [`ShardState::list_entries`].
-    fn list_entries(
+    /// Like [`ShardState::visit_entries`].
+    fn visit_entries(
         &self,
         _directory: InodeId,
         _after: Option<&Name>,
-        _limit: usize,
-    ) -> Option<Vec<DirectoryEntry>> {
+        _visit: EntryVisitor,
+    ) -> Option<()> {
         None
     }
 
     /// Whether the record that `value` sets has that value already.
     fn has_value(&self, value: &Effect) -> bool {
         match *value {
-            Effect::SetEntry { parent, ref name, child } => self.get_entry(parent, name) == child,
+            Effect::SetEntry { parent, ref name, child } => {
+                self.get_entry(EntryKey::new(parent, name)) == child
+            }
             Effect::SetInode { id, ref inode } => self.get_inode(id) == *inode,
             Effect::SetParent { directory, parent } => self.get_parent(directory) == parent,
             Effect::SetHandle { inode, handle, is_open } => {
@@ -51,12 +63,16 @@ impl StateView for ShardState {
         self.shard
     }
 
-    fn get_inode(&self, id: InodeId) -> Option<Inode> {
-        self.get_inode(id)
+    fn get_inode(&self, id: InodeId) -> Option<CompactInode> {
+        self.get_compact_inode(id)
     }
 
-    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        self.get_entry(parent, name)
+    fn get_attributes(&self, id: InodeId) -> Option<Attributes> {
+        self.get_attributes(id)
+    }
+
+    fn get_entry(&self, key: EntryKey) -> Option<Child> {
+        self.find_child(key)
     }
 
     fn get_parent(&self, directory: InodeId) -> Option<InodeId> {
@@ -76,7 +92,7 @@ impl StateView for ShardState {
 pub(crate) struct Overlay<'a> {
     state: &'a ShardState,
     inodes: FxHashMap<InodeId, Option<CompactInode>>,
-    entries: FxHashMap<Object, Option<Child>>,
+    entries: FxHashMap<EntryHash, Option<Child>>,
     parents: FxHashMap<InodeId, Option<InodeId>>,
     handles: FxHashMap<(InodeId, RequestId), bool>,
     pub next_number: u64,
@@ -91,19 +107,17 @@ impl<'a> Overlay<'a> {
         Self { state, inodes, entries, parents, handles, next_number: state.next_number }
     }
 
-    pub fn apply_effect(&mut self, effect: Effect) {
-        match effect {
-            Effect::SetEntry { parent, name, child } => {
-                self.entries.insert(Object::from_entry(parent, &name), child);
+    pub fn apply_effect(&mut self, effect: &Effect) {
+        match *effect {
+            Effect::SetEntry { parent, ref name, child } => {
+                self.entries.insert(EntryKey::new(parent, name).to_hash(), child);
             }
-            Effect::SetInode { id, inode } => {
-                _ = self.inodes.insert(id, inode.map(CompactInode::from))
-            }
+            Effect::SetInode { id, ref inode } => _ = self.inodes.insert(id, inode.clone()),
             Effect::UpdateContents { directory, .. } => {
                 let slot = self.inodes.entry(directory);
                 if let Some(inode) = slot.or_insert_with(|| self.state.get_compact_inode(directory))
                 {
-                    inode.update_contents(&effect);
+                    inode.update_contents(effect);
                 }
             }
             Effect::SetParent { directory, parent } => _ = self.parents.insert(directory, parent),
@@ -120,16 +134,13 @@ impl StateView for Overlay<'_> {
         self.state.shard
     }
 
-    fn get_inode(&self, id: InodeId) -> Option<Inode> {
-        match self.inodes.get(&id) {
-            Some(inode) => inode.as_ref().map(CompactInode::to_inode),
-            None => self.state.get_inode(id),
-        }
+    fn get_inode(&self, id: InodeId) -> Option<CompactInode> {
+        self.inodes.get(&id).cloned().unwrap_or_else(|| self.state.get_compact_inode(id))
     }
 
-    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        let changed = self.entries.get(&Object::from_entry(parent, name)).copied();
-        changed.unwrap_or_else(|| self.state.get_entry(parent, name))
+    fn get_entry(&self, key: EntryKey) -> Option<Child> {
+        let changed = self.entries.get(&key.to_hash()).copied();
+        changed.unwrap_or_else(|| self.state.find_child(key))
     }
 
     fn get_parent(&self, directory: InodeId) -> Option<InodeId> {
@@ -145,6 +156,8 @@ impl StateView for Overlay<'_> {
         changed.unwrap_or_else(|| self.state.has_handle(inode, handle))
     }
 }
+
+const TYPICAL_VALUE_COUNT: usize = 3;
 
 /// Some records of a shard, each as the effect that would set it to its value.
 pub(crate) struct Excerpt<'a> {
@@ -183,6 +196,9 @@ impl<'a> Excerpt<'a> {
         self.has_miss.set(self.has_miss.get() || known.is_none());
         let value = known.or_else(|| {
             let value = read_source(self.source?);
+            if values.is_empty() {
+                *values = Vec::with_capacity(TYPICAL_VALUE_COUNT).into();
+            }
             values.to_mut().push(value);
             extract_value(values.last()?)
         });
@@ -195,7 +211,7 @@ impl StateView for Excerpt<'_> {
         self.shard
     }
 
-    fn get_inode(&self, id: InodeId) -> Option<Inode> {
+    fn get_inode(&self, id: InodeId) -> Option<CompactInode> {
         self.read_value(
             |value| match value {
                 Effect::SetInode { id: key, inode } if *key == id => Some(inode.clone()),
@@ -205,17 +221,20 @@ impl StateView for Excerpt<'_> {
         )
     }
 
-    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        let key = (parent, name);
+    fn get_entry(&self, key: EntryKey) -> Option<Child> {
         self.read_value(
             |value| match value {
-                Effect::SetEntry { parent, name, child } if (*parent, name) == key => Some(*child),
+                Effect::SetEntry { parent, name, child }
+                    if (*parent, name) == (key.parent, key.name) =>
+                {
+                    Some(*child)
+                }
                 _ => None,
             },
             |source| Effect::SetEntry {
-                parent,
-                name: name.clone(),
-                child: source.get_entry(parent, name),
+                parent: key.parent,
+                name: key.name.clone(),
+                child: source.get_entry(key),
             },
         )
     }

@@ -306,14 +306,27 @@ impl History {
 
     /// Shard 0 prepares, and shard 1 decides to commit.
     pub fn decide_transaction(&mut self, request: RequestId) -> TransactionId {
+        let (transaction, position) = self.prepare_transaction(request);
+        self.decide_prepare(request, transaction, position);
+        transaction
+    }
+
+    pub fn prepare_transaction(&mut self, request: RequestId) -> (TransactionId, LogPosition) {
         let transaction = TransactionId { shard: S0, lsn: Lsn(self.logs[0].len() as u64 + 1) };
-        let position = self.commit_entry(S0, EntryLabel::Prepared { transaction, request });
+        (transaction, self.commit_entry(S0, EntryLabel::Prepared { transaction, request }))
+    }
+
+    pub fn decide_prepare(
+        &mut self,
+        request: RequestId,
+        transaction: TransactionId,
+        position: LogPosition,
+    ) {
         let prepares = vec![Prepare { shard: S0, position }];
         self.commit_entry(
             S1,
             EntryLabel::Decided { transaction, request, prepares, is_executed: true },
         );
-        transaction
     }
 
     pub fn resolve_transaction(

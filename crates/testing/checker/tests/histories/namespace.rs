@@ -1,8 +1,10 @@
 //! The initial namespace of the tests, and operations on it: `/a/f` on shard 0, `/b` on shard 1.
 
-use flushline_history::InitialNamespace;
+use std::ops::ControlFlow;
+
+use flushline_history::{EntryVisitor, InitialNamespace};
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, FileKind, FileTime, Inode, InodeId, Name, Operation,
+    Attributes, Child, DirectoryEntry, FileKind, FileTime, InodeId, Name, Operation,
     OperationResult, ShardId, Success,
 };
 
@@ -66,8 +68,8 @@ pub fn build_found(parent: InodeId) -> OperationResult {
 }
 
 impl InitialNamespace for SmallNamespace {
-    fn get_inode(&self, id: InodeId) -> Option<Inode> {
-        [ROOT, A, B, F].contains(&id).then(|| get_initial_attributes(id).into())
+    fn get_attributes(&self, id: InodeId) -> Option<Attributes> {
+        [ROOT, A, B, F].contains(&id).then(|| get_initial_attributes(id))
     }
 
     fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
@@ -79,17 +81,19 @@ impl InitialNamespace for SmallNamespace {
         [ROOT, A, B].contains(&directory).then_some(ROOT)
     }
 
-    fn list_entries(
+    fn visit_entries(
         &self,
         directory: InodeId,
         after: Option<&Name>,
-        limit: usize,
-    ) -> Vec<DirectoryEntry> {
+        visit: EntryVisitor,
+    ) -> ControlFlow<()> {
         let entries = ENTRIES.iter().filter(|entry| entry.0 == directory).map(|&(_, name, id)| {
             let child = Child { id, kind: get_initial_attributes(id).kind };
             DirectoryEntry { name: to_name(name), child }
         });
-        entries.filter(|entry| Some(&entry.name) > after).take(limit).collect()
+        entries
+            .filter(|entry| Some(&entry.name) > after)
+            .try_for_each(|entry| visit((&entry).into()))
     }
 
     fn count_shards(&self) -> u16 {

@@ -126,20 +126,30 @@ fn changes_of_a_watched_directory_move_to_a_file() {
     assert_eq!(watched_count, unwatched_count + 1);
 }
 
-/// CRASH-4: the accesses since an unresolved prepare stayed in memory.
+/// CRASH-4: the accesses since an unresolved prepare stayed in memory. Those since a decided one are not kept.
 #[test]
 fn accesses_since_an_old_prepare_need_a_file() {
     let directories = vec![get_unusable_directory()];
     let spill = SpillConfig { directories, ..SpillConfig::new(None) };
-    for (age, needs_file) in [(spill.interval / 10, false), (spill.interval, true)] {
+    let (short_age, long_age) = (spill.interval / 10, spill.interval);
+    for (is_decided, age, needs_file) in
+        [(false, short_age, false), (false, long_age, true), (true, long_age, false)]
+    {
         let mut history = History::new();
         history.spill = Some(spill.clone());
         let id = history.invoke_sync(build_rename(A, "f", B, "g"));
-        let transaction = history.decide_transaction(id);
+        let (transaction, prepare) = history.prepare_transaction(id);
+        if is_decided {
+            history.decide_prepare(id, transaction, prepare);
+        }
         for (name, number) in [("x", 5), ("y", 6)] {
             let (operation, result) = build_create(name, number);
             history.run_mutation(operation, result);
             history.advance_time(age);
+        }
+        if !is_decided {
+            history.drain_pipeline();
+            history.decide_prepare(id, transaction, prepare);
         }
         history.resolve_transaction(id, transaction, MOVED);
         let gaps = history.check_history().gaps;

@@ -2,56 +2,106 @@
 
 use std::collections::VecDeque;
 
-use flushline_protocol::{LogPosition, Lsn};
+use flushline_protocol::{ClientId, LogPosition, Lsn, RequestId};
+use rustc_hash::FxHashMap;
 
-use super::accesses::Access;
 use crate::audit::ProvisionalSend;
 use crate::execution::results::Mismatch;
 use crate::execution::shard_model::ShardModel;
 use crate::execution::verdicts::Verdicts;
-use crate::model::Footprint;
+use crate::model::Object;
 use crate::request::Request;
 use crate::{Actor, Rule, Step};
 
-/// The provisional replies whose entries the model has not reached, in the order of their positions.
+const MIN_PRUNE_SIZE: usize = 512;
+
+/// A write that could be lost. Applying a saved decision is not one. The default stands for none.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Write {
+    lsn: Lsn,
+    request: RequestId,
+}
+
 #[derive(Default)]
-pub(crate) struct DependencyAudit(VecDeque<(LogPosition, ProvisionalSend)>);
+struct Sources {
+    last: Write,
+    /// The last write of a client other than that of `last` on which the value depends.
+    foreign: Write,
+}
+
+impl Sources {
+    fn find_foreign_write(&self, client: ClientId) -> Write {
+        if self.last.request.client == client { self.foreign } else { self.last }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct DependencyAudit {
+    /// The provisional replies whose entries the model has not reached, in the order of their positions.
+    sends: VecDeque<(LogPosition, ProvisionalSend)>,
+    /// At least the objects with a write beyond the frontier of the first of `sends`.
+    sources: FxHashMap<Object, Sources>,
+    retained_count: usize,
+}
 
 impl DependencyAudit {
     pub fn add_provisional_send(&mut self, position: LogPosition, send: ProvisionalSend) {
-        if self.0.back().is_none_or(|last| last.0 < position) {
-            self.0.push_back((position, send));
-        } else if let Err(index) = self.0.binary_search_by_key(&position, |other| other.0) {
-            self.0.insert(index, (position, send));
+        if self.sends.back().is_none_or(|last| last.0 < position) {
+            self.sends.push_back((position, send));
+        } else if let Err(index) = self.sends.binary_search_by_key(&position, |other| other.0) {
+            self.sends.insert(index, (position, send));
         }
     }
 
-    pub(crate) fn get_lowest_frontier(&self) -> Option<Lsn> {
-        Some(self.0.front()?.1.frontier)
+    /// The entry at `position` executes or decides `request`, which has `reads` and `writes`.
+    pub(crate) fn add_mutation(
+        &mut self,
+        model: &ShardModel,
+        (position, request): (LogPosition, &Request),
+        [reads, writes]: [&[Object]; 2],
+        verdicts: &mut Verdicts,
+    ) {
+        let (client, lsn) = (request.id.client, position.lsn);
+        let dependency = self.check_dependency(model, position, request, [reads, writes], verdicts);
+        for &object in writes {
+            let sources = self.sources.entry(object).or_default();
+            let foreign = dependency.max(sources.find_foreign_write(client));
+            *sources = Sources { last: Write { lsn, request: request.id }, foreign };
+        }
+        if self.sources.len() > 2 * self.retained_count + MIN_PRUNE_SIZE {
+            let frontier = self.sends.front().map_or(lsn, |send| send.1.frontier.min(lsn));
+            self.sources.retain(|_, sources| sources.last.lsn >= frontier);
+            self.retained_count = self.sources.len();
+            self.sources.shrink_to(4 * (self.retained_count + MIN_PRUNE_SIZE));
+        }
     }
 
-    /// Judges the provisional reply of the entry at `position`, if one was sent. Returns the last
-    /// write of another client on which the entry depends.
-    pub(crate) fn check_dependency(
+    /// Judges the provisional reply of the entry at `position`, if one was sent. Returns the last write of
+    /// another client on which the entry depends, directly or through operations of its own client.
+    fn check_dependency(
         &mut self,
         model: &ShardModel,
         position: LogPosition,
         request: &Request,
-        footprint: &Footprint,
+        [reads, writes]: [&[Object]; 2],
         verdicts: &mut Verdicts,
-    ) -> Access {
-        let send = std::iter::from_fn(|| self.0.pop_front_if(|send| send.0 <= position))
+    ) -> Write {
+        let send = std::iter::from_fn(|| self.sends.pop_front_if(|send| send.0 <= position))
             .last()
             .filter(|send| send.0 == position);
-        let Some((source, object)) = model.accesses.find_dependency(request.id.client, footprint)
-        else {
-            return Access::default();
+        // Updates of one directory's contents commute.
+        let overwrites = writes.iter().filter(|it| !matches!(it, Object::Contents(_)));
+        let sources = reads.iter().chain(overwrites).filter_map(|object| {
+            Some((self.sources.get(object)?.find_foreign_write(request.id.client), object))
+        });
+        let Some((source, object)) = sources.max_by_key(|(write, _)| write.lsn) else {
+            return Write::default();
         };
         if let Some((_, ProvisionalSend { time, replica, frontier })) = send
             && source.lsn > frontier
         {
-            let Access { lsn, request: other, .. } = source;
-            let own = model.accesses.find_last_writer(object).filter(|&writer| writer != other);
+            let Write { lsn, request: other } = source;
+            let own = Some(self.sources[object].last.request).filter(|&writer| writer != other);
             let path = own.map_or(object.to_string(), |own| format!("{object} and {own}"));
             let message = format!(
                 "{replica} replied provisionally to {}, which depends through {path} on {other} at \

@@ -1,7 +1,5 @@
 //! The mutations of one origin shard, from their invocation until their outcome is checked.
 
-pub(super) mod accesses;
-mod cold_accesses;
 pub(super) mod dependencies;
 
 use flushline_history::{Completion, EntryLabel};

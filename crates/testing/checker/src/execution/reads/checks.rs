@@ -11,9 +11,9 @@ use super::snapshots::StripeOutbox;
 use super::versions::{ProvisionalWrite, ResolvedWrite};
 use crate::Rule;
 use crate::execution::Executor;
-use crate::execution::mutations::accesses::{Access, Conflict};
 use crate::execution::results::{Mismatch, compare_replies, evaluate_on_states, to_completion};
-use crate::execution::transactions::{OpenPrepare, explain_conflict};
+use crate::execution::transactions::conflicts::{Access, AccessResults, Conflict};
+use crate::execution::transactions::explain_conflict;
 use crate::execution::verdicts::Verdicts;
 use crate::model::{Footprint, Object, PREFETCH_CALL_COUNT};
 use crate::request::Request;
@@ -23,8 +23,8 @@ use crate::workers::Workers;
 struct ChunkResults {
     verdicts: Verdicts,
     stripes: StripeOutbox,
-    /// The reads after an open prepare, whose resolution may conflict with them.
-    accesses: Vec<(Access, Footprint)>,
+    /// Of the reads after an open prepare, which may conflict with its transaction.
+    accesses: AccessResults,
     /// The reads that follow a provisional mutation of their client which has yet to execute.
     overtaking_reads: Vec<(Box<Request>, Vec<Object>)>,
 }
@@ -42,7 +42,7 @@ impl Executor {
         let Some(end) = self.log.get_last_state() else { return };
         self.model.versions.seal_window();
         let mut chunks = std::mem::take(&mut self.reads.queued);
-        let first_open_prepare = self.prepares.values().map(OpenPrepare::get_lsn).min();
+        let first_open_prepare = self.conflicts.get_first_open_prepare();
         let checker = ReadChecker { executor: self, end, first_open_prepare };
         let mut ready = Vec::from_iter(chunks.iter_mut().filter(|chunk| chunk.min_lsn <= end));
         for results in workers.map_items(&mut ready, |chunk| checker.check_chunk(chunk)) {
@@ -50,18 +50,15 @@ impl Executor {
         }
         chunks.retain(|chunk| !chunk.requests.is_empty());
         self.reads.queued = chunks;
+        self.conflicts.end_window();
         let lowest_position = self.reads.bounds.find_bound(self.reads.earliest_invocation).position;
         self.model.discard_past(lowest_position.lsn, workers);
     }
 
     fn merge_results(&mut self, mut results: ChunkResults) {
-        self.verdicts.findings.merge_findings(results.verdicts.findings);
-        self.verdicts.counts.add_counts(&results.verdicts.counts);
+        self.verdicts.merge_verdicts(results.verdicts);
         self.stripes.events.append(&mut results.stripes.events);
-        for (access, footprint) in results.accesses {
-            self.model.accesses.record_reads(access, &footprint);
-            self.prune_accesses(access.time);
-        }
+        self.conflicts.merge_results(results.accesses);
         for (request, objects) in results.overtaking_reads {
             self.own_writes.add_read(request, objects);
         }
@@ -74,7 +71,7 @@ impl ReadChecker<'_> {
         let mut results = ChunkResults {
             verdicts: self.executor.verdicts.to_empty(),
             stripes: StripeOutbox { shard: self.executor.stripes.shard, events: Vec::new() },
-            accesses: Vec::new(),
+            accesses: AccessResults::default(),
             overtaking_reads: Vec::new(),
         };
         let mut footprint = Footprint::default();
@@ -101,7 +98,7 @@ impl ReadChecker<'_> {
         footprint: &mut Footprint,
         results: &mut ChunkResults,
     ) {
-        let (Executor { log, model, own_writes, .. }, verdicts) =
+        let (Executor { log, model, own_writes, conflicts, .. }, verdicts) =
             (self.executor, &mut results.verdicts);
         if log.find_term_start(lsn).0.term != term {
             return verdicts.report_unsaved_read(request);
@@ -116,13 +113,15 @@ impl ReadChecker<'_> {
         verdicts.check_real_time(request, earlier.unwrap_or_default());
         let time = request.completion.as_ref().map(|(time, _)| *time).unwrap_or_default();
         let access = Access { lsn, request: request.id, time };
-        verdicts.report_mismatch(find_resolved_conflict(&state, request, access, footprint));
-        verdicts.report_mismatch(find_missed_write(&state, request, footprint));
+        if footprint.reads.iter().any(|&object| state.may_have_changed(object)) {
+            verdicts.report_mismatch(find_resolved_conflict(&state, request, access, footprint));
+            verdicts.report_mismatch(find_missed_write(&state, request, footprint));
+        }
         if own_writes.is_overtaken_by(request) {
             results.overtaking_reads.push((request.clone().into(), footprint.reads.clone()));
         }
         if self.first_open_prepare.is_some_and(|prepare| prepare <= lsn) {
-            results.accesses.push((access, std::mem::take(footprint)));
+            conflicts.check_access(access, footprint, &[], &mut results.accesses);
         }
     }
 }
@@ -159,7 +158,7 @@ fn find_resolved_conflict(
         }
         _ => true,
     };
-    for changes in &state.windows {
+    for changes in state.iterate_windows() {
         let end = Lsn(access.lsn.0.saturating_add(changes.max_in_doubt_length));
         for &object in &footprint.reads {
             let writes = changes.resolved_writes.iterate_after(object, access.lsn);
@@ -194,9 +193,10 @@ fn find_missed_write(
     footprint: &Footprint,
 ) -> Option<Mismatch> {
     let is_missed = |(_, write): &(Lsn, &ProvisionalWrite)| {
-        write.replied < request.invoked && footprint.reads.contains(&write.object)
+        write.replied < request.invoked
+            && write.objects.iter().any(|it| footprint.reads.contains(it))
     };
-    let (lsn, write) = state.windows.iter().find_map(|changes| {
+    let (lsn, write) = state.iterate_windows().find_map(|changes| {
         changes.provisional_writes.iterate_after(request.id.client, state.lsn).find(is_missed)
     })?;
     Some(match state.model.find_execution(lsn) {

@@ -2,22 +2,20 @@
 
 use std::collections::VecDeque;
 
-use flushline_protocol::{DeletedInode, Inode, InodeId, Operation, Success};
-use rustc_hash::FxHashMap;
+use flushline_protocol::{DeletedInode, FileKind, Inode, InodeId, Operation, Success};
 
 use crate::Rule;
 use crate::execution::results::Mismatch;
 use crate::execution::transactions::guess::get_result;
-use crate::model::{Effect, ShardState};
+use crate::model::{CompactInode, Effect, ShardState};
 use crate::request::Request;
 
 const MAX_INODE_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct DeletedInodes {
-    inodes: FxHashMap<InodeId, DeletedInode>,
-    /// The oldest first.
-    order: VecDeque<InodeId>,
+    /// The oldest first, each with its parent. Deletions are far more frequent than searches.
+    inodes: VecDeque<(CompactInode, Option<InodeId>)>,
     has_dropped_inodes: bool,
 }
 
@@ -26,20 +24,16 @@ impl DeletedInodes {
     pub fn add_deletions(&mut self, effects: &[Effect], state: &ShardState) {
         for effect in effects {
             let &Effect::SetInode { id, inode: None } = effect else { continue };
-            let Some(inode) = state.get_inode(id) else { continue };
-            let mut inode = Inode { open_count: 0, ..inode };
-            inode.attributes.link_count = 0;
-            self.inodes.insert(id, DeletedInode { inode, parent: state.get_parent(id) });
-            self.order.push_back(id);
+            let Some(inode) = state.get_compact_inode(id) else { continue };
+            let is_directory = inode.get_attributes().kind == FileKind::Directory;
+            self.inodes.push_back((inode, is_directory.then(|| state.get_parent(id)).flatten()));
         }
     }
 
     /// Call it once the reads up to the model's position are checked.
     pub fn discard_oldest(&mut self) {
-        for id in self.order.drain(..self.order.len().saturating_sub(MAX_INODE_COUNT)) {
-            self.inodes.remove(&id);
-            self.has_dropped_inodes = true;
-        }
+        self.has_dropped_inodes |= self.inodes.len() > MAX_INODE_COUNT;
+        self.inodes.drain(..self.inodes.len().saturating_sub(MAX_INODE_COUNT));
     }
 
     /// Checks the inode that `request` returned, if it is a get_deleted. A deleted inode never
@@ -50,8 +44,14 @@ impl DeletedInodes {
         else {
             return Ok(());
         };
-        let predicate = match self.inodes.get(id) {
-            Some(expected) if *expected == **actual => return Ok(()),
+        let deleted = self.inodes.iter().rfind(|(inode, _)| inode.get_attributes().id == *id);
+        let expected = deleted.map(|&(ref inode, parent)| {
+            let mut inode = Inode { open_count: 0, ..inode.to_inode() };
+            inode.attributes.link_count = 0;
+            DeletedInode { inode, parent }
+        });
+        let predicate = match expected {
+            Some(expected) if expected == **actual => return Ok(()),
             Some(expected) => format!("returned {actual:?}, but the model gives {expected:?}"),
             None if self.has_dropped_inodes => return Ok(()),
             None => "returned an inode that its shard has never deleted".to_owned(),

@@ -2,6 +2,7 @@
 
 pub(super) mod batch;
 pub(super) mod bounds;
+mod change_filter;
 mod checks;
 pub(super) mod deleted_inodes;
 pub(super) mod own_writes;

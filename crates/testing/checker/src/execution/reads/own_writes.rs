@@ -56,11 +56,6 @@ impl OwnWriteAudit {
                 .is_some_and(|overtaken| overtaken.mutations[0].0 <= invoked)
     }
 
-    /// Returns the time of the provisional reply to `id`, unless the mutation has timed out since.
-    pub fn find_reply_time(&self, id: RequestId) -> Option<Timestamp> {
-        Some(self.clients.get(&id.client)?.mutations.iter().find(|mutation| mutation.1 == id)?.0)
-    }
-
     /// Whether `read` was invoked after the reply to a provisional mutation that has yet to execute.
     pub fn is_overtaken_by(&self, read: &Request) -> bool {
         self.clients.get(&read.id.client).is_some_and(|it| it.mutations[0].0 < read.invoked)
@@ -72,12 +67,13 @@ impl OwnWriteAudit {
         overtaken.reads.push((read, objects));
     }
 
-    /// Call it when a provisional mutation executes, or with no `writes` when it ends unsaved.
+    /// Call it when a provisional mutation executes, or with no `writes` when it ends unsaved. Returns the
+    /// time of its reply, unless it has timed out since, and a read that has missed it.
     pub fn remove_provisional(
         &mut self,
         mutation: &Request,
         writes: &[Object],
-    ) -> Option<Mismatch> {
+    ) -> Option<(Timestamp, Option<Mismatch>)> {
         let replied = mutation.provisional.as_ref()?.time;
         let Entry::Occupied(mut slot) = self.clients.entry(mutation.id.client) else { return None };
         let Overtaken { mutations, reads } = slot.get_mut();
@@ -90,7 +86,7 @@ impl OwnWriteAudit {
             Some(&(earliest, _)) => reads.retain(|(read, _)| read.invoked > earliest),
             None => drop(slot.remove()),
         }
-        mismatch
+        Some((replied, mismatch))
     }
 }
 

@@ -2,28 +2,34 @@
 
 use std::hash::Hash;
 
-use flushline_protocol::{Child, DirectoryEntry, Inode, InodeId, Lsn, Name, RequestId, ShardId};
+use flushline_history::EntryVisitor;
+use flushline_protocol::{Attributes, Child, InodeId, Lsn, Name, NameRef, RequestId, ShardId};
 use smallvec::SmallVec;
 
 use super::version_log::VersionLog;
 use super::versions::Changes;
 use crate::execution::shard_model::ShardModel;
-use crate::model::{CompactInode, Object, StateView, build_page};
-
-/// So many entries of a page can be newer than the read before the page needs a second listing.
-const SPARE_ENTRY_COUNT: usize = 4;
+use crate::model::{CompactInode, EntryKey, Object, StateView, visit_changed_entries};
 
 /// A record has the value that its first change after `lsn` replaced, or else its current one.
 pub(super) struct PastState<'a> {
     pub model: &'a ShardModel,
     pub lsn: Lsn,
-    /// The windows with changes after `lsn`, in order.
-    pub windows: SmallVec<[&'a Changes; 2]>,
 }
 
 impl<'a> PastState<'a> {
     pub fn new(model: &'a ShardModel, lsn: Lsn) -> Self {
-        Self { model, lsn, windows: model.versions.iterate_after(lsn).collect() }
+        Self { model, lsn }
+    }
+
+    /// Yields the windows with changes after `lsn`, in order.
+    pub fn iterate_windows(&self) -> impl Iterator<Item = &'a Changes> + use<'a> {
+        self.model.versions.iterate_after(self.lsn)
+    }
+
+    #[inline]
+    pub fn may_have_changed(&self, object: Object) -> bool {
+        self.model.versions.may_change_after(object, self.lsn)
     }
 
     /// Returns the LSN at which `object` had last changed for a path walk, or 0.
@@ -37,28 +43,35 @@ impl<'a> PastState<'a> {
         select_log: impl Fn(&'a Changes) -> &'a VersionLog<K, V>,
         key: K,
     ) -> Option<&'a V> {
-        let mut logs = self.windows.iter().map(|changes| select_log(changes));
+        let mut logs = self.iterate_windows().map(select_log);
         logs.find_map(|log| Some(log.iterate_after(key, self.lsn).next()?.1))
     }
 
-    /// Returns the values at `lsn` of the changed entries after `after` and up to `last`, by name.
-    fn list_replaced_entries(
+    #[inline]
+    fn find_replaced_inode(&self, id: InodeId) -> Option<&'a Option<CompactInode>> {
+        (self.may_have_changed(Object::Inode(id)) || self.may_have_changed(Object::Contents(id)))
+            .then(|| self.find_replaced(|changes| &changes.inodes, id))?
+    }
+
+    /// Yields the values at `lsn` of the changed entries with names greater than `after`, by name.
+    fn iterate_replaced_entries(
         &self,
         directory: InodeId,
         after: Option<&Name>,
-        last: Option<&Name>,
-    ) -> Vec<(&'a Name, Option<Child>)> {
-        let mut replaced = Vec::new();
-        for changes in &self.windows {
-            let entries = changes.iterate_entries(directory, after);
-            let entries = entries.take_while(|(_, it)| last.is_none_or(|last| it.name <= *last));
-            let later = entries.filter(|&(lsn, _)| lsn > self.lsn);
-            replaced.extend(later.map(|(_, entry)| (&entry.name, entry.child)));
-        }
-        // The sort is stable, so the first change of each name remains.
-        replaced.sort_by_key(|entry| entry.0);
-        replaced.dedup_by_key(|entry| entry.0);
-        replaced
+    ) -> impl Iterator<Item = (&'a Name, Option<Child>)> {
+        let lsn = self.lsn;
+        let mut windows = SmallVec::<[_; 4]>::from_iter(self.iterate_windows().map(|changes| {
+            changes.iterate_entries(directory, after).filter(move |it| it.0 > lsn).peekable()
+        }));
+        std::iter::from_fn(move || {
+            // Of equal names, the minimum is the first change.
+            let entries = windows.iter_mut().filter_map(|entries| Some(entries.peek()?.1));
+            let first = entries.min_by_key(|entry| &entry.name)?;
+            for entries in &mut windows {
+                while entries.next_if(|(_, entry)| entry.name == first.name).is_some() {}
+            }
+            Some((&first.name, first.child))
+        })
     }
 }
 
@@ -67,17 +80,30 @@ impl StateView for PastState<'_> {
         self.model.state.shard
     }
 
-    fn get_inode(&self, id: InodeId) -> Option<Inode> {
-        match self.find_replaced(|changes| &changes.inodes, id) {
-            Some(inode) => inode.as_ref().map(CompactInode::to_inode),
-            None => self.model.state.get_inode(id),
+    fn get_inode(&self, id: InodeId) -> Option<CompactInode> {
+        let replaced = self.find_replaced_inode(id).cloned();
+        replaced.unwrap_or_else(|| self.model.state.get_compact_inode(id))
+    }
+
+    fn get_attributes(&self, id: InodeId) -> Option<Attributes> {
+        match self.find_replaced_inode(id) {
+            Some(inode) => Some(*inode.as_ref()?.get_attributes()),
+            None => self.model.state.get_attributes(id),
         }
     }
 
-    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        match self.find_replaced(|changes| &changes.entries, Object::from_entry(parent, name)) {
+    fn get_permissions(&self, id: InodeId) -> Option<Attributes> {
+        match self.may_have_changed(Object::Inode(id)) {
+            true => self.get_attributes(id),
+            false => self.model.state.get_attributes(id),
+        }
+    }
+
+    fn get_entry(&self, key: EntryKey) -> Option<Child> {
+        let object = Some(key.to_object()).filter(|&object| self.may_have_changed(object));
+        match object.and_then(|object| self.find_replaced(|changes| &changes.entries, object)) {
             Some(entry) => entry.child,
-            None => self.model.state.get_entry(parent, name),
+            None => self.model.state.find_child(key),
         }
     }
 
@@ -99,40 +125,37 @@ impl StateView for PastState<'_> {
         Some(replaced.copied().unwrap_or(self.model.state.inode_count))
     }
 
-    fn list_entries(
+    fn visit_entries(
         &self,
         directory: InodeId,
         after: Option<&Name>,
-        limit: usize,
-    ) -> Option<Vec<DirectoryEntry>> {
-        let state = &self.model.state;
+        visit: EntryVisitor,
+    ) -> Option<()> {
+        fn to_name<'a>(name: &'a &Name) -> NameRef<'a> {
+            name.to_ref()
+        }
+        let visit_current =
+            |visit: EntryVisitor| self.model.state.visit_entries(directory, after, visit);
         // Every change of an entry also updates the inode of its directory.
-        if self.find_replaced(|changes| &changes.inodes, directory).is_none() {
-            return Some(state.list_entries(directory, after, limit));
-        }
-        let (mut page, mut cursor) = (Vec::new(), after.cloned());
-        loop {
-            let missing_count = limit - page.len();
-            let count = missing_count + SPARE_ENTRY_COUNT;
-            let current = state.list_entries(directory, cursor.as_ref(), count);
-            let last = current.get(count - 1).map(|entry| entry.name.clone());
-            let replaced = self.list_replaced_entries(directory, cursor.as_ref(), last.as_ref());
-            page.append(&mut build_page(current.into_iter(), replaced.into_iter(), missing_count));
-            if page.len() == limit || last.is_none() {
-                return Some(page);
+        _ = match self.find_replaced_inode(directory) {
+            Some(_) => {
+                let changes = self.iterate_replaced_entries(directory, after);
+                visit_changed_entries(visit_current, (changes, to_name), visit)
             }
-            cursor = last;
-        }
+            None => visit_current(visit),
+        };
+        Some(())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::ControlFlow;
     use std::sync::Arc;
     use std::time::Duration;
 
     use flushline_dataset::{Dataset, NamespaceConfig};
-    use flushline_history::InitialNamespace;
+    use flushline_history::{InitialNamespace, collect_entries};
     use flushline_protocol::{FileKind, Timestamp};
     use flushline_random::Random;
 
@@ -161,15 +184,19 @@ mod tests {
         let read_records = |state: &dyn StateView| {
             let inodes =
                 Vec::from_iter(ids.iter().map(|&id| (state.get_inode(id), state.get_parent(id))));
-            (inodes, Vec::from_iter(names.iter().map(|name| state.get_entry(directory, name))))
+            (
+                inodes,
+                Vec::from_iter(
+                    names.iter().map(|name| state.get_entry(EntryKey::new(directory, name))),
+                ),
+            )
         };
         let (mut random, mut expected) = (Random::new(1), Vec::new());
         for lsn in 1..400 {
             let state = &mut model.state;
-            let listed =
-                pages.map(|(after, limit)| Some(state.list_entries(directory, after, limit)));
+            let listed = pages.map(|(after, limit)| state.list_entries(directory, after, limit));
             expected.push((read_records(state), listed, Some(state.inode_count)));
-            // Long runs of creations and of deletions make a page need several listings.
+            // Long runs of creations and of deletions change most entries of a page.
             let exists = random.sample_below(8) < [7, 1][lsn as usize / 60 % 2];
             let id = ids[random.sample_index(ids.len())];
             let name = names[random.sample_index(names.len())].clone();
@@ -185,11 +212,15 @@ mod tests {
                     link_change: 0,
                     keeps_mtime: false,
                 },
-                Effect::SetInode { id, inode: exists.then_some(inode) },
+                Effect::SetInode { id, inode: exists.then(|| inode.into()) },
                 Effect::SetParent { directory: id, parent: exists.then_some(directory) },
             ];
-            model.versions.current.add_effects(Lsn(lsn), Timestamp(lsn), &effects, state);
-            effects.into_iter().for_each(|effect| state.apply_effect(effect));
+            for effect in &effects {
+                let (change, count) = ((effect.to_object().unwrap(), effect), state.inode_count);
+                let replaced = state.replace_record(effect);
+                model.versions.add_change((Lsn(lsn), Timestamp(lsn)), change, replaced, count);
+            }
+            state.index_names(&Workers::default());
             if lsn % 21 == 0 {
                 model.versions.seal_window();
                 model.discard_past(Lsn(50), &Workers::default());
@@ -197,7 +228,12 @@ mod tests {
         }
         for (lsn, expected) in (0..).zip(expected).skip(50) {
             let state = PastState::new(&model, Lsn(lsn));
-            let listed = pages.map(|(after, limit)| state.list_entries(directory, after, limit));
+            let listed = pages.map(|(after, limit)| {
+                collect_entries(limit, |visit| {
+                    state.visit_entries(directory, after, visit).unwrap();
+                    ControlFlow::Continue(())
+                })
+            });
             assert!((read_records(&state), listed, state.count_inodes()) == expected, "LSN {lsn}");
         }
     }

@@ -18,21 +18,17 @@ fn is_cacheable(child: Option<Child>) -> bool {
 
 impl PathChanges {
     /// Call it before the entry at `lsn` applies `effect` to `state`. If that concerns path walks, it
-    /// returns the object and the LSN of its previous change.
-    pub fn add_effect(
-        &mut self,
-        lsn: Lsn,
-        effect: &Effect,
-        state: &ShardState,
-    ) -> Option<(Object, Lsn)> {
+    /// returns the LSN of its previous change.
+    #[inline]
+    pub fn add_effect(&mut self, lsn: Lsn, effect: &Effect, state: &ShardState) -> Option<Lsn> {
         let is_relevant = match effect {
             Effect::SetEntry { child, .. } => is_cacheable(*child),
             Effect::SetParent { parent, .. } => parent.is_some(),
             Effect::SetInode { id, inode: Some(new) } => {
-                new.attributes.kind == FileKind::Directory
-                    && state.get_inode(*id).is_some_and(|old| {
-                        Permissions::from(old.attributes) != new.attributes.into()
-                    })
+                new.get_attributes().kind == FileKind::Directory
+                    && state
+                        .get_attributes(*id)
+                        .is_some_and(|old| Permissions::from(old) != (*new.get_attributes()).into())
             }
             _ => false,
         };
@@ -42,7 +38,7 @@ impl PathChanges {
             self.0[1] = std::mem::take(&mut self.0[0]);
         }
         self.0[0].insert(object, lsn);
-        Some((object, previous))
+        Some(previous)
     }
 
     /// Returns 0 for an object without a known change.

@@ -30,6 +30,12 @@ impl<K, V> Default for VersionLog<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V> VersionLog<K, V> {
+    /// Returns an empty log with room for a similar number of values.
+    pub fn to_empty(&self) -> Self {
+        Self { items: Vec::with_capacity(self.items.len() * 5 / 4), index: OnceLock::new() }
+    }
+
+    #[inline]
     pub fn append_value(&mut self, key: K, lsn: Lsn, value: V) {
         self.items.push((key, lsn, value));
     }

@@ -6,8 +6,9 @@ use std::sync::OnceLock;
 use flushline_protocol::{Child, ClientId, InodeId, Lsn, Name, RequestId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::change_filter::ChangeFilter;
 use super::version_log::VersionLog;
-use crate::model::{CompactInode, Effect, Object, ShardState};
+use crate::model::{CompactInode, Effect, Object, Replaced};
 use crate::spill::{ColdKey, ColdTable, Row, SpillContext};
 use crate::workers::Workers;
 
@@ -20,12 +21,13 @@ pub(super) struct ResolvedWrite {
     pub name: Option<Name>,
 }
 
-/// A write of a mutation whose provisional reply arrived at `replied`.
+/// Some writes of a mutation whose provisional reply arrived at `replied`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ProvisionalWrite {
     pub request: RequestId,
     pub replied: Timestamp,
-    pub object: Object,
+    /// Fewer are repeated.
+    pub objects: [Object; 3],
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,37 +58,13 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    /// Call it before the entry at `lsn` and `time` applies any of `effects` to `state`.
-    pub fn add_effects(
-        &mut self,
-        lsn: Lsn,
-        time: Timestamp,
-        effects: &[Effect],
-        state: &ShardState,
-    ) {
-        for effect in effects {
-            match *effect {
-                Effect::SetEntry { parent, ref name, .. } => {
-                    let child = state.get_entry(parent, name);
-                    let entry = ReplacedEntry { parent, name: name.clone(), child };
-                    self.entries.append_value(Object::from_entry(parent, name), lsn, entry);
-                }
-                Effect::SetInode { id, ref inode } => {
-                    let previous = state.get_compact_inode(id);
-                    if previous.is_some() != inode.is_some() {
-                        self.inode_counts.append_value((), lsn, state.inode_count);
-                    }
-                    self.inodes.append_value(id, lsn, previous);
-                }
-                Effect::UpdateContents { directory, .. } => {
-                    self.inodes.append_value(directory, lsn, state.get_compact_inode(directory));
-                }
-                Effect::SetParent { directory, .. } => {
-                    self.parents.append_value(directory, lsn, state.get_parent(directory));
-                }
-                Effect::SetHandle { .. } | Effect::SetNextNumber { .. } => continue,
-            }
-            self.last = Some((lsn, time));
+    /// Returns no changes, with room for a similar window.
+    fn to_empty(&self) -> Self {
+        Self {
+            inodes: self.inodes.to_empty(),
+            entries: self.entries.to_empty(),
+            provisional_writes: self.provisional_writes.to_empty(),
+            ..Self::default()
         }
     }
 
@@ -121,8 +99,9 @@ impl Changes {
         replied: Timestamp,
         writes: &[Object],
     ) {
-        for &object in writes {
-            let write = ProvisionalWrite { request, replied, object };
+        for writes in writes.chunks(3) {
+            let objects = std::array::from_fn(|index| writes[index.min(writes.len() - 1)]);
+            let write = ProvisionalWrite { request, replied, objects };
             self.provisional_writes.append_value(request.client, lsn, write);
         }
     }
@@ -162,6 +141,7 @@ pub(crate) struct Versions {
     /// Those of the window that is executing.
     pub current: Box<Changes>,
     windows: VecDeque<Window>,
+    filter: ChangeFilter,
     /// How many of the first `windows` are in `cold`, each as a row under its `last_lsn`.
     spilled_count: usize,
     cold: ColdTable,
@@ -169,14 +149,55 @@ pub(crate) struct Versions {
 
 impl Versions {
     pub fn new(spill: SpillContext) -> Self {
-        let (current, windows, spilled_count) = Default::default();
-        Self { current, windows, spilled_count, cold: ColdTable::new(spill) }
+        let (current, windows, filter, spilled_count) = Default::default();
+        Self { current, windows, filter, spilled_count, cold: ColdTable::new(spill) }
+    }
+
+    /// The entry at `lsn` and `time` has applied `effect` on `object` to a state with `inode_count` inodes.
+    #[inline]
+    pub fn add_change(
+        &mut self,
+        (lsn, time): (Lsn, Timestamp),
+        (object, effect): (Object, &Effect),
+        replaced: Replaced,
+        inode_count: u64,
+    ) {
+        let changes = &mut self.current;
+        match (effect, replaced) {
+            (&Effect::SetEntry { parent, ref name, .. }, Replaced::Entry(child)) => {
+                let entry = ReplacedEntry { parent, name: name.clone(), child };
+                changes.entries.append_value(object, lsn, entry);
+            }
+            (&Effect::SetInode { id, ref inode }, Replaced::Inode(previous)) => {
+                if previous.is_some() != inode.is_some() {
+                    changes.inode_counts.append_value((), lsn, inode_count);
+                }
+                changes.inodes.append_value(id, lsn, previous);
+            }
+            (&Effect::UpdateContents { directory, .. }, Replaced::Inode(previous)) => {
+                changes.inodes.append_value(directory, lsn, previous)
+            }
+            (&Effect::SetParent { directory, .. }, Replaced::Parent(previous)) => {
+                changes.parents.append_value(directory, lsn, previous)
+            }
+            _ => unreachable!("`replaced` is the value of the record of `effect`"),
+        }
+        changes.last = Some((lsn, time));
+        self.filter.add_change(object, lsn);
+    }
+
+    /// Returns false only if no window has a write of `object` after `lsn`.
+    #[inline]
+    pub(super) fn may_change_after(&self, object: Object, lsn: Lsn) -> bool {
+        self.filter.may_change_after(object, lsn)
     }
 
     /// Makes `current` visible to [`Self::iterate_after`].
     pub(super) fn seal_window(&mut self) {
         if let Some((last_lsn, time)) = self.current.last {
-            let changes = std::mem::take(&mut self.current).into();
+            let next = self.current.to_empty().into();
+            let changes = std::mem::replace(&mut self.current, next).into();
+            self.filter.end_window();
             self.windows.push_back(Window { last_lsn, time, changes });
         }
     }

@@ -5,11 +5,10 @@
 
 use flushline_history::Completion;
 use flushline_protocol::{
-    Attributes, Child, FileKind, Inode, InodeId, Name, Operation, OperationResult, RequestId,
-    ShardId, Success,
+    Attributes, Child, FileKind, InodeId, Operation, OperationResult, RequestId, ShardId, Success,
 };
 
-use crate::model::{SETGID, StateView};
+use crate::model::{CompactInode, EntryKey, SETGID, StateView};
 use crate::request::Request;
 
 /// A state of `shard` in which `request` probably has its real effects on the other shards.
@@ -31,7 +30,7 @@ impl StateView for Guess<'_> {
         self.shard
     }
 
-    fn get_inode(&self, id: InodeId) -> Option<Inode> {
+    fn get_inode(&self, id: InodeId) -> Option<CompactInode> {
         let call = &self.request.call;
         let kind = match call.operation {
             Operation::Mkdir { id: new, .. } if new == id.to_directory() => return None,
@@ -43,7 +42,7 @@ impl StateView for Guess<'_> {
             Some(Ok(Success::Attributes(new))) => (new.mode & SETGID, new.gid),
             _ => (0, call.caller.gid),
         };
-        Some(Inode::from(Attributes {
+        Some(CompactInode::Plain(Attributes {
             id,
             kind,
             mode: mode | 0o777,
@@ -58,7 +57,7 @@ impl StateView for Guess<'_> {
         }))
     }
 
-    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
+    fn get_entry(&self, EntryKey { parent, name, .. }: EntryKey) -> Option<Child> {
         let (id, kind) =
             match (&self.request.call.operation, get_result(self.request)?.as_ref().ok()?) {
                 (

@@ -17,20 +17,23 @@ use flushline_history::EntryLabel;
 use flushline_protocol::{InodeId, Lsn, Name, Operation, RequestId, Timestamp, TransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::votes::{Order, Outbox, Transaction, TransactionMessage, Vote};
+use super::votes::{Order, Outbox, Transaction, TransactionMessage, Vote, prefetch_transactions};
 use crate::Rule;
 use crate::audit::Entry;
 use crate::cluster::Horizon;
 use crate::execution::Executor;
 use crate::execution::executor::{build_reclaim, is_overdue};
 use crate::execution::results::{Mismatch, can_add_bytes};
-use crate::model::{Excerpt, Footprint, Overlay, PREFETCH_CALL_COUNT, StateView, evaluate_call};
+use crate::model::{
+    EntryKey, Excerpt, Footprint, Overlay, PREFETCH_CALL_COUNT, StateView, evaluate_call,
+};
 use crate::request::Request;
 use crate::workers::Workers;
 
 /// After so many windows at one entry, a pass ends with that entry. It would otherwise repeat a
 /// growing backlog in every window.
 const MAX_BLOCKED_WINDOWS: u32 = 4;
+const PREFETCH_TRANSACTION_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Lookahead {
@@ -107,8 +110,13 @@ impl Executor {
     pub fn revise_votes(&mut self) -> Outbox {
         let Lookahead { transactions, changed, has_extended_votes, .. } = &mut self.lookahead;
         let (mut footprint, mut extensions) = (Footprint::default(), Vec::new());
-        for lsn in std::mem::take(changed) {
-            let Some(it) = transactions.get(&lsn) else { continue };
+        let changed = changed.drain().filter_map(|lsn| Some((lsn, &**transactions.get(&lsn)?)));
+        let changed = Vec::from_iter(changed);
+        for (index, &(lsn, it)) in changed.iter().enumerate() {
+            if index % PREFETCH_TRANSACTION_COUNT == 0 {
+                let next = changed[index..].iter().take(PREFETCH_TRANSACTION_COUNT);
+                prefetch_transactions(next.map(|(_, transaction)| *transaction));
+            }
             let Some(vote) = &it.own_vote else { continue };
             let local = vote.to_excerpt().with_source(&self.model.state);
             it.predict_effects(&local, vote, &mut footprint);
@@ -182,7 +190,7 @@ impl Executor {
     /// Executes as far as the votes allow. Call it once they have reached their fixed point.
     pub fn execute_window(&mut self, workers: &Workers) {
         let start = self.log.executed.lsn;
-        self.commit_open_prepares();
+        self.commit_open_prepares(workers);
         self.execute_entries(workers);
         self.check_reads(workers);
         let is_blocked = self.log.executed.lsn == start && self.log.peek_entry().is_some();
@@ -232,7 +240,7 @@ impl Pass<'_> {
         let mut reads = reads.summaries.iter().peekable();
         for (index, entry) in log.entries.range(..=last).enumerate() {
             if index % PREFETCH_CALL_COUNT == 0 {
-                self.executor.prefetch_entries(index);
+                self.executor.prefetch_entries(index, self.lookahead);
             }
             while let Some(read) = reads.next_if(|read| read.position.lsn < entry.position.lsn) {
                 self.order_after(read.invocation.0, read.invocation.1);
@@ -291,7 +299,7 @@ impl Pass<'_> {
             }
             _ => return Some(()),
         }
-        self.footprint.effects.drain(..).for_each(|effect| self.overlay.apply_effect(effect));
+        self.footprint.effects.iter().for_each(|effect| self.overlay.apply_effect(effect));
         Some(())
     }
 
@@ -341,7 +349,7 @@ impl Pass<'_> {
         }
         let joined = transaction.join_votes(self.order);
         transaction.orders = Some([std::mem::replace(&mut self.order, joined), joined]);
-        transaction.effects.iter().for_each(|effect| self.overlay.apply_effect(effect.clone()));
+        transaction.effects.iter().for_each(|effect| self.overlay.apply_effect(effect));
         let (invoked, id) =
             transaction.request.as_ref().map(|request| (request.invoked, request.id))?;
         self.order_after(invoked, id);
@@ -357,7 +365,7 @@ fn read_named_records(operation: &Operation, local: &Excerpt) {
     let read_entry = |parent: InodeId, name: &Name| {
         let stripe = parent.find_stripe(name);
         read_inode(stripe);
-        is_local(stripe).then(|| local.get_entry(stripe, name)).flatten()
+        is_local(stripe).then(|| local.get_entry(EntryKey::new(stripe, name))).flatten()
     };
     match *operation {
         Operation::Rename { parent, ref name, new_parent, ref new_name, .. }

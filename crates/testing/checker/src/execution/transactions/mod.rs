@@ -5,15 +5,18 @@
 //! sound because each participant then verifies that nothing in that interval conflicts with the
 //! transaction. The origin shard also compares the result with what the client was told.
 
+mod access_log;
+pub(super) mod conflicts;
 pub(super) mod guess;
 pub(super) mod lookahead;
 pub(super) mod votes;
 
+use flushline_history::Completion;
 use flushline_protocol::{Lsn, RequestId, ShardId, TransactionId};
 
+use self::conflicts::Conflict;
 use self::votes::{Transaction, Vote};
 use super::Executor;
-use super::mutations::accesses::Conflict;
 use super::mutations::{check_mutation, check_position};
 use super::results::{Mismatch, evaluate_request};
 use super::shard_model::ShardModel;
@@ -21,6 +24,7 @@ use super::verdicts::LatestInvocation;
 use crate::audit::Entry;
 use crate::model::{Footprint, StateView};
 use crate::request::Request;
+use crate::workers::Workers;
 use crate::{Actor, Rule, Step};
 
 /// An evaluated transaction.
@@ -49,21 +53,54 @@ impl OpenPrepare {
     }
 }
 
+/// A transaction whose outcome is computed, but not yet judged.
+struct Evaluation {
+    transaction: Box<Transaction>,
+    own_vote: Vote,
+    is_origin: bool,
+    /// Only the origin has a mismatch.
+    result: Result<(Box<Request>, Completion), Option<Mismatch>>,
+    /// This shard's part.
+    footprint: Footprint,
+}
+
 impl Executor {
     pub(super) fn open_prepare(&mut self, entry: Entry, transaction: TransactionId) {
-        let (latest_invocation, commit) =
-            (self.log.latest_invocation, self.evaluate_transaction(&entry));
-        self.prepares.insert(transaction, OpenPrepare { entry, latest_invocation, commit });
+        let (lsn, latest_invocation) = (entry.position.lsn, self.log.latest_invocation);
+        self.conflicts.open_prepare(lsn);
+        let commit = self.evaluate_transaction(&entry).and_then(|evaluation| {
+            self.conflicts.add_footprint(lsn, &evaluation.footprint);
+            self.judge_transaction(&entry, evaluation)
+        });
+        let prepare = OpenPrepare { entry, latest_invocation, commit };
+        // The transaction audit reports a prepare that is replaced.
+        if let Some(forgotten) = self.prepares.insert(transaction, prepare) {
+            self.close_prepare(&forgotten);
+        }
     }
 
-    pub(super) fn commit_open_prepares(&mut self) {
+    fn close_prepare(&mut self, prepare: &OpenPrepare) -> Option<Conflict> {
+        let footprint = prepare.commit.as_ref().map(|commit| &commit.footprint);
+        self.conflicts.close_prepare(prepare.get_lsn(), footprint)
+    }
+
+    /// Evaluates the prepares of earlier windows that have got their votes.
+    pub(super) fn commit_open_prepares(&mut self, workers: &Workers) {
         let prepares = self.prepares.iter().map(|(&id, prepare)| (prepare.get_lsn(), id));
-        let mut prepares = Vec::from_iter(prepares);
+        let mut prepares =
+            Vec::from_iter(prepares.filter(|it| self.lookahead.transactions.contains_key(&it.0)));
         prepares.sort_unstable();
-        for (_, id) in prepares {
-            let mut prepare = self.prepares.remove(&id).expect("the prepare was just listed");
-            prepare.commit = self.evaluate_transaction(&prepare.entry).or(prepare.commit);
-            self.prepares.insert(id, prepare);
+        let evaluations = Vec::from_iter(prepares.into_iter().filter_map(|(lsn, id)| {
+            let entry = self.prepares[&id].entry.clone();
+            let evaluation = self.evaluate_transaction(&entry)?;
+            self.conflicts.add_footprint(lsn, &evaluation.footprint);
+            Some((id, entry, evaluation))
+        }));
+        let Some((_, first, _)) = evaluations.first() else { return };
+        self.conflicts.search_log(first.position.lsn, workers);
+        for (id, entry, evaluation) in evaluations {
+            let Some(commit) = self.judge_transaction(&entry, evaluation) else { break };
+            self.prepares.get_mut(&id).expect("the prepare was just listed").commit = Some(commit);
         }
     }
 
@@ -72,51 +109,33 @@ impl Executor {
         let prepares = members.iter().filter(|member| member.0 != entry.replica.shard);
         prepares.for_each(|&prepare| self.cuts.require_entry(prepare));
         let is_cross_shard = members.len() > 1;
-        let Some(mut commit) = self.evaluate_transaction(&entry) else { return };
-        self.verdicts.counts.cross_shard += u64::from(is_cross_shard);
+        let evaluation = self.evaluate_transaction(&entry);
+        let Some(commit) = evaluation.and_then(|it| self.judge_transaction(&entry, it)) else {
+            return;
+        };
+        self.verdicts.cross_shard_count += u64::from(is_cross_shard);
         self.cuts.add_mutation(&entry, &commit.request);
         self.log.order_after(commit.latest_invocation);
-        self.apply_footprint(entry, None, commit.request, &mut commit.footprint);
+        self.apply_footprint(entry, None, commit.request, &commit.footprint);
     }
 
     /// Returns `None` if the transaction that `entry` prepares or decides lacks a vote, or if
     /// re-execution stops.
-    fn evaluate_transaction(&mut self, entry: &Entry) -> Option<Commit> {
+    fn evaluate_transaction(&mut self, entry: &Entry) -> Option<Evaluation> {
         let (lsn, transactions) = (entry.position.lsn, &mut self.lookahead.transactions);
         transactions
             .get(&lsn)
             .filter(|transaction| transaction.has_all_votes() && !self.verdicts.is_stopped)?;
         let mut transaction = transactions.remove(&lsn)?;
-        let vote = transaction.own_vote.take()?;
+        let own_vote = transaction.own_vote.take()?;
         // The other members rely on these values.
-        let is_confirmed = vote.values.iter().all(|value| self.model.state.has_value(value));
-        let mut footprint = Footprint::default();
-        let request = is_confirmed
-            .then(|| self.check_transaction(entry, &mut transaction, &vote, &mut footprint));
-        let Some(request) = request.flatten() else {
+        if !own_vote.values.iter().all(|value| self.model.state.has_value(value)) {
             self.verdicts.is_stopped = true;
             return None;
-        };
-        let latest_invocation = transaction.join_votes(vote.order).latest_invocation;
-        Some(Commit {
-            decision: (transaction.decision.replica.shard, transaction.decision.position.lsn),
-            footprint: footprint.into_part(vote.shard),
-            latest_invocation: latest_invocation.max((request.invoked, request.id)),
-            request,
-        })
-    }
-
-    /// Fills `footprint`. Returns the request, unless the model cannot reproduce the transaction.
-    fn check_transaction(
-        &mut self,
-        entry: &Entry,
-        transaction: &mut Transaction,
-        own_vote: &Vote,
-        footprint: &mut Footprint,
-    ) -> Option<Box<Request>> {
+        }
         let invocation = transaction.request.take();
         let Transaction { request_id: id, ref decision, ref votes, ref members, .. } = *transaction;
-        let claims_no_space = votes.iter().chain([own_vote]).any(|vote| vote.claims_no_space);
+        let claims_no_space = votes.iter().chain([&own_vote]).any(|vote| vote.claims_no_space);
         let origin = match &invocation {
             Some(request) => request.call.operation.origin_shard(),
             None if members.iter().any(|member| member.0 == transaction.id.shard) => {
@@ -124,32 +143,43 @@ impl Executor {
             }
             None => decision.replica.shard,
         };
-        let result = if origin == own_vote.shard {
+        let (is_origin, mut footprint) = (origin == own_vote.shard, Footprint::default());
+        let result = if is_origin {
             let decisions = self.lookahead.transactions.values().map(|other| &other.decision);
             check_mutation(
                 (&self.model, votes),
                 (decision, claims_no_space),
                 (id, invocation.and_then(|_| self.mutations.unexecuted.remove(&id))),
                 self.log.entries.iter().chain(decisions),
-                footprint,
+                &mut footprint,
             )
             .map_err(Some)
         } else {
-            // The origin reports a mismatch.
-            let request = invocation?;
-            let result = evaluate_request(&self.model, votes, &request, claims_no_space, footprint);
-            result.map(|expected| (request, expected)).map_err(|_| None)
+            invocation.ok_or(None).and_then(|request| {
+                let result =
+                    evaluate_request(&self.model, votes, &request, claims_no_space, &mut footprint);
+                result.map(|expected| (request, expected)).map_err(|_| None)
+            })
         };
+        let footprint = footprint.into_part(own_vote.shard);
+        Some(Evaluation { transaction, own_vote, is_origin, result, footprint })
+    }
+
+    /// Stops re-execution and returns `None` if the model cannot reproduce the transaction.
+    fn judge_transaction(&mut self, entry: &Entry, evaluation: Evaluation) -> Option<Commit> {
+        let Evaluation { transaction, own_vote, is_origin, mut result, footprint } = evaluation;
+        let Transaction { request_id: id, ref decision, ref votes, .. } = *transaction;
         // A write since the prepare makes the model evaluate other values than the servers did.
-        let conflict = self.model.accesses.find_conflict(entry.position.lsn, footprint);
-        if let Some(conflict) = conflict.filter(|conflict| conflict.is_write) {
-            let mismatch = explain_conflict(&self.model, id, [entry, decision], &conflict);
-            self.verdicts.report_mismatch(mismatch);
-            return None;
+        if let Some(conflict) =
+            self.conflicts.get_conflict(entry.position.lsn).filter(|it| it.is_write)
+        {
+            result = Err(Some(explain_conflict(&self.model, id, [entry, decision], &conflict)));
         }
+        self.verdicts.is_stopped |= result.is_err();
         let (request, expected) =
             result.map_err(|mismatch| self.verdicts.report_mismatch(mismatch)).ok()?;
-        if origin == own_vote.shard {
+        let latest_invocation = transaction.join_votes(own_vote.order).latest_invocation;
+        if is_origin {
             // The replay of a mutation may span shards although its first execution did not.
             let reply = request.provisional.as_ref().filter(|_| !votes.is_empty());
             if reply.is_some_and(|reply| reply.position.term >= entry.position.term) {
@@ -157,11 +187,15 @@ impl Executor {
                 let mismatch = Mismatch::new(Rule::EarlyProvisionalReply, &request, predicate);
                 self.verdicts.report_mismatch(mismatch);
             }
-            let order = transaction.join_votes(own_vote.order);
-            self.verdicts.check_real_time(&request, order.latest_invocation);
+            self.verdicts.check_real_time(&request, latest_invocation);
             self.mutations.defer_if_pending(&request, &expected);
         }
-        Some(request)
+        Some(Commit {
+            decision: (decision.replica.shard, decision.position.lsn),
+            footprint,
+            latest_invocation: latest_invocation.max((request.invoked, request.id)),
+            request,
+        })
     }
 
     pub(super) fn resolve_prepare(
@@ -171,6 +205,7 @@ impl Executor {
         is_executed: bool,
     ) {
         let prepare = self.prepares.remove(&transaction);
+        let conflict = prepare.as_ref().and_then(|prepare| self.close_prepare(prepare));
         if let Some(prepare) = &prepare {
             let commit = prepare
                 .commit
@@ -184,9 +219,8 @@ impl Executor {
         let Some(OpenPrepare { entry: prepare, commit: Some(commit), .. }) = prepare else {
             return;
         };
-        let Commit { request, mut footprint, latest_invocation, .. } = commit;
-        if let Some(conflict) = self.model.accesses.find_conflict(prepare.position.lsn, &footprint)
-        {
+        let Commit { request, footprint, latest_invocation, .. } = commit;
+        if let Some(conflict) = conflict {
             self.verdicts.is_stopped |= conflict.is_write;
             let mismatch = explain_conflict(&self.model, request.id, [&prepare, &entry], &conflict);
             self.verdicts.report_mismatch(mismatch.with_steps([request.explain_invocation()]));
@@ -194,7 +228,7 @@ impl Executor {
         self.verdicts
             .report_mismatch(check_position(&request, &entry).err().filter(|_| is_executed));
         self.log.order_after(latest_invocation);
-        self.apply_footprint(entry, Some(prepare.into()), request, &mut footprint);
+        self.apply_footprint(entry, Some(prepare.into()), request, &footprint);
     }
 }
 

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::guess::{Guess, get_result};
 use crate::audit::Entry;
+use crate::cpu_cache::prefetch_value;
 use crate::execution::results::can_add_bytes;
 use crate::execution::verdicts::LatestInvocation;
 use crate::model::{Effect, Excerpt, Footprint, StateView, evaluate_call};
@@ -65,6 +66,20 @@ pub(crate) struct Transaction {
     pub effects: Vec<Effect>,
     /// Before and after the entry with which the latest lookahead applied `effects`, if it did.
     pub orders: Option<[Order; 2]>,
+}
+
+/// Loads what an evaluation reads of `transactions`, one level of pointers after another.
+pub(crate) fn prefetch_transactions<'a>(
+    transactions: impl Iterator<Item = &'a Transaction> + Clone,
+) {
+    transactions.clone().for_each(prefetch_value);
+    for transaction in transactions.clone() {
+        transaction.request.as_deref().into_iter().for_each(prefetch_value);
+        transaction.own_vote.iter().for_each(|vote| prefetch_value(&*vote.values));
+        prefetch_value(&*transaction.votes);
+        prefetch_value(&*transaction.effects);
+    }
+    transactions.flat_map(|it| &it.votes).for_each(|vote| prefetch_value(&*vote.values));
 }
 
 impl Transaction {
