@@ -237,6 +237,10 @@ pub enum ServerEvent {
     },
     /// Stands for an `Applied` event for each of its entries.
     AppliedRange(AppliedRange),
+    /// Stands for a [`Received::Read`](crate::Received::Read) for each of these.
+    ReadsReceived(Vec<RequestId>),
+    /// Stands for a [`Sent::Reply`](crate::Sent::Reply) for each of these.
+    RepliesSent(Vec<(RequestId, LogPosition, crate::ReplyClass)>),
 }
 
 /// Consecutive entries of one term.

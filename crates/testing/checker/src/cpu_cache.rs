@@ -6,9 +6,10 @@ const LINE_BYTES: usize = 64;
 #[inline(always)]
 pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
     let (start, size) = (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value));
-    for offset in (0..size).step_by(LINE_BYTES).chain([size.saturating_sub(1)]) {
-        prefetch_address(start.wrapping_add(offset));
+    for index in 0..size.div_ceil(LINE_BYTES) {
+        prefetch_address(start.wrapping_add(index * LINE_BYTES));
     }
+    prefetch_address(start.wrapping_add(size.saturating_sub(1)));
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -2,8 +2,13 @@
 //!
 //! Partitions share no state, so they run in parallel, each on the node that has its streams.
 
-use flushline_history::{ClockMap, Event, ServerEvent, Source, StreamError, StreamFollower};
-use flushline_protocol::{ReplicaId, Timestamp};
+use std::time::Duration;
+
+use flushline_history::{
+    ClockMap, Completion, Event, EventVisitor, ServerEvent, Source, StreamError, StreamFollower,
+    take_value,
+};
+use flushline_protocol::{Call, Durability, ReplicaId, RequestId, Timestamp};
 
 use crate::Config;
 use crate::audit::{AuditEvent, ClusterEvent, ReplicaAudit, StoredAuditEvent};
@@ -67,8 +72,9 @@ impl Streams {
         &mut self,
         end: Timestamp,
         clock: &ClockMap,
-        mut handle_event: impl FnMut(Timestamp, Event),
+        decoder: &mut Decoder,
     ) -> Result<Timestamp, StreamError> {
+        let mut handle_event = |time, input: &mut &[u8]| decoder.decode_event(time, input);
         let mut disk_time = self.disk.find_next_time(clock)?;
         loop {
             let main_time = self.main.read_before(end.min(disk_time), clock, &mut handle_event)?;
@@ -206,7 +212,7 @@ impl Partition {
     ) -> Result<Timestamp, StreamError> {
         let Self { streams, decoder, .. } = self;
         if let Some(limit) = self.scan_limit.filter(|_| decoder.digester.is_none()) {
-            let add_event = |time, event| decoder.add_event(time, event);
+            let add_event = |time, input: &mut &[u8]| decoder.decode_event(time, input);
             let next_time = streams.main.read_at_most(limit, end, clock, add_event)?;
             return Ok(if decoder.outputs.shard.len() < limit {
                 next_time
@@ -214,31 +220,84 @@ impl Partition {
                 next_time.max(end)
             });
         }
-        let add_event = |time, event: StoredAuditEvent| match decoder.replica {
-            Some(replica) => decoder.outputs.add_audit_event(time, replica, event.into_event(time)),
-            None => decoder.reject_event(time),
+        let add_event = |time, input: &mut &[u8]| {
+            take_value(input).map(|event: StoredAuditEvent| match decoder.replica {
+                Some(replica) => {
+                    decoder.outputs.add_audit_event(time, replica, event.into_event(time))
+                }
+                None => decoder.reject_event(time),
+            })
         };
         let audit_time = streams.audit.read_before(end, clock, add_event)?;
-        let time = streams.read_before(end, clock, |time, event| decoder.add_event(time, event))?;
+        let time = streams.read_before(end, clock, decoder)?;
         Ok(time.min(audit_time))
     }
 }
 
-impl Decoder {
+/// A decoder, and the time of the event that it visits.
+struct TimedDecoder<'a>(&'a mut Decoder, Timestamp);
+
+impl EventVisitor for TimedDecoder<'_> {
     #[inline]
+    fn visit_invocation(
+        &mut self,
+        id: RequestId,
+        call: Call,
+        durability: Durability,
+        delay: Duration,
+    ) {
+        let Self(decoder, time) = self;
+        match &mut decoder.dispatcher {
+            Some(dispatcher) => dispatcher.add_invocation(*time, id, call, durability, delay),
+            None => decoder.reject_event(*time),
+        }
+        decoder.count_record(*time);
+    }
+
+    #[inline]
+    fn visit_completion(&mut self, id: RequestId, completion: Completion) {
+        let Self(decoder, time) = self;
+        match &mut decoder.dispatcher {
+            Some(dispatcher) => dispatcher.add_completion(*time, id, completion),
+            None => decoder.reject_event(*time),
+        }
+        decoder.count_record(*time);
+    }
+
+    #[inline]
+    fn visit_server_event(&mut self, event: ServerEvent) {
+        let Self(decoder, time) = self;
+        let Some((replica, audit)) = decoder.replica.zip(decoder.audit.as_mut()) else {
+            decoder.reject_event(*time);
+            return decoder.count_record(*time);
+        };
+        let emit = |event| decoder.outputs.add_audit_event(*time, replica, event);
+        audit.handle_server_event(*time, event, emit);
+    }
+
+    fn visit_other_event(&mut self, event: Event) {
+        self.0.add_other_event(self.1, event);
+    }
+}
+
+impl Decoder {
+    fn decode_event(&mut self, time: Timestamp, input: &mut &[u8]) -> Option<()> {
+        TimedDecoder(self, time).decode_event(input)
+    }
+
     pub fn add_event(&mut self, time: Timestamp, event: Event) {
+        TimedDecoder(self, time).visit_event(event);
+    }
+
+    fn add_other_event(&mut self, time: Timestamp, event: Event) {
         let outputs = &mut self.outputs;
         match (self.key, self.replica, &mut self.audit, event) {
-            (_, Some(replica), Some(audit), Event::Server(event)) => {
-                let emit = |event| outputs.add_audit_event(time, replica, event);
-                return audit.handle_server_event(time, event, emit);
-            }
             (_, Some(replica), Some(audit), Event::Disk(event)) => {
                 let emit = |event| outputs.add_audit_event(time, replica, event);
                 return audit.handle_disk_event(time, event, emit);
             }
             (_, _, _, Event::Client(event)) if let Some(dispatcher) = &mut self.dispatcher => {
-                dispatcher.add_event(time, event)
+                dispatcher.add_other_event(time, event)
             }
             (Source::Scan(_), Some(replica), _, Event::Scan(event)) => {
                 let Some(digester) = &mut self.digester else {

@@ -10,6 +10,7 @@ mod log_mark;
 mod run_directory;
 mod stored_status;
 mod stream;
+mod visitor;
 
 pub use backup::{RestoredShard, hash_record};
 pub use clock_map::ClockMap;
@@ -24,3 +25,4 @@ pub use stream::{
     HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamFollower, StreamReader,
     StreamWriter,
 };
+pub use visitor::{EventVisitor, take_value};

@@ -3,7 +3,7 @@ use std::{fs, iter, thread};
 use flushline_history::{
     ClientEvent, ClockMap, Completion, DiskEvent, Event, HarnessEvent, HistoryReader, Record,
     RunDirectory, SectorState, Source, StreamError, StreamErrorKind, StreamFollower, StreamReader,
-    StreamWriter,
+    StreamWriter, take_value,
 };
 use flushline_protocol::{
     ClientId, LogPosition, Lsn, RequestId, Sequence, Success, Term, Timestamp,
@@ -75,13 +75,19 @@ fn reader_follows_a_concurrent_writer_and_resumes_from_a_cursor() {
     writer_thread.join().unwrap();
 }
 
+fn collect_records(records: &mut Vec<Record>) -> impl FnMut(Timestamp, &mut &[u8]) -> Option<()> {
+    |time, input| take_value(input).map(|event| records.push(Record { time, event }))
+}
+
 #[test]
 fn follower_returns_the_events_before_a_time_and_a_bound_on_the_next() {
     let (_guard, directory) = create_directory();
     let mut follower = StreamFollower::new(directory.stream_path(SOURCE));
     let read_before = |follower: &mut StreamFollower, end| {
         let mut times = Vec::new();
-        let add_time = |time: Timestamp, _: Event| times.push(time.0);
+        let add_time = |time: Timestamp, input: &mut &[u8]| {
+            take_value::<Event>(input).map(|_| times.push(time.0))
+        };
         let bound = follower.read_before(Timestamp(end), &ClockMap::default(), add_time);
         (times, bound.unwrap().0)
     };
@@ -259,13 +265,10 @@ fn follower_finds_the_time_of_a_later_event_in_both_versions_and_skips_none() {
                 Err(record.time)
             );
             assert_eq!(follower.look_ahead::<Event>(20, end, &clock).unwrap(), Ok(record.time));
-            let add_record = |time, event| actual.push(Record { time, event });
-            follower.read_before(record.time, &clock, add_record).unwrap();
+            follower.read_before(record.time, &clock, collect_records(&mut actual)).unwrap();
         }
         assert_eq!(follower.look_ahead::<Event>(20, end, &clock).unwrap(), Err(expected[99].time));
-        follower
-            .read_before(end, &clock, |time, event| actual.push(Record { time, event }))
-            .unwrap();
+        follower.read_before(end, &clock, collect_records(&mut actual)).unwrap();
         assert!(actual == expected);
     }
 }

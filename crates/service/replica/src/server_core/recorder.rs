@@ -11,6 +11,9 @@ use flushline_protocol::{
 
 use crate::Output;
 
+/// Of the reads that arrive between two outputs.
+const TYPICAL_READ_COUNT: usize = 16;
+
 #[derive(Default)]
 pub struct Recorder {
     pub counters: ServerCounters,
@@ -32,11 +35,19 @@ impl Recorder {
     }
 
     /// Must precede the delivery of the input to the replica.
+    #[inline]
     pub fn record_input(&mut self, summarize: impl FnOnce() -> Option<Received>) {
-        if self.emits_events
-            && let Some(received) = summarize()
-        {
-            self.record_event(|| ServerEvent::Received(received));
+        match (self.emits_events.then(summarize).flatten(), self.outputs.back_mut()) {
+            (Some(Received::Read(id)), Some(Output::Event(ServerEvent::ReadsReceived(ids)))) => {
+                ids.push(id)
+            }
+            (Some(Received::Read(id)), _) => {
+                let mut ids = Vec::with_capacity(TYPICAL_READ_COUNT);
+                ids.push(id);
+                self.record_event(|| ServerEvent::ReadsReceived(ids));
+            }
+            (Some(received), _) => self.record_event(|| ServerEvent::Received(received)),
+            (None, _) => {}
         }
     }
 
@@ -46,13 +57,8 @@ impl Recorder {
         match output {
             Output::Replies(replies) => {
                 counters.reply_count += replies.summaries().len() as u64;
-                self.is_relaying_recorded = false;
-                if self.emits_events {
-                    self.outputs.extend(replies.summaries().iter().map(|reply| {
-                        let (id, position, class) = (reply.id, reply.position, reply.class);
-                        Output::Event(ServerEvent::Sent(Sent::Reply { id, position, class }))
-                    }));
-                }
+                let summaries = replies.summaries().iter().map(|it| (it.id, it.position, it.class));
+                self.record_event(|| ServerEvent::RepliesSent(summaries.collect()));
             }
             Output::Client { message, .. } => {
                 if let ServerMessage::Refusal { reason, .. } = message

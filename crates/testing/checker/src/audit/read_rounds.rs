@@ -46,6 +46,7 @@ pub(super) struct ReadRounds {
 }
 
 impl ReadRounds {
+    #[inline]
     pub fn receive_read(&mut self, time: Timestamp, id: ReadId) {
         if time >= self.next_expiry {
             self.reads.retain(|_, read| time - read.time < MAX_READ_AGE);
@@ -64,10 +65,13 @@ impl ReadRounds {
         self.reads.contains_key(&id)
     }
 
+    #[inline]
     pub fn answer_read(&mut self, id: ReadId) -> Option<ArrivedRead> {
         let mut read = self.reads.remove(&id)?;
         read.unanswered_count -= 1;
-        self.reads.extend((read.unanswered_count > 0).then_some((id, read)));
+        if read.unanswered_count > 0 {
+            self.reads.insert(id, read);
+        }
         Some(read)
     }
 }

@@ -182,6 +182,23 @@ impl ReplicaAudit {
                     return;
                 }
             }
+            ServerEvent::RepliesSent(replies) => {
+                self.record_count += (replies.len() as u64).saturating_sub(1);
+                for (id, position, class) in replies {
+                    self.handle_message(
+                        time,
+                        Sent::Reply { id, position, class },
+                        &mut emit_to_shard,
+                    );
+                }
+                return;
+            }
+            ServerEvent::ReadsReceived(ids) => {
+                self.record_count += (ids.len() as u64).saturating_sub(1);
+                return ids
+                    .into_iter()
+                    .for_each(|id| output.receive_input(time, Received::Read(id)));
+            }
             ServerEvent::AcknowledgementReceived { from, term, lsn } => {
                 let (flushed, (read_round, nonce)) =
                     (LogPosition { term, lsn }, Default::default());

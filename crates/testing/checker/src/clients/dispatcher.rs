@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use flushline_history::{ClientEvent, Completion};
 use flushline_protocol::{
-    Call, ClientId, Durability, InodeId, LogPosition, Lsn, Operation, OperationKind, RequestId,
-    ShardId, Success, Timestamp,
+    Call, ClientId, Credentials, Durability, FileTime, InodeId, LogPosition, Lsn, Operation,
+    OperationKind, RequestId, ShardId, Success, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -25,6 +25,13 @@ use crate::merge::{Batch, take_batch};
 use crate::request::{HistoryVersion, ProvisionalResult, Request, is_placeholder};
 use crate::shard::ShardInput;
 
+/// Fills a slot without a pending read.
+const NO_CALL: Call = Call {
+    caller: Credentials { uid: 0, gid: 0, groups: Vec::new() },
+    time: FileTime(0),
+    operation: Operation::Statfs { shard: ShardId(0) },
+};
+
 #[derive(Default)]
 pub(super) struct ShardOutbox {
     pub reads: ReadBatch,
@@ -34,14 +41,12 @@ pub(super) struct ShardOutbox {
     saved_lsn: Lsn,
 }
 
-#[expect(clippy::large_enum_variant, reason = "most calls are reads, which must not be allocated")]
+#[derive(Clone, Copy)]
 enum Location {
-    Read(Request),
+    /// In `Dispatcher::reads`.
+    Read,
     /// `index` is that in `ShardOutbox::inputs` during the window `window_number`.
-    Mutation {
-        window_number: u64,
-        index: usize,
-    },
+    Mutation { window_number: u64, index: usize },
     /// An fsync of the application, which no shard checks.
     Fsync,
 }
@@ -65,6 +70,8 @@ pub(crate) struct Dispatcher {
     session_indexes: FxHashMap<ClientId, u32>,
     slots: FxHashMap<RequestId, Slot>,
     calls: Slab<PendingCall>,
+    /// Indexed by slot. Its elements are updated in place, and only those of pending reads count.
+    reads: Vec<Request>,
     /// Those of the reads of all stripes that are about to complete.
     pub(super) stripe_positions: FxHashMap<RequestId, Vec<LogPosition>>,
     paths: PathAudit,
@@ -105,18 +112,44 @@ impl Dispatcher {
     }
 
     #[inline]
-    pub fn add_event(&mut self, time: Timestamp, event: ClientEvent) {
+    pub fn add_invocation(
+        &mut self,
+        time: Timestamp,
+        id: RequestId,
+        call: Call,
+        durability: Durability,
+        schedule_delay: Duration,
+    ) {
+        self.event_count += 1;
+        match self.assign_slot(id) {
+            Some(slot) => self.start_call(time, (id, slot), call, durability, schedule_delay),
+            None => self.lane_batch.findings.report_unmatched(id),
+        }
+    }
+
+    #[inline]
+    pub fn add_completion(&mut self, time: Timestamp, id: RequestId, completion: Completion) {
+        self.event_count += 1;
+        let Some(slot) = self.slots.remove(&id) else {
+            return self.lane_batch.findings.report_unmatched(id);
+        };
+        let shard = self.report_completion(time, slot, CompletionSummary::new(&completion));
+        if let Completion::Finished { result: Ok(Success::Granted { first, count }), .. } =
+            completion
+        {
+            self.send_to_lane(time, ClientInput::IdsGranted { shard, first, count });
+        }
+        self.complete_call(time, id, slot, completion);
+    }
+
+    /// `event` is neither an invocation nor a completion.
+    #[inline]
+    pub fn add_other_event(&mut self, time: Timestamp, event: ClientEvent) {
         self.event_count += 1;
         let (id, is_matched) = match event {
-            ClientEvent::Invoked { id, call, durability, schedule_delay } => {
-                (id, self.add_invocation(time, id, call, durability, schedule_delay))
-            }
             ClientEvent::Provisional { id, position, success } => {
                 let result = ProvisionalResult { time, position, result: Ok(success) };
                 (id, self.add_provisional_result(id, result.into()))
-            }
-            ClientEvent::Completed { id, completion } => {
-                (id, self.add_completion(time, id, completion))
             }
             ClientEvent::Saved { id, position } => (id, self.confirm_result(time, id, position)),
             ClientEvent::IdAssigned { id, inode } => (id, self.assign_id(time, id, inode)),
@@ -186,7 +219,7 @@ impl Dispatcher {
     fn find_request(&mut self, slot: Slot) -> Result<&mut Request, ShardId> {
         let PendingCall { shard, location, .. } = &mut self.calls[slot.to_index()];
         match *location {
-            Location::Read(ref mut request) => Ok(request),
+            Location::Read => Ok(&mut self.reads[slot.to_index()]),
             Location::Mutation { window_number, index } if window_number == self.window_number => {
                 match &mut self.outboxes.get_mut(*shard).inputs[index].1 {
                     ShardInput::Mutation(request) => Ok(request),
@@ -197,17 +230,16 @@ impl Dispatcher {
         }
     }
 
-    /// Like the other handlers of frequent events, it returns `None` if the event is unmatched.
     #[inline]
-    fn add_invocation(
+    fn start_call(
         &mut self,
         time: Timestamp,
-        id: RequestId,
+        (id, slot): (RequestId, Slot),
         mut call: Call,
         durability: Durability,
         schedule_delay: Duration,
-    ) -> Option<()> {
-        let (slot, session_index) = (self.assign_slot(id)?, self.find_session_index(id.client));
+    ) {
+        let session_index = self.find_session_index(id.client);
         let lacks_id = call.operation.iter_new_ids_mut().any(|id| is_placeholder(*id));
         let invocation = Invocation {
             version: self.version,
@@ -243,14 +275,15 @@ impl Dispatcher {
             inputs.push((time, ShardInput::Mutation(request)));
         } else {
             self.outboxes.update_pending_reads(shard, &call.operation, |it| it.add_read(time));
-            self.calls.insert(build_call(Location::Read(Request::new(
-                self.version,
-                id,
-                call,
-                time,
-            ))));
+            self.calls.insert(build_call(Location::Read));
+            if slot.to_index() >= self.reads.len() {
+                self.reads
+                    .resize(slot.to_index() + 1, Request::new(self.version, id, NO_CALL, time));
+            }
+            let request = &mut self.reads[slot.to_index()];
+            (request.version, request.id, request.invoked) = (self.version, id, time);
+            request.call = call;
         }
-        Some(())
     }
 
     #[inline]
@@ -265,6 +298,7 @@ impl Dispatcher {
         Invocation::new((self.process_index, session_index), id, operation, time, schedule_delay)
     }
 
+    /// Like the next two methods, it returns `None` if the event is unmatched.
     fn assign_id(&mut self, time: Timestamp, id: RequestId, inode: InodeId) -> Option<()> {
         let slot = *self.slots.get(&id)?;
         match self.find_request(slot) {
@@ -297,24 +331,6 @@ impl Dispatcher {
         };
         self.send_to_lane(time, ClientInput::TraversedProvisionally(slot, position));
         self.slots.remove(&id);
-        self.complete_call(time, id, slot, completion);
-        Some(())
-    }
-
-    #[inline]
-    fn add_completion(
-        &mut self,
-        time: Timestamp,
-        id: RequestId,
-        completion: Completion,
-    ) -> Option<()> {
-        let slot = self.slots.remove(&id)?;
-        let shard = self.report_completion(time, slot, CompletionSummary::new(&completion));
-        if let Completion::Finished { result: Ok(Success::Granted { first, count }), .. } =
-            completion
-        {
-            self.send_to_lane(time, ClientInput::IdsGranted { shard, first, count });
-        }
         self.complete_call(time, id, slot, completion);
         Some(())
     }
@@ -369,16 +385,24 @@ impl Dispatcher {
         completion: Completion,
     ) {
         self.paths.add_completion(self.get_moment(time), id, &completion);
-        match self.find_request(slot) {
-            Ok(request) => request.completion = Some((time, completion)),
-            Err(shard) => {
-                self.route_input(time, shard, ShardInput::Completed(id, completion.into()))
+        let PendingCall { shard, location, .. } = self.calls[slot.to_index()];
+        if !matches!(location, Location::Read) {
+            match self.find_request(slot) {
+                Ok(request) => request.completion = Some((time, completion)),
+                Err(_) => {
+                    self.route_input(time, shard, ShardInput::Completed(id, completion.into()))
+                }
             }
-        }
-        let PendingCall { shard, location: Location::Read(request), .. } =
-            self.calls.remove(slot.to_index())
-        else {
+            self.calls.remove(slot.to_index());
             return;
+        }
+        self.calls.remove(slot.to_index());
+        let read = &mut self.reads[slot.to_index()];
+        let request = Request {
+            call: std::mem::replace(&mut read.call, NO_CALL),
+            provisional: read.provisional.take(),
+            completion: Some((time, completion)),
+            ..*read
         };
         let (operation, invoked) = (&request.call.operation, request.invoked);
         self.outboxes.update_pending_reads(shard, operation, |it| it.remove_read(invoked));
@@ -516,7 +540,7 @@ impl Dispatcher {
             | ClientEvent::Provisional { .. }
             | ClientEvent::Completed { .. }
             | ClientEvent::Saved { .. }
-            | ClientEvent::IdAssigned { .. } => unreachable!("`add_event` handles these"),
+            | ClientEvent::IdAssigned { .. } => unreachable!("other methods handle these"),
         }
     }
 }

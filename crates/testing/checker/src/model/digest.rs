@@ -15,6 +15,7 @@ use crate::workers::Workers;
 /// The keys that one task hashes, and the tasks whose keys are in memory at once.
 const TASK_KEY_COUNT: usize = 512;
 const MAX_TASK_COUNT: usize = 128;
+const TYPICAL_RECORD_BYTES: usize = 128;
 
 /// Returns the entries and the subdirectories that the attributes of a directory claim.
 pub(crate) fn count_contents(Inode { attributes, .. }: &Inode) -> (i64, i64) {
@@ -45,6 +46,21 @@ enum Fact {
 fn hash_fact(fact: Fact, id: InodeId, parent: InodeId) -> Wrapping<u64> {
     let bytes = [id.0, parent.0].map(u64::to_le_bytes);
     Wrapping(xxh3_64_with_seed(bytes.as_flattened(), fact as u64))
+}
+
+fn hash_record(record: &NamespaceRecord) -> u64 {
+    match record {
+        // The name is most of the bytes, and needs no copy.
+        NamespaceRecord::Entry { parent, entry: DirectoryEntry { name, child } } => {
+            let words = [parent.0, child.id.0, child.kind as u64, xxh3_64(name.as_bytes())];
+            xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+        }
+        _ => {
+            let mut bytes = Vec::with_capacity(TYPICAL_RECORD_BYTES);
+            codec::encode_into(record, &mut bytes);
+            xxh3_64(&bytes)
+        }
+    }
 }
 
 /// An entry adds each of its facts, and the record that claims the fact subtracts it.
@@ -89,7 +105,7 @@ impl StateDigest {
     pub fn replace_record(&mut self, old: Option<NamespaceRecord>, new: Option<NamespaceRecord>) {
         for (record, sign) in [(old, -Wrapping(1u64)), (new, Wrapping(1))] {
             if let Some(record) = record {
-                self.records += sign * Wrapping(xxh3_64(&codec::encode(&record)));
+                self.records += sign * Wrapping(hash_record(&record));
                 self.balance += sign * compute_balance(&record);
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::path::PathBuf;
 
-use flushline_protocol::{Timestamp, codec};
+use flushline_protocol::Timestamp;
 use serde::de::DeserializeOwned;
 
 use super::{StreamError, StreamReader};
@@ -98,63 +98,55 @@ impl StreamFollower {
         }
     }
 
-    /// Passes the available events before `end` to `handle_event`. Returns the result of
-    /// [`Self::find_next_time`] after them, which is below `end` if more may be written.
-    pub fn read_before<T: DeserializeOwned>(
+    /// Passes the available events before `end` to `decode_event`, which must remove one from its argument or
+    /// return `None`. Returns the result of [`Self::find_next_time`] after them, which is below `end` if more
+    /// may be written.
+    #[inline]
+    pub fn read_before(
         &mut self,
         end: Timestamp,
         clock: &ClockMap,
-        mut handle_event: impl FnMut(Timestamp, T),
+        mut decode_event: impl FnMut(Timestamp, &mut &[u8]) -> Option<()>,
     ) -> Result<Timestamp, StreamError> {
         if let Some(reader) = self.reader.as_ref().filter(|_| !self.batches.is_empty()) {
             let mut input = &self.buffer[..];
             while let Some(batch) = self.batches.pop_front_if(|batch| batch.time < end) {
-                let (bytes, remainder) = input.split_at(batch.byte_count);
-                decode_batch(bytes, batch.event_count, |event| handle_event(batch.time, event))
+                let mut bytes =
+                    input.split_off(..batch.byte_count).expect("`buffer` has the batch");
+                (0..batch.event_count)
+                    .try_for_each(|_| decode_event(batch.time, &mut bytes))
+                    .filter(|()| bytes.is_empty())
                     .ok_or_else(|| reader.build_damage_error(batch.block_offset))?;
-                (input, self.buffered_count) = (remainder, self.buffered_count - batch.event_count);
+                self.buffered_count -= batch.event_count;
             }
             self.buffer.drain(..self.buffer.len() - input.len());
         }
-        self.read_at_most(usize::MAX, end, clock, handle_event)
+        self.read_at_most(usize::MAX, end, clock, decode_event)
     }
 
     /// Like [`Self::read_before`], but stops after `limit` events. It must not follow a
     /// [`Self::look_ahead`].
-    pub fn read_at_most<T: DeserializeOwned>(
+    #[inline]
+    pub fn read_at_most(
         &mut self,
-        limit: usize,
+        mut limit: usize,
         end: Timestamp,
         clock: &ClockMap,
-        mut handle_event: impl FnMut(Timestamp, T),
+        mut decode_event: impl FnMut(Timestamp, &mut &[u8]) -> Option<()>,
     ) -> Result<Timestamp, StreamError> {
         let next_time = self.find_next_time(clock)?;
         let Some(reader) = self.reader.as_mut().filter(|_| next_time < end) else {
             return Ok(next_time);
         };
-        for _ in 0..limit {
-            let Some(time) = reader.peek_time()? else { break };
+        while limit > 0
+            && let Some(time) = reader.peek_time()?
+        {
             let time = clock.convert_time(time);
             if time >= end {
                 return Ok(time);
             }
-            reader.visit_event(|event| handle_event(time, event))?;
+            limit -= reader.decode_events(limit, |input| decode_event(time, input))?;
         }
         self.find_next_time(clock)
     }
-}
-
-/// Returns `None` unless `bytes` holds exactly `event_count` events.
-#[inline]
-fn decode_batch<T: DeserializeOwned>(
-    mut bytes: &[u8],
-    event_count: usize,
-    mut handle_event: impl FnMut(T),
-) -> Option<()> {
-    for _ in 0..event_count {
-        let Ok((event, remainder)) = codec::decode_prefix(bytes) else { return None };
-        bytes = remainder;
-        handle_event(event);
-    }
-    bytes.is_empty().then_some(())
 }

@@ -1,19 +1,19 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use flushline_protocol::{ServerEvent, Timestamp};
+use flushline_protocol::{Received, Sent, ServerEvent, Timestamp};
 
 use super::{StreamError, StreamErrorKind, StreamReader};
 use crate::{Event, Record, RunDirectory, Source};
 
-/// Merges the streams of a run that has ended by time, and records of equal time by source. It returns
-/// each entry of an `AppliedRange` as an `Applied` event.
+/// Merges the streams of a run that has ended by time, and records of equal time by source. It replaces
+/// an event that stands for several by those.
 pub struct HistoryReader {
     readers: Vec<StreamReader>,
     /// The next time of each reader that has one, with its index.
     heap: BinaryHeap<Reverse<(Timestamp, usize)>>,
-    /// The rest of the current range.
-    applied: VecDeque<(Source, Record)>,
+    /// The rest of the events that the last one stands for.
+    expanded: VecDeque<(Source, Record)>,
 }
 
 impl RunDirectory {
@@ -33,30 +33,41 @@ impl HistoryReader {
     pub fn open(directory: &RunDirectory) -> Result<Self, StreamError> {
         let mut readers = directory.open_streams()?;
         readers.retain(|reader| !matches!(reader.source(), Source::Audit(_)));
-        let mut history = Self { readers, heap: BinaryHeap::new(), applied: VecDeque::new() };
+        let mut history = Self { readers, heap: BinaryHeap::new(), expanded: VecDeque::new() };
         (0..history.readers.len()).try_for_each(|index| history.queue_reader(index))?;
         Ok(history)
     }
 
     pub fn read_record(&mut self) -> Result<Option<(Source, Record)>, StreamError> {
-        while self.applied.is_empty() {
+        while self.expanded.is_empty() {
             let Some(Reverse((_, index))) = self.heap.pop() else { return Ok(None) };
             let (record, source) =
                 (self.readers[index].read_record()?, self.readers[index].source());
             self.queue_reader(index)?;
-            let Some(Record { time, event: Event::Server(ServerEvent::AppliedRange(range)) }) =
-                record
-            else {
+            let Some(Record { time, event: Event::Server(event) }) = record else {
                 return Ok(record.map(|record| (source, record)));
             };
-            self.applied.extend(range.iterate_entries().map(|(position, entry)| {
-                (
-                    source,
-                    Record { time, event: Event::Server(ServerEvent::Applied { position, entry }) },
-                )
-            }));
+            let mut add_event = |event| {
+                self.expanded.push_back((source, Record { time, event: Event::Server(event) }))
+            };
+            match event {
+                ServerEvent::AppliedRange(range) => {
+                    range.iterate_entries().for_each(|(position, entry)| {
+                        add_event(ServerEvent::Applied { position, entry })
+                    })
+                }
+                ServerEvent::ReadsReceived(ids) => ids
+                    .into_iter()
+                    .for_each(|id| add_event(ServerEvent::Received(Received::Read(id)))),
+                ServerEvent::RepliesSent(replies) => {
+                    replies.into_iter().for_each(|(id, position, class)| {
+                        add_event(ServerEvent::Sent(Sent::Reply { id, position, class }))
+                    })
+                }
+                event => add_event(event),
+            }
         }
-        Ok(self.applied.pop_front())
+        Ok(self.expanded.pop_front())
     }
 
     fn queue_reader(&mut self, index: usize) -> Result<(), StreamError> {

@@ -31,15 +31,8 @@ enum Layout {
     Rows = 1,
     /// Only release 0.2.0 wrote it.
     Columns = 2,
-    /// A time, a length and a count for each run of events with one time.
+    /// A time, a length and a count for each run of events with one time. Its blocks use LZ4 instead of zstd.
     Batches = 3,
-}
-
-/// Adds the header to the compressed form of `block_bytes` of records.
-fn encode_block(compressed: &[u8], block_bytes: usize) -> Vec<u8> {
-    assert!(block_bytes <= MAX_BLOCK_BYTES, "a record exceeds MAX_BLOCK_BYTES");
-    let header = [compressed.len() as u32, block_bytes as u32, crc32c::crc32c(compressed)];
-    [header.map(u32::to_le_bytes).as_flattened(), compressed].concat()
 }
 
 #[derive(Debug, thiserror::Error)]

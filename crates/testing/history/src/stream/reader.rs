@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use flushline_protocol::{Timestamp, codec};
+use flushline_protocol::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Decompressor;
@@ -14,7 +14,7 @@ use super::mapping::{FIRST_BLOCK_OFFSET, Mapping};
 use super::{
     BLOCK_HEADER_BYTES, Layout, MAX_BLOCK_BYTES, StreamError, StreamErrorKind, read_varint,
 };
-use crate::{Record, Source};
+use crate::{Record, Source, take_value};
 
 thread_local! {
     /// Creating one executes `cpuid`, which is slow in a virtual machine.
@@ -57,7 +57,8 @@ pub struct StreamReader {
     block: Vec<u8>,
     /// Known once `block` is complete.
     next_block_offset: Option<u64>,
-
+    /// The stored bytes of the last sealed block, followed by unused ones.
+    compressed: Vec<u8>,
     watermark: Timestamp,
 }
 
@@ -75,7 +76,7 @@ impl StreamReader {
             cursor,
             block: Vec::new(),
             next_block_offset: None,
-
+            compressed: Vec::new(),
             watermark: Timestamp(0),
         })
     }
@@ -151,28 +152,27 @@ impl StreamReader {
     ) -> Result<Option<DecodedEvent<'_, T>>, StreamError> {
         let Some(time) = self.peek_time()? else { return Ok(None) };
         let (start, mut event) = (self.cursor.record_offset, None);
-        self.visit_event(|decoded| event = Some(decoded))?;
+        self.decode_events(1, |input| take_value(input).map(|decoded| event = Some(decoded)))?;
         Ok(event.map(|event| (time, event, &self.block[start..self.cursor.record_offset])))
     }
 
-    /// Consumes the event that [`Self::peek_time`] has found. Returning it would copy it twice.
+    /// Consumes up to `limit` events of the batch that [`Self::peek_time`] has found, and returns their number.
     #[inline]
-    pub(super) fn visit_event<T: DeserializeOwned>(
+    pub(super) fn decode_events(
         &mut self,
-        handle_event: impl FnOnce(T),
-    ) -> Result<(), StreamError> {
+        limit: usize,
+        mut decode_event: impl FnMut(&mut &[u8]) -> Option<()>,
+    ) -> Result<usize, StreamError> {
         let (event_count, end) = self.cursor.batch_remainder.expect("`peek_time` opened a batch");
-        let bytes = self.block.get(self.cursor.record_offset..end).unwrap_or_default();
-        let is_exact = self.mapping.layout == Layout::Batches;
-        match codec::decode_prefix(bytes) {
-            Ok((event, remainder)) if !is_exact || remainder.is_empty() == (event_count == 1) => {
-                self.cursor.record_offset = end - remainder.len();
-                self.cursor.batch_remainder = (event_count > 1).then_some((event_count - 1, end));
-                handle_event(event);
-                Ok(())
-            }
-            _ => Err(self.build_damage_error(self.cursor.block_offset)),
-        }
+        let mut input = self.block.get(self.cursor.record_offset..end).unwrap_or_default();
+        let (count, is_exact) = (event_count.min(limit), self.mapping.layout == Layout::Batches);
+        (0..count)
+            .try_for_each(|_| decode_event(&mut input))
+            .filter(|()| !is_exact || input.is_empty() == (count == event_count))
+            .ok_or_else(|| self.build_damage_error(self.cursor.block_offset))?;
+        self.cursor.record_offset = end - input.len();
+        self.cursor.batch_remainder = (count < event_count).then_some((event_count - count, end));
+        Ok(count)
     }
 
     /// Consumes the events of the batch that [`Self::peek_time`] has found, without decoding them if the
@@ -186,7 +186,7 @@ impl StreamReader {
         if self.mapping.layout == Layout::Batches {
             (self.cursor.record_offset, self.cursor.batch_remainder) = (end, None);
         } else {
-            self.visit_event::<T>(drop)?;
+            self.decode_events(1, |input| take_value::<T>(input).map(drop))?;
         }
         Ok((event_count, &self.block[start..self.cursor.record_offset], block_offset))
     }
@@ -223,47 +223,59 @@ impl StreamReader {
 
     fn load_sealed_block(&mut self) -> Result<(), StreamErrorKind> {
         let offset = self.cursor.block_offset;
-        let header = self.read_bytes(offset, BLOCK_HEADER_BYTES)?;
+        let mut header = [0; BLOCK_HEADER_BYTES];
+        read_bytes(&self.file, offset, &mut header)?;
         let [compressed_bytes, block_bytes, checksum] =
             std::array::from_fn(|index| u32::from_le_bytes(header.as_chunks().0[index]));
-        if compressed_bytes.max(block_bytes) as usize > MAX_BLOCK_BYTES {
+        let [compressed_bytes, block_bytes] = [compressed_bytes as usize, block_bytes as usize];
+        if compressed_bytes.max(block_bytes) > MAX_BLOCK_BYTES {
             return Err(StreamErrorKind::DamagedBlock { offset });
         }
         let body_offset = offset + BLOCK_HEADER_BYTES as u64;
-        self.block = Some(self.read_bytes(body_offset, compressed_bytes as usize)?)
-            .filter(|compressed| crc32c::crc32c(compressed) == checksum)
-            .and_then(|compressed| {
-                decode_block(&compressed, self.mapping.layout, block_bytes as usize)
-            })
-            .filter(|block| block.len() == block_bytes as usize)
-            .ok_or(StreamErrorKind::DamagedBlock { offset })?;
-        self.next_block_offset = Some(body_offset + u64::from(compressed_bytes));
-        Ok(())
-    }
-
-    fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>, StreamErrorKind> {
-        let mut bytes = vec![0; length];
-        match self.file.read_exact_at(&mut bytes, offset) {
-            Ok(()) => Ok(bytes),
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                Err(StreamErrorKind::Truncated)
-            }
-            Err(error) => Err(error.into()),
+        self.compressed.resize(self.compressed.len().max(compressed_bytes), 0);
+        let compressed = &mut self.compressed[..compressed_bytes];
+        read_bytes(&self.file, body_offset, compressed)?;
+        let is_intact = crc32c::crc32c(compressed) == checksum
+            && decode_block(compressed, self.mapping.layout, block_bytes, &mut self.block)
+                == Some(block_bytes);
+        if !is_intact {
+            self.block.clear();
+            return Err(StreamErrorKind::DamagedBlock { offset });
         }
+        self.next_block_offset = Some(body_offset + compressed_bytes as u64);
+        Ok(())
     }
 }
 
-fn decode_block(compressed: &[u8], layout: Layout, block_bytes: usize) -> Option<Vec<u8>> {
+fn read_bytes(file: &File, offset: u64, bytes: &mut [u8]) -> Result<(), StreamErrorKind> {
+    file.read_exact_at(bytes, offset).map_err(|error| match error.kind() {
+        ErrorKind::UnexpectedEof => StreamErrorKind::Truncated,
+        _ => error.into(),
+    })
+}
+
+/// Replaces `block`, and returns the length of its content, which should be `block_bytes`.
+fn decode_block(
+    compressed: &[u8],
+    layout: Layout,
+    block_bytes: usize,
+    block: &mut Vec<u8>,
+) -> Option<usize> {
     let decompress = |capacity| {
         DECOMPRESSOR
             .with_borrow_mut(|decompressor| decompressor.decompress(compressed, capacity))
             .ok()
     };
-    match layout {
-        Layout::Rows | Layout::Batches => decompress(block_bytes),
+    *block = match layout {
+        Layout::Batches => {
+            block.resize(block_bytes, 0);
+            return lz4_flex::block::decompress_into(compressed, block).ok();
+        }
+        Layout::Rows => decompress(block_bytes)?,
         Layout::Columns => {
             let column_bytes = zstd::zstd_safe::get_frame_content_size(compressed).ok()??;
-            decode_columns(&decompress(MAX_BLOCK_BYTES.min(column_bytes as usize))?, block_bytes)
+            decode_columns(&decompress(MAX_BLOCK_BYTES.min(column_bytes as usize))?, block_bytes)?
         }
-    }
+    };
+    Some(block.len())
 }

@@ -1,16 +1,16 @@
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use flushline_protocol::{Timestamp, codec};
-use zstd::bulk::Compressor;
 
 use super::mapping::{Extent, Mapping, STAGING_BYTES, encode_empty_stream};
-use super::{Layout, StreamError, StreamErrorKind, encode_block};
+use super::{BLOCK_HEADER_BYTES, Layout, MAX_BLOCK_BYTES, StreamError, StreamErrorKind};
 use crate::{Event, RunDirectory, Source};
 
-/// A negative level has no entropy stage for literals. Level 1 gives 11% smaller files for 70% more time.
-const COMPRESSION_LEVEL: i32 = -1;
+/// For appending to a stream of version 1.
+const ZSTD_LEVEL: i32 = -1;
 
 /// The only writer of a stream. Dropping it, like killing its process, loses no committed record.
 pub struct StreamWriter {
@@ -27,7 +27,8 @@ pub struct StreamWriter {
     /// The time of the last record in `block`, or 0.
     delta_base: Timestamp,
     watermark: Timestamp,
-    compressor: Compressor<'static>,
+    /// The last sealed block with its header, followed by unused bytes.
+    sealed: Vec<u8>,
 }
 
 impl StreamWriter {
@@ -76,7 +77,7 @@ impl StreamWriter {
             batch_event_count: 0,
             delta_base: Timestamp(0),
             watermark: Timestamp(0),
-            compressor: Compressor::new(COMPRESSION_LEVEL)?,
+            sealed: Vec::new(),
         };
         writer.advance_watermark(watermark.unwrap_or_default());
         writer.seal_block()?;
@@ -187,8 +188,22 @@ impl StreamWriter {
         if self.block.is_empty() {
             return Ok(());
         }
-        let bytes = encode_block(&self.compressor.compress(&self.block)?, self.block.len());
-        self.file.write_all_at(&bytes, self.sealed_end)?;
+        assert!(self.block.len() <= MAX_BLOCK_BYTES, "a record exceeds MAX_BLOCK_BYTES");
+        // This bound exceeds that of zstd.
+        let max_bytes =
+            lz4_flex::block::get_maximum_output_size(self.block.len() + STAGING_BYTES / 64);
+        self.sealed.resize(BLOCK_HEADER_BYTES + max_bytes, 0);
+        let (header, body) = self.sealed.split_at_mut(BLOCK_HEADER_BYTES);
+        let length = match self.mapping.layout {
+            Layout::Batches => {
+                lz4_flex::block::compress_into(&self.block, body).map_err(io::Error::other)?
+            }
+            _ => zstd::bulk::compress_to_buffer(&self.block, body, ZSTD_LEVEL)?,
+        };
+        let fields = [length as u32, self.block.len() as u32, crc32c::crc32c(&body[..length])];
+        header.copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
+        let bytes = &self.sealed[..BLOCK_HEADER_BYTES + length];
+        self.file.write_all_at(bytes, self.sealed_end)?;
         self.sealed_end += bytes.len() as u64;
         self.block.clear();
         self.delta_base = Timestamp(0);
