@@ -98,6 +98,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [What the checker no longer trusts](checker-independence.md)
 - [A checker that does not wait for slow operations](checker-scaling.md). **Partly superseded** by [checker-batches.md](checker-batches.md), which replaced the deferred reads.
 - [A checker and a history that work on batches](checker-batches.md)
+- [The checker under faults and a backlog](checker-under-faults.md)
 - [A checker on the agents](distributed-checker.md)
 - [Rules for protocol steps, snapshots and backups](step-rules.md)
 - [Checks of the store, the backup and the agents](store-and-control-checks.md)

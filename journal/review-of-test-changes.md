@@ -148,6 +148,7 @@ These changes came with the [client's state for large backlogs](client-state.md)
 | `evicted_grant_session_is_replaced_and_a_failed_grant_fails_its_waiters` names the shard of its mkdir, because an automatic id now begins with queries. A third of the random mkdirs follow the new [placement](directory-placement.md) instead of a hash. | Not yet checked by a second reader. |
 
 These changes came with the [witnesses](availability.md).
+These changes came with the [checker under faults](checker-under-faults.md).
 
 | Change | Finding |
 |---|---|
