@@ -256,18 +256,10 @@ impl ReplicaAudit {
                 }
                 emit_to_shard(ShardEvent::OutOfSpace(position));
             }
-            ServerEvent::RecordsDiffer { lsn } => {
-                let text = format!("finds that a peer has other records at LSN {lsn}");
-                let step = Step::new(time, Actor::Server(output.replica), text);
-                let reason = "which no injected fault can cause";
-                self.findings.report_step(Rule::WrongScan, output.replica.shard, step, reason, []);
-            }
+            ServerEvent::RecordsDiffer { lsn } => self.report_differing_records(time, lsn),
             ServerEvent::AuditFailed { is_membership, ref description } => {
                 let rule = if is_membership { Rule::WrongMembership } else { Rule::WrongElection };
-                let step = Step::new(time, Actor::Server(output.replica), &**description);
-                self.findings.report_violation(rule, time, output.replica.shard, || {
-                    (format!("{} {description}", output.replica), vec![step])
-                });
+                self.report_failed_audit(rule, time, description);
             }
             ServerEvent::LockWaitStarted { .. }
             | ServerEvent::LockWaitEnded { .. }
@@ -275,6 +267,21 @@ impl ReplicaAudit {
             | ServerEvent::ClockJumped => {}
         }
         emit(AuditEvent::Cluster(ClusterEvent::Server(event)));
+    }
+
+    fn report_differing_records(&mut self, time: Timestamp, lsn: Lsn) {
+        let text = format!("finds that a peer has other records at LSN {lsn}");
+        let step = Step::new(time, Actor::Server(self.output.replica), text);
+        let reason = "which no injected fault can cause";
+        self.findings.report_step(Rule::WrongScan, self.output.replica.shard, step, reason, []);
+    }
+
+    fn report_failed_audit(&mut self, rule: Rule, time: Timestamp, description: &str) {
+        let replica = self.output.replica;
+        let step = Step::new(time, Actor::Server(replica), description);
+        self.findings.report_violation(rule, time, replica.shard, || {
+            (format!("{replica} {description}"), vec![step])
+        });
     }
 
     fn apply_range(
