@@ -35,10 +35,12 @@ pub fn prefetch_bytes(bytes: &[u8]) {
 
 /// Prefetches every line of `value`. It has no effect on other CPUs than x86-64.
 #[inline(always)]
-pub fn prefetch_value<T>(value: &T) {
-    let last_offset = size_of::<T>().saturating_sub(1);
-    let unaligned_end = (align_of::<T>() < LINE_BYTES).then_some(last_offset);
-    for offset in (0..size_of::<T>()).step_by(LINE_BYTES).chain(unaligned_end) {
-        prefetch_address(std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset));
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    let (start, size) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    for index in 0..size.div_ceil(LINE_BYTES) {
+        prefetch_address(start.wrapping_add(index * LINE_BYTES));
+    }
+    if align_of_val(value) < LINE_BYTES {
+        prefetch_address(start.wrapping_add(size.saturating_sub(1)));
     }
 }

@@ -30,5 +30,6 @@ pub use message::{
 pub use process::{ProcessStatistics, announce_ready, build_command, exit_with_parent};
 pub use service::{
     Agent, AgentConfig, Extension, ExtensionFactory, Machine, MachineContext, ManagedServer,
-    NoExtension, ProcessSlot, create_disk_file, fetch_status, reject_request, run_in_parallel,
+    NoExtension, PeerLinks, ProcessSlot, create_disk_file, fetch_status, reject_request,
+    run_in_parallel,
 };

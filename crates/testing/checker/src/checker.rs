@@ -95,7 +95,7 @@ impl Checker {
     /// Unless `initial` has `config.initial_shard_count` shards. The model would otherwise start
     /// from another state than the servers, and report false violations.
     pub fn new(config: Config, initial: Arc<dyn InitialNamespace>, spill: SpillConfig) -> Self {
-        Self::for_node(config, initial, spill, Default::default())
+        Self::for_node(config, initial, spill, Default::default(), Workers::default())
     }
 
     pub(crate) fn for_node(
@@ -103,6 +103,7 @@ impl Checker {
         initial: Arc<dyn InitialNamespace>,
         spill: SpillConfig,
         [exchange, shard_exchange]: [Exchange; 2],
+        workers: Workers,
     ) -> Self {
         assert_eq!(
             initial.count_shards(),
@@ -118,7 +119,7 @@ impl Checker {
         let is_local = |&shard: &u16| exchange.find_node(ShardId(shard)) == exchange.node;
         let shards = (0..config.shard_count).filter(is_local).map(build_shard).collect();
         Self {
-            workers: Workers::default(),
+            workers,
             partitions: Vec::new(),
             window_end: Timestamp(0),
             clock: ClockMap::default(),

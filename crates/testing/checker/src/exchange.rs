@@ -4,6 +4,7 @@
 //! node and then receives the batches addressed to it. A check on one machine has one node, which
 //! encodes nothing.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -11,8 +12,17 @@ use bytes::Bytes;
 use flushline_protocol::{ShardId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::workers::Workers;
 
 const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("COMPRESSION_LEVEL is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 pub type LinkError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -66,6 +76,16 @@ pub trait Link: Send {
     ) -> Result<Vec<Bytes>, LinkError>;
 }
 
+fn encode_batch<M: Serialize>(messages: &[M]) -> Result<Bytes, LinkError> {
+    Ok(COMPRESSOR.with_borrow_mut(|it| it.compress(&codec::encode(messages)))?.into())
+}
+
+fn decode_batch<M: DeserializeOwned>(batch: &[u8]) -> Result<Vec<M>, LinkError> {
+    let length = zstd::zstd_safe::get_frame_content_size(batch).ok().flatten();
+    let length = length.ok_or("a batch does not state its length")? as usize;
+    Ok(codec::decode(&DECOMPRESSOR.with_borrow_mut(|it| it.decompress(batch, length))?)?)
+}
+
 /// After an error of the link, a node receives only its own messages, and its results are invalid.
 #[derive(Clone, Default)]
 pub(crate) struct Exchange {
@@ -73,12 +93,19 @@ pub(crate) struct Exchange {
     layout: Arc<Layout>,
     link: Option<Arc<Mutex<dyn Link>>>,
     error: Arc<OnceLock<String>>,
+    /// They encode and decode the batches.
+    workers: Workers,
 }
 
 impl Exchange {
     /// Returns one for each channel. They share their error.
-    pub fn from_links(node: NodeId, layout: Layout, links: [impl Link + 'static; 2]) -> [Self; 2] {
-        let shared = Self { node, layout: layout.into(), ..Self::default() };
+    pub fn from_links(
+        node: NodeId,
+        layout: Layout,
+        links: [impl Link + 'static; 2],
+        workers: Workers,
+    ) -> [Self; 2] {
+        let shared = Self { node, layout: layout.into(), workers, ..Self::default() };
         links.map(|link| Self { link: Some(Arc::new(Mutex::new(link))), ..shared.clone() })
     }
 
@@ -120,7 +147,7 @@ impl Exchange {
 
     /// Returns this node's messages to itself, and then those of each other node in order. A node
     /// outside `scope` sends nothing.
-    pub fn send_to_nodes<M: Serialize + DeserializeOwned>(
+    pub fn send_to_nodes<M: Serialize + DeserializeOwned + Send>(
         &self,
         scope: Scope,
         messages: impl IntoIterator<Item = (NodeId, M)>,
@@ -136,18 +163,15 @@ impl Exchange {
             return received;
         };
         let transfer_groups = || -> Result<(), LinkError> {
-            let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
-            let mut batches = Vec::new();
-            for (node, group) in groups {
-                batches.push((node, compressor.compress(&codec::encode(&group))?.into()));
-            }
+            let mut groups = Vec::from_iter(groups);
+            let batches = self.workers.map_items(&mut groups, |(node, group)| {
+                Ok((*node, encode_batch(&std::mem::take(group))?))
+            });
+            let batches = batches.into_iter().collect::<Result<_, LinkError>>()?;
             let mut link = link.lock().expect("a stage uses its link on one thread");
-            let mut decompressor = zstd::bulk::Decompressor::new()?;
-            for batch in link.exchange_batches(&self.list_members(scope), batches)? {
-                let length = zstd::zstd_safe::get_frame_content_size(&batch).ok().flatten();
-                let length = length.ok_or("a batch does not state its length")?;
-                let bytes = decompressor.decompress(&batch, length as usize)?;
-                received.append(&mut codec::decode(&bytes)?);
+            let mut batches = link.exchange_batches(&self.list_members(scope), batches)?;
+            for group in self.workers.map_items(&mut batches, |batch| decode_batch(batch)) {
+                received.append(&mut group?);
             }
             Ok(())
         };
@@ -158,7 +182,7 @@ impl Exchange {
     }
 
     /// Returns the `messages` of all nodes of `scope`.
-    pub fn broadcast_messages<M: Clone + Serialize + DeserializeOwned>(
+    pub fn broadcast_messages<M: Clone + Serialize + DeserializeOwned + Send>(
         &self,
         scope: Scope,
         messages: &[M],
@@ -168,7 +192,7 @@ impl Exchange {
     }
 
     /// Returns the messages for this node's shards, or `None` if no node has sent any message.
-    pub fn send_to_shards<M: Serialize + DeserializeOwned>(
+    pub fn send_to_shards<M: Serialize + DeserializeOwned + Send>(
         &self,
         messages: impl IntoIterator<Item = (ShardId, M)>,
     ) -> Option<Vec<(ShardId, M)>> {

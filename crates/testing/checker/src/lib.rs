@@ -14,7 +14,6 @@ mod backups;
 mod checker;
 mod clients;
 mod cluster;
-mod cpu_cache;
 pub mod crash;
 mod describe;
 mod exchange;

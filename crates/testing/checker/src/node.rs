@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::exchange::{Exchange, Layout, Link, NodeId, Scope};
 use crate::partition::END_OF_TIME;
+use crate::workers::Workers;
 use crate::{CheckReport, Checker, Config, Progress, SpillConfig};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -58,11 +59,11 @@ impl Node {
         directory: RunDirectory,
         have_writers_stopped: impl Fn() -> bool + Send + 'static,
     ) -> Self {
-        let exchanges = Exchange::from_links(id, layout, links);
+        let workers = Workers::new(thread_count.max(2));
+        let exchanges = Exchange::from_links(id, layout, links, workers.clone());
         let (exchange, spill) = (exchanges[0].clone(), SpillConfig::new(Some(&directory)));
         Self {
-            checker: Checker::for_node(config, initial, spill, exchanges)
-                .with_threads(thread_count.max(2)),
+            checker: Checker::for_node(config, initial, spill, exchanges, workers),
             exchange,
             directory,
             known_paths: BTreeSet::new(),

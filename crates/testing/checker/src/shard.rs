@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use flushline_faults::ActionKind;
 use flushline_history::{Completion, EntryLabel, ScanEvent};
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
     ClientId, InodeId, LogPosition, Notice, ReplicaId, RequestId, ShardId, Term, Timestamp,
 };
@@ -15,7 +16,6 @@ use crate::audit::{
     RetirementAudit, SentFacts, ShardEvent, TransactionAudit,
 };
 use crate::cluster::Horizon;
-use crate::cpu_cache::prefetch_value;
 use crate::execution::{Executor, ReadBatch, SnapshotAudit, WatchTransition};
 use crate::merge::{Batch, merge_with_prefetch};
 use crate::model::ShardState;

@@ -11,6 +11,7 @@ mod link_monitor;
 mod load;
 mod machine;
 mod message;
+mod parcel;
 mod starvation;
 
 pub use config::TestConfig;

@@ -45,11 +45,13 @@ define_requests! {
     /// exist. Returns an empty fragment.
     StartCheck {
         attempt: u32, config: Config, node: NodeId, layout: Layout, sources: Vec<Source>,
-        has_stopped: bool
+        has_stopped: bool, forwards_all_batches: bool
     } -> Fragment;
     /// After the last fragment of an input, or without one, returns the next fragment of the output.
     /// That is empty if the node has no output within a second.
     ExchangeBatches { attempt: u32, channel: Channel, input: Option<Fragment> } -> Fragment;
+    /// From another agent: removes a fragment of a batch that the node has stored.
+    FetchFragment { attempt: u32, number: u64 } -> Bytes;
     /// Tells the node that no stream grows any more, even if a process failed to finish its own.
     EndStreams {} -> ();
     /// Rebuilds every crash from the files alone.

@@ -22,7 +22,7 @@ use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use flushline_transport::{ClusterDirectory, Connector, Identity, read_running_clock};
 use parking_lot::Mutex;
 
-use self::links::AgentLinks;
+pub(crate) use self::links::AgentLinks;
 pub use self::links::PendingReply;
 pub(crate) use self::manifest::Manifest;
 pub use self::removed_disks::RemovedDisk;

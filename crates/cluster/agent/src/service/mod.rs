@@ -11,6 +11,7 @@ mod growth;
 mod logs;
 mod machine;
 mod monitor;
+mod peers;
 mod reconcile;
 mod register;
 mod reservations;
@@ -42,6 +43,7 @@ pub use self::disks::create_disk_file;
 pub use self::extension::{Extension, ExtensionFactory, NoExtension};
 pub use self::machine::Machine;
 pub use self::monitor::fetch_status;
+pub use self::peers::PeerLinks;
 pub(crate) use self::rotation::build_stale_rotation_error;
 pub use self::server::{ManagedServer, ProcessSlot};
 use crate::message::{

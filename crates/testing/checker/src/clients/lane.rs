@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use flushline_history::Completion;
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
     ClientId, InodeId, Lsn, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
 };
@@ -18,7 +19,6 @@ use super::liveness::MAX_SERVICE_TIME;
 use super::operation::{Moment, PendingOperation};
 use super::process::LoadProcess;
 use super::session::{ReplyWindow, Session};
-use crate::cpu_cache::prefetch_value;
 use crate::describe::describe_inode;
 use crate::faults::FaultTimeline;
 use crate::measure::LatencyRecorder;

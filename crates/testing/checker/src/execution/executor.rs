@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use flushline_history::{Completion, EntryLabel};
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
     Call, ClientId, InodeId, LogPosition, Lsn, Operation, RequestId, Timestamp, TransactionId,
 };
@@ -32,7 +33,6 @@ use super::verdicts::Verdicts;
 use crate::Rule;
 use crate::audit::{Entry, SentFacts};
 use crate::cluster::Horizon;
-use crate::cpu_cache::prefetch_value;
 use crate::model::{Effect, Footprint, PREFETCH_CALL_COUNT, ShardState, evaluate_call};
 use crate::partition::END_OF_TIME;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};

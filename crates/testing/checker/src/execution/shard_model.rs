@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{Lsn, RequestId};
 use smallvec::SmallVec;
 
@@ -10,7 +11,6 @@ use super::reads::path_changes::PathChanges;
 use super::reads::versions::Versions;
 use crate::Step;
 use crate::audit::Entry;
-use crate::cpu_cache::prefetch_value;
 use crate::model::{Object, PREFETCH_CALL_COUNT, ShardState, prefetch_allocations};
 use crate::request::Request;
 use crate::workers::Workers;

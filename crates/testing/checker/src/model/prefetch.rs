@@ -2,11 +2,11 @@
 //!
 //! An evaluation waits for each of its cache misses in turn. The short loops here let them overlap.
 
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{InodeId, Name, Operation};
 use smallvec::SmallVec;
 
 use super::{EntryKey, ShardState};
-use crate::cpu_cache::prefetch_value;
 use crate::request::Request;
 
 /// The records of so many calls stay in the cache until they are evaluated.

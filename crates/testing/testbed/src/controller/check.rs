@@ -13,14 +13,15 @@ use flushline_transport::read_clock;
 use parking_lot::Mutex;
 
 use super::Testbed;
-use super::hub::{Failures, Hub, to_agent, to_node};
+use super::hub::{Failures, Hub};
 use crate::message::StartCheck;
+use crate::parcel::{FETCH_ERROR, to_agent, to_node};
 
 /// Each round of votes waits for the slowest of these nodes, so more of them gain nothing.
 const MAX_SHARD_NODES: usize = 64;
 /// For up to 200 agents.
 const MIN_WINDOW: Duration = Duration::from_millis(400);
-/// Bounds the batches that the controller holds at a time.
+/// Bounds the batches that a node holds at a time.
 const MAX_WINDOW: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// It doubles with each failure, because a restart repeats the whole check.
@@ -46,7 +47,8 @@ impl Testbed {
     /// Checks the history from its start, where it is stored, and replaces any earlier check. While
     /// the run lasts, another thread must call [`Self::compare_clocks`].
     ///
-    /// If a node fails, all nodes restart. The history of one that fails after the run is a gap.
+    /// If a node fails, all nodes restart. The history of one that fails after the run is a gap. Once a node
+    /// could not fetch a batch from another, the controller forwards all batches.
     pub fn check_on_agents(
         self: &Arc<Self>,
         check: &AgentCheck,
@@ -54,24 +56,28 @@ impl Testbed {
     ) -> CheckReport {
         let has_stopped = || check.has_stopped.load(Ordering::SeqCst);
         let (mut lost_nodes, mut delay) = (Failures::new(), INITIAL_RESTART_DELAY);
-        let mut final_attempt_count = 0;
+        let (mut final_attempt_count, mut forwards_all_batches) = (0, false);
         loop {
-            let (is_final, failures) = (has_stopped(), Arc::default());
+            let (is_final, failures) = (has_stopped(), Arc::<Mutex<Failures>>::default());
             let result = self
-                .start_nodes(check, &lost_nodes, Arc::clone(&failures))
+                .start_nodes(check, &lost_nodes, forwards_all_batches, Arc::clone(&failures))
                 .and_then(|node| self.check_windows(node, check, &mut report_progress));
             let error = match result {
                 Ok(report) => return report,
                 Err(error) => error,
             };
-            final_attempt_count += u32::from(is_final);
+            let mut failures = failures.lock().clone();
+            let has_fetch_failed =
+                failures.extract_if(.., |_, error| error.contains(FETCH_ERROR)).count() > 0;
+            forwards_all_batches |= has_fetch_failed;
+            final_attempt_count += u32::from(is_final && !has_fetch_failed);
             if final_attempt_count == MAX_FINAL_ATTEMPT_COUNT {
                 let gaps = vec![format!("the agents cannot check their histories: {error:#}")];
                 return CheckReport { gaps, ..CheckReport::default() };
             }
             tracing::warn!("restarting the check: {error:#}");
             if is_final {
-                lost_nodes.extend(failures.lock().clone());
+                lost_nodes.extend(failures);
             }
             let restart_time = read_clock() + delay;
             while read_clock() < restart_time && !has_stopped() {
@@ -127,6 +133,7 @@ impl Testbed {
         self: &Arc<Self>,
         check: &AgentCheck,
         lost_nodes: &Failures,
+        forwards_all_batches: bool,
         failures: Arc<Mutex<Failures>>,
     ) -> anyhow::Result<Node> {
         let mut sources = BTreeMap::<_, Vec<_>>::new();
@@ -148,6 +155,7 @@ impl Testbed {
                 layout: layout.clone(),
                 sources: sources.remove(&to_agent(node)).unwrap_or_default(),
                 has_stopped: check.has_stopped.load(Ordering::SeqCst),
+                forwards_all_batches,
             };
             (node, self.start_call(to_agent(node), request))
         };

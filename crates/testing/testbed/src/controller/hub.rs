@@ -1,5 +1,5 @@
-//! Forwards the batches of the checker's nodes unopened, on the connections that the controller has
-//! anyway. A machine thus sends one message per exchange, and needs no link to another machine.
+//! Forwards the parcels of the checker's nodes unopened, on the connections that the controller has anyway.
+//! A machine thus sends one message per exchange, and the controller is the barrier of all nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,17 +13,10 @@ use parking_lot::Mutex;
 
 use super::Testbed;
 use crate::message::{ExchangeBatches, Fragment};
+use crate::parcel::{Parcel, to_agent};
 
 /// The first error of each node that has failed.
 pub(super) type Failures = BTreeMap<NodeId, String>;
-
-pub(super) fn to_node(agent: usize) -> NodeId {
-    NodeId(agent as u32 + 1)
-}
-
-pub(super) fn to_agent(node: NodeId) -> usize {
-    node.0 as usize - 1
-}
 
 /// The coordinator's link on one channel.
 pub(super) struct Hub {
@@ -56,11 +49,11 @@ impl Hub {
         self.failures.lock().values().next().map_or(Ok(()), |error| Err(error.as_str().into()))
     }
 
-    /// Returns the batches in the order of their senders, each with its receiver.
+    /// Returns the parcels in the order of their senders, each with its receiver.
     fn receive_batches(
         &mut self,
         members: &BTreeSet<NodeId>,
-    ) -> Result<Vec<(NodeId, Bytes)>, LinkError> {
+    ) -> Result<Vec<(NodeId, Parcel)>, LinkError> {
         let mut buffers = BTreeMap::from_iter(members.iter().map(|&node| (node, Vec::new())));
         let mut outputs = BTreeMap::<_, Vec<_>>::new();
         while !buffers.is_empty() {
@@ -81,7 +74,7 @@ impl Hub {
 
     fn send_inputs(
         &mut self,
-        inputs: impl Iterator<Item = (NodeId, Vec<Bytes>)>,
+        inputs: impl Iterator<Item = (NodeId, Vec<Parcel>)>,
     ) -> Result<(), LinkError> {
         let mut remainders = Vec::new();
         for (node, batches) in inputs {
@@ -107,19 +100,28 @@ impl Link for Hub {
     fn exchange_batches(
         &mut self,
         members: &BTreeSet<NodeId>,
-        mut batches: Vec<(NodeId, Bytes)>,
+        batches: Vec<(NodeId, Bytes)>,
     ) -> Result<Vec<Bytes>, LinkError> {
         let start = read_clock();
-        batches.extend(self.receive_batches(members)?);
+        let own = batches.into_iter().map(|(node, batch)| (node, Parcel::Forwarded(batch)));
+        let (mut inputs, mut byte_count, mut stored_count) = (BTreeMap::<_, Vec<_>>::new(), 0, 0);
+        for (node, parcel) in own.chain(self.receive_batches(members)?) {
+            match &parcel {
+                Parcel::Forwarded(batch) => byte_count += batch.len(),
+                Parcel::Stored { .. } => stored_count += 1,
+            }
+            inputs.entry(node).or_default().push(parcel);
+        }
         let (channel, node_count, wait) = (self.channel, members.len(), read_clock() - start);
-        let byte_count: usize = batches.iter().map(|(_, batch)| batch.len()).sum();
-        tracing::debug!(?channel, node_count, byte_count, ?wait, "exchange");
-        let mut inputs = BTreeMap::<_, Vec<_>>::new();
-        batches.into_iter().for_each(|(node, batch)| inputs.entry(node).or_default().push(batch));
+        tracing::debug!(?channel, node_count, byte_count, stored_count, ?wait, "exchange");
         let take_input = |&node| (node, inputs.remove(&node).unwrap_or_default());
         self.send_inputs(members.iter().map(take_input))?;
-        let own = inputs.remove(&NodeId::COORDINATOR).unwrap_or_default();
+        let parcels = inputs.remove(&NodeId::COORDINATOR).unwrap_or_default();
         assert!(inputs.is_empty(), "a batch is addressed to a node outside `members`");
-        Ok(own)
+        let to_batch = |parcel| match parcel {
+            Parcel::Forwarded(batch) => Ok(batch),
+            Parcel::Stored { .. } => Err("a node has stored a batch for the coordinator".into()),
+        };
+        parcels.into_iter().map(to_batch).collect()
     }
 }

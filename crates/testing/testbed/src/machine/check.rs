@@ -1,4 +1,4 @@
-//! Runs this machine's node of the checker. Each request of the controller delivers the batches of
+//! Runs this machine's node of the checker. Each request of the controller delivers the parcels of
 //! one exchange, and returns those of the next.
 
 use std::collections::BTreeSet;
@@ -9,22 +9,28 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
-use flushline_agent::Machine;
+use flushline_agent::{Machine, PeerLinks};
 use flushline_checker::{Channel, Link, LinkError, Node, NodeId};
 use flushline_protocol::codec;
 use parking_lot::Mutex;
 
 use super::TestExtension;
-use crate::message::{ExchangeBatches, Fragment, StartCheck};
+use crate::message::{ExchangeBatches, FetchFragment, Fragment, StartCheck};
+use crate::parcel::{Parcel, ParcelStore, to_agent, unpack_parcels};
 
 /// A request that waited longer would keep an abandoned node alive.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(1);
 
-type Output = Result<Vec<(NodeId, Bytes)>, String>;
+type Output = Result<Vec<(NodeId, Parcel)>, String>;
 
 struct ChannelLink {
     outputs: Sender<Output>,
-    inputs: Receiver<Vec<Bytes>>,
+    inputs: Receiver<Vec<Parcel>>,
+    node: NodeId,
+    attempt: u32,
+    /// Absent if the controller forwards all batches.
+    store: Option<Arc<Mutex<ParcelStore>>>,
+    peers: Arc<PeerLinks>,
 }
 
 impl Link for ChannelLink {
@@ -33,14 +39,24 @@ impl Link for ChannelLink {
         _: &BTreeSet<NodeId>,
         batches: Vec<(NodeId, Bytes)>,
     ) -> Result<Vec<Bytes>, LinkError> {
-        self.outputs.send(Ok(batches))?;
-        Ok(self.inputs.recv()?)
+        let pack_batch = |(receiver, batch)| match &self.store {
+            Some(store) => (receiver, store.lock().pack_batch(self.node, receiver, batch)),
+            None => (receiver, Parcel::Forwarded(batch)),
+        };
+        self.outputs.send(Ok(batches.into_iter().map(pack_batch).collect()))?;
+        let start_fetch = |sender, number| {
+            let request = FetchFragment { attempt: self.attempt, number };
+            let reply = self.peers.start_call(to_agent(sender), request);
+            || Ok(reply.context("the machine is unknown")?.wait()?)
+        };
+        unpack_parcels(self.inputs.recv()?, start_fetch)
+            .map_err(|error| format!("{error:#}").into())
     }
 }
 
 /// The other end of a [`ChannelLink`].
 struct Port {
-    inputs: Sender<Vec<Bytes>>,
+    inputs: Sender<Vec<Parcel>>,
     outputs: Receiver<Output>,
     received: Vec<u8>,
     unsent: Bytes,
@@ -73,6 +89,7 @@ pub(super) struct RunningNode {
     attempt: u32,
     /// By channel.
     ports: Vec<Mutex<Port>>,
+    store: Arc<Mutex<ParcelStore>>,
 }
 
 impl TestExtension {
@@ -81,14 +98,24 @@ impl TestExtension {
         machine: &Machine,
         request: StartCheck,
     ) -> anyhow::Result<Fragment> {
-        let StartCheck { attempt, config, node, layout, sources, has_stopped } = request;
+        let StartCheck {
+            attempt,
+            config,
+            node,
+            layout,
+            sources,
+            has_stopped,
+            forwards_all_batches,
+        } = request;
         self.has_stopped.fetch_or(has_stopped, Ordering::SeqCst);
-        let mut ports = Vec::new();
+        let (mut ports, store) = (Vec::new(), Arc::<Mutex<ParcelStore>>::default());
+        let peers = Arc::new(machine.context.create_peer_links()?);
         let links = Channel::ALL.map(|_| {
             let (inputs, outputs) = (mpsc::channel(), mpsc::channel());
             let (received, unsent) = Default::default();
             ports.push(Mutex::new(Port { inputs: inputs.0, outputs: outputs.1, received, unsent }));
-            ChannelLink { outputs: outputs.0, inputs: inputs.1 }
+            let (store, peers) = ((!forwards_all_batches).then(|| store.clone()), peers.clone());
+            ChannelLink { outputs: outputs.0, inputs: inputs.1, node, attempt, store, peers }
         });
         let outputs = links.each_ref().map(|link| link.outputs.clone());
         let has_stopped = Arc::downgrade(&self.has_stopped);
@@ -113,16 +140,22 @@ impl TestExtension {
         std::thread::Builder::new().name("checker".into()).spawn(run_node)?;
         let mut slot = self.checker_node.lock();
         if slot.as_ref().is_none_or(|latest| latest.attempt < attempt) {
-            *slot = Some(Arc::new(RunningNode { attempt, ports }));
+            *slot = Some(Arc::new(RunningNode { attempt, ports, store }));
         }
         Ok(Fragment::default())
     }
 
     pub(super) fn exchange_batches(&self, request: ExchangeBatches) -> anyhow::Result<Fragment> {
         let ExchangeBatches { attempt, channel, input } = request;
+        self.get_node(attempt)?.ports[channel as usize].lock().exchange_fragment(input)
+    }
+
+    pub(super) fn take_fragment(&self, request: FetchFragment) -> anyhow::Result<Bytes> {
+        self.get_node(request.attempt)?.store.lock().take_fragment(request.number)
+    }
+
+    fn get_node(&self, attempt: u32) -> anyhow::Result<Arc<RunningNode>> {
         let node = self.checker_node.lock().clone().filter(|node| node.attempt == attempt);
-        let node =
-            node.with_context(|| format!("attempt {attempt} of the check is not running"))?;
-        node.ports[channel as usize].lock().exchange_fragment(input)
+        node.with_context(|| format!("attempt {attempt} of the check is not running"))
     }
 }

@@ -223,6 +223,7 @@ impl Extension for TestExtension {
             TestRequest::ExchangeBatches(call) => {
                 call.answer_with(|call| self.exchange_batches(call))
             }
+            TestRequest::FetchFragment(call) => call.answer_with(|call| self.take_fragment(call)),
             TestRequest::ReplayCrashes(call) => call.answer_with(|_| {
                 Ok(replay_crashes(directory, || machine.context.record_progress())?)
             }),

@@ -1,13 +1,13 @@
 //! What the members of a committed transaction tell each other, so that each can evaluate it alone.
 
 use flushline_history::EntryLabel;
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{Lsn, Prepare, RequestId, ShardId, TransactionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::guess::{Guess, get_result};
 use crate::audit::Entry;
-use crate::cpu_cache::prefetch_value;
 use crate::execution::results::can_add_bytes;
 use crate::execution::verdicts::LatestInvocation;
 use crate::model::{Effect, Excerpt, Footprint, StateView, evaluate_call};
