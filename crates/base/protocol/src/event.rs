@@ -275,7 +275,8 @@ impl AppliedRange {
         self.iterate_labels().map(|(position, label)| (position, EntryLabel::from_bytes(label)))
     }
 
-    fn iterate_labels(&self) -> impl Iterator<Item = (LogPosition, &[u8])> {
+    /// Like [`Self::iterate_entries`], with the argument of [`EntryLabel::from_bytes`].
+    pub fn iterate_labels(&self) -> impl Iterator<Item = (LogPosition, &[u8])> {
         let mut input = &self.labels[..];
         (self.first.lsn.0..u64::MAX).map_while(move |lsn| {
             let label;

@@ -146,7 +146,7 @@ impl ScanAudit {
                 remove_equal_fields(&actual, &expected),
                 remove_equal_fields(&expected, &actual)
             );
-            let mut evidence = executor.model.explain_writers(&[object]);
+            let mut evidence = executor.model.executions.explain_writers(&[object]);
             let text = format!("scan: {key} is {actual}");
             evidence.push(Step::new(self.time, Actor::Server(replica), text));
             (message, evidence)

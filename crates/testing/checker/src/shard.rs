@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{
-    CommittedLog, Entry, ForcedStartAudit, ProvisionalSend, ResolutionAudit, ResolutionReport,
-    RetirementAudit, SentFacts, ShardEvent, TransactionAudit,
+    CommittedLog, Entry, Fingerprint, ForcedStartAudit, ProvisionalSend, ResolutionAudit,
+    ResolutionReport, RetirementAudit, SentFacts, ShardEvent, TransactionAudit,
 };
 use crate::cluster::Horizon;
 use crate::execution::{Executor, ReadBatch, SnapshotAudit, WatchTransition};
@@ -201,14 +201,11 @@ impl ShardChecker {
         self.scans.extract_if(.., is_wrong).map(|(replica, _)| replica).collect()
     }
 
-    fn add_applied_entry(&mut self, entry: Entry, is_leading: bool) {
+    fn add_applied_entry(&mut self, entry: Entry, fingerprint: Fingerprint) {
         if let Some(end) = self.log.abandon_entries(entry.position, &mut self.findings) {
             self.executor.truncate_log(entry.time, end);
         }
-        if is_leading {
-            self.executor.add_read_bound(&entry);
-        }
-        self.log.add_entry(entry, &mut self.findings, |entry| {
+        self.log.add_entry((entry, fingerprint), &mut self.findings, |entry| {
             let findings = &mut self.executor.verdicts.findings;
             self.forced_starts.check_committed_entry(&entry, findings);
             if TransactionAudit::is_relevant(&entry.label) {
@@ -223,8 +220,20 @@ impl ShardChecker {
     fn handle_replica_event(&mut self, time: Timestamp, replica: ReplicaId, event: ShardEvent) {
         match event {
             ShardEvent::Applied { range, is_leading } => {
-                for (position, label) in range.iterate_entries() {
-                    self.add_applied_entry(Entry { position, label, replica, time }, is_leading);
+                let mut last = None;
+                for (position, encoding) in range.iterate_labels() {
+                    let fingerprint = Fingerprint::from_label(encoding);
+                    if !self.log.has_entry(position, fingerprint) {
+                        let label = EntryLabel::from_bytes(encoding);
+                        self.add_applied_entry(
+                            Entry { position, label, replica, time },
+                            fingerprint,
+                        );
+                    }
+                    last = Some(position);
+                }
+                if let Some(position) = last.filter(|_| is_leading) {
+                    self.executor.add_read_bound(position, replica, time);
                 }
             }
             ShardEvent::ProvisionalSent { position, frontier } => {
@@ -239,7 +248,7 @@ impl ShardChecker {
                 // A replica may record the first entry of its term before it calls itself the leader.
                 let mut entries = self.executor.log.entries.iter();
                 if let Some(first) = entries.find(|entry| entry.position.term == term) {
-                    self.executor.add_read_bound(&Entry { time, replica, ..first.clone() });
+                    self.executor.add_read_bound(first.position, replica, time);
                 }
                 self.forced_starts.add_leader(term);
                 self.check_leader(time, replica, process_number, term)

@@ -1,13 +1,12 @@
 //! Assembles the committed log of one shard from the entries that its replicas applied.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
 use flushline_history::EntryLabel;
 use flushline_protocol::{LogPosition, Lsn, ReplicaId, Timestamp};
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::forced_starts::get_era;
 use crate::describe::describe_label;
@@ -31,9 +30,16 @@ impl Entry {
         let text = format!("commits {}: {}", self.position, describe_label(&self.label));
         Step::new(self.time, Actor::Server(self.replica), text)
     }
+}
 
-    fn to_fingerprint(&self) -> u32 {
-        FxBuildHasher.hash_one(&self.label) as u32
+/// Stands for a label, so that a repeated entry is compared without decoding it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Fingerprint(u32);
+
+impl Fingerprint {
+    pub fn from_label(encoding: &[u8]) -> Self {
+        // An empty label is `Internal`, whose encoding is a zero.
+        Self(xxh3_64(if encoding.is_empty() { &[0] } else { encoding }) as u32)
     }
 }
 
@@ -44,9 +50,9 @@ pub(crate) struct CommittedLog {
     /// The first and the last entry of each term in that prefix.
     terms: Vec<(Entry, Entry)>,
     /// Of the labels that end at `last_lsn`.
-    fingerprints: VecDeque<u32>,
+    fingerprints: VecDeque<Fingerprint>,
     /// Across machines, entries after a snapshot can appear before the entries that it covers.
-    after_gap: BTreeMap<Lsn, Entry>,
+    after_gap: BTreeMap<Lsn, (Entry, Fingerprint)>,
     /// By the acknowledged position: who acknowledged it, when, and where its flushed log ended.
     unverified_acknowledgements: BTreeMap<(LogPosition, ReplicaId), (Timestamp, LogPosition)>,
     /// Two replicas disagreed, so there is no single log any more.
@@ -105,7 +111,7 @@ impl CommittedLog {
     /// Passes the entries that extend the gapless prefix to `deliver`, in order.
     pub fn add_entry(
         &mut self,
-        entry: Entry,
+        (entry, fingerprint): (Entry, Fingerprint),
         findings: &mut Findings,
         mut deliver: impl FnMut(Entry),
     ) {
@@ -114,14 +120,17 @@ impl CommittedLog {
             return;
         }
         if entry.position.lsn <= self.last_lsn {
-            return self.compare_entry(&entry, findings);
-        }
-        if entry.position.lsn.0 > self.last_lsn.0 + 1 {
-            self.after_gap.entry(entry.position.lsn).or_insert(entry);
+            if !self.has_entry(entry.position, fingerprint) {
+                self.report_divergence(&entry, findings);
+            }
             return;
         }
-        let mut next = Some(entry);
-        while let Some(entry) = next {
+        if entry.position.lsn.0 > self.last_lsn.0 + 1 {
+            self.after_gap.entry(entry.position.lsn).or_insert((entry, fingerprint));
+            return;
+        }
+        let mut next = Some((entry, fingerprint));
+        while let Some((entry, fingerprint)) = next {
             match self.terms.last_mut() {
                 Some((_, last)) if last.position.term == entry.position.term => {
                     last.clone_from(&entry);
@@ -134,7 +143,7 @@ impl CommittedLog {
             if self.fingerprints.len() == MAX_FINGERPRINT_COUNT {
                 self.fingerprints.pop_front();
             }
-            self.fingerprints.push_back(entry.to_fingerprint());
+            self.fingerprints.push_back(fingerprint);
             self.last_lsn = entry.position.lsn;
             self.abandonable_era.take_if(|era| get_era(entry.position.term) > *era);
             if !matches!(entry.label, EntryLabel::Internal | EntryLabel::BackupCut) {
@@ -180,14 +189,12 @@ impl CommittedLog {
         }
     }
 
-    fn compare_entry(&mut self, entry: &Entry, findings: &mut Findings) {
-        let age = (self.last_lsn.0 - entry.position.lsn.0) as usize;
-        let fingerprint = self.fingerprints.iter().nth_back(age);
-        if self.contradicts(entry.position)
-            || fingerprint.is_some_and(|&fingerprint| fingerprint != entry.to_fingerprint())
-        {
-            self.report_divergence(entry, findings);
-        }
+    /// Whether the gapless prefix has this entry, as far as it remembers.
+    #[inline]
+    pub fn has_entry(&self, position: LogPosition, fingerprint: Fingerprint) -> bool {
+        let Some(age) = self.last_lsn.0.checked_sub(position.lsn.0) else { return false };
+        !self.contradicts(position)
+            && self.fingerprints.iter().nth_back(age as usize).is_none_or(|&it| it == fingerprint)
     }
 
     fn report_divergence(&mut self, entry: &Entry, findings: &mut Findings) {

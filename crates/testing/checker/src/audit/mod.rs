@@ -22,7 +22,7 @@ mod transactions;
 pub(crate) use self::disk::DiskAudit;
 pub(crate) use self::facts::SentFacts;
 pub(crate) use self::freezes::FreezeAudit;
-pub(crate) use self::log::{CommittedLog, Entry};
+pub(crate) use self::log::{CommittedLog, Entry, Fingerprint};
 pub(crate) use self::membership::is_witness_index;
 pub(crate) use self::output::ProvisionalSend;
 pub(crate) use self::replica::{AuditEvent, AuditSummary, ClusterEvent, ReplicaAudit, ShardEvent};

@@ -6,13 +6,15 @@ use std::time::Duration;
 use flushline_history::{Completion, EntryLabel};
 use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
-    Call, ClientId, InodeId, LogPosition, Lsn, Operation, RequestId, Timestamp, TransactionId,
+    Call, ClientId, InodeId, LogPosition, Lsn, Operation, ReplicaId, RequestId, Timestamp,
+    TransactionId,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::cuts::Cuts;
 use super::entry_queue::EntryQueue;
+use super::executions::Execution;
 use super::mutations::dependencies::DependencyAudit;
 use super::mutations::{Mutations, check_mutation};
 use super::notices::NoticeAudit;
@@ -24,7 +26,7 @@ use super::reads::snapshots::StripeOutbox;
 use super::reads::versions::Versions;
 use super::results::{Mismatch, check_result};
 use super::sessions::SessionAudit;
-use super::shard_model::{Execution, ShardModel};
+use super::shard_model::ShardModel;
 use super::transactions::OpenPrepare;
 use super::transactions::conflicts::{Access, ConflictAudit};
 use super::transactions::lookahead::Lookahead;
@@ -36,6 +38,7 @@ use crate::cluster::Horizon;
 use crate::model::{Effect, Footprint, PREFETCH_CALL_COUNT, ShardState, evaluate_call};
 use crate::partition::END_OF_TIME;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};
+use crate::rule::Findings;
 use crate::spill::SpillTimer;
 use crate::workers::Workers;
 
@@ -93,9 +96,8 @@ impl Executor {
         }
     }
 
-    /// `entry` was applied by a replica that was leading.
-    pub fn add_read_bound(&mut self, entry: &Entry) {
-        let &Entry { position, replica: leader, time, .. } = entry;
+    /// `leader` has applied the entry at `position` at `time`.
+    pub fn add_read_bound(&mut self, position: LogPosition, leader: ReplicaId, time: Timestamp) {
         self.reads.bounds.add_bound(LowerBound { position, leader, time });
     }
 
@@ -210,13 +212,13 @@ impl Executor {
     }
 
     /// Executes until an entry has to wait for records or for another shard.
-    pub(super) fn execute_entries(&mut self, workers: &Workers) {
+    pub(super) fn execute_entries(&mut self) {
         let mut footprint = std::mem::take(&mut self.scratch_footprint);
         self.log.start_pass();
         let first_lsn = self.log.executed.lsn;
         while !self.verdicts.is_stopped {
             let lsn = self.log.executed.lsn;
-            if self.notices.has_unsettled_changes() {
+            if self.notices.may_have_unsettled_changes() {
                 self.notices.settle_changes(lsn, self.get_resolved_lsn());
             }
             self.order_reads();
@@ -237,15 +239,26 @@ impl Executor {
             self.execute_entry(entry, &mut footprint);
         }
         self.scratch_footprint = footprint;
-        self.model.state.index_names(workers);
         self.verdicts.is_stopped |= self.spill_timer.context.has_error();
-        if !self.verdicts.is_stopped {
-            self.notices.check_observations(
-                self.get_resolved_lsn(),
-                &mut self.verdicts.findings,
-                workers,
-            );
-        }
+    }
+
+    /// Runs the audits and builds the indexes that the serial pass has left, each as a task of its own.
+    pub(super) fn audit_entries(&mut self, workers: &Workers) {
+        let resolved_lsn = self.get_resolved_lsn();
+        let Self { model, notices, dependencies, verdicts, .. } = self;
+        let (is_stopped, mut notice_findings) = (verdicts.is_stopped, Findings::default());
+        model.versions.seal_window();
+        workers.run_tasks([
+            &mut || model.state.index_names(workers),
+            &mut || {
+                if !is_stopped {
+                    notices.check_observations(resolved_lsn, &mut notice_findings, workers)
+                }
+            },
+            &mut || dependencies.check_window(&model.executions, verdicts),
+            &mut || model.versions.build_indexes(workers),
+        ]);
+        verdicts.findings.merge_findings(notice_findings);
     }
 
     /// `index` is that of the first of the unexecuted entries to prefetch.
@@ -407,7 +420,7 @@ impl Executor {
         request: Box<Request>,
         footprint: &Footprint,
     ) {
-        let Self { model, verdicts, dependencies, .. } = self;
+        let Self { model, verdicts, .. } = self;
         let Entry { position: position @ LogPosition { lsn, .. }, time, .. } = entry;
         let (prepare_lsn, mut writes) =
             (prepare.as_ref().map(|it| it.position.lsn), SmallVec::new());
@@ -440,14 +453,6 @@ impl Executor {
             changes.add_provisional_writes(lsn, request.id, replied, &writes);
             verdicts.report_mismatch(mismatch);
         }
-        if prepare.is_none() {
-            dependencies.add_mutation(
-                model,
-                (position, &request),
-                [&footprint.reads, &writes],
-                verdicts,
-            );
-        }
         self.conflicts.add_mutation(Access { lsn, request: request.id, time }, footprint, &writes);
         self.mutations.check_deferred(request.id, Some(&entry), &self.log, verdicts);
         self.stripes.add_mutation(&entry, &request, &footprint.effects);
@@ -457,7 +462,11 @@ impl Executor {
             self.sessions.add_request(request.id.client, request.invoked);
             self.sessions.bound_arrival(request.id.client, entry.time);
         }
-        model.add_execution(Execution { entry, prepare, request, writes });
+        if !writes.is_empty() {
+            model.last_change = lsn;
+        }
+        let (id, reads) = (request.id, SmallVec::from_slice(&footprint.reads));
+        model.executions.add_execution(Execution { entry, prepare, id, request, reads, writes });
         if self.spill_timer.poll_deadline(time) {
             model.state.spill_records();
             self.notices.spill_changes();
@@ -501,6 +510,7 @@ impl Executor {
         (self.lookahead, self.stripes.events) = Default::default();
         self.mutations.unexecuted.retain(|_, request| request.completion.is_none());
         self.notices.discard_observations();
+        self.model.executions.end_window(&Workers::default());
         self.conflicts = ConflictAudit::new(self.spill_timer.context.clone());
         drop(self.reads.take_queued());
         self.model.versions = Versions::new(self.spill_timer.context.clone());

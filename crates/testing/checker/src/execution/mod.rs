@@ -3,15 +3,17 @@
 //! The logs and positions are a witness: they propose an order, and an order that reproduces every
 //! result and respects real time is a linearization, whoever proposed it.
 //!
-//! Each window has a serial pass over a shard's mutations, which keeps the values that they replace.
-//! Any thread then checks reads against those versions. An entry executes shortly after it was saved. If
-//! its mutation is still pending then, the model keeps the result that it must return, and continues.
+//! Each window has a serial pass over a shard's mutations, which keeps the values that they replace. The
+//! audits and indexes that the pass itself does not need follow in parallel, and any thread then checks
+//! reads against those versions. An entry executes shortly after it was saved. If its mutation is still
+//! pending then, the model keeps the result that it must return, and continues.
 //!
 //! After a mutation that the model cannot reproduce, its state is no longer that of the servers.
 //! Re-execution then stops, because every later mismatch could be a false one.
 
 mod cuts;
 mod entry_queue;
+mod executions;
 mod executor;
 mod mutations;
 mod notices;

@@ -102,8 +102,9 @@ pub(super) fn check_result(
     footprint: &mut Footprint,
 ) -> Result<Completion, Mismatch> {
     let expected = evaluate_request(model, votes, request, claims_no_space, footprint)?;
-    compare_replies(request, &expected)
-        .map_err(|mismatch| mismatch.with_steps(model.explain_writers(&footprint.reads)))?;
+    compare_replies(request, &expected).map_err(|mismatch| {
+        mismatch.with_steps(model.executions.explain_writers(&footprint.reads))
+    })?;
     Ok(expected)
 }
 

@@ -36,6 +36,10 @@ impl Workers {
         slots.into_iter().map(|slot| slot.into_inner().1.expect("every index has run")).collect()
     }
 
+    pub fn run_tasks<const N: usize>(&self, mut tasks: [&mut (dyn FnMut() + Send); N]) {
+        self.map_items(&mut tasks, |task| task());
+    }
+
     /// Keeps the destructors of `items` out of a serial stage.
     pub fn drop_in_background<T: Send + 'static>(&self, items: Vec<T>) {
         if let Some(pool) = self.0.as_ref().filter(|_| !items.is_empty()) {

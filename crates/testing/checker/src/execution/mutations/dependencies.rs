@@ -6,11 +6,10 @@ use flushline_protocol::{ClientId, LogPosition, Lsn, RequestId};
 use rustc_hash::FxHashMap;
 
 use crate::audit::ProvisionalSend;
+use crate::execution::executions::{Execution, Executions};
 use crate::execution::results::Mismatch;
-use crate::execution::shard_model::ShardModel;
 use crate::execution::verdicts::Verdicts;
 use crate::model::Object;
-use crate::request::Request;
 use crate::{Actor, Rule, Step};
 
 const MIN_PRUNE_SIZE: usize = 512;
@@ -53,20 +52,20 @@ impl DependencyAudit {
         }
     }
 
-    /// The entry at `position` executes or decides `request`, which has `reads` and `writes`.
-    pub(crate) fn add_mutation(
-        &mut self,
-        model: &ShardModel,
-        (position, request): (LogPosition, &Request),
-        [reads, writes]: [&[Object]; 2],
-        verdicts: &mut Verdicts,
-    ) {
-        let (client, lsn) = (request.id.client, position.lsn);
-        let dependency = self.check_dependency(model, position, request, [reads, writes], verdicts);
+    /// Judges the mutations of the current window. A resolution only applies a saved decision.
+    pub(crate) fn check_window(&mut self, executions: &Executions, verdicts: &mut Verdicts) {
+        for execution in executions.iterate_new_executions().filter(|it| it.prepare.is_none()) {
+            let dependency = self.check_dependency(executions, execution, verdicts);
+            self.add_writes(execution, dependency);
+        }
+    }
+
+    fn add_writes(&mut self, Execution { entry, id, writes, .. }: &Execution, dependency: Write) {
+        let (client, lsn) = (id.client, entry.position.lsn);
         for &object in writes {
             let sources = self.sources.entry(object).or_default();
             let foreign = dependency.max(sources.find_foreign_write(client));
-            *sources = Sources { last: Write { lsn, request: request.id }, foreign };
+            *sources = Sources { last: Write { lsn, request: *id }, foreign };
         }
         if self.sources.len() > 2 * self.retained_count + MIN_PRUNE_SIZE {
             let frontier = self.sends.front().map_or(lsn, |send| send.1.frontier.min(lsn));
@@ -76,23 +75,22 @@ impl DependencyAudit {
         }
     }
 
-    /// Judges the provisional reply of the entry at `position`, if one was sent. Returns the last write of
-    /// another client on which the entry depends, directly or through operations of its own client.
+    /// Judges the provisional reply of an execution, if one was sent. Returns the last write of
+    /// another client on which it depends, directly or through operations of its own client.
     fn check_dependency(
         &mut self,
-        model: &ShardModel,
-        position: LogPosition,
-        request: &Request,
-        [reads, writes]: [&[Object]; 2],
+        executions: &Executions,
+        Execution { entry, id, request, reads, writes, .. }: &Execution,
         verdicts: &mut Verdicts,
     ) -> Write {
+        let position = entry.position;
         let send = std::iter::from_fn(|| self.sends.pop_front_if(|send| send.0 <= position))
             .last()
             .filter(|send| send.0 == position);
         // Updates of one directory's contents commute.
         let overwrites = writes.iter().filter(|it| !matches!(it, Object::Contents(_)));
         let sources = reads.iter().chain(overwrites).filter_map(|object| {
-            Some((self.sources.get(object)?.find_foreign_write(request.id.client), object))
+            Some((self.sources.get(object)?.find_foreign_write(id.client), object))
         });
         let Some((source, object)) = sources.max_by_key(|(write, _)| write.lsn) else {
             return Write::default();
@@ -110,8 +108,8 @@ impl DependencyAudit {
             );
             let text = format!("the provisional reply to {}; saved to LSN {frontier}", request.id);
             let reply = Step::new(time, Actor::Server(replica), text);
-            let mut evidence = model.explain_execution(other);
-            evidence.extend(own.into_iter().flat_map(|own| model.explain_execution(own)));
+            let mut evidence = executions.explain_execution(other);
+            evidence.extend(own.into_iter().flat_map(|own| executions.explain_execution(own)));
             evidence.push(request.explain_invocation());
             evidence.push(reply.with_peer(Actor::Client(request.id.client)));
             verdicts.report_mismatch(Mismatch {

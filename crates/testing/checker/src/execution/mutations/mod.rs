@@ -157,7 +157,7 @@ pub(super) fn check_position(request: &Request, entry: &Entry) -> Result<(), Mis
 }
 
 fn explain_unexpected_execution(model: &ShardModel, entry: &Entry, id: RequestId) -> Mismatch {
-    let mut evidence = model.explain_execution(id);
+    let mut evidence = model.executions.explain_execution(id);
     let (rule, reason) = if evidence.is_empty() {
         (Rule::UnexpectedExecution, "no client sent that mutation, or it was executed long before")
     } else {

@@ -16,6 +16,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use flushline_history::Completion;
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
     Child, ClientId, InodeId, LogPosition, Lsn, Name, Notice, Operation, Success, Timestamp,
 };
@@ -49,6 +50,15 @@ enum Observation {
     Count { request: Box<Request>, directory: InodeId, since: Lsn, notice_count: u64 },
 }
 
+enum Update {
+    Changed(InodeId, Change),
+    /// At `settled_lsn`, no prepare up to `resolved_lsn` is open.
+    Settled {
+        settled_lsn: Lsn,
+        resolved_lsn: Lsn,
+    },
+}
+
 /// Caches the number of changes before each subscription, which may be old and on disk.
 type UncoveredCounts = FxHashMap<(InodeId, Lsn), u64>;
 
@@ -61,7 +71,8 @@ pub(crate) struct NoticeAudit {
     unsettled_changes: VecDeque<(InodeId, Change)>,
     /// The others, by their first LSN.
     settled_changes: ChangeLog,
-
+    /// What the serial pass has reported since those three were last updated.
+    updates: Vec<Update>,
     /// By the LSN that the model must reach first.
     observations: WaitingItems<Observation>,
 }
@@ -74,7 +85,7 @@ impl NoticeAudit {
             changes: ChangeLog::new(spill.clone(), |change| change.position.lsn),
             unsettled_changes: VecDeque::new(),
             settled_changes: ChangeLog::new(spill.clone(), |change| change.first_lsn),
-
+            updates: Vec::new(),
             observations: WaitingItems::new(spill),
         }
     }
@@ -141,23 +152,44 @@ impl NoticeAudit {
                 number: 0,
                 digest: hash_change(name, child),
             };
-            self.changes.add_change(parent, change);
-            let index =
-                self.unsettled_changes.partition_point(|it| it.1.first_lsn <= change.first_lsn);
-            self.unsettled_changes.insert(index, (parent, change));
+            self.updates.push(Update::Changed(parent, change));
         }
     }
 
-    pub fn has_unsettled_changes(&self) -> bool {
-        !self.unsettled_changes.is_empty()
+    pub fn may_have_unsettled_changes(&self) -> bool {
+        !self.updates.is_empty() || !self.unsettled_changes.is_empty()
     }
 
     /// At `settled_lsn`, no prepare up to `resolved_lsn` is open.
     pub fn settle_changes(&mut self, settled_lsn: Lsn, resolved_lsn: Lsn) {
-        while let Some((directory, change)) =
-            self.unsettled_changes.pop_front_if(|it| it.1.first_lsn <= resolved_lsn)
+        if !matches!(self.updates.last(), Some(&Update::Settled { resolved_lsn: last, .. }) if last >= resolved_lsn)
         {
-            self.settled_changes.add_change(directory, Change { settled_lsn, ..change });
+            self.updates.push(Update::Settled { settled_lsn, resolved_lsn });
+        }
+    }
+
+    fn apply_updates(&mut self) {
+        let unsettled = &mut self.unsettled_changes;
+        for update in self.updates.drain(..) {
+            match update {
+                Update::Changed(directory, change) => {
+                    self.changes.add_change(directory, change);
+                    let is_earlier = |other: &(_, Change)| other.1.first_lsn <= change.first_lsn;
+                    match unsettled.back().is_none_or(is_earlier) {
+                        true => unsettled.push_back((directory, change)),
+                        false => unsettled
+                            .insert(unsettled.partition_point(is_earlier), (directory, change)),
+                    }
+                }
+                Update::Settled { settled_lsn, resolved_lsn } => {
+                    while let Some((directory, change)) =
+                        unsettled.pop_front_if(|it| it.1.first_lsn <= resolved_lsn)
+                    {
+                        self.settled_changes
+                            .add_change(directory, Change { settled_lsn, ..change });
+                    }
+                }
+            }
         }
     }
 
@@ -167,6 +199,7 @@ impl NoticeAudit {
 
     pub fn discard_observations(&mut self) {
         self.observations.clear();
+        self.updates.clear();
     }
 
     /// Spills the observations that wait for a prepare after `resolved_lsn`.
@@ -175,6 +208,7 @@ impl NoticeAudit {
     }
 
     pub fn spill_changes(&mut self) {
+        self.apply_updates();
         self.changes.spill_changes();
         self.settled_changes.spill_changes();
     }
@@ -208,10 +242,16 @@ impl NoticeAudit {
         findings: &mut Findings,
         workers: &Workers,
     ) {
+        self.apply_updates();
         let empty = WaitingItems::new(self.changes.cold.context.clone());
         let mut observations = std::mem::replace(&mut self.observations, empty);
         let check_chunk = |chunk: &mut Chunk<Observation>| {
             let (mut findings, mut counts) = Default::default();
+            for (_, observation) in chunk.iter() {
+                if let Observation::Notice(_, notice, _) = observation {
+                    prefetch_value(notice.name.as_bytes());
+                }
+            }
             for (lsn, observation) in chunk.extract_if(.., |item| item.0 <= resolved_lsn) {
                 self.check_observation(lsn, observation, &mut counts, &mut findings);
             }

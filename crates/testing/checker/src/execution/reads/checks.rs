@@ -37,10 +37,9 @@ struct ReadChecker<'a> {
 }
 
 impl Executor {
-    /// Call it after the serial pass of each window.
+    /// Call it after [`Self::audit_entries`] in each window.
     pub(in crate::execution) fn check_reads(&mut self, workers: &Workers) {
         let Some(end) = self.log.get_last_state() else { return };
-        self.model.versions.seal_window();
         let mut chunks = std::mem::take(&mut self.reads.queued);
         let first_open_prepare = self.conflicts.get_first_open_prepare();
         let checker = ReadChecker { executor: self, end, first_open_prepare };
@@ -140,7 +139,9 @@ fn check_result(
     let (expected, model) = (to_completion(request, result), state.model);
     compare_replies(request, &expected)
         .and_then(|()| model.deleted_inodes.check_reply(request))
-        .map_err(|it| it.with_steps(model.explain_writers_through(state.lsn, &footprint.reads)))?;
+        .map_err(|it| {
+            it.with_steps(model.executions.explain_writers_through(state.lsn, &footprint.reads))
+        })?;
     Ok(expected)
 }
 
@@ -168,7 +169,7 @@ fn find_resolved_conflict(
             else {
                 continue;
             };
-            let execution = state.model.find_execution(lsn);
+            let execution = state.model.executions.find_execution(lsn);
             let Some((execution, prepare)) =
                 execution.and_then(|it| Some((it, it.prepare.as_ref()?)))
             else {
@@ -199,7 +200,7 @@ fn find_missed_write(
     let (lsn, write) = state.iterate_windows().find_map(|changes| {
         changes.provisional_writes.iterate_after(request.id.client, state.lsn).find(is_missed)
     })?;
-    Some(match state.model.find_execution(lsn) {
+    Some(match state.model.executions.find_execution(lsn) {
         Some(execution) => explain_missed_write(request, &execution.request),
         None => {
             let id = write.request;

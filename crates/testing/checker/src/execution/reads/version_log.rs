@@ -44,6 +44,11 @@ impl<K: Copy + Eq + Hash, V> VersionLog<K, V> {
         &self.items
     }
 
+    /// Builds the index ahead of the first search.
+    pub fn prepare_search(&self) {
+        self.index.get_or_init(|| self.build_index());
+    }
+
     /// Yields the values of `key` with an LSN above `lsn`, in order.
     pub fn iterate_after(&self, key: K, lsn: Lsn) -> impl Iterator<Item = (Lsn, &V)> {
         let Index { ranges, order } = self.index.get_or_init(|| self.build_index());

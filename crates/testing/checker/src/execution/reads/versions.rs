@@ -12,6 +12,9 @@ use crate::model::{CompactInode, Effect, Object, Replaced};
 use crate::spill::{ColdKey, ColdTable, Row, SpillContext};
 use crate::workers::Workers;
 
+/// The indexes of fewer changes take less time than waking threads for them.
+const MIN_PARALLEL_CHANGE_COUNT: usize = 512;
+
 /// A write of a transaction that was in doubt from `prepare` until the LSN of its resolution.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ResolvedWrite {
@@ -106,6 +109,19 @@ impl Changes {
         }
     }
 
+    fn get_sorted_entries(&self) -> &[(InodeId, u32)] {
+        self.sorted_entries.get_or_init(|| {
+            let items = self.entries.get_items();
+            let get_name = |index: u32| &items[index as usize].2.name;
+            let mut sorted = Vec::from_iter(items.iter().map(|item| item.2.parent).zip(0..));
+            sorted.sort_unstable_by(|first, second| {
+                let compare_names = || get_name(first.1).cmp(get_name(second.1));
+                first.0.cmp(&second.0).then_with(compare_names).then(first.1.cmp(&second.1))
+            });
+            sorted
+        })
+    }
+
     /// Yields the replaced entries of `directory` with names greater than `after`, by name and LSN.
     pub(super) fn iterate_entries(
         &self,
@@ -114,14 +130,7 @@ impl Changes {
     ) -> impl Iterator<Item = (Lsn, &ReplacedEntry)> + use<'_> {
         let items = self.entries.get_items();
         let get_name = |index: u32| &items[index as usize].2.name;
-        let sorted = self.sorted_entries.get_or_init(|| {
-            let mut sorted = Vec::from_iter(items.iter().map(|item| item.2.parent).zip(0..));
-            sorted.sort_unstable_by(|first, second| {
-                let compare_names = || get_name(first.1).cmp(get_name(second.1));
-                first.0.cmp(&second.0).then_with(compare_names).then(first.1.cmp(&second.1))
-            });
-            sorted
-        });
+        let sorted = self.get_sorted_entries();
         let start = sorted.partition_point(|&(parent, index)| {
             parent < directory || parent == directory && Some(get_name(index)) <= after
         });
@@ -193,12 +202,28 @@ impl Versions {
     }
 
     /// Makes `current` visible to [`Self::iterate_after`].
-    pub(super) fn seal_window(&mut self) {
+    pub fn seal_window(&mut self) {
         if let Some((last_lsn, time)) = self.current.last {
             let next = self.current.to_empty().into();
             let changes = std::mem::replace(&mut self.current, next).into();
             self.filter.end_window();
             self.windows.push_back(Window { last_lsn, time, changes });
+        }
+    }
+
+    /// Builds the indexes of the last window that its reads will probably need. They would otherwise wait
+    /// while the first of them does.
+    pub fn build_indexes(&self, workers: &Workers) {
+        let Some(changes) = self.windows.back().and_then(|window| window.changes.get()) else {
+            return;
+        };
+        if changes.inodes.get_items().len() >= MIN_PARALLEL_CHANGE_COUNT {
+            workers.run_tasks([
+                &mut || _ = changes.get_sorted_entries(),
+                &mut || changes.inodes.prepare_search(),
+                &mut || changes.entries.prepare_search(),
+                &mut || changes.provisional_writes.prepare_search(),
+            ]);
         }
     }
 

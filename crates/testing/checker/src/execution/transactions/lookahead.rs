@@ -191,7 +191,8 @@ impl Executor {
     pub fn execute_window(&mut self, workers: &Workers) {
         let start = self.log.executed.lsn;
         self.commit_open_prepares(workers);
-        self.execute_entries(workers);
+        self.execute_entries();
+        self.audit_entries(workers);
         self.check_reads(workers);
         let is_blocked = self.log.executed.lsn == start && self.log.peek_entry().is_some();
         let Lookahead { transactions, voted, changed, blocked_window_count, .. } =

@@ -245,7 +245,7 @@ pub(super) fn explain_conflict(
              on s{} since {}",
         access.lsn, model.state.shard, interval[0].position
     );
-    let mut evidence = model.explain_execution(access.request);
+    let mut evidence = model.executions.explain_execution(access.request);
     evidence.push(Step::new(access.time, Actor::Shard(model.state.shard), action));
     evidence.extend(interval.map(Entry::to_step));
     Mismatch { rule: Rule::InDoubtConflict, message, evidence }
