@@ -101,4 +101,4 @@ operations/s, and with the barriers between them 16 shards at about 1.5 million.
 3. **Summaries of replies by batch.** The send-time audit still decodes and hashes two records per read.
 4. **List pages without a `Name` for each entry.** Listings are 3% of the operations and a third of the reads' time.
 
-A live check still pauses while the cores are over 85% busy. It had checked 1% of the nightly history above after 6.7 s, so there its speed after the load sets the time to the verdict.
+[checker-under-faults.md](checker-under-faults.md) continues from here. At this point a live check paused while the cores were over 85% busy. It had checked 1% of the nightly history above after 6.7 s, so there its speed after the load sets the time to the verdict.

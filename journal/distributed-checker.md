@@ -13,7 +13,7 @@ passes are exact there, but equal builds differ by up to 30% in CPU time.
 
 | Option | Result |
 |---|---|
-| Connections between agents | Not built. 231 load agents would each need 64 links, and the secrets of a server |
+| Connections between agents | Built [later](checker-under-faults.md#on-several-machines), for large batches. 231 load agents would each need 64 links, and the secrets of a server |
 | The controller forwards compressed batches on its own connections | Chosen. A machine sends one message per exchange. About 100 bytes per operation pass through, and none is stored |
 | One link, with routing and execution in turn | Replaced. On 250 machines, routing took 1.2 to 1.6 s of each 4 s window while the shards were idle |
 | One link for each of the two stages | Chosen. Its gain by itself was not measured |
@@ -87,7 +87,7 @@ Review found one more: a node whose temporary file had failed sent votes that la
 |---|---|
 | Start after the load, above 12,000 operations/s per core | Release 0.2.0. The nightly on 8 cores is below that, and the checker took 15% of the machine |
 | Threads at niceness 19 | Still 10 to 13% of 8 saturated cores. Autogroups share the cores among sessions, and each server has its own |
-| Pause while the allowed CPUs are over 85% busy | Chosen. It needs no estimate of the machine's capacity, and also yields to other programs |
+| Pause while the allowed CPUs are over 85% busy | Chosen, and later [replaced](checker-under-faults.md#scheduling) by `SCHED_IDLE` in one session. It needs no estimate of the machine's capacity, and also yields to other programs |
 
 ## CPU time per operation
 

@@ -78,6 +78,25 @@ fn commands_reach_the_files_on_the_agents() {
 }
 
 #[test]
+fn large_batches_bypass_the_controller() {
+    let campaign = "namespace.files = 1000\nload = { clients = 8, ops_per_s = 2000 }\n\
+                    [[phases]]\nduration_s = 2";
+    let mut remote = RemoteRun::start(Some(campaign), "");
+    let operation_count = remote.run.wait_for_report(0).operations.checked;
+    let mut command = remote.run.build_command("check");
+    let output = command.env("FLUSHLINE_LOG", "flushline_testbed=debug").output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && !log.contains("restarting the check"), "{log}");
+    let sum_field = |name| -> u64 {
+        let values = log.split_whitespace().filter_map(|word| word.strip_prefix(name));
+        values.map(|value| value.parse::<u64>().unwrap()).sum()
+    };
+    let (stored_count, byte_count) = (sum_field("stored_count="), sum_field("byte_count="));
+    println!("{operation_count} operations, {stored_count} fetched batches, {byte_count} bytes");
+    assert!(stored_count > 0, "{log}");
+}
+
+#[test]
 fn lost_history_is_inconclusive_until_it_returns() {
     let mut remote = RemoteRun::start(Some(SHORT_CAMPAIGN), "");
     remote.run.wait_for_report(0);

@@ -27,7 +27,7 @@ pub fn to_agent(node: NodeId) -> usize {
     node.0 as usize - 1
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Parcel {
     Forwarded(Bytes),
     /// With the numbers of its fragments in the sender's [`ParcelStore`].
