@@ -1,6 +1,6 @@
 //! A thread pool for a pipeline that shares its cores with the service under test.
 //!
-//! It differs from `rayon` in two ways, which `journal/checker-batches.md` measures. An idle thread
+//! It differs from `rayon` in two ways, which `journal/checker-under-faults.md` explains. An idle thread
 //! sleeps at once instead of spinning. A thread that waits for a loop runs no other work, so a long task
 //! of one stage cannot delay a short round of another.
 
