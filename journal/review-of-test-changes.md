@@ -153,6 +153,7 @@ These changes came with the [checker under faults](checker-under-faults.md).
 | Change | Finding |
 |---|---|
 | `accesses_since_an_old_prepare_need_a_file` delays the decision, because the checker now keeps no access for a decided transaction. It still requires a file after 20 s and none after 2 s, and gains the decided case, which must need none. | Not yet checked by a second reader. |
+| `every_mutant_breaks_its_promise_within_500_seeds` continues with the next detecting seed if the nodes report a violation of another promise that ends re-execution. In one seed `setattr-skips-stripes` broke `missing-participant` first, and `wrong-result` 63 ms later on another shard, which only some windows reach. | Not yet checked by a second reader. |
 | `crash_records_survive_mutations` wraps its mutated content in an LZ4 frame, and the test of the cores' times no longer asserts a count of busy cores. | Records have format version 3, and the replay uses the idle scheduling policy instead of that count. Not yet checked by a second reader. |
 These changes came with the overlapping faults of [failover tests](failover-test.md).
 

@@ -120,7 +120,8 @@ fn long_window_with_hot_directories_needs_few_exchanges() {
     assert!(counts.iter().all(|&count| count < 40), "{counts:?}");
 }
 
-/// The nodes must find the violation in the first seed in which one machine does.
+/// The nodes must find the violation in the first seed in which one machine does. A violation of another promise
+/// can end re-execution first, at a point that depends on the windows. They must then find it in the next such seed.
 #[cfg(feature = "mutants")]
 #[test]
 fn every_mutant_breaks_its_promise_within_500_seeds() {
@@ -129,22 +130,32 @@ fn every_mutant_breaks_its_promise_within_500_seeds() {
 
     let campaign = parse_campaign();
     let find_miss = |mutant: Mutant| {
-        // The few mutants that need hundreds of seeds get the threads that the others have left.
-        let seeds = (0..500u32).into_par_iter().by_exponential_blocks().map(u64::from);
-        let Some(seed) = seeds.find_first(|&seed| is_mutant_detected(&campaign, seed, mutant))
-        else {
-            return Some(format!("no seed detects {mutant}"));
-        };
-        if mutant.is_in_component() {
-            return None;
+        let mut first_seed = 0;
+        loop {
+            // The few mutants that need hundreds of seeds get the threads that the others have left.
+            let seeds = (first_seed..500u32).into_par_iter().by_exponential_blocks();
+            let is_detected = |&seed: &u32| is_mutant_detected(&campaign, seed.into(), mutant);
+            let Some(seed) = seeds.find_first(is_detected) else {
+                return Some(format!("no seed from {first_seed} on detects {mutant}"));
+            };
+            if mutant.is_in_component() {
+                return None;
+            }
+            let history = History::record(&campaign, seed.into(), Some(mutant));
+            let (window, CheckReport { violations, gaps, .. }) =
+                WINDOWS.into_iter().find_map(|window| {
+                    let report = history.check_on_nodes(window, drop);
+                    let mut promises = report.violations.iter().map(|it| it.promise);
+                    promises.all(|it| it != mutant.violated_promise()).then_some((window, report))
+                })?;
+            let has_ended = gaps.iter().any(|gap| gap.starts_with("re-execution ended"));
+            if violations.is_empty() || !has_ended {
+                return Some(format!(
+                    "windows of {window:?} miss {mutant} in seed {seed}: {gaps:?}"
+                ));
+            }
+            first_seed = seed + 1;
         }
-        let history = History::record(&campaign, seed, Some(mutant));
-        WINDOWS.into_iter().find_map(|window| {
-            let CheckReport { violations, gaps, .. } = history.check_on_nodes(window, drop);
-            let is_missed = violations.iter().all(|it| it.promise != mutant.violated_promise());
-            is_missed
-                .then(|| format!("windows of {window:?} miss {mutant} in seed {seed}: {gaps:?}"))
-        })
     };
     assert_eq!(Mutant::iter().par_bridge().filter_map(find_miss).collect::<Vec<_>>(), [""; 0]);
 }
