@@ -222,6 +222,12 @@ pub enum Mutant {
     FloorIgnoresWitnesses,
     /// A leader asks a witness to record a position that only its own disk has.
     UnreplicatedPositionRecorded,
+    /// A leader whose reads do not complete does not hand over.
+    LeaderIgnoresReadStall,
+    /// A leader whose replies reach no client does not hand over.
+    UnreachableLeaderStays,
+    /// A leader that hears no quorum does not step down.
+    IsolatedLeaderStays,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -267,6 +273,7 @@ impl Mutant {
     }
 
     /// The promise that the checker must report as violated.
+    #[allow(clippy::too_many_lines, reason = "it has one line for each mutant")]
     pub fn violated_promise(self) -> Promise {
         match self {
             Self::EarlySyncReply
@@ -356,6 +363,9 @@ impl Mutant {
             | Self::RefusalOutlastsBacklog
             | Self::QueuedFetchNotSent
             | Self::TimeoutCountsPause
+            | Self::LeaderIgnoresReadStall
+            | Self::UnreachableLeaderStays
+            | Self::IsolatedLeaderStays
             | Self::NoDetour
             | Self::NoWound
             | Self::StaleRejectionCounts

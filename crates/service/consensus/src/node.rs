@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flushline_device::IoCompletion;
+use flushline_faults::Mutant;
 use flushline_protocol::{
     ConsensusMessage, CpuPressure, Era, IntegrityMessage, Invalidation, LogPosition, LogStatus,
     Lsn, MembershipChange, Nonce, ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
@@ -232,6 +233,7 @@ impl Node {
         }
         if let Some(leader) = self.state.as_serving_leader()
             && self.integrity.poll_transfer(&self.context)
+            && !Mutant::LeaderIgnoresReadStall.is_active()
         {
             leader.transfer_to_best_peer(&mut self.context);
         }
@@ -365,7 +367,9 @@ impl Node {
     /// repeats the call while that holds.
     pub fn report_unreachable(&mut self, now: Timestamp) {
         self.context.clock.advance_to(now);
-        if let Some(leader) = self.state.as_serving_leader() {
+        if let Some(leader) = self.state.as_serving_leader()
+            && !Mutant::UnreachableLeaderStays.is_active()
+        {
             leader.hand_over(&mut self.context, HandoverReason::Unreachable);
         }
     }

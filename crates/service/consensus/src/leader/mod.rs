@@ -377,7 +377,11 @@ impl Leader {
                     .find_peer(index)
                     .is_none_or(|peer| peer.has_responded_within(context, timeout)),
             });
-        if has_quorum { Ok(()) } else { Err(StepDownReason::QuorumLost) }
+        if has_quorum || Mutant::IsolatedLeaderStays.is_active() {
+            Ok(())
+        } else {
+            Err(StepDownReason::QuorumLost)
+        }
     }
 
     fn check_own_disk(&mut self, context: &mut Context) {
