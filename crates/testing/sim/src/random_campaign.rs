@@ -35,6 +35,9 @@ pub fn generate_campaign(template: &Campaign, seed: u64) -> Result<Campaign, Cam
     generator.vary_storage();
     generator.vary_load();
     generator.vary_faults(faults);
+    generator.try_change(0.5, |Campaign { placement, .. }, sampler| {
+        placement.witnesses = Some(sampler.0.sample_choice(&[1, 2, 2]));
+    });
     Ok(generator.campaign)
 }
 

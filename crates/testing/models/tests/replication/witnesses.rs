@@ -53,6 +53,8 @@ struct Membership {
 
 const NO_WITNESS: Membership = Membership { voters: REPLICAS, quorum_size: 2 };
 const ONE_WITNESS: Membership = Membership { voters: 0b01111, quorum_size: 3 };
+/// The witnesses do not count while a replica is excluded.
+const TWO_REPLICAS: Membership = Membership { voters: 0b00011, quorum_size: 2 };
 const TWO_WITNESSES: Membership = Membership { voters: 0b11111, quorum_size: 3 };
 
 #[derive(Clone, Copy, Debug)]
@@ -461,6 +463,8 @@ fn witnesses_can_be_added_and_excluded() {
         &[ONE_WITNESS, TWO_WITNESSES],
         &[NO_WITNESS, ONE_WITNESS, NO_WITNESS],
         &[ONE_WITNESS, NO_WITNESS, ONE_WITNESS],
+        &[ONE_WITNESS, TWO_REPLICAS, ONE_WITNESS],
+        &[TWO_WITNESSES, TWO_REPLICAS],
     ];
     for memberships in changes {
         check_correct(Shard { memberships, ..DEFAULT_SHARD });
