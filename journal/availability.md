@@ -1,10 +1,11 @@
 # Serving from a majority while one disk may be old
 
-**Status:** decided and modelled, not built. The [plan](#plan) lists the steps.
+Each shard of three replicas has two position witnesses wherever the machines allow. [docs/replication.md](../docs/replication.md#witnesses) states
+the rules, and [witness-placement.md](witness-placement.md) describes where witnesses run.
 
 ## The problem
 
-A shard of three stops in two cases in which plain Raft serves.
+Without a third party, a shard of three stops in two cases in which plain Raft serves.
 
 - After a power loss of all replicas, one machine does not boot. The other two wait for it, because one of their disks may be old.
 - A follower is excluded after a partition of 2 s, and the leader dies as the partition ends. Only a leader can include it again.
@@ -61,7 +62,7 @@ None has a violation. Each of these variants has one, which CI finds by breadth-
 | Both witnesses | A commit needs a third voter. So does an election, or an old replica votes twice in one term. A restart needs two members of every quorum. A witness's response names the restarts that it knows. A witness counts toward the one old disk. |
 | Position witnesses | A restarted replica takes the witness's position as its floor. A change needs a quorum of the old voters. For availability: a witness records only what two replicas have flushed. |
 | Log witnesses | For availability: a witness supplies its entries. |
-| No witness | Availability fails, as it does today. |
+| No witness | Availability fails. |
 | Register | A commit needs all voters. An exclusion is registered before the leader stops waiting. A member is registered only after the leader waits for it, and only if it has the log. There are two voters. A restarted voter needs another one, and reads the register's term. Terms come from the register. Any two of its quorums share two nodes, and one node at most is old. |
 
 Two refutations that we expected failed, and taught something. With one log witness, a restart may ask a bare majority, because any two quorums of
@@ -70,18 +71,18 @@ three among four share two voters. And a log witness needs no floor, because it 
 The models omit delayed responses for log witnesses and the register, the replacement of a member, eras, damaged
 logs, and concurrent proposers of the register.
 
-## Measurements
+## Measurements of the designs
 
 A throwaway prototype changed `Leader::advance_frontier` at commit `ae3e5183`. All figures are virtual milliseconds, and the median of seeds 1 to 3.
 
 - The first two columns are from 4 shards at 10,000 operations/s with flushes of 10 ms. The next three have the same load and the nightly's
   flushes, with a median of 1 ms and a p99 of 8 ms.
 - The stall is from the nightly reduced to 4 shards, 8,000 operations/s and an eighth of its faults, about 52 failovers. All 24 runs passed.
-- *Two writes* is today's flush followed by the [watermark](log-watermark.md). *One write* omits the watermark.
+- *Two writes* is the flush followed by the [watermark](log-watermark.md). *One write* omits the watermark.
 
 | Rule | Create p50, 10 ms | Cross-shard rename p50, 10 ms | Create p50 | Create p99 | Rename p50 | Stall p50 |
 |---|---:|---:|---:|---:|---:|---:|
-| Today | 27.9 | 66.6 | 5.8 | 13.1 | 14.9 | 114.9 |
+| No third party | 27.9 | 66.6 | 5.8 | 13.1 | 14.9 | 114.9 |
 | Log witnesses, two writes | 29.6 | 74.2 | 5.9 | 12.4 | 15.0 | 115.1 |
 | Position witnesses, two writes | 30.7 | 85.0 | 6.8 | 13.6 | 17.5 | 119.7 |
 | Register, two writes | 31.2 | 73.2 | 7.9 | 27.0 | 22.7 | 116.3 |
@@ -97,7 +98,7 @@ What the prototype omits:
 - Third parties are timers in the leader. A witness takes a round trip and one durable write at a time, or two in turn if it has a log and a
   watermark. A compare-and-set takes two rounds of the fourth fastest of six nodes. They use no CPU time, send no messages and never fail, not
   even when the cluster loses power.
-- Elections and restarts keep today's rules. The first commit of a term is only delayed, by one compare-and-set or by a witness's write.
+- Elections and restarts keep the rules without witnesses. The first commit of a term is only delayed, by one compare-and-set or by a witness's write.
 - The register excludes a voter after 100 ms without progress and one compare-and-set, and includes one for free.
 - No fault hits a follower alone, so the table lacks the register's stall of over 100 ms on each shard that loses one. The loss of a machine would stall three
   shards instead of one.
@@ -111,23 +112,46 @@ Log witnesses are about 1 ms faster than position witnesses, and can replace an 
 log, its retention for a lagging replica, and a second way of replicating, from a witness to a replica without a leader. A position witness is one
 record, and its cost does not grow with the load. Waiting for the absent machine when a disk *is* old loses nothing.
 
-The watermark stays at first, which costs the nightly's sync creates 17% and its stall 4%. Omitting it would make them 28% faster than
-today, but it weakens a promise: if two replicas have damaged tails, and the third party that saw the commit is absent, the shard would serve without
-the entry where today it waits (LOSS-21). Step 8 recovers the 17% without that.
+The watermark stays. Omitting it would make sync creates 28% faster than without witnesses, but it weakens a promise: if two replicas have damaged
+tails, and the third party that saw the commit is absent, the shard would serve without the entry instead of waiting (LOSS-21).
 
-### Rules
+## The implementation
 
-- A shard of three replicas has two witnesses, each on a machine without another member of the shard, so the cluster needs five machines. With four it
-  has one witness, and with three none. No failure domain has two witnesses. A shard of five keeps its rule, which already serves with four.
-- A witness is a member with an index, a process and a disk of one record, so identity, processes, faults and replacement apply as they are.
-- A commit and an election need two replicas and a third voter. Pre-votes and read rounds need two replicas, as today.
-- The leader sends a witness the position that two replicas have flushed, if the third has not, and otherwise with each heartbeat.
-- While a shard has witnesses, no replica is excluded, which is what fixes the second case. A witness that has been silent for 1.5 s is.
-  When the last one is silent, the shard returns to today's rule in the same change.
-- The restart rule is unchanged: every quorum must have two members among those that answered.
+| Choice | Reason, and what was rejected |
+|---|---|
+| A witness is a state of `consensus::Node`, inside the ordinary `ServerCore`. | Transport, process ids, the freeze barrier, status, history and re-execution needed no second implementation. |
+| `Membership` keeps witnesses in two sets of their own. | `voters` still means replicas with data, so repairs, digests, health and rebuilds needed no change. |
+| Their indexes descend from 255. | The successor of `s0r1` stays `s0r3`, and replaced witnesses use up at most 127 indexes. A fixed boundary between the kinds would have misread a released shard that has used more than 128. |
+| The stored form lists a witness as a learner that replaces itself, and counts its indexes in spare bits. | Manifests, entries and histories store a membership by position. No earlier byte changes, and no format needs a second decoder. |
+| A witness needs no learner's phase. | The joint entry that includes it is committed with its record or with all three replicas, and that covers every earlier entry. |
+| The record has one sector, and the owner another. | The plan had two alternating copies. Damage to the newer one would then leave an undetected old disk, where one copy leaves a detected empty one. |
+| The record begins with the header of a log frame. | The drive labels such writes already, so the checker derives a witness's durable state as it does a replica's. |
+| Witnesses do not count while a replica is excluded. | Both other replicas are then in every quorum, and a third voter would only be one more member that must be up. |
+| One replica that has lost its data may count as one of the two members of a quorum in the restart rule. | An absent replica is no longer excluded. With the rule for five replicas, an empty disk would have waited for it forever, where the shard used to continue. An empty witness does not count, because a running leader refills it within 120 ms. |
 
-**What gets worse.** After the loss of a rack, the shard needs both other replicas and its remaining witness. Today the failure of that witness's machine
-would not matter. The agents should therefore replace a silent witness after seconds, which copies nothing.
+**What gets worse.** While a replica is down, the shard needs both other replicas and one witness, and without witnesses it needs only the replicas. Excluding a
+replica after a long absence would restore that, but would bring back the second problem above for long partitions. The agents replace a silent witness after 10 s instead.
+
+### The cost of a commit
+
+These figures are virtual milliseconds and the median of seeds 1 to 3, for 2 shards with 3,000 sync creates/s. Simulated leaders batch half of the time.
+The seeds differ by up to 3% in the p50. Each row adds one change to the previous one.
+
+| Rule | p50; p99 with flushes of 1 ms | Requests per second and shard | p50 with flushes of 10 ms | Stall p50 |
+|---|---:|---:|---:|---:|
+| No witnesses | 5.8; 13.1 | 0 | 30.6 | 114.4 |
+| A witness is asked as soon as two replicas have acknowledged | 7.3; 14.2 | 453 | 36.4 | |
+| The third replica gets 1 ms first | 7.4; 15.1 | 402 | 36.1 | 118.5 |
+| Followers report their flush before the watermark | 6.6; 13.6 | 488 | 32.4 | 115.7 |
+| A batching leader asks at most every 3 ms | 6.7; 13.4 | 398 | 32.1 | 116.1 |
+
+With early reports, other timeouts for the third replica gave a p50 of 6.4 ms at 566 requests/s for none, 6.7 ms at 427 for 2 ms, and 7.0 ms at 342 for 4 ms.
+With flushes of 0.1 ms, the timeout of 1 ms lowers the requests from 996 to 583 per second, and the p50 is 2.0 ms against 1.4 ms without witnesses.
+
+We expected a healthy third replica to make witnesses nearly idle. It does not, because flush latencies have a long tail, and because a batching leader
+defers the third replica's entries. The cost is bounded instead: from 1,000 to 20,000 entries/s, a batching leader sends 384 and 378 requests/s, and an idle one 18
+(`requests_to_witnesses_do_not_grow_with_the_load`). Sending every append to both followers, so that no witness is needed, showed no gain in CPU time on real
+processes, but those runs shared a busy machine and settle nothing.
 
 ### Detection of restores
 
@@ -138,22 +162,25 @@ No layer can be deleted.
 | The restart rule, for one old disk | It is the same rule. |
 | Start records, for a shard on copies of all its disks | Only while an intact witness answers. They remain for a copy of the whole cluster, and for small clusters. |
 | The LSNs that other shards have seen | The same. |
-| Eras and hashes of histories, for a forced start | No. A forced start must also overrule the witnesses, whose position is then of an earlier era. |
-| The rollback of all replicas' file systems, which nothing detects today (LOSS-23, LOSS-42, LOSS-54) | Yes, if one witness was not rolled back and answers within the restart's timeout: its position is a floor that no replica reaches. |
+| Eras and hashes of histories, for a forced start | No. A forced start overrules the witnesses, whose position is then of an earlier era. |
 
-## Plan
+Witnesses add a case that no layer had: the rollback of all replicas' filesystems (LOSS-23, LOSS-42), and a chain of restored shards (LOSS-54).
 
-Steps 1 to 4 change nothing for a shard without witnesses, so each can land alone.
+The first version simply kept a witness's position as a floor, which no restored replica reaches. It was safe, but eight rows of `restored-shard.scenario` showed
+what it broke: the shard elected no leader, so the documented `cluster accept-rollback` did nothing. Now a witness is no floor once every replica has answered, and
+the leader reports an ordinary rollback. That needs a second value in the record, the frontier:
 
-| Step | Files | Change | Tests |
-|---|---|---|---|
-| 1 | `protocol/src/membership.rs`, `consensus/src/{membership,payload,validation}.rs`, the store's manifest | `Membership` gains the set of witnesses. It is stored by position in log entries, manifests and histories, so the old layout needs a decoder. `has_quorum` requires two replicas, and `has_in_every_quorum` replaces the arithmetic in `restart.rs`. | `tests/formats.rs`, `tests/released_data.rs` |
-| 2 | A new `consensus/src/witness.rs`, `protocol/src/consensus.rs` | The witness: it answers `RecordPosition` and `RestartQuery` only after a write with FUA, alternating between two checksummed sectors. A blank or damaged disk answers as a member without data. It names processes as `processes.rs` does. | Crash states of the record |
-| 3 | `consensus/src/{leader/mod,leader/peer,leader/reconfiguration,election,restart,read_rounds}.rs`, `health/mod.rs` | The rules above. `advance_frontier` counts witnesses, and `leader/deferral.rs` stays. A witness's answer is a floor, but never a candidate's rank or a verified copy for `SpaceQuery`. Health compares replicas only. | `tests/replication/`, with witnesses in `random_faults.rs` |
-| 4 | `checker/src/audit/{membership,elections,restart,flushed_log}.rs`, `faults/src/mutant.rs` | The checker derives a witness's durable position from its drive, and requires three voters for each commit and election. Mutants: commit with two, elect with two, witness answers before its write, floor ignores witnesses. | Each mutant is detected |
-| 5 | `protocol/src/cluster_map.rs`, `server`, `sim/src/cluster/{mod,members,machine}.rs`, `testbed/src/machine/`, `campaign/src/fault/` | A member record has a kind, and clients and relays skip witnesses. `target = "cluster"`, `"machine"` and `"domain"` include them, and `disk = "old"` counts them toward the minority. | `campaigns/site-outage.toml`, a second campaign with old disks, a scenario for the second case |
-| 6 | `control/src/rebuild/`, `operator/src/{placement,status,resumption,machines}.rs` | Agents place witnesses, replace a silent one, and move them for a drain. `cluster status` names a shard without them. `resume` and `force-start` ignore them. | The simulation of agents |
-| 7 | `control/src/control_core.rs`, `CHANGELOG.md` | **Upgrade.** An existing cluster starts with today's rule. Its agents see shards with fewer witnesses than the machines allow, and add both as learners and promote them in one joint change, which is the model's "none to two". Nothing is converted and no operator is needed. | A cluster that `122832d0` wrote survives the site outage after its upgrade |
-| 8 | `store/src/store/watermark.rs`, `consensus/src/follower.rs` | A follower reports its first flush too, so that the witness's write overlaps the watermark. Not measured. The row for log witnesses with two writes has the same two writes in turn. | The nightly's stall and latency |
+- The recorded position proves nothing. If one of its two replicas returns old before the commit, the shard may rightly continue without that entry.
+- The witness keeps the frontier with the highest LSN of an era, not the highest position, so the restored leader's own records do not erase the evidence.
+- That leader sends no frontier. Otherwise the current disks would lack one of its entries when the operator puts them back, and would look restored.
 
-If position witnesses prove too slow on slow disks, log witnesses need only another step 2 and the supply of entries.
+The three bugs remain for shards without witnesses, which includes their reproducers, and for a rollback that includes every witness. A witness that is absent at the restart
+reveals the loss only when it returns, and the shard serves until then.
+
+## What remains
+
+- No model has eras together with witnesses, or the frontier. The simulator and `scenarios/witnesses/` cover both.
+- A shard gives up on witnesses after 127 of them, because an index is never used twice. Reuse would need a generation in the cluster map and in the record.
+- A witness has no start record. With one, its answer could show that a shard's history is current although one replica is absent and another is a copy. Such a shard now
+  waits for the other shards, and begins an era.
+- If position witnesses prove too slow on slow disks, log witnesses need another record and the supply of entries.

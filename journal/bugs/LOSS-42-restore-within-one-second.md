@@ -12,5 +12,5 @@ filesystem whose clock is 5 s behind fail if the wait is computed from the serve
 
 **Cost.** On such a filesystem, every start but the first takes 1 s longer.
 
-**Open.** No wait covers a filesystem's clock that is set back, so that the restore falls into the second of the copied start. In the expected
+**Open** unless a [witness](../availability.md#detection-of-restores) was not restored, whose evidence needs no start record. No wait covers a filesystem's clock that is set back, so that the restore falls into the second of the copied start. In the expected
 failure tests/reproducers/store/restore-after-clock-step-keeps-matching-record.py, `debugfs` sets that time instead of the host's clock. The inode's generation number would tell the files apart, and was not tried.

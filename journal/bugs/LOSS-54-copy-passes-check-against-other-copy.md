@@ -16,6 +16,9 @@ Tentative answers suffice to give final ones, so shards that are all restored do
 **Cost.** A new wire message. Shards that start on copies together, as after an upgrade, need one more message each.
 They all wait while one of them has a rollback.
 
-**Open.** Three restored shards in a chain of witnesses can still miss a loss: the first keeps the final answer of the second,
+**With witnesses.** Each shard learns of its rollback from its own [witnesses](../availability.md#detection-of-restores), before it answers any peer
+finally. `scenarios/witnesses/chain-of-copies.scenario` tests that.
+
+**Open.** Without them, three restored shards in a chain can still miss a loss: the first keeps the final answer of the second,
 which learns of its own rollback only when the third has its current disks back.
 A reviewer reproduced that on four shards: `tests/reproducers/store/copy-serves-behind-chain-of-copies.py` is an expected failure.
