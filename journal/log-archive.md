@@ -15,8 +15,11 @@ load. A follower that paused for 2 s at 105,000 creates/s began three snapshots 
 | Throttling mutations | A follower on a slow link would slow its healthy shard without end. |
 | **An archive in free space** | Chosen. The ring and recovery stay as they are, and a healthy shard writes nothing to it. |
 
-The archive is not durable. Followers keep none either, so a new leader can serve only its retained log. Both could be added: the
-manifest would name the segments, and appends would tell followers what to retain. That is what HANG-28 needs.
+The archive is not durable. For that, the manifest would have to name the segments.
+
+At first followers kept none, so a new leader could serve only its retained log. At 80,000 operations/s on a shard that is about two seconds,
+and the alternative is a snapshot of 12 GB. Each append now carries the leader's bound, and followers retain the same entries. The bound also
+tells a new leader how far an absent member had got. Before, it assumed nothing, and wrote all entries that left its log during an outage to the archive.
 
 ## What is kept
 

@@ -191,6 +191,8 @@ pub struct Append {
     pub is_history_current: bool,
     /// Of the entries up to `previous`, until the receiver has acknowledged any.
     pub samples: Vec<EntrySample>,
+    /// A member may lack the entries above this LSN. The receiver keeps them, in case it becomes the leader.
+    pub retained_lsn: Option<Lsn>,
 }
 
 /// Reveals two logs that have different entries at one position.

@@ -478,11 +478,17 @@ impl Leader {
                 peer.snapshot_lsn.is_some() || !peer_fullness.is_low_on_space(peer.index);
             peer.snapshot.is_some() || has_space && !raft.needs_snapshot(peer.index)
         });
-        let get_end = |peer: &Peer| {
-            raft.get_acknowledged_lsn(peer.index).max(peer.snapshot_lsn.unwrap_or_default())
+        // An earlier bound, which may be from the previous leader, covers the peers that have not answered since.
+        let earlier_lsn = raft.store().log_retention().preferred.unwrap_or_default();
+        let get_end = |peer: &Peer| match (raft.get_acknowledged_lsn(peer.index), peer.snapshot_lsn)
+        {
+            (Lsn(0), None) => earlier_lsn,
+            (lsn, snapshot_lsn) => lsn.max(snapshot_lsn.unwrap_or_default()),
         };
+        // The next leader may have to send entries to this replica.
+        let flushed_lsn = *raft.flushed_lsn();
         let retention = LogRetention {
-            preferred: peers.clone().map(get_end).min(),
+            preferred: peers.clone().map(get_end).min().map(|lsn| lsn.min(flushed_lsn)),
             required: peers.filter(|peer| peer.snapshot_lsn.is_some()).map(get_end).min(),
         };
         raft.store_mut().set_log_retention(retention);

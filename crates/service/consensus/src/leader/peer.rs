@@ -126,6 +126,7 @@ impl Peer {
                 } else {
                     sample_log(context, slice.previous.lsn)
                 },
+                retained_lsn: context.raft.store().log_retention().preferred,
             };
             context.send_message(self.index, ConsensusMessage::Append(append));
         }

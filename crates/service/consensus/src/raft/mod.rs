@@ -222,7 +222,8 @@ impl Raft {
         if self.role == StateRole::Leader {
             self.peers.clear();
             self.store.discard_proposals();
-            self.store.set_log_retention(LogRetention::default());
+            self.store
+                .set_log_retention(LogRetention { required: None, ..self.store.log_retention() });
         }
         (self.role, self.leader) = (StateRole::Follower, None);
     }
@@ -285,7 +286,8 @@ impl Raft {
 
     /// Requires that `append` is of the current term and that this replica follows its sender.
     pub fn handle_append(&mut self, append: Append) -> AppendOutcome {
-        let Append { previous, entries, frontier, .. } = append;
+        let Append { previous, entries, frontier, retained_lsn, .. } = append;
+        self.store.set_log_retention(LogRetention { preferred: retained_lsn, required: None });
         if previous.lsn < self.committed {
             return AppendOutcome::Matched(self.committed);
         }

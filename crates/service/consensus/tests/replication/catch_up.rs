@@ -1,4 +1,4 @@
-//! The role of a voter between the installation of a snapshot and the end of the leader's backlog.
+//! How a voter that lags beyond the retained log catches up.
 
 use flushline_drive::Latency;
 use flushline_protocol::Role;
@@ -32,4 +32,29 @@ fn follower_needs_no_second_snapshot_after_a_leader_restart() {
     cluster.start_all();
     cluster.check_convergence();
     assert_eq!(cluster.get_sent_count("snapshot-chunk"), chunk_count);
+}
+
+#[test]
+fn new_leader_sends_the_entries_that_it_has_archived_as_a_follower() {
+    // The first limit is below the entries of the absence, and shows that the log alone does not suffice.
+    for (archived_log_bytes, expects_snapshot) in [(0, true), (1 << 20, false)] {
+        let mut cluster = Cluster::new(5, 5, 10_000);
+        for index in 0..5 {
+            cluster.power_off(index);
+            cluster.replicas[index].config.store.archived_log_bytes = archived_log_bytes;
+        }
+        cluster.start_all();
+        let leader = cluster.wait_for_leader();
+        cluster.load_interval = Some(millis(2));
+        cluster.run_for(millis(200));
+        let follower = (leader + 1) % 5;
+        cluster.power_off(follower);
+        cluster.run_for(millis(1000));
+        cluster.power_off(leader);
+        cluster.wait_for_leader();
+        let chunk_count = cluster.get_sent_count("snapshot-chunk");
+        cluster.start_all();
+        cluster.check_convergence();
+        assert_eq!(cluster.get_sent_count("snapshot-chunk") > chunk_count, expects_snapshot);
+    }
 }

@@ -109,6 +109,7 @@ impl MessageGenerator<'_> {
                     is_repairing: flag,
                     is_history_current: flag,
                     samples: Vec::new(),
+                    retained_lsn: flag.then_some(lsn),
                 })
             }
         }

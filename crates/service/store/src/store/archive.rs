@@ -1,7 +1,7 @@
 //! The entries that the log has dropped, but that a member of the shard still needs.
 //!
 //! The log's ring lasts less than a second at full load, and a pause or a snapshot transfer takes longer.
-//! So a leader writes those entries to free space, in *segments*. No manifest names a segment, so it
+//! So the other replicas write those entries to free space, in *segments*. No manifest names a segment, so it
 //! needs no flush, and a restart frees it. While space is scarce the entries stay in memory.
 
 use std::collections::VecDeque;
@@ -170,6 +170,10 @@ impl Store {
     pub fn set_log_retention(&mut self, retention: LogRetention) {
         self.archive.retention = retention;
         self.archive.drop_up_to(self.archive.find_retained_lsn().unwrap_or(Lsn(u64::MAX)));
+    }
+
+    pub fn log_retention(&self) -> LogRetention {
+        self.archive.retention
     }
 
     /// The position before the first entry that [`Self::read_entries_after`] can return.
