@@ -1,5 +1,5 @@
 //! Runs the commands of a [`FileDevice`] on a bounded set of threads, so that an event loop never
-//! blocks. Reads, writes and flushes have separate queues: neither waits for an `fdatasync`. Buffered
+//! blocks. Reads, writes and flushes have separate queues: neither waits for an `fdatasync`. Ordinary
 //! reads use a [`RingReader`] if the kernel allows it.
 //!
 //! The queues hold only the commands that the caller has in flight; the caller bounds those.
@@ -40,7 +40,7 @@ pub trait AsyncDevice: AsFd {
 /// Dropping it waits for the commands in flight and then releases the file lock.
 pub struct AsyncFileDevice {
     shared: Arc<Shared>,
-    /// The first buffered read sets it. `None` leaves those reads to `read_pool`.
+    /// The first ordinary read sets it. `None` leaves those reads to `read_pool`.
     ring_reader: OnceCell<Option<RingReader>>,
     read_pool: Pool,
     write_pool: Pool,
@@ -90,7 +90,7 @@ impl AsyncFileDevice {
         Self { ring_reader: None.into(), ..self }
     }
 
-    /// Removes the valid buffered reads from `requests`, unless the kernel forbids `io_uring`.
+    /// Removes the valid ordinary reads from `requests`, unless the kernel forbids `io_uring`.
     fn submit_ring_reads(&self, requests: &mut Vec<IoRequest>) {
         let Shared { device, completions } = &*self.shared;
         let to_read = |request: &IoRequest| match request.command {
@@ -101,7 +101,13 @@ impl AsyncFileDevice {
             }
             _ => None,
         };
-        let start_reader = || RingReader::start(device.reopen_unlocked()?, Arc::clone(completions));
+        let start_reader = || {
+            RingReader::start(
+                device.reopen_unlocked()?,
+                device.clone_direct_file(),
+                Arc::clone(completions),
+            )
+        };
         if requests.iter().any(|request| to_read(request).is_some())
             && let Some(reader) = self.ring_reader.get_or_init(|| start_reader().ok())
         {

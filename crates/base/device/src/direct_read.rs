@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rustix::fs::{Advice, OFlags, fadvise};
 
 /// `O_DIRECT` needs an offset, a length and an address that are multiples of the logical block size.
-const ALIGNMENT_BYTES: usize = 4096;
+pub const ALIGNMENT_BYTES: usize = 4096;
 /// The most bytes that aligning all three adds to a buffer.
 pub const MAX_PADDING_BYTES: usize = 3 * ALIGNMENT_BYTES;
 
@@ -27,6 +27,10 @@ impl DirectReader {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(Self { file: None }),
             result => Ok(Self { file: Some(result?) }),
         }
+    }
+
+    pub fn get_file(&self) -> Option<&File> {
+        self.file.as_ref()
     }
 
     /// If the filesystem refuses the direct read, evicts the range from the page cache and reads it

@@ -93,6 +93,11 @@ impl FileDevice {
         disable_read_ahead(&file).map(|()| file)
     }
 
+    /// Returns `None` if the filesystem does not support `O_DIRECT`. The result holds no lock.
+    pub(crate) fn clone_direct_file(&self) -> Option<File> {
+        self.direct_reader.get_file()?.try_clone().ok()
+    }
+
     /// A read returns its data in the allocation of `buffer`, which must be empty.
     pub(crate) fn execute_with_buffer(
         &self,

@@ -6,6 +6,7 @@ mod device;
 mod direct_read;
 mod file;
 
+mod page_cache;
 mod ring_reader;
 
 pub use async_file::{AsyncDevice, AsyncFileDevice};

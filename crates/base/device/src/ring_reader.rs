@@ -1,4 +1,4 @@
-//! Serves the buffered reads of a file through `io_uring`, on one thread.
+//! Serves the ordinary reads of a file through `io_uring`, on one thread.
 //!
 //! A thread per read costs two wakeups and one notification of the device for each. Here a batch shares
 //! them. The submitter cannot own the ring, because starting a read that misses the page cache takes the
@@ -18,6 +18,8 @@ use rustix::io::Errno;
 use slab::Slab;
 
 use crate::batch_queue::BatchQueue;
+use crate::direct_read::ALIGNMENT_BYTES;
+use crate::page_cache::{AdmissionPolicy, MAX_DIRECT_BYTES};
 use crate::{IoCompletion, IoId};
 
 /// The most reads in the kernel. A disk reaches its full rate at about a quarter of this.
@@ -46,11 +48,20 @@ struct ActiveRead {
     request: ReadRequest,
     /// The bytes read so far. The kernel owns the spare capacity.
     buffer: Vec<u8>,
+    /// Present while the read is direct. The kernel then owns this instead.
+    direct_buffer: Option<Box<DirectBuffer>>,
 }
+
+#[repr(align(4096))]
+struct DirectBuffer([u8; MAX_DIRECT_BYTES]);
 
 struct Worker {
     ring: IoUring,
     file: File,
+    direct_file: Option<File>,
+    admission_policy: AdmissionPolicy,
+    /// Reused, because new pages are expensive.
+    direct_buffers: Vec<Box<DirectBuffer>>,
     requests: Arc<BatchQueue<Option<ReadRequest>>>,
     completions: Arc<BatchQueue<IoCompletion>>,
     queued_reads: VecDeque<Option<ReadRequest>>,
@@ -60,8 +71,12 @@ struct Worker {
 impl RingReader {
     /// Fails before Linux 6.1, and where `io_uring` is forbidden, as in most containers.
     ///
-    /// The kernel may release `file` only some time after the process has ended, so it must hold no lock.
-    pub fn start(file: File, completions: Arc<BatchQueue<IoCompletion>>) -> io::Result<Self> {
+    /// The kernel may release the files only some time after the process has ended, so they must hold no lock.
+    pub fn start(
+        file: File,
+        direct_file: Option<File>,
+        completions: Arc<BatchQueue<IoCompletion>>,
+    ) -> io::Result<Self> {
         let requests = Arc::new(BatchQueue::new()?);
         let (worker_requests, (sender, receiver)) = (Arc::clone(&requests), mpsc::channel());
         let thread = std::thread::Builder::new().name("disk-ring".into()).spawn(move || {
@@ -71,10 +86,18 @@ impl RingReader {
             match ring {
                 Ok(ring) => {
                     _ = sender.send(Ok(()));
-                    let (queued_reads, active_reads) = Default::default();
-                    let requests = worker_requests;
-                    Worker { ring, file, requests, completions, queued_reads, active_reads }
-                        .serve_requests();
+                    let worker = Worker {
+                        ring,
+                        file,
+                        direct_file,
+                        admission_policy: AdmissionPolicy::default(),
+                        direct_buffers: Vec::new(),
+                        requests: worker_requests,
+                        completions,
+                        queued_reads: VecDeque::new(),
+                        active_reads: Slab::new(),
+                    };
+                    worker.serve_requests();
                 }
                 Err(error) => _ = sender.send(Err(error)),
             }
@@ -118,9 +141,7 @@ impl Worker {
             while self.active_reads.len() < MAX_ACTIVE_READS
                 && let Some(Some(request)) = self.queued_reads.pop_front_if(|next| next.is_some())
             {
-                let buffer = Vec::with_capacity(request.length as usize);
-                let key = self.active_reads.insert(ActiveRead { request, buffer });
-                self.read_remainder(key);
+                self.start_read(request);
             }
         }
     }
@@ -146,8 +167,27 @@ impl Worker {
         self.push_entry(&opcode::PollAdd::new(fd, flags).build().user_data(REQUESTS_USER_DATA));
     }
 
+    fn start_read(&mut self, request: ReadRequest) {
+        let range = request.offset..request.offset + u64::from(request.length);
+        let buffer = Vec::with_capacity(request.length as usize);
+        let key = self.active_reads.insert(ActiveRead { request, buffer, direct_buffer: None });
+        if let Some(file) = &self.direct_file
+            && let Some(range) = self.admission_policy.select_direct_range(&self.file, range)
+        {
+            let allocate_buffer = || Box::new(DirectBuffer([0; MAX_DIRECT_BYTES]));
+            let buffer = self.direct_buffers.pop().unwrap_or_else(allocate_buffer);
+            let buffer = self.active_reads[key].direct_buffer.insert(buffer);
+            let buffer = &mut buffer.0[..(range.end - range.start) as usize];
+            let read =
+                opcode::Read::new(Fd(file.as_raw_fd()), buffer.as_mut_ptr(), buffer.len() as u32);
+            self.push_entry(&read.offset(range.start).build().user_data(key as u64));
+        } else {
+            self.read_remainder(key);
+        }
+    }
+
     fn read_remainder(&mut self, key: usize) {
-        let ActiveRead { request, buffer } = &mut self.active_reads[key];
+        let ActiveRead { request, buffer, .. } = &mut self.active_reads[key];
         let (fd, read_bytes) = (Fd(self.file.as_raw_fd()), buffer.len() as u32);
         let address = buffer.spare_capacity_mut().as_mut_ptr().cast();
         let read = opcode::Read::new(fd, address, request.length - read_bytes)
@@ -157,7 +197,7 @@ impl Worker {
 
     fn push_entry(&mut self, entry: &squeue::Entry) {
         #[expect(unsafe_code)]
-        // SAFETY: the only memory that an entry names is the spare capacity of a buffer in `active_reads`.
+        // SAFETY: the only memory that an entry names is a buffer of one of `active_reads`.
         // That is neither used nor freed before the entry's result has arrived, not even by `drop`.
         let result = unsafe { self.ring.submission().push(entry) };
         result.expect("the queue has one entry for each active read, and one for the poll");
@@ -165,9 +205,19 @@ impl Worker {
 
     /// `result` is a byte count or a negated error number. Returns `None` if the read continues.
     fn handle_result(&mut self, key: usize, result: i32) -> Option<IoCompletion> {
-        let ActiveRead { request, buffer } = &mut self.active_reads[key];
-        let error = match result {
-            1.. => {
+        let ActiveRead { request, buffer, direct_buffer } = &mut self.active_reads[key];
+        let error = match (direct_buffer.take(), result) {
+            // After a failure, a buffered read decides.
+            (Some(direct_buffer), _) => {
+                let data = &direct_buffer.0[..result.max(0) as usize];
+                let start = request.offset as usize % ALIGNMENT_BYTES;
+                buffer.extend_from_slice(
+                    data.get(start..start + request.length as usize).unwrap_or(&[]),
+                );
+                self.direct_buffers.push(direct_buffer);
+                None
+            }
+            (None, 1..) => {
                 #[expect(unsafe_code)]
                 // SAFETY: the kernel has initialized `result` bytes at the start of the spare capacity.
                 unsafe {
@@ -175,15 +225,15 @@ impl Worker {
                 };
                 None
             }
-            0 => Some(io::ErrorKind::UnexpectedEof.into()),
-            _ => Some(io::Error::from_raw_os_error(-result))
+            (None, 0) => Some(io::ErrorKind::UnexpectedEof.into()),
+            (None, _) => Some(io::Error::from_raw_os_error(-result))
                 .filter(|error| error.kind() != io::ErrorKind::Interrupted),
         };
         if error.is_none() && buffer.len() < request.length as usize {
             self.read_remainder(key);
             return None;
         }
-        let ActiveRead { request, buffer } = self.active_reads.remove(key);
+        let ActiveRead { request, buffer, .. } = self.active_reads.remove(key);
         let result = error.map_or_else(|| Ok(buffer.into()), |error| Err(error.into()));
         Some(IoCompletion { id: request.id, result })
     }
