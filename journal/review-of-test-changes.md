@@ -173,3 +173,10 @@ These changes came with the [placement of witnesses](witness-placement.md).
 | `faults_hit_whole_machines_and_domains_and_the_leaders_return` expects 2 and 4 witnesses beside the 3 and 6 replicas of a machine and a domain. | Not yet checked by a second reader. |
 | Fifteen scripts pass `--max-witnesses 0`, which gives them the cluster that they had before. Each needs a spare machine without a server or a disk, a shard that only `cluster resume` starts, or the cluster of an earlier release. | Not yet checked by a second reader. `grep -rl max-witnesses tests/reproducers` lists them. |
 | HANG-60's script passes `--max-witnesses 0` too. It kills two of four machines at once, one of them without a replica, and expects the shard to serve. | Not yet checked by a second reader. **The promise has changed:** by default that machine now has the sole witness, so the shard stops until one returns or `cluster resume` runs. |
+
+These changes came with [the archive on followers](log-archive.md).
+
+| Change | Finding |
+|---|---|
+| The golden lines of `Append` have its new last field, within wire version 5. | Not yet checked by a second reader. |
+| Tests and examples call `append_range` and `apply_range` instead of the removed wrappers for one entry. The test of resident tables no longer seeks, because they have no seek of their own, and also uses equal hashes. | Not yet checked by a second reader. |
