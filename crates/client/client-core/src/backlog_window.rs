@@ -14,9 +14,10 @@ const MIN_AGE: Duration = Duration::from_millis(30);
 const INITIAL_FRACTION: f64 = 0.25;
 /// So a large backlog soon goes first again.
 const DOUBLING_TIME: Duration = Duration::from_millis(400);
-/// The window keeps its size at this grant, which a leader gives at a queue delay of 11 ms. An idle leader
-/// doubles it in each round trip.
-const NEUTRAL_PERCENT: f64 = 80.0;
+/// An idle leader doubles the window in each round trip. A leader stays busy only if its queue is as long as the rest
+/// of a round trip, so the window keeps its size at that queue delay, within these bounds. Each has its grant.
+const MIN_NEUTRAL_DELAY: (Duration, f64) = (Duration::from_millis(11), 80.0);
+const MAX_NEUTRAL_DELAY: (Duration, f64) = (Duration::from_millis(50), 33.0);
 /// A process whose window would be less than one request starts late, in one of so many time slots.
 const SLOT_TIME: Duration = Duration::from_millis(10);
 
@@ -41,10 +42,16 @@ impl BacklogWindow {
         self.granted_size = self.initial_size;
     }
 
-    /// `grant` is that of an answer to a request of the backlog.
-    pub(crate) fn apply_grant(&mut self, grant: CreditGrant) {
+    /// `grant` is that of an answer to a request of the backlog, and `round_trip` the smoothed time to an answer.
+    pub(crate) fn apply_grant(&mut self, grant: CreditGrant, round_trip: Duration) {
+        let [(min_delay, max_percent), (max_delay, min_percent)] =
+            [MIN_NEUTRAL_DELAY, MAX_NEUTRAL_DELAY];
+        let queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
+        let neutral_delay = round_trip.saturating_sub(queue_delay).clamp(min_delay, max_delay);
+        let fraction = (neutral_delay - min_delay).div_duration_f64(max_delay - min_delay);
+        let neutral_percent = max_percent - fraction * (max_percent - min_percent);
         let change =
-            (f64::from(grant.change_percent) - NEUTRAL_PERCENT) / (100.0 - NEUTRAL_PERCENT);
+            (f64::from(grant.change_percent) - neutral_percent) / (100.0 - neutral_percent);
         self.granted_size = (self.granted_size + change.clamp(-0.5, 1.0)).max(self.initial_size);
     }
 

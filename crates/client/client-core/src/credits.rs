@@ -194,9 +194,14 @@ impl Credits {
 
     /// Each round trip adds one credit to the grants, so that competing clients converge on equal shares.
     #[inline]
-    pub(crate) fn apply_grant(&mut self, grant: CreditGrant, is_backlog: bool) {
+    pub(crate) fn apply_grant(
+        &mut self,
+        grant: CreditGrant,
+        is_backlog: bool,
+        round_trip: Duration,
+    ) {
         if is_backlog {
-            self.backlog.apply_grant(grant);
+            self.backlog.apply_grant(grant, round_trip);
         }
         let change = f64::from(grant.change_percent) / 100.0 + 1.0 / self.granted_count;
         if change < 0.0 || self.granted_count < MAX_UNUSED_FACTOR * f64::from(self.used_count) {

@@ -194,9 +194,11 @@ impl LeaderTracker {
         count <= MAX_SILENT_RETRANSMISSIONS
     }
 
-    pub(crate) fn record_latency(&mut self, latency: Duration) {
+    /// Returns the smoothed latency.
+    pub(crate) fn record_latency(&mut self, latency: Duration) -> Duration {
         self.latency_ns =
             (3 * self.latency_ns + latency.min(MAX_LATENCY_SAMPLE).as_nanos() as u64) / 4;
+        Duration::from_nanos(self.latency_ns)
     }
 
     /// Returns how long an answer may take without any fault. Every timeout adds it.

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-const MAX_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_INTERVAL: Duration = Duration::from_millis(4);
 /// The arrivals per second from which on the interval may be `MAX_INTERVAL`.
-const FULL_RATE: f64 = 60_000.0;
+const FULL_RATE: f64 = 80_000.0;
 /// A larger write saves little more.
 const REQUESTS_PER_WRITE: f64 = 32.0;
 /// An interval with fewer arrivals saves less than its timer costs.
@@ -25,9 +25,9 @@ pub(crate) fn compute_poll_interval(ops_per_s: f64, shard_count: u64) -> Duratio
 fn only_a_high_rate_gets_an_interval() {
     for (ops_per_s, shard_count, expected_us) in [
         (0.0, 16, 0),
-        (10_000.0, 16, 0),
-        (15_000.0, 16, 500),
-        (80_000.0, 16, 2000),
+        (8000.0, 16, 0),
+        (10_000.0, 16, 500),
+        (80_000.0, 16, 4000),
         (64_000.0, 1, 500),
     ] {
         assert_eq!(compute_poll_interval(ops_per_s, shard_count).as_micros(), expected_us);

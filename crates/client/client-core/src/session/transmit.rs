@@ -93,9 +93,9 @@ impl<T> PendingOperation<T> {
             }
         }
         if let CreditState::Held { is_backlog } = self.credit {
-            leader.record_latency(latency);
+            let round_trip = leader.record_latency(latency);
             shared.update_credits(self.parameters.shard, |credits| {
-                credits.apply_grant(grant, is_backlog)
+                credits.apply_grant(grant, is_backlog, round_trip)
             });
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use flushline_client_core::{ConnectionGroup, Failure};
-use flushline_protocol::{ClientId, Durability, Request, ShardId};
+use flushline_protocol::{ClientId, CreditGrant, Durability, Request, ShardId};
 
 use crate::fixture::*;
 
@@ -69,6 +69,26 @@ fn an_outage_costs_few_messages_and_the_new_leader_gets_each_call_once() {
         // The leader's grants double the credits in each round trip.
         assert!(round_sizes.is_sorted_by(|size, next| *next <= 2 * size + 1), "{round_sizes:?}");
         assert!(round_sizes.len() <= 15, "{round_sizes:?}");
+    }
+}
+
+#[test]
+fn a_backlog_fills_a_long_round_trip_but_keeps_the_queue_of_a_short_one_short() {
+    for (round_trip_ms, expected_growth) in [(22, 0..=1), (60, 4..=16)] {
+        let mut fixture = build_fixture();
+        fixture.hints[0] = None;
+        (0..5000).for_each(|_| _ = fixture.submit_sync(build_read(0)));
+        fixture.advance_ms(300);
+        fixture.take_all_requests();
+        fixture.announce_leader(0, build_hint(2, 1));
+        fixture.grant = CreditGrant { change_percent: 67, queue_delay_ms: 20 };
+        let round_sizes = [(); 7].map(|()| {
+            let requests = fixture.take_all_requests();
+            fixture.advance_ms(round_trip_ms);
+            requests.iter().for_each(|request| fixture.send_success(request));
+            requests.len()
+        });
+        assert!(expected_growth.contains(&(round_sizes[6] / round_sizes[0])), "{round_sizes:?}");
     }
 }
 
