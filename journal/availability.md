@@ -49,6 +49,7 @@ state: all members lose power, each in turn stays down, and the others must comm
 | Position witnesses: none to two; two to none | 1 | 1 | 1 | 18,866,500; 19,790,575 | |
 | Two to one; one to two | 1 | 1 | 1 | 15,250,486; 15,367,461 | |
 | None to one and back; one to none and back | 1 | 1 | 2 | 4,678,007; 5,171,264 | |
+| One to an excluded replica and back; two to an excluded replica | 1 | 1 | 2; 1 | 3,357,733; 14,579,629 | |
 | `restart_rule.rs`, which has delayed responses: one position witness, with an old replica; with an old witness | 2 | 2 | 0 | 27,162,506; 21,346,406 | |
 | The same with two | 2 | 1 | 0 | 12,369,951; 10,214,970 | |
 | Register, with availability | 1 | 1 | 1 | 605,091 | Yes |

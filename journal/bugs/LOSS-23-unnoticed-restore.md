@@ -18,8 +18,8 @@ and `restored-shard-serves-unnoticed.py` and `restored-cluster-repeats-ids.py` i
 **Cost.** One message, and one entry on the next shard, for each term. A start on copies skips up to 2^39 ids.
 
 **With witnesses.** A [witness](../availability.md#detection-of-restores) keeps the shard's frontier on another machine, so it reveals the rollback of all
-replicas' filesystems and the copy of running disks. `witness_reveals_the_rollback_of_all_replicas_until_an_era_begins` restores the start records
-too, and `scenarios/witnesses/rollback.scenario` follows the operator's steps. The rest of this entry is about shards without such a witness.
+replicas' filesystems and the copy of running disks. `witnesses_reveal_the_rollback_of_all_replicas_with_their_start_records` tests
+that on real processes, and `scenarios/witnesses/rollback.scenario` in the simulator. The rest of this entry is about shards without such a witness.
 
 **Limit.** The rollback of a whole filesystem restores the record with its birth time. Every stored byte then equals that after a
 power loss, so no local fix is possible; `filesystem-rollback-repeats-ids.py` shows it. A copy of a running disk has the recorded id,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::PathBuf;
 
 use serde_json::json;
 
@@ -23,6 +24,33 @@ fn wait_for_witnesses(cluster: &TestCluster, hosts: &[usize]) {
         list_hosts(cluster, "witnesses") == hosts
             && cluster.count_working_witnesses(0) == hosts.len()
     });
+}
+
+fn wait_for_records(cluster: &TestCluster) {
+    wait_until("the witnesses have recorded the log", || {
+        let shard = cluster.get_status()["shards"][0].take();
+        let leader = &shard["replicas"][shard["leader"].as_u64().unwrap_or(0) as usize];
+        shard["witnesses"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|it| it["position"]["lsn"] == leader["executed_lsn"])
+    });
+}
+
+/// Returns the disk of the only member on `machine`.
+fn get_disk_path(agents: &TestAgents, machine: usize) -> PathBuf {
+    let mut entries = agents.get_deployment_path(machine).join("disks").read_dir().unwrap();
+    entries.next().unwrap().unwrap().path()
+}
+
+/// `from` and `to` replace the extension of each path. An existing file is overwritten in place.
+fn copy_files(paths: &[PathBuf], from: &str, to: &str) {
+    for path in paths {
+        let paths = [from, to].map(|extension| path.with_extension(extension));
+        let mut command = std::process::Command::new("cp");
+        assert!(command.arg("--sparse=always").args(paths).status().unwrap().success());
+    }
 }
 
 fn cut_power(agents: &mut TestAgents) {
@@ -112,37 +140,13 @@ fn resume_overrules_the_witnesses_and_reports_what_they_have_recorded() {
     let mut agents = TestAgents::start(5);
     let cluster = agents.start_cluster("--shards 1");
     cluster.run("fs mkdir /kept");
-    let disk_paths = [1, 2].map(|index| {
-        agents
-            .get_deployment_path(index)
-            .join("disks")
-            .read_dir()
-            .unwrap()
-            .next()
-            .unwrap()
-            .unwrap()
-            .path()
-    });
-    let copy_disks = |from: &str, to: &str| {
-        for path in &disk_paths {
-            let paths = [from, to].map(|extension| path.with_extension(extension));
-            let mut command = std::process::Command::new("cp");
-            assert!(command.arg("--sparse=always").args(paths).status().unwrap().success());
-        }
-    };
+    let disk_paths = [1, 2].map(|index| get_disk_path(&agents, index));
+    let copy_disks = |from: &str, to: &str| copy_files(&disk_paths, from, to);
     cluster.run("cluster down");
     copy_disks("disk", "old");
     cluster.run("cluster up");
     cluster.run("fs mkdir /lost");
-    wait_until("the witnesses have recorded the log", || {
-        let shard = cluster.get_status()["shards"][0].take();
-        let leader = &shard["replicas"][shard["leader"].as_u64().unwrap_or(0) as usize];
-        shard["witnesses"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .all(|it| it["position"]["lsn"] == leader["executed_lsn"])
-    });
+    wait_for_records(&cluster);
     cut_power(&mut agents);
     copy_disks("old", "disk");
     (1..5).for_each(|index| agents.restart_agent(index));
@@ -177,4 +181,38 @@ fn shard_resumes_after_losing_a_replica_together_with_its_sole_witness() {
         });
         assert_eq!(cluster.list_names("/"), json!(["kept"]));
     }
+}
+
+/// LOSS-23: the disks and the start records keep their inodes, as in the snapshot of a filesystem.
+#[test]
+fn witnesses_reveal_the_rollback_of_all_replicas_with_their_start_records() {
+    let agents = TestAgents::start(5);
+    let cluster = agents.start_cluster("--shards 1");
+    cluster.run("fs mkdir /kept");
+    cluster.run("cluster down");
+    let disk_paths = [0, 1, 2].map(|machine| get_disk_path(&agents, machine));
+    let record_paths = [0, 1, 2].map(|machine| {
+        agents.get_deployment_path(machine).join(format!("starts/s0r{machine}.toml"))
+    });
+    copy_files(&disk_paths, "disk", "old");
+    record_paths.iter().for_each(|path| fs::hard_link(path, path.with_extension("old")).unwrap());
+    cluster.run("cluster up");
+    // A witness learns of a commit with a later request.
+    for path in ["/lost", "/later"] {
+        cluster.run(&format!("fs mkdir {path}"));
+        wait_for_records(&cluster);
+    }
+    cluster.run("cluster down");
+    copy_files(&disk_paths, "old", "disk");
+    record_paths.iter().for_each(|path| fs::rename(path.with_extension("old"), path).unwrap());
+
+    cluster.build_command("cluster up --timeout 5").output().unwrap();
+    wait_until("the leader reports the rollback", || {
+        let status = cluster.get_status();
+        let mut replicas = status["shards"][0]["replicas"].as_array().unwrap().iter();
+        replicas.any(|replica| replica["rollback"].is_object())
+    });
+    cluster.run("cluster accept-rollback --shard 0 --accept-data-loss");
+    assert_eq!(cluster.list_names("/"), json!(["kept"]));
+    wait_for_witnesses(&cluster, &[3, 4]);
 }
