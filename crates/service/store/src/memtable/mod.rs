@@ -9,7 +9,6 @@
 //! New keys are sorted only when a scan or a checkpoint needs them, and a checkpoint does that on its
 //! own thread. A scan sorts only the keys that start like its own.
 
-mod references;
 mod sort;
 mod sorted_keys;
 mod versions;
@@ -449,7 +448,7 @@ impl Memtable {
             }
             // Otherwise the next scan would wait for the sort of all keys.
             if self.scanned_groups[group] && self.sorted_keys.prefers_insertion(keys.len()) {
-                self.sorted_keys.add_keys(records, &std::mem::take(keys));
+                self.sorted_keys.insert_keys(records, &std::mem::take(keys));
             }
         }
         next
@@ -526,6 +525,10 @@ impl Memtable {
     fn add_sorted_keys(&mut self, keys: &[SortKey]) {
         let horizon = self.index.end_id();
         let records = Records { index: &self.index, open_buffer: &self.open_buffer, horizon };
-        self.sorted_keys.add_keys(records, keys);
+        if self.sorted_keys.prefers_insertion(keys.len()) {
+            self.sorted_keys.insert_keys(records, keys);
+        } else {
+            self.sorted_keys = self.sorted_keys.merge_keys(records, &[keys]);
+        }
     }
 }

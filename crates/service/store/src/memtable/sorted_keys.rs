@@ -2,7 +2,6 @@
 
 use std::cmp::Ordering;
 
-use super::references::References;
 use super::sort::{sort_indexes, sort_prefixes};
 use super::versions::{KeyId, Records};
 use crate::key::KeyPrefix;
@@ -22,8 +21,6 @@ pub struct SortedKeys {
     /// The first key of every leaf but the first.
     separators: Vec<SortKey>,
     key_count: usize,
-    /// The tree holds the codes of the keys instead of their prefixes.
-    references: References,
 }
 
 /// Appends `keys` in order. Reads only the keys whose prefix is not unique, because each is a CPU cache miss.
@@ -54,23 +51,14 @@ impl SortedKeys {
         )
     }
 
-    #[inline]
-    fn encode_key(&self, records: Records, (prefix, id): SortKey) -> SortKey {
-        (self.references.encode_key(prefix, || records.get_key(id)), id)
-    }
-
-    /// Returns a copy that also has the keys of `new_groups`, which must not all be empty. No key may be added to it. The keys of each
+    /// Returns a copy that also has the keys of `new_groups`, which must not all be empty. The keys of each
     /// group must be below those of the next.
     pub fn merge_keys(&self, records: Records, new_groups: &[impl AsRef<[SortKey]>]) -> Self {
         let new_count: usize = new_groups.iter().map(|group| group.as_ref().len()).sum();
         let mut keys = Vec::with_capacity(self.key_count + new_count);
         self.leaves.iter().for_each(|leaf| keys.extend_from_slice(leaf));
         let is_sorted = keys.is_empty();
-        for group in new_groups {
-            let codes =
-                Vec::from_iter(group.as_ref().iter().map(|key| self.encode_key(records, *key)));
-            append_sorted(records, &codes, &mut keys);
-        }
+        new_groups.iter().for_each(|group| append_sorted(records, group.as_ref(), &mut keys));
         if !is_sorted {
             // The sort detects the two ordered parts, and merges them.
             keys.sort_by(|&(prefix, id), &(other, other_id)| {
@@ -80,26 +68,17 @@ impl SortedKeys {
         }
         let leaves = Vec::from_iter(keys.chunks(MAX_LEAF_LENGTH * 3 / 4).map(Vec::from));
         let separators = leaves[1..].iter().map(|leaf| leaf[0]).collect();
-        Self { leaves, separators, key_count: keys.len(), references: self.references.clone() }
+        Self { leaves, separators, key_count: keys.len() }
     }
 
-    /// Whether [`Self::add_keys`] inserts `new_count` keys one by one, instead of rebuilding the tree.
+    /// Whether [`Self::insert_keys`] is cheaper than [`Self::merge_keys`] for `new_count` keys.
     pub fn prefers_insertion(&self, new_count: usize) -> bool {
         new_count <= self.key_count / REBUILD_DIVISOR
     }
 
-    pub fn add_keys(&mut self, records: Records, new_keys: &[SortKey]) {
-        new_keys.iter().for_each(|(_, id)| records.prefetch_key(*id));
-        new_keys.iter().for_each(|(_, id)| self.references.add_key(records.get_key(*id)));
-        if self.prefers_insertion(new_keys.len()) {
-            self.key_count += new_keys.len();
-            new_keys
-                .iter()
-                .for_each(|key| self.insert_key(records, self.encode_key(records, *key)));
-        } else {
-            // Every group has its reference, so more keys may follow.
-            *self = self.merge_keys(records, &[new_keys]);
-        }
+    pub fn insert_keys(&mut self, records: Records, new_keys: &[SortKey]) {
+        self.key_count += new_keys.len();
+        new_keys.iter().for_each(|key| self.insert_key(records, *key));
     }
 
     fn insert_key(&mut self, records: Records, (prefix, id): SortKey) {
@@ -119,11 +98,7 @@ impl SortedKeys {
 
     /// Returns a cursor on the first of `records` whose key is at least `key`.
     pub fn seek<'a>(&'a self, records: Records<'a>, key: &[u8]) -> Option<MemtableCursor<'a>> {
-        let (leaf_index, index) = self.find_position(
-            records,
-            key,
-            self.references.encode_key(KeyPrefix::new(key), || key),
-        );
+        let (leaf_index, index) = self.find_position(records, key, KeyPrefix::new(key));
         let (leaf, later_leaves) = self.leaves[leaf_index..].split_first()?;
         let mut cursor =
             MemtableCursor { records, leaf: &leaf[index..], later_leaves, key: &[], value: None };
