@@ -38,6 +38,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [The store](store.md)
 - [A memtable of versions, and ranges of entries](versioned-memtable.md)
 - [Resident tables, and cheaper merges](resident-tables.md)
+- [Cheaper tables, restarts and bulk loads](cheaper-tables.md), which replaces the resident tables' complete keys
 - [Reads of a cold leader](cold-reads.md)
 - [Detecting gaps in the log](log-watermark.md)
 - [Disk identity](disk-identity.md)

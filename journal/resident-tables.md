@@ -1,5 +1,7 @@
 # Resident tables, and cheaper merges
 
+[cheaper-tables.md](cheaper-tables.md) later replaced the complete keys, and [cold-reads.md](cold-reads.md) the threads.
+
 ## The problem
 
 After the [versioned memtable](versioned-memtable.md), a lookup still spent 8,000 instructions in the runs, and a create 9,000 there and
