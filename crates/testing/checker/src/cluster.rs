@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use flushline_protocol::{ShardId, Timestamp};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Progress;
 use crate::exchange::{Exchange, Scope};
-use crate::execution::{Executor, TransactionMessage};
+use crate::execution::{Executor, Outbox};
 use crate::merge::Batch;
 use crate::partition::END_OF_TIME;
 use crate::shard::{ShardChecker, ShardInput};
@@ -61,18 +62,15 @@ impl Cluster {
             return;
         }
         self.deliver_messages(batches, |shard, batch| shard.inbox.push(batch));
-        let decisions = workers.map_items(&mut self.shards, |shard| shard.process_inbox(horizon));
-        let decisions = self.exchange.send_to_shards(decisions.into_iter().flatten());
-        self.deliver_messages(decisions.unwrap_or_default(), ShardChecker::receive_decision);
-        let retirements = self.shards.iter_mut().flat_map(|shard| shard.retirements.take_outbox());
-        let retirements = self.exchange.send_to_shards(retirements).unwrap_or_default();
-        self.deliver_messages(retirements, |shard, event| shard.retirements.add_event(event));
-
+        self.run_round(
+            workers,
+            |shard| shard.process_inbox(horizon),
+            ShardChecker::add_entry_message,
+        );
         let has_fixed_point = self.exchange_votes(horizon, workers);
         workers.map_items(&mut self.shards, |shard| {
-            shard.retirements.check_events(&mut shard.findings);
             shard.executor.verdicts.is_stopped |= !has_fixed_point;
-            shard.executor.execute_window(workers);
+            shard.execute_window(workers);
         });
         self.finish_window();
     }
@@ -93,26 +91,30 @@ impl Cluster {
     /// Returns whether the votes have reached their fixed point.
     fn exchange_votes(&mut self, horizon: Horizon, workers: &Workers) -> bool {
         let uncertainty = self.clock_uncertainty;
-        self.run_round(workers, |executor| executor.announce_requests(horizon, uncertainty));
-        let has_votes = self.run_round(workers, Executor::cast_votes);
-        let mut has_changes = || {
-            self.run_round(workers, Executor::revise_votes)
-                || self.run_round(workers, Executor::confirm_votes)
+        let mut run_round = |build_messages: &(dyn Fn(&mut Executor) -> Outbox + Sync)| {
+            let receive_and_build = |shard: &mut ShardChecker| {
+                shard.receive_messages();
+                build_messages(&mut shard.executor)
+            };
+            self.run_round(workers, receive_and_build, |shard, it| shard.vote_messages.push(it))
         };
+        run_round(&|executor| executor.announce_requests(horizon, uncertainty));
+        let has_votes = run_round(&Executor::cast_votes);
+        let mut has_changes =
+            || run_round(&Executor::revise_votes) || run_round(&Executor::confirm_votes);
         !has_votes || (0..MAX_VOTE_ROUNDS).any(|_| !has_changes())
     }
 
-    /// Returns whether a shard of any node has sent a message.
-    fn run_round(
+    /// Returns whether a shard of any node has sent a message. `queue_message` runs on one thread for all shards.
+    fn run_round<M: Serialize + DeserializeOwned + Send>(
         &mut self,
         workers: &Workers,
-        build_messages: impl Fn(&mut Executor) -> Vec<(ShardId, TransactionMessage)> + Send + Sync,
+        build_messages: impl Fn(&mut ShardChecker) -> Vec<(ShardId, M)> + Send + Sync,
+        queue_message: impl Fn(&mut ShardChecker, M),
     ) -> bool {
-        let sent = workers.map_items(&mut self.shards, |shard| build_messages(&mut shard.executor));
-        let Some(received) = self.exchange.send_to_shards(sent.into_iter().flatten()) else {
-            return false;
-        };
-        self.deliver_messages(received, |shard, message| shard.executor.receive_message(message));
+        let sent = workers.map_items(&mut self.shards, build_messages).into_iter().flatten();
+        let Some(received) = self.exchange.send_to_shards(sent) else { return false };
+        self.deliver_messages(received, queue_message);
         true
     }
 

@@ -198,6 +198,9 @@ impl Exchange {
     ) -> Option<Vec<(ShardId, M)>> {
         let messages = Vec::from_iter(messages);
         let has_messages = !messages.is_empty();
+        if !self.has_peers() {
+            return has_messages.then_some(messages);
+        }
         let markers = self.list_nodes(Scope::Shards).filter(|_| has_messages);
         let messages =
             messages.into_iter().map(|message| (self.find_node(message.0), Some(message)));

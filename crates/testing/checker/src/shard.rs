@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{
     CommittedLog, Entry, Fingerprint, ForcedStartAudit, ProvisionalSend, ResolutionAudit,
-    ResolutionReport, RetirementAudit, SentFacts, ShardEvent, TransactionAudit,
+    ResolutionReport, RetirementAudit, RetirementEvent, SentFacts, ShardEvent, TransactionAudit,
 };
 use crate::cluster::Horizon;
-use crate::execution::{Executor, ReadBatch, SnapshotAudit, WatchTransition};
+use crate::execution::{Executor, ReadBatch, SnapshotAudit, TransactionMessage, WatchTransition};
 use crate::merge::{Batch, merge_with_prefetch};
 use crate::model::ShardState;
 use crate::request::{ProvisionalResult, Request};
@@ -48,6 +48,14 @@ pub(crate) enum ShardInput {
     ScanDigest(ReplicaId, u64),
 }
 
+/// What a shard tells another about the new entries of its log.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum EntryMessage {
+    /// For each of its participants.
+    Decision(Entry),
+    Retirement(RetirementEvent),
+}
+
 /// Loads the boxes of the next `inputs` of one batch, and then what they point to.
 fn prefetch_inputs(inputs: &[(Timestamp, ShardInput)]) {
     match inputs.get(3) {
@@ -66,10 +74,14 @@ pub(crate) struct ShardChecker {
     /// The batches of one window: those of the shard's replicas and scans, and the router's.
     pub inbox: Vec<Batch<ShardInput>>,
     pub executor: Executor,
-    /// The new prepares, decisions and resolutions.
+    /// The prepares, decisions and resolutions of the window, and then the decisions of other shards.
     transaction_entries: Vec<Entry>,
+    /// Received from other shards, and not yet handled.
+    decisions: Vec<Entry>,
+    retirement_events: Vec<RetirementEvent>,
+    pub vote_messages: Vec<TransactionMessage>,
     pub transactions: TransactionAudit,
-    pub retirements: RetirementAudit,
+    retirements: RetirementAudit,
     pub snapshots: SnapshotAudit,
     resolutions: ResolutionAudit,
     forced_starts: ForcedStartAudit,
@@ -88,6 +100,9 @@ impl ShardChecker {
             transactions: TransactionAudit::new(state.shard, config.shard_count),
             executor: Executor::new(state, config.clock_uncertainty),
             transaction_entries: Vec::new(),
+            decisions: Vec::new(),
+            retirement_events: Vec::new(),
+            vote_messages: Vec::new(),
             findings: Findings::default(),
             log: CommittedLog::default(),
             scans: BTreeMap::new(),
@@ -104,9 +119,7 @@ impl ShardChecker {
         self.executor.model.state.shard
     }
 
-    /// Returns each new decision for each of its participants.
-    pub fn process_inbox(&mut self, horizon: Horizon) -> Vec<(ShardId, Entry)> {
-        self.resolutions.forget_resolved_prepares();
+    pub fn process_inbox(&mut self, horizon: Horizon) -> Vec<(ShardId, EntryMessage)> {
         let mut inbox = std::mem::take(&mut self.inbox);
         merge_with_prefetch(&mut inbox, prefetch_inputs, |time, input| {
             self.handle_input(time, input)
@@ -116,23 +129,51 @@ impl ShardChecker {
         for scan in self.scans.values_mut() {
             scan.compare_events(&self.executor);
         }
-        let mut decisions = Vec::new();
-        for entry in self.transaction_entries.drain(..) {
+        let mut messages = Vec::new();
+        for entry in &self.transaction_entries {
             if let EntryLabel::Decided { prepares, .. } = &entry.label {
                 let others = prepares.iter().filter(|prepare| prepare.shard != entry.replica.shard);
-                decisions.extend(others.map(|prepare| (prepare.shard, entry.clone())));
-                self.executor.add_decision(&entry);
+                messages.extend(others.map(|it| (it.shard, EntryMessage::Decision(entry.clone()))));
+                self.executor.add_decision(entry);
             }
-            self.retirements.send_entry(&entry);
-            self.transactions.add_entry(entry);
+            self.retirements.send_entry(entry);
         }
-        decisions
+        let retirements = self.retirements.take_outbox().into_iter();
+        messages.extend(retirements.map(|(shard, event)| (shard, EntryMessage::Retirement(event))));
+        messages
     }
 
-    pub fn receive_decision(&mut self, decision: Entry) {
-        self.resolutions.add_decision(self.get_id(), &decision, &mut self.findings);
-        self.executor.add_decision(&decision);
-        self.transactions.add_entry(decision);
+    pub fn add_entry_message(&mut self, message: EntryMessage) {
+        match message {
+            EntryMessage::Decision(decision) => self.decisions.push(decision),
+            EntryMessage::Retirement(event) => self.retirement_events.push(event),
+        }
+    }
+
+    /// Handles the queued messages that the next votes depend on.
+    pub fn receive_messages(&mut self) {
+        self.decisions.iter().for_each(|decision| self.executor.add_decision(decision));
+        self.transaction_entries.append(&mut self.decisions);
+        self.vote_messages.drain(..).for_each(|message| self.executor.receive_message(message));
+    }
+
+    /// Re-executes the window while another thread audits its transactions.
+    pub fn execute_window(&mut self, workers: &Workers) {
+        self.receive_messages();
+        let shard = self.get_id();
+        let Self { executor, resolutions, retirements, findings, .. } = self;
+        let mut audit_transactions = || {
+            for entry in self.transaction_entries.drain(..) {
+                if entry.replica.shard != shard {
+                    resolutions.add_decision(shard, &entry, findings);
+                }
+                self.transactions.add_entry(entry);
+            }
+            resolutions.forget_resolved_prepares();
+            self.retirement_events.drain(..).for_each(|event| retirements.add_event(event));
+            retirements.check_events(findings);
+        };
+        workers.run_tasks([&mut || executor.execute_window(workers), &mut audit_transactions]);
     }
 
     pub fn stop_execution(&mut self) {

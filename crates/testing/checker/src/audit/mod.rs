@@ -27,7 +27,7 @@ pub(crate) use self::membership::is_witness_index;
 pub(crate) use self::output::ProvisionalSend;
 pub(crate) use self::replica::{AuditEvent, AuditSummary, ClusterEvent, ReplicaAudit, ShardEvent};
 pub(crate) use self::resolutions::{ResolutionAudit, ResolutionReport};
-pub(crate) use self::retirements::RetirementAudit;
+pub(crate) use self::retirements::{RetirementAudit, RetirementEvent};
 pub(crate) use self::transactions::TransactionAudit;
 pub use disk::{DiskVerifier, find_flushed_positions};
 pub(crate) use forced_starts::ForcedStartAudit;

@@ -119,6 +119,11 @@ impl ResolutionAudit {
 
     /// Call it between windows, once the decisions of the last one have arrived.
     pub fn forget_resolved_prepares(&mut self) {
+        // The visit of `recent` then costs a constant per removed item.
+        let tracked_count = self.recent.len() + self.unresolved.len();
+        if self.deciding_shards.len() + self.passing_reports.len() <= 2 * tracked_count {
+            return;
+        }
         let recent = self.recent.iter().map(|(prepare, ..)| prepare);
         let tracked = FxHashSet::from_iter(recent.chain(self.unresolved.values()));
         let is_kept =

@@ -29,4 +29,4 @@ pub(crate) use self::executor::Executor;
 pub(crate) use self::notices::subscriptions::WatchTransition;
 pub(crate) use self::reads::batch::ReadBatch;
 pub(crate) use self::reads::snapshots::SnapshotAudit;
-pub(crate) use self::transactions::votes::TransactionMessage;
+pub(crate) use self::transactions::votes::{Outbox, TransactionMessage};
