@@ -253,7 +253,7 @@ impl ShardChecker {
                 self.resolutions.add_entry(&entry);
                 self.transaction_entries.push(entry.clone());
             }
-            self.executor.log.entries.push_back(entry);
+            self.executor.add_entry(entry);
         });
         self.executor.verdicts.is_stopped |= self.log.is_divergent;
     }
@@ -282,8 +282,8 @@ impl ShardChecker {
                 self.executor.dependencies.add_provisional_send(position, send);
             }
             ShardEvent::UnverifiedSent(send) => {
-                let find_request = |id| self.executor.find_request(id);
-                send.check_position(time, replica, &self.log, find_request, &mut self.findings);
+                let Self { executor, log, findings, .. } = self;
+                send.check_position(time, replica, log, |id| executor.find_request(id), findings);
             }
             ShardEvent::StartedLeading { term, process_number } => {
                 // A replica may record the first entry of its term before it calls itself the leader.

@@ -29,7 +29,7 @@ impl UnverifiedSend {
         time: Timestamp,
         replica: ReplicaId,
         log: &CommittedLog,
-        find_request: impl Fn(RequestId) -> Option<&'a Request>,
+        find_request: impl FnOnce(RequestId) -> Option<&'a Request>,
         findings: &mut Findings,
     ) {
         let Self { sent, answers_read, position, frontier, mut evidence } = self;

@@ -83,7 +83,7 @@ impl Executor {
             sessions: SessionAudit::default(),
             cuts: Cuts::default(),
             facts: BTreeMap::new(),
-            mutations: Mutations::default(),
+            mutations: Mutations::new(spill.clone()),
             prepares: FxHashMap::default(),
             conflicts: ConflictAudit::new(spill.clone()),
             lookahead: Lookahead::default(),
@@ -139,6 +139,7 @@ impl Executor {
             Some((time, _)) => _ = self.sessions.bound_arrival(id.client, time),
             None => unusual_completion = request.completion.take(),
         }
+        self.mutations.load_request(id);
         self.mutations.unexecuted.insert(id, request);
         if let Some((time, completion)) = unusual_completion {
             self.add_completion(time, id, completion);
@@ -152,6 +153,7 @@ impl Executor {
     }
 
     pub fn add_provisional_result(&mut self, id: RequestId, result: Box<ProvisionalResult>) {
+        self.mutations.load_request(id);
         if self.mutations.unexecuted.contains_key(&id) {
             self.own_writes.add_provisional(result.time, id);
         }
@@ -166,6 +168,7 @@ impl Executor {
         if matches!(completion, Completion::NotSent | Completion::Refused)
             || self.verdicts.is_stopped
         {
+            self.mutations.load_request(id);
             self.mutations.unexecuted.remove(&id);
         }
         let Some(request) = self.mutations.find_request(id) else { return };
@@ -176,6 +179,7 @@ impl Executor {
         }
         if request.get_acknowledgement().is_none() {
             self.own_writes.fail_provisional(request, if is_lost { time } else { END_OF_TIME });
+            self.mutations.note_failure();
         }
         self.mutations.check_deferred(id, None, &self.log, &mut self.verdicts);
     }
@@ -188,7 +192,14 @@ impl Executor {
         self.add_completion(time, id, completion);
     }
 
-    pub fn find_request(&self, id: RequestId) -> Option<&Request> {
+    /// Queues the next committed entry.
+    pub fn add_entry(&mut self, entry: Entry) {
+        to_named_mutation(&entry).into_iter().for_each(|id| self.mutations.load_request(id));
+        self.log.entries.push_back(entry);
+    }
+
+    pub fn find_request(&mut self, id: RequestId) -> Option<&Request> {
+        self.mutations.load_request(id);
         self.mutations.unexecuted.get(&id).map(Box::as_ref).or_else(|| self.reads.find_read(id))
     }
 
@@ -209,6 +220,10 @@ impl Executor {
         let overdue_count = entries.partition_point(|entry| is_overdue(entry.time, horizon));
         let overdue = Lsn(executed.lsn.0 + overdue_count as u64);
         *limit = overdue.min(self.reads.bounds.find_bound(now).position.lsn);
+        self.mutations.spill_failed_requests(now, || {
+            let spanning = self.lookahead.transactions.values().map(|it| it.request_id);
+            entries.iter().filter_map(to_named_mutation).chain(spanning).collect()
+        });
     }
 
     /// Executes until an entry has to wait for records or for another shard.
@@ -514,6 +529,14 @@ impl Executor {
         self.conflicts = ConflictAudit::new(self.spill_timer.context.clone());
         drop(self.reads.take_queued());
         self.model.versions = Versions::new(self.spill_timer.context.clone());
+    }
+}
+
+/// Returns the mutation of this shard alone that `entry` executes or loses.
+fn to_named_mutation(entry: &Entry) -> Option<RequestId> {
+    match entry.label {
+        EntryLabel::Executed(id) | EntryLabel::Lost(id) => Some(id),
+        _ => None,
     }
 }
 

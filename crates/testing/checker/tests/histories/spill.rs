@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use flushline_checker::{CheckReport, Rule, SpillConfig};
+use flushline_history::{Completion, EntryLabel};
 use flushline_protocol::{Errno, Operation, Success};
 
 use crate::builder::{FOLLOWER, History, build_immediate_spill, to_position};
@@ -179,4 +180,48 @@ fn versions_for_an_overdue_read_need_a_file() {
         let gaps = history.check_history().gaps;
         assert_eq!(gaps.iter().any(|gap| gap.contains("temporary file")), needs_file, "{gaps:?}");
     }
+}
+
+/// CRASH-4: the mutations that had timed out stayed in memory.
+#[test]
+fn failed_mutation_moves_to_a_file_and_executes_at_most_once() {
+    let build_history = |completion, parent, execution_count| {
+        let mut history = History::new();
+        history.start_fault(1, S0);
+        let id = history.invoke_sync(build_rename(A, "f", parent, "g"));
+        history.complete_operation(id, completion);
+        for index in 0..=execution_count {
+            if index > 0 && parent == A {
+                history.commit_entry(S0, EntryLabel::Executed(id));
+            } else if index > 0 {
+                let transaction = history.decide_transaction(id);
+                history.commit_entry(S0, EntryLabel::Resolved { transaction, is_executed: true });
+            }
+            history.drain_pipeline();
+            history.drain_pipeline();
+        }
+        history
+    };
+    for parent in [A, B] {
+        for (completion, execution_count, expected) in [
+            (Completion::TimedOut, 1, &[][..]),
+            (Completion::TimedOut, 2, &[Rule::UnexpectedExecution]),
+            (Completion::Lost, 1, &[Rule::LostOperationExecuted]),
+        ] {
+            let mut history = build_history(completion, parent, execution_count);
+            let unspilled = history.check_history();
+            history.spill = Some(build_immediate_spill());
+            assert_eq!(history.list_broken_rules(), expected, "{parent}");
+            assert_eq!(history.check_history(), unspilled);
+        }
+    }
+    let [unsent_count, timed_out_count] = [Completion::NotSent, Completion::TimedOut].map(|it| {
+        let directory = tempfile::tempdir().unwrap();
+        let directories = vec![directory.path().to_owned()];
+        let mut history = build_history(it, A, 0);
+        history.spill = Some(SpillConfig { directories, ..build_immediate_spill() });
+        let _checker = history.feed_checker(1);
+        list_temporary_files(directory.path()).len()
+    });
+    assert_eq!(timed_out_count, unsent_count + 1);
 }

@@ -1,11 +1,13 @@
 //! The mutations of one origin shard, from their invocation until their outcome is checked.
 
 pub(super) mod dependencies;
+mod failed;
 
 use flushline_history::{Completion, EntryLabel};
-use flushline_protocol::RequestId;
-use rustc_hash::FxHashMap;
+use flushline_protocol::{RequestId, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::failed::FailedMutations;
 use super::entry_queue::EntryQueue;
 use super::results::{Mismatch, check_result, compare_replies};
 use super::shard_model::ShardModel;
@@ -16,6 +18,7 @@ use crate::audit::Entry;
 use crate::describe::describe_label;
 use crate::model::Footprint;
 use crate::request::Request;
+use crate::spill::SpillContext;
 
 /// A mutation that the model executed before its client learned the outcome.
 struct DeferredMutation {
@@ -25,9 +28,10 @@ struct DeferredMutation {
     entry: Option<Entry>,
 }
 
-#[derive(Default)]
 pub(super) struct Mutations {
+    /// It lacks those in `failed` until [`Self::load_request`].
     pub unexecuted: FxHashMap<RequestId, Box<Request>>,
+    failed: FailedMutations,
     deferred: FxHashMap<RequestId, Box<DeferredMutation>>,
 }
 
@@ -41,7 +45,37 @@ fn awaits_outcome(request: &Request) -> bool {
 }
 
 impl Mutations {
+    pub fn new(spill: SpillContext) -> Self {
+        let (unexecuted, deferred) = Default::default();
+        Self { unexecuted, failed: FailedMutations::new(spill), deferred }
+    }
+
+    /// Call it for each event and each entry that names `id`.
+    #[inline]
+    pub fn load_request(&mut self, id: RequestId) {
+        if let Some(request) = self.failed.take_request(id) {
+            self.unexecuted.insert(id, request);
+        }
+    }
+
+    /// A mutation has ended without a reply.
+    pub fn note_failure(&mut self) {
+        self.failed.has_failure = true;
+    }
+
+    /// `list_needed_ids` returns the mutations that the unexecuted entries and transactions name.
+    pub fn spill_failed_requests(
+        &mut self,
+        now: Timestamp,
+        list_needed_ids: impl FnOnce() -> FxHashSet<RequestId>,
+    ) {
+        if self.failed.is_spill_due(now) {
+            self.failed.spill_requests(&mut self.unexecuted, &list_needed_ids());
+        }
+    }
+
     pub fn find_request(&mut self, id: RequestId) -> Option<&mut Request> {
+        self.load_request(id);
         let unexecuted = self.unexecuted.get_mut(&id).map(Box::as_mut);
         unexecuted.or_else(|| Some(&mut self.deferred.get_mut(&id)?.request))
     }

@@ -59,6 +59,7 @@ impl Executor {
         let Some(&(_, lsn)) = transaction.members.iter().find(|member| member.0 == shard) else {
             return;
         };
+        self.mutations.load_request(transaction.request_id);
         self.lookahead.unannounced.push((decision.time, lsn));
         if let Some(first) = self.lookahead.transactions.insert(lsn, transaction.into()) {
             let message = format!("two decisions execute the prepare at LSN {lsn} of s{shard}");
