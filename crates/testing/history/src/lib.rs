@@ -23,6 +23,6 @@ pub use log_mark::LogMark;
 pub use run_directory::RunDirectory;
 pub use stream::{
     HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamFollower, StreamReader,
-    StreamWriter,
+    StreamWriter, expand_event,
 };
 pub use visitor::{EventVisitor, take_value};

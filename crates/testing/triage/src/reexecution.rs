@@ -8,7 +8,9 @@ use std::io;
 use std::path::Path;
 
 use flushline_faults::{Mutant, MutantsUnavailable};
-use flushline_history::{RunDirectory, Source, StreamError, StreamReader, StreamWriter};
+use flushline_history::{
+    RunDirectory, Source, StreamError, StreamReader, StreamWriter, expand_event,
+};
 use flushline_protocol::{ClusterMap, ReplicaId, ReplicaStatus, Timestamp, codec};
 use flushline_relay::RelayConfig;
 use flushline_replica::{Output, ReplicaConfig, ServerCore, ServerInput};
@@ -196,11 +198,22 @@ impl Reexecution<'_> {
             {
                 summary.output_count += 1;
                 digest.add_output(&output);
-                self.write_trace(format_args!("output of {}: {output:?}", summary.input_count))?;
+                self.trace_output(summary.input_count, output)?;
             }
         }
         summary.status = process.map(|(core, _)| core.get_status(true));
         Ok(summary)
+    }
+
+    /// Each element of a batch of events gets a line, because a line has a limited length.
+    fn trace_output(&mut self, input_number: u64, output: Output) -> io::Result<()> {
+        let mut outputs = Vec::new();
+        match output {
+            Output::Event(event) => expand_event(event, |it| outputs.push(Output::Event(it))),
+            output => outputs.push(output),
+        }
+        let write_line = |it| self.write_trace(format_args!("output of {input_number}: {it:?}"));
+        outputs.into_iter().try_for_each(write_line)
     }
 
     fn write_trace(&mut self, line: std::fmt::Arguments<'_>) -> io::Result<()> {

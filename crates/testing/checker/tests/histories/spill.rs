@@ -205,8 +205,8 @@ fn failed_mutation_moves_to_a_file_and_executes_at_most_once() {
     for parent in [A, B] {
         for (completion, execution_count, expected) in [
             (Completion::TimedOut, 1, &[][..]),
-            (Completion::TimedOut, 2, &[Rule::UnexpectedExecution]),
-            (Completion::Lost, 1, &[Rule::LostOperationExecuted]),
+            (Completion::TimedOut, 2, &[Rule::RepeatedExecution]),
+            (Completion::Lost, 1, &[Rule::UnjustifiedLoss, Rule::LostOperationExecuted]),
         ] {
             let mut history = build_history(completion, parent, execution_count);
             let unspilled = history.check_history();

@@ -16,6 +16,24 @@ pub struct HistoryReader {
     expanded: VecDeque<(Source, Record)>,
 }
 
+/// Visits the events that `event` stands for, or else `event` itself.
+pub fn expand_event(event: ServerEvent, mut visit: impl FnMut(ServerEvent)) {
+    match event {
+        ServerEvent::AppliedRange(range) => range
+            .iterate_entries()
+            .for_each(|(position, entry)| visit(ServerEvent::Applied { position, entry })),
+        ServerEvent::ReadsReceived(ids) => {
+            ids.into_iter().for_each(|id| visit(ServerEvent::Received(Received::Read(id))))
+        }
+        ServerEvent::RepliesSent(replies) => {
+            replies.into_iter().for_each(|(id, position, class)| {
+                visit(ServerEvent::Sent(Sent::Reply { id, position, class }))
+            })
+        }
+        event => visit(event),
+    }
+}
+
 impl RunDirectory {
     /// Opens every stream, in the order of the sources.
     pub fn open_streams(&self) -> Result<Vec<StreamReader>, StreamError> {
@@ -47,25 +65,9 @@ impl HistoryReader {
             let Some(Record { time, event: Event::Server(event) }) = record else {
                 return Ok(record.map(|record| (source, record)));
             };
-            let mut add_event = |event| {
+            expand_event(event, |event| {
                 self.expanded.push_back((source, Record { time, event: Event::Server(event) }))
-            };
-            match event {
-                ServerEvent::AppliedRange(range) => {
-                    range.iterate_entries().for_each(|(position, entry)| {
-                        add_event(ServerEvent::Applied { position, entry })
-                    })
-                }
-                ServerEvent::ReadsReceived(ids) => ids
-                    .into_iter()
-                    .for_each(|id| add_event(ServerEvent::Received(Received::Read(id)))),
-                ServerEvent::RepliesSent(replies) => {
-                    replies.into_iter().for_each(|(id, position, class)| {
-                        add_event(ServerEvent::Sent(Sent::Reply { id, position, class }))
-                    })
-                }
-                event => add_event(event),
-            }
+            });
         }
         Ok(self.expanded.pop_front())
     }

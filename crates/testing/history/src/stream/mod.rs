@@ -15,7 +15,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 pub use follower::StreamFollower;
-pub use merge::HistoryReader;
+pub use merge::{HistoryReader, expand_event};
 pub use reader::{StreamCursor, StreamReader};
 pub use writer::StreamWriter;
 
