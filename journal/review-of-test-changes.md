@@ -163,6 +163,7 @@ These changes came with the overlapping faults of [failover tests](failover-test
 | The check of `concurrent_writes.py` reads the middle byte of each write instead of its first. | Not yet checked by a second reader. |
 | `disk serve` exits with 3 after two long writes that meet inside a sector if they are asynchronous, or come from a loop device or an untraceable writer. It told them apart before, but kept nothing in flight. | Not yet checked by a second reader. |
 | Scenarios with several shards of three replicas run with two witnesses for each, which is the new default. Their lines are unchanged. `vote-to-deposed-leader.scenario` sets `placement.witnesses=0`, because its deposed leader must not learn of its successor. | Not yet checked by a second reader. |
+| HANG-28's expected failure tries 32 seeds instead of 8. Of the seeds 1 to 30, four show the bug at `e45b56b8` and three show it now, none of them among the first 8. | Not yet checked by a second reader. |
 | The golden lines of `RestartResponse` have its new last field, within wire version 5. | Not yet checked by a second reader. |
 | Three profiles with witnesses take 4.4% of the seeds of `simulation.toml`, all of which had no profile. Half of the random campaigns with three replicas get witnesses, by a last draw that changes no other. | Not yet checked by a second reader. |
 These changes came with the [placement of witnesses](witness-placement.md).

@@ -1,6 +1,6 @@
 # Bug: HANG-28
 # Expected failure: was still catching up
-# Race: about one seed in three has no term that outlasts the transfer
+# Race: about one seed in eight has no term that outlasts the transfer
 # Seconds: 25
 # Cores: 1
 """A follower never catches up, because slow disks cause an election every few seconds and each leader restarts its snapshot.
@@ -25,7 +25,7 @@ faults = [{{ kind = "power-loss", target = "follower", disk = "empty" }}]
 
 
 def shows_bug():
-    reports = (run_seed(seed, CAMPAIGN) for seed in range(1, 9))
+    reports = (run_seed(seed, CAMPAIGN) for seed in range(1, 33))
     return any(report["violations"] or report["abort_reason"] for report in reports)
 
 
