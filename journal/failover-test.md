@@ -26,7 +26,6 @@ These options were rejected without a trial:
 | The cgroup freezer | A killed tester leaves its cgroups behind. |
 | `nsenter` for `ready` and `is_leader` | It stops itself when its child is paused. A shell as process 1 starts them instead. |
 | Opening a node's files from the tester, for the writeback | If it is killed in that call, its exit waits for its own FUSE threads. A hidden subcommand runs in the node. |
-| The campaign's scheduler | It needs replica statuses and shards. Only its fault vocabulary is shared, and faults run one at a time. |
 
 The price of the switch is a copy of each packet through user space. Its throughput was not measured.
 
@@ -36,24 +35,63 @@ Each target runs into its next flush with pending writes, after a seeded number 
 cut follows within two slow flushes. Withholding the first write instead would never leave a journal commit pending. On a single
 etcd 3.4.16, which acknowledges before its flush (etcd issue 14370), the second power loss lost a key.
 
+## The schedule
+
+The first version had its own loop over five kinds of fault, one at a time. The campaign's `Scheduler` cannot replace it: it decides health from terms,
+log positions and memberships, which another service does not report, and inventing those would hide errors in an adapter. Three parts of it need no status, and
+are now shared: the queue with its timing keys, the validation of their combinations, and the network rules with their filter.
+
+Faults overlap because each is an entry in a list with its own end, which every wait repairs when it is due. `background`, `random-sequence` and
+`leader-then-successor` only add entries without waiting. The limits of the service run on a clock that stands while the list is not empty.
+
+## The search for a linearization
+
+All three releases of porcupine-rs have criterion as a normal dependency. Replacing criterion by a stub through `[patch]` would not survive packaging. So the search is our own,
+in 180 lines, and porcupine-rs checks it in a test: the verdicts are equal on 20,000 random histories. It keeps only the operations in progress in its state, so it also
+finds the line of a violation without a bisection, and decides 50,000 operations of eight clients on one key twice in 0.4 s.
+
+## An independent audit
+
+A second engineer looked for states that no power loss leaves, and for runs that pass without evidence. Each row has a test that fails on the first version.
+
+| Case | Verdict before | Now |
+|---|---|---|
+| A lock file in `/run` or `/dev/shm` survived the power loss, and the nodes shared it. | A failed start | Each boot has an overlay of both. |
+| The tester was stopped for longer than the recovery timeout, as by Ctrl-Z. | `liveness` | A gap between two polls counts for 250 ms at most. |
+| A replica was still catching up after 3 s. | `durability` | The timeout starts again with each progress. Its default is 15 s, because PostgreSQL and Valkey wait 5 s before they reconnect or resynchronize. |
+| Something else, such as the OOM killer, sent SIGKILL. | `liveness` | `error` |
+| Only the mount's own recovery had pending writes. | `pass` | `inconclusive` |
+| A history of registers had no read. | `pass` | `inconclusive` |
+| A partition separated nodes that never talk. | `pass` | The fault waits for a packet, and is otherwise `inconclusive`. |
+
+The cut and the writeback gave no impossible state. A service that relies on `fsync` with renames, on `msync` and on SQLite's WAL, and verifies every byte, passed
+65 faults with 199 disk crashes on each of ext4, ext4 with `data=writeback`, and XFS. Those included overlapping faults and a writeback before 70% of the cuts.
+
+Valkey's refusal to start is real. On a plain loop device without Flushline, an append to a synced ext4 file and a wait of 7 s left the new length with zeros on the disk.
+
+A node's content spills to a file beyond 64 MiB. One node that wrote 800 MiB on each of three boots took 301 MiB in all, where 1.5 GB on each had taken 4.5 GB.
+
 ## Results
 
-The shipped examples, with a development build on three cores of a busy machine. Seed 1 ran before writes were kept in flight.
+The shipped examples with seed 3, a development build and three cores of a busy machine:
 
-| Example | Seed | Power losses | Verdict | Disk crashes | With a pending write | With a lost write |
-|---|---|---|---|---|---|---|
-| etcd 3.4.23 | 1 | 100 | Pass | 230 | 203 | 142 |
-| | 2 | 100 | Pass | 230 | 195 | 145 |
-| ZooKeeper 3.8.0 | 1 | 100 | Pass | 200 | 184 | 118 |
-| | 2 | 100 | Pass | 200 | 194 | 137 |
-| PostgreSQL 15 | 1 | 100 | Pass | 150 | 100 | 66 |
-| | 2 | 100 | Pass | 150 | 102 | 72 |
+| Example | Power losses | Verdict | Disk crashes | With a pending write | With a lost write |
+|---|---|---|---|---|---|
+| etcd 3.4.23 | 100 | Pass | 230 | 199 | 146 |
+| ZooKeeper 3.8.0 | 100 | Pass | 200 | 198 | 131 |
+| PostgreSQL 15 | 100 | Pass | 150 | 101 | 78 |
 
-With seeds 1 to 3, NATS 2.9.10 and Valkey 9.1.0 failed at the first power loss, and etcd without `fsync` at the first, first and third.
+The first version passed them too, with seeds 1 and 2. With seeds 1 to 3, each unsafe example failed at its first power loss: etcd without `fsync` after 7 to 27 s,
+NATS 2.9.10 after 34 s, and Valkey 9.1.0 after 4 to 28 s. A lost key costs the 15 s of the catch-up timeout.
 
-The etcd example with four times its counts passed all 400 failovers twice: with `--jobs 10 --seed 101`, 749 of 920 disk crashes had a
-pending write, and with `--jobs 16 --seed 102`, 743. A failover cost about 0.8 CPU seconds, with etcd and its clients included. Those runs
-shared three cores with other work, and took longer for that. On 32 idle cores with `--jobs 32`, seeds 111 to 113 passed in 45.5, 45.2 and 44.9 s, and 808, 819 and 828 crashes had a pending write.
+On 32 idle cores, the etcd example with four times its counts and `--jobs 32` passed 400 failovers in 45.5, 45.2 and 44.9 s with the first version, on seeds 111 to 113.
+
+## Flushline as the service
+
+The campaigns never cut the power of an agent's own files. A failover test does: five agents on ext4 with three shards ran cross-shard renames, registers in file sizes,
+and leadership transfers. Two operators read and wrote one setting of the cluster as a register, and a third of their commands were killed after 30 or 100 ms. Four seeds
+passed, with 84 faults, 551 disk crashes and 26,229 linearizable operations. Two of them had witnesses, and two drained and added machines meanwhile.
+That test is not part of the project.
 
 ## Wrong guesses
 
@@ -66,8 +104,9 @@ shared three cores with other work, and took longer for that. On 32 idle cores w
 
 ## What remains
 
-- Faults do not overlap, and there are no lossy links, clock jumps, failing flushes or bit flips, although the drive has the last two.
+- There are no clock jumps, failing flushes or bit flips, although the drive has the last two.
 - A violation after a fault that spared some nodes replays on the disks after the recovery, where it need not show again.
 - `bundle` and `minimize` do not accept a failover test.
 - A flush blocks the disk's later commands, because a loop device waits for it.
-- A node's disk stays in memory. Writing 1.5 GB on each of three boots took 4.5 GB.
+- A machine that starves the nodes but not the tester can still cause a `liveness` violation.
+- A service that keeps its data outside its file system passes if it also syncs another file there.
