@@ -48,7 +48,7 @@ Faults overlap because each is an entry in a list with its own end, which every 
 
 All three releases of porcupine-rs have criterion as a normal dependency. Replacing criterion by a stub through `[patch]` would not survive packaging. So the search is our own,
 in 180 lines, and porcupine-rs checks it in a test: the verdicts are equal on 20,000 random histories. It keeps only the operations in progress in its state, so it also
-finds the line of a violation without a bisection, and decides 50,000 operations of eight clients on one key twice in 0.4 s.
+finds the line of a violation without a bisection, and decides about 50,000 operations of eight clients on one key twice in 0.4 s.
 
 ## An independent audit
 
@@ -89,9 +89,12 @@ On 32 idle cores, the etcd example with four times its counts and `--jobs 32` pa
 ## Flushline as the service
 
 The campaigns never cut the power of an agent's own files. A failover test does: five agents on ext4 with three shards ran cross-shard renames, registers in file sizes,
-and leadership transfers. Two operators read and wrote one setting of the cluster as a register, and a third of their commands were killed after 30 or 100 ms. Four seeds
-passed, with 84 faults, 551 disk crashes and 26,229 linearizable operations. Two of them had witnesses, and two drained and added machines meanwhile.
-That test is not part of the project.
+and leadership transfers. Two operators read and wrote one setting of the cluster as a register, and a third of their commands were killed after 30 or 100 ms. Five seeds
+passed, with 105 faults, 675 disk crashes and 36,097 linearizable operations. Three of them had witnesses, and three drained and added machines meanwhile.
+
+A separate script killed all of five or six agents with witnesses 122 times. In most of those outages one machine then returned with old or empty disks or an old directory, and in all another stayed down at first.
+Some came during a drain, a change of `--max-witnesses` or the replacement of a witness. No listing lacked an acknowledged name, whereas one did after a rollback of all disks, as a control.
+Neither test is part of the project.
 
 ## Wrong guesses
 

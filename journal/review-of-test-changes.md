@@ -132,29 +132,29 @@ These changes came with the [test runner](test-scheduling.md), the leader's batc
 |---|---|
 | The scripts of HANG-36 and HANG-52 keep their disks on a private tmpfs, instead of running alone on real files. | A second reader found their workloads and limits unchanged. Faster flushes make the limit easier, but their author saw each still fail 3 of 3 times without its fix. |
 | `only_valid_requests_are_queued` no longer passes a truncated request, because the core now decodes requests. | That was weaker. `truncated_request_in_a_datagram_is_ignored` restores the case against a real server. |
-| The browser test has 180 s for each browser instead of 60 s for each page. A test in `tests/` reserves one to four cores by its measured use, instead of four. | Not yet checked by a second reader. |
-| The test of damaged streams accepts format version 3. The unit tests of the checker's deferred reads are replaced by tests of its versions. On one machine too, final scans are compared by a sum first. | A second reader found that the test of streams still requires every flipped bit to be detected. The rest is not yet checked by a second reader. |
+| The browser test has 180 s for each browser instead of 60 s for each page. A test in `tests/` reserves one to four cores by its measured use, instead of four. | A second reader accepted both. The timeout only ends a hung browser. A smaller reservation gives a test less CPU time, so it can cause a failure but hide none. |
+| The test of damaged streams accepts format version 3. The unit tests of the checker's deferred reads are replaced by tests of its versions. On one machine too, final scans are compared by a sum first. | A second reader found that the test of streams still requires every flipped bit to be detected. Another accepted the rest. The test of versions compares 349 earlier states, with five pages each, in memory and in the file, although by one random sequence where the old one was exhaustive for three changes. Each history that breaks a rule of the scan is also checked from files, through the sum, and must give the same report. |
 | Five tests that disturb a snapshot transfer set its window to the former 8 chunks, because a transfer is now too short for them. Their assertions are unchanged. | A second reader accepted this. Those five cases do not run at the default window. |
 | The test of deferred appends bounds the time in which no disk works. | A second reader found that it still detects a wait for a heartbeat, but no longer bounds the whole commit at 15 ms. |
-| OTHER-11's row was removed when its script passed at delays of 60 ms. | The bug remains at 50 ms, so the row is restored with a second script. |
-| WRONG-5's script damages its marker only in a data block. | It failed once in CI with `ENOENT` for its directory. Blocks end near the marked name, at a position that depends on the order of the creates, and the index of a table repeats the last name of each block. Damaging the index on purpose gave the same failure twice, and `discard-damage` reported the lost names of `/` correctly. Not yet checked by a second reader. |
+| OTHER-11's row was removed when its script passed at delays of 60 ms. | The bug remains at 50 ms, so the row is restored with a second script. A second reader found the first script's seeds and limits unchanged. It would also pass if no leader ever handed over, but all 40 seeds do so within 3 s (ran). |
+| WRONG-5's script damages its marker only in a data block. | It failed once in CI with `ENOENT` for its directory. Blocks end near the marked name, at a position that depends on the order of the creates, and the index of a table repeats the last name of each block. Damaging the index on purpose gave the same failure twice, and `discard-damage` reported the lost names of `/` correctly. A second reader accepted this: the block that the bug needs is still damaged on all three replicas. |
 
 These changes came with the [client's state for large backlogs](client-state.md).
 
 | Change | Finding |
 |---|---|
-| `large_session_expires_operations_on_time_without_a_retry_scan_per_deadline` expects five bursts of 32 retransmissions, one for each scan, instead of three bursts of any size. A silent shard now gets 32 per scan, so older requests are still due at the first two. | Not yet checked by a second reader. |
-| `deep_paths_need_few_shards_and_files_stay_balanced` has four more trees, and bounds the worst shard of each instead of the mean. The test of the fallback gives the root 16 subdirectories instead of one, since only then does a directory leave it. | Not yet checked by a second reader. |
-| `evicted_grant_session_is_replaced_and_a_failed_grant_fails_its_waiters` names the shard of its mkdir, because an automatic id now begins with queries. A third of the random mkdirs follow the new [placement](directory-placement.md) instead of a hash. | Not yet checked by a second reader. |
+| `large_session_expires_operations_on_time_without_a_retry_scan_per_deadline` expects five bursts of 32 retransmissions, one for each scan, instead of three bursts of any size. A silent shard now gets 32 per scan, so older requests are still due at the first two. | A second reader found it stricter, because it now fixes the size of each burst. A scan for each deadline would still fail it. |
+| `deep_paths_need_few_shards_and_files_stay_balanced` has four more trees, and bounds the worst shard of each instead of the mean. The test of the fallback gives the root 16 subdirectories instead of one, since only then does a directory leave it. | A second reader found it stricter, because the worst shard bounds the mean. |
+| `evicted_grant_session_is_replaced_and_a_failed_grant_fails_its_waiters` names the shard of its mkdir, because an automatic id now begins with queries. A third of the random mkdirs follow the new [placement](directory-placement.md) instead of a hash. | A second reader accepted this: its assertions concern the grant, and are unchanged. |
 
-These changes came with the [witnesses](availability.md).
 These changes came with the [checker under faults](checker-under-faults.md).
 
 | Change | Finding |
 |---|---|
-| `accesses_since_an_old_prepare_need_a_file` delays the decision, because the checker now keeps no access for a decided transaction. It still requires a file after 20 s and none after 2 s, and gains the decided case, which must need none. | Not yet checked by a second reader. |
-| `every_mutant_breaks_its_promise_within_500_seeds` continues with the next detecting seed if the nodes report a violation of another promise that ends re-execution. In one seed `setattr-skips-stripes` broke `missing-participant` first, and `wrong-result` 63 ms later on another shard, which only some windows reach. | Not yet checked by a second reader. |
-| `crash_records_survive_mutations` wraps its mutated content in an LZ4 frame, and the test of the cores' times no longer asserts a count of busy cores. | Records have format version 3, and the replay uses the idle scheduling policy instead of that count. Not yet checked by a second reader. |
+| `accesses_since_an_old_prepare_need_a_file` delays the decision, because the checker now keeps no access for a decided transaction. It still requires a file after 20 s and none after 2 s, and gains the decided case, which must need none. | A second reader accepted this: CRASH-4 concerns an unresolved prepare, which the test now has. |
+| `every_mutant_breaks_its_promise_within_500_seeds` continues with the next detecting seed if the nodes report a violation of another promise that ends re-execution. In one seed `setattr-skips-stripes` broke `missing-participant` first, and `wrong-result` 63 ms later on another shard, which only some windows reach. | A second reader found it slightly weaker, and accepted it: a skipped seed must still end in a violation, and a later one must name the right promise in every window. |
+| `crash_records_survive_mutations` wraps its mutated content in an LZ4 frame, and the test of the cores' times no longer asserts a count of busy cores. | Records have format version 3, and the replay uses the idle scheduling policy instead of that count. A second reader accepted both: the mutated content and the checksum are as before, and the count's function is deleted. |
+
 These changes came with the overlapping faults of [failover tests](failover-test.md).
 
 | Change | Finding |
@@ -162,22 +162,28 @@ These changes came with the overlapping faults of [failover tests](failover-test
 | `invalid_test_is_refused_with_its_key` rejects `shards` instead of `at_s`, which a failover test now accepts, and has four more cases. The etcd test sets `catch_up_timeout_s` to the former default of 3 s. | Not yet checked by a second reader. |
 | The check of `concurrent_writes.py` reads the middle byte of each write instead of its first. | Not yet checked by a second reader. |
 | `disk serve` exits with 3 after two long writes that meet inside a sector if they are asynchronous, or come from a loop device or an untraceable writer. It told them apart before, but kept nothing in flight. | Not yet checked by a second reader. |
-| Scenarios with several shards of three replicas run with two witnesses for each, which is the new default. Their lines are unchanged. `vote-to-deposed-leader.scenario` sets `placement.witnesses=0`, because its deposed leader must not learn of its successor. | Not yet checked by a second reader. |
-| HANG-28's expected failure tries 32 seeds instead of 8. Of the seeds 1 to 30, four show the bug at `e45b56b8` and three show it now, none of them among the first 8. | Not yet checked by a second reader. |
-| The golden lines of `RestartResponse` have its new last field, within wire version 5. | Not yet checked by a second reader. |
-| Three profiles with witnesses take 4.4% of the seeds of `simulation.toml`, all of which had no profile. Half of the random campaigns with three replicas get witnesses, by a last draw that changes no other. | Not yet checked by a second reader. |
+
+These changes came with the [witnesses](availability.md).
+
+| Change | Finding |
+|---|---|
+| Scenarios with several shards of three replicas run with two witnesses for each, which is the new default. Their lines are unchanged. `vote-to-deposed-leader.scenario` sets `placement.witnesses=0`, because its deposed leader must not learn of its successor. | A second reader found that CI no longer runs these scenarios without witnesses, as a cluster on up to three machines runs. All 564 cases of the 63 files pass that way too (ran). |
+| HANG-28's expected failure tries 32 seeds instead of 8. Of the seeds 1 to 30, four show the bug at `e45b56b8` and three show it now, none of them among the first 8. | A second reader accepted this: more seeds only make an open bug easier to show. |
+| The golden lines of `RestartResponse` have its new last field, within wire version 5. | A second reader accepted this, because no release sends version 5. The lines of admin and server messages changed within it too. |
+| Three profiles with witnesses take 4.4% of the seeds of `simulation.toml`, all of which had no profile. Half of the random campaigns with three replicas get witnesses, by a last draw that changes no other. | A second reader accepted this: the profiles are appended, and the draw is the last. |
+
 These changes came with the [placement of witnesses](witness-placement.md).
 
 | Change | Finding |
 |---|---|
-| `jitter_varies_due_times_and_placement_groups_replicas` expects a machine's two replicas and its witnesses, all of different shards, instead of two targets in all. | Not yet checked by a second reader. |
-| `faults_hit_whole_machines_and_domains_and_the_leaders_return` expects 2 and 4 witnesses beside the 3 and 6 replicas of a machine and a domain. | Not yet checked by a second reader. |
-| Fifteen scripts pass `--max-witnesses 0`, which gives them the cluster that they had before. Each needs a spare machine without a server or a disk, a shard that only `cluster resume` starts, or the cluster of an earlier release. | Not yet checked by a second reader. `grep -rl max-witnesses tests/reproducers` lists them. |
-| HANG-60's script passes `--max-witnesses 0` too. It kills two of four machines at once, one of them without a replica, and expects the shard to serve. | Not yet checked by a second reader. **The promise has changed:** by default that machine now has the sole witness, so the shard stops until one returns or `cluster resume` runs. |
+| `jitter_varies_due_times_and_placement_groups_replicas` expects a machine's two replicas and its witnesses, all of different shards, instead of two targets in all. | A second reader found it as strict. |
+| `faults_hit_whole_machines_and_domains_and_the_leaders_return` expects 2 and 4 witnesses beside the 3 and 6 replicas of a machine and a domain. | A second reader found it as strict. |
+| Fifteen scripts pass `--max-witnesses 0`, which gives them the cluster that they had before. Each needs a spare machine without a server or a disk, a shard that only `cluster resume` starts, or the cluster of an earlier release. | A second reader ran them without the option. None showed a fixed bug again, and seven stopped at a precondition, mostly a machine without a disk. So those seven bugs are not tested with witnesses. `grep -rl max-witnesses tests/reproducers` lists them. |
+| HANG-60's script passes `--max-witnesses 0` too. It kills two of four machines at once, one of them without a replica, and expects the shard to serve. | A second reader confirmed that it fails without the option, and added the change to the changelog. **The promise has changed:** by default that machine now has the sole witness, so the shard stops until one returns or `cluster resume` runs. |
 
 These changes came with [the archive on followers](log-archive.md).
 
 | Change | Finding |
 |---|---|
-| The golden lines of `Append` have its new last field, within wire version 5. | Not yet checked by a second reader. |
-| Tests and examples call `append_range` and `apply_range` instead of the removed wrappers for one entry. The test of resident tables no longer seeks, because they have no seek of their own, and also uses equal hashes. | Not yet checked by a second reader. |
+| The golden lines of `Append` have its new last field, within wire version 5. | A second reader accepted this, because no release sends version 5. |
+| Tests and examples call `append_range` and `apply_range` instead of the removed wrappers for one entry. The test of resident tables no longer seeks, because they have no seek of their own, and also uses equal hashes. | A second reader found the lookups' assertions unchanged, and the seek deleted with its function. |
