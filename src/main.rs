@@ -4,6 +4,7 @@
 #[macro_use]
 mod print;
 
+mod allocator;
 mod commands;
 mod exit;
 
@@ -13,7 +14,7 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
 
 /// A sharded, replicated metadata service and a crash-faithful failover harness.
 #[derive(Parser)]
@@ -25,6 +26,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
+    allocator::enable_thread_cache();
     // The logs of simulated servers would drown the results.
     let default_filter = if matches!(
         command,
