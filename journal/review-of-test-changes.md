@@ -187,3 +187,10 @@ These changes came with [the archive on followers](log-archive.md).
 |---|---|
 | The golden lines of `Append` have its new last field, within wire version 5. | A second reader accepted this, because no release sends version 5. |
 | Tests and examples call `append_range` and `apply_range` instead of the removed wrappers for one entry. The test of resident tables no longer seeks, because they have no seek of their own, and also uses equal hashes. | A second reader found the lookups' assertions unchanged, and the seek deleted with its function. |
+
+These changes came with the [leader's lookup batches](leader-batches.md).
+
+| Change | Finding |
+|---|---|
+| The store's simulation fills a `LookupBatch` instead of calling the removed `prefetch_records`, and leaves it selected for the later steps. | Not yet reviewed. |
+| The simulator's CPU costs are lower, so `cpu.slowdown` rose in three campaigns of `sim/tests/overload.rs`, three reproducers and `long-rename-storm.toml`. Each new value gives its mix the old [saturated rate](leader-batches.md#the-simulator) within 3%. | Not yet reviewed. |

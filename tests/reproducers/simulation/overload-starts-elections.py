@@ -11,7 +11,7 @@ from simulation_support import has_missed_requirement, run_seed
 
 CAMPAIGN = f"""
 cluster.shards = 1
-cpu.slowdown = 5
+cpu.slowdown = 20.5
 network.client_processes = 20
 namespace.files = 1000
 load = {{ clients = 20, ops_per_s = 400 }}

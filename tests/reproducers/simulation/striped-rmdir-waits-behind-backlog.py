@@ -18,7 +18,7 @@ CALL, CHECK = ("setattr /d --mode 700", "stat /d -> mode=700") if IS_CONTROL els
 SCENARIO = f"""
 set cluster.shards=2
 set store.preset="production"
-set cpu.slowdown=8
+set cpu.slowdown=38
 set load.operation_deadline_s=120
 c1: mkdir /d --stripes 2
 c1: mkdir /other --shard 0

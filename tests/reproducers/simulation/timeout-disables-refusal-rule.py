@@ -13,7 +13,7 @@ from simulation_support import run_seed
 
 CAMPAIGN = """
 cluster = { shards = 1, replicas = 1 }
-cpu.slowdown = 10
+cpu.slowdown = 55
 network.client_processes = 1
 namespace.files = 100
 load = { clients = 4, ops_per_s = 20, operation_deadline_s = 2 }

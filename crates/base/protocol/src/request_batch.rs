@@ -9,6 +9,8 @@ use crate::{ClientId, Request};
 
 /// The first byte of an encoded [`ClientMessage::Request`](crate::ClientMessage::Request).
 const REQUEST_TAG: u8 = 0;
+/// The budget of a server's iteration can end only between two batches.
+const MAX_REQUEST_COUNT: usize = 128;
 
 /// Consecutive requests of one connection. They are not validated until they are decoded.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,6 +38,11 @@ impl RequestBatch {
 
     pub fn request_count(&self) -> usize {
         self.request_count
+    }
+
+    /// Whether further requests should start another batch.
+    pub fn is_full(&self) -> bool {
+        self.request_count >= MAX_REQUEST_COUNT
     }
 
     pub fn size_bytes(&self) -> usize {

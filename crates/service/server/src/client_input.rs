@@ -6,9 +6,6 @@ use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{ClientMessage, ConnectionId, InputDelay, RequestBatch};
 use flushline_transport::{CloseReason, Endpoint};
 
-/// An iteration's budget can end only between two batches.
-const MAX_BATCH_REQUESTS: usize = 128;
-
 pub(crate) enum ClientInput {
     Requests(ConnectionId, RequestBatch, InputDelay),
     /// Any message other than a request.
@@ -54,8 +51,7 @@ impl InputQueue {
                 ));
             }
             Some(ClientInput::Requests(last_connection, requests, _))
-                if *last_connection == connection
-                    && requests.request_count() < MAX_BATCH_REQUESTS =>
+                if *last_connection == connection && !requests.is_full() =>
             {
                 requests.push_payload(payload)
             }

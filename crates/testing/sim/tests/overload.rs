@@ -7,7 +7,7 @@ use rayon::prelude::*;
 /// The shard serves about 6,000 operations per second.
 const SLOW_SHARD: &str = "
     cluster.shards = 1
-    cpu.slowdown = 5
+    cpu.slowdown = 20.5
     network.client_processes = 20
     namespace.files = 1000
     load.clients = 20
@@ -62,7 +62,7 @@ fn nothing_is_refused_below_capacity_after_an_outage() {
 fn delayed_reads_of_all_stripes_do_not_wait_for_credits() {
     assert_campaign_passes(
         "cluster.shards = 2
-        cpu.slowdown = 2
+        cpu.slowdown = 6
         disk.flush_latency_ms = { median = 1, p99 = 8 }
         network.client_processes = 8
         namespace.files = 1000
@@ -99,7 +99,7 @@ fn delayed_time_changes_of_a_striped_directory_run_concurrently() {
 #[test]
 fn a_burst_of_cross_shard_renames_causes_no_timeout() {
     let text = "cluster.shards = 4
-        cpu.slowdown = 3
+        cpu.slowdown = 7.2
         network.client_processes = 4
         namespace.files = 250_000
         phases = [{ duration_s = 2 }, { duration_s = 4, ops_per_s = 34_000 }, { duration_s = 18 }]

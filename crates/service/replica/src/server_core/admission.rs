@@ -20,7 +20,7 @@ const MIN_STANDING_DELAY: Duration = Duration::from_millis(5);
 const AGE_DIVISOR: u64 = 8;
 /// A client that still waits for a request has repeated it within this time.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(5);
-const MAX_QUEUED_BYTES: Limit<usize> = Limit::new(LimitName::AdmissionBytes, 32 << 20);
+pub const MAX_QUEUED_BYTES: Limit<usize> = Limit::new(LimitName::AdmissionBytes, 32 << 20);
 
 /// The time from which a request counts as waiting, and a number that breaks ties.
 type Rank = (Timestamp, u64);
@@ -29,6 +29,10 @@ struct Entry {
     attempt: Attempt,
     expiry: Timestamp,
     size_bytes: usize,
+}
+
+pub fn compute_queued_bytes(request_count: usize, encoded_bytes: usize) -> usize {
+    request_count * size_of::<Entry>() + encoded_bytes
 }
 
 #[derive(Default)]
@@ -80,7 +84,7 @@ impl AdmissionQueue {
         encoded_bytes: usize,
     ) -> bool {
         let Request { id, age_ms, .. } = attempt.request;
-        let size_bytes = size_of::<Entry>() + encoded_bytes;
+        let size_bytes = compute_queued_bytes(1, encoded_bytes);
         let queued = self.ranks.get(&id).map(|&rank| (rank, &self.entries[&rank]));
         let queued_bytes =
             self.queued_bytes + size_bytes - queued.map_or(0, |(_, entry)| entry.size_bytes);

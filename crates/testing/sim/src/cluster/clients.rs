@@ -7,7 +7,7 @@ use flushline_history::{Event as HistoryEvent, Source};
 use flushline_protocol::{ConnectionId, ServerMessage, Timestamp};
 use flushline_workload::RecordedCore;
 
-use super::cpu::{Iteration, MESSAGE_COST, OPERATION_COST};
+use super::cpu::{Iteration, OPERATION_COST, PACKET_COST};
 use super::machine::MAX_OVERDUE_ITERATIONS;
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event, MIN_STEP};
@@ -65,7 +65,7 @@ impl<T> Cluster<T> {
         messages.extend(call_state_machine(|| self.clients[core_index].core.take_messages()));
         for (route, message) in messages {
             if self.has_machine(route.replica) {
-                cost += MESSAGE_COST;
+                cost += PACKET_COST;
                 let process_number = self.get_machine(route.replica).process_number;
                 let connection = self.network.connect_route(core_index, route, process_number);
                 self.send_packet(Packet::ToServer { connection, message });
@@ -148,7 +148,7 @@ impl<T> Cluster<T> {
             let connection = self.network.get_connection(id);
             if connection.is_open {
                 let iteration = &mut self.clients[core_index].iteration;
-                self.cpu.charge_time(self.queue.now(), iteration, MESSAGE_COST);
+                self.cpu.charge_time(self.queue.now(), iteration, PACKET_COST);
                 self.call_client_core(core_index, |now, core| {
                     core.handle_message(now, connection.route, message);
                 });

@@ -1,7 +1,7 @@
 //! The CPU time of simulated processes, for campaigns with a `[cpu]` section.
 //!
 //! An iteration takes effect at its start, and its process then handles nothing until the iteration's
-//! cost has passed. The costs are fitted to real runs; see `journal/flow-control.md`.
+//! cost has passed. The costs are fitted to real runs; see `journal/leader-batches.md`.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -15,19 +15,23 @@ use flushline_protocol::{
 use flushline_replica::{Output, ServerInput};
 
 /// A wakeup, with its poll and its context switch.
-const ITERATION_COST: Duration = Duration::from_micros(20);
-/// To send or to receive one message, at either end.
-pub const MESSAGE_COST: Duration = Duration::from_micros(9);
+const ITERATION_COST: Duration = Duration::from_micros(8);
+/// To send or to receive one datagram, or one write of a connection.
+pub const PACKET_COST: Duration = Duration::from_nanos(3600);
 /// To generate an operation and to record its call and its result.
-pub const OPERATION_COST: Duration = Duration::from_micros(4);
-/// One attempt to execute a request or a step of a transaction.
-const EXECUTION_COST: Duration = Duration::from_micros(5);
-const CONSENSUS_MESSAGE_COST: Duration = Duration::from_micros(20);
-const DISK_COMMAND_COST: Duration = Duration::from_micros(25);
-const APPLIED_ENTRY_COST: Duration = Duration::from_micros(20);
-const LISTED_ENTRY_COST: Duration = Duration::from_nanos(300);
+pub const OPERATION_COST: Duration = Duration::from_nanos(1600);
+/// To decode and to admit a request of a batch.
+const REQUEST_COST: Duration = Duration::from_nanos(600);
+/// One attempt to execute a request, with its lookups and its reply.
+const EXECUTION_COST: Duration = Duration::from_micros(2);
+/// To send or to receive a message of a transaction, with half of the step that it causes.
+const TRANSACTION_MESSAGE_COST: Duration = Duration::from_micros(6);
+const CONSENSUS_MESSAGE_COST: Duration = Duration::from_micros(8);
+const DISK_COMMAND_COST: Duration = Duration::from_micros(10);
+const APPLIED_ENTRY_COST: Duration = Duration::from_micros(3);
+const LISTED_ENTRY_COST: Duration = Duration::from_nanos(200);
 /// To decode an entry of a stripe and to merge it into a page.
-const MERGED_ENTRY_COST: Duration = Duration::from_nanos(200);
+const MERGED_ENTRY_COST: Duration = Duration::from_nanos(100);
 
 /// The latest iteration of one process.
 #[derive(Clone, Copy, Default)]
@@ -85,7 +89,10 @@ impl Cpu {
 
 pub fn estimate_input_cost(input: &ServerInput) -> Duration {
     match input {
-        ServerInput::Client { .. } => MESSAGE_COST,
+        ServerInput::Requests { requests, .. } => {
+            PACKET_COST + REQUEST_COST * requests.request_count() as u32
+        }
+        ServerInput::Client { .. } => PACKET_COST,
         ServerInput::Peer { message, .. } => estimate_peer_message_cost(message, MERGED_ENTRY_COST),
         _ => Duration::ZERO,
     }
@@ -102,13 +109,13 @@ pub fn estimate_reply_cost(reply: &ServerMessage) -> Duration {
         }
         _ => 0,
     };
-    MESSAGE_COST + EXECUTION_COST + entry_count * LISTED_ENTRY_COST
+    EXECUTION_COST + entry_count * LISTED_ENTRY_COST
 }
 
 /// Includes the work that produced `output`, other than [`estimate_reply_cost`].
 pub fn estimate_output_cost(output: &Output) -> Duration {
     match output {
-        Output::Client { .. } => MESSAGE_COST,
+        Output::Client { .. } | Output::Replies(_) => PACKET_COST,
         Output::Peer { message, .. } => estimate_peer_message_cost(message, LISTED_ENTRY_COST),
         Output::Disk(_) => DISK_COMMAND_COST,
         Output::Event(ServerEvent::AppliedRange(range)) => {
@@ -130,10 +137,11 @@ fn estimate_peer_message_cost(message: &PeerMessage, entry_cost: Duration) -> Du
         && let StripeResult::Read(contents) = &response.result
     {
         let entry_count: usize = contents.pages.iter().map(|page| page.len()).sum();
-        return MESSAGE_COST + entry_count as u32 * entry_cost;
+        return TRANSACTION_MESSAGE_COST + entry_count as u32 * entry_cost;
     }
     match message {
         PeerMessage::Consensus(..) => CONSENSUS_MESSAGE_COST,
-        _ => MESSAGE_COST,
+        PeerMessage::Transaction(_) => TRANSACTION_MESSAGE_COST,
+        _ => PACKET_COST,
     }
 }

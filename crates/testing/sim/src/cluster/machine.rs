@@ -8,7 +8,10 @@ use flushline_campaign::Observation;
 use flushline_drive::Drive;
 use flushline_faults::{ExitCause, ProcessExit};
 use flushline_history::{Event as HistoryEvent, Source};
-use flushline_protocol::{ClusterMap, ConnectionId, ReplicaId, ServerMessage, Timestamp};
+use flushline_protocol::{
+    ClientMessage, ClusterMap, ConnectionId, InputDelay, ReplicaId, RequestBatch, ServerMessage,
+    Timestamp, codec,
+};
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_store::StartRecord;
@@ -31,6 +34,8 @@ const STARVED_MERGE_PROBABILITY: f64 = 0.005;
 const MAX_STARVED_MERGE_TIME: Duration = Duration::from_millis(30);
 /// After this share of its iterations, a process chooses again whether to use reader threads and batches.
 const MODE_CHANGE_PROBABILITY: f64 = 0.01;
+/// Zero stands for no reader threads. Most simulated loads fill only the smallest batches.
+const READ_BATCH_SIZES: [u8; 6] = [0, 0, 1, 1, 2, 8];
 /// More consecutive iterations whose deadline had already passed are a busy loop.
 pub const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
 /// What a real server reads in one iteration.
@@ -102,12 +107,13 @@ impl Process {
             client_input_count += usize::from(is_from_client);
             !is_from_client || client_input_count <= max_client_inputs
         };
-        for (arrival, mut input) in self.inbox.extract_if(.., is_within_budget) {
+        let mut inputs = Vec::new();
+        for (arrival, input) in self.inbox.extract_if(.., is_within_budget) {
+            append_input(&mut inputs, input, (now - arrival).into());
+        }
+        for input in inputs {
             cost += estimate_input_cost(&input);
             self.consensus_audit.record_input(now, &input, &self.core);
-            if let ServerInput::Client { delay, .. } = &mut input {
-                *delay = (now - arrival).into();
-            }
             self.core.handle_input(now, input);
         }
         if self.merge_deadline.take_if(|deadline| *deadline <= now).is_some() {
@@ -122,6 +128,27 @@ impl Process {
             "the replica is in a busy loop"
         );
         cost
+    }
+}
+
+/// Like a real server's read, it puts the consecutive requests of a connection into one undecoded batch.
+fn append_input(inputs: &mut Vec<ServerInput>, input: ServerInput, delay: InputDelay) {
+    let ServerInput::Client { connection, message, .. } = input else { return inputs.push(input) };
+    if !matches!(message, ClientMessage::Request(_)) {
+        return inputs.push(ServerInput::Client { connection, message, delay });
+    }
+    let payload = codec::encode(&message);
+    match inputs.last_mut() {
+        Some(ServerInput::Requests { connection: last_connection, requests, .. })
+            if *last_connection == connection && !requests.is_full() =>
+        {
+            requests.push_payload(&payload)
+        }
+        _ => {
+            let mut requests = RequestBatch::default();
+            requests.push_payload(&payload);
+            inputs.push(ServerInput::Requests { connection, requests, delay });
+        }
     }
 }
 
@@ -174,7 +201,8 @@ impl<T> Cluster<T> {
         let is_busy = self.random.sample_bool(BUSY_PROBABILITY);
         let busy_fraction = if is_busy { self.random.sample_fraction() } else { 0.0 };
         if self.random.sample_bool(MODE_CHANGE_PROBABILITY) {
-            let batch_size = NonZeroU8::new(self.random.sample_below(3) as u8);
+            let batch_size =
+                NonZeroU8::new(READ_BATCH_SIZES[self.random.sample_index(READ_BATCH_SIZES.len())]);
             let is_batching = self.random.sample_bool(0.5);
             let process = self.get_process_mut(replica).expect("the process runs");
             process.core.handle_input(now, ServerInput::OffloadReads { batch_size });
