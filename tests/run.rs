@@ -48,10 +48,18 @@ struct TestRun {
 impl TestRun {
     /// Without `campaign_text`, runs the embedded campaign.
     fn start(campaign_text: Option<&str>, options: &str) -> Self {
+        Self::start_with_variables(campaign_text, options, &[])
+    }
+
+    fn start_with_variables(
+        campaign_text: Option<&str>,
+        options: &str,
+        variables: &[(&str, &str)],
+    ) -> Self {
         common::cores::reserve_cores();
         let directory = TempDir::new().unwrap();
         let mut command = build_command(&format!("run {options} --output"));
-        command.arg(directory.path().join("output"));
+        command.arg(directory.path().join("output")).envs(variables.iter().copied());
         if let Some(text) = campaign_text {
             let path = directory.path().join("campaign.toml");
             fs::write(&path, text).unwrap();
@@ -486,6 +494,22 @@ fn recorded_servers_are_reexecuted_exactly() {
     let output = replay("--replica s0r1 --until 30 --trace", 0);
     assert!(output.contains("input 30 at") && !output.contains("input 31 at"), "{output}");
     replay("--replica s9r9", 2);
+}
+
+/// The backlog of each outage arrives in batches.
+#[test]
+fn reader_threads_serve_a_checked_run_that_is_reexecuted_exactly() {
+    let text = format!("{SHORT_CAMPAIGN}cluster.shards = 2");
+    let variables = [("FLUSHLINE_FORCE_THREADS", "true")];
+    let mut run = TestRun::start_with_variables(Some(&text), "--record-inputs", &variables);
+    run.wait_for_exit(0);
+    let paths = fs::read_dir(run.output_path().join("logs")).unwrap();
+    let logs = String::from_iter(paths.map(|it| fs::read_to_string(it.unwrap().path()).unwrap()));
+    for message in ["I/O threads started", "a reader thread has executed its first batch"] {
+        assert!(logs.contains(message), "no log has {message:?}");
+    }
+    let output = run_command(&mut run.build_command("replay --replica all"), 0);
+    assert!(output.contains("re-executed 6 of 6 replicas"), "{output}");
 }
 
 #[test]

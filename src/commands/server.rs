@@ -46,6 +46,8 @@ pub struct Arguments {
     erased_disk: bool,
     #[arg(long, hide = true, requires = "allow_faults")]
     initial_faults: Option<String>,
+    #[arg(long, hide = true, env = "FLUSHLINE_FORCE_THREADS")]
+    force_threads: bool,
     #[arg(long, hide = true)]
     parent_pid: Option<u32>,
 }
@@ -65,6 +67,7 @@ impl Arguments {
             is_disk_simulated: is_simulated,
             is_test: self.allow_faults,
             initial_faults: initial_faults.map_err(reject_input)?,
+            forces_threads: self.force_threads && self.allow_faults,
             override_restart_rule: self.override_restart_rule,
         };
         let path = self.drive_socket.unwrap_or(directory.disk_path(replica));

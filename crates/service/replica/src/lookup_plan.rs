@@ -6,6 +6,7 @@ use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::decode_child;
 use flushline_protocol::{ClientId, FileKind, InodeId, Name, Operation, ShardId};
 use flushline_store::{BatchLookup, LookupBatch, LookupId};
+use smallvec::SmallVec;
 
 /// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
 pub const MAX_BATCH_REQUESTS: usize = 32;
@@ -31,23 +32,30 @@ pub struct Planner<'a, S> {
     plan: &'a mut LookupPlan,
     store: &'a mut S,
     shard: ShardId,
+    /// That of the first key in `LookupPlan::followers`.
+    first_id: LookupId,
     last_directory: Option<(InodeId, LookupId)>,
     /// The lookups of the tables that have a single record.
-    counters: smallvec::SmallVec<[(Table, LookupId); 4]>,
+    counters: SmallVec<[(Table, LookupId); 4]>,
 }
 
 impl LookupPlan {
-    /// `request_count` must not exceed 256.
-    pub fn start<'a, S: BatchLookup>(
+    /// Adds keys to the batch of `store`, which must have a group for each of at most 256 requests.
+    pub fn extend_batch<'a, S: BatchLookup>(
         &'a mut self,
         store: &'a mut S,
         shard: ShardId,
-        request_count: usize,
     ) -> Planner<'a, S> {
-        assert!(request_count <= 1 << u8::BITS, "{request_count} requests exceed a plan");
-        store.lookups_mut().reset(request_count);
         self.followers.clear();
-        Planner { plan: self, store, shard, last_directory: None, counters: Default::default() }
+        let first_id = LookupId(store.lookups_mut().key_count() as u32);
+        Planner {
+            plan: self,
+            store,
+            shard,
+            first_id,
+            last_directory: None,
+            counters: SmallVec::new(),
+        }
     }
 }
 
@@ -106,9 +114,9 @@ impl<S: BatchLookup> Planner<'_, S> {
         let mut found_records = std::mem::take(&mut self.plan.found_records);
         let mut has_new_keys = !self.plan.followers.is_empty();
         while has_new_keys {
-            let (followers, shard) = (&self.plan.followers, self.shard);
+            let (followers, shard, first_id) = (&self.plan.followers, self.shard, self.first_id);
             self.store.search_keys(|id, key, value| {
-                if let Some(index) = followers[id.0 as usize] {
+                if let Some(index) = followers[(id.0 - first_id.0) as usize] {
                     found_records.extend(find_successor(shard, key, value).map(|it| (index, it)));
                 }
             });
@@ -132,7 +140,9 @@ impl<S: BatchLookup> Planner<'_, S> {
 
     #[inline(always)]
     fn add_key(&mut self, index: usize, key: &[u8], has_successor: bool) -> LookupId {
-        self.plan.followers.push(has_successor.then_some(index as u8));
+        self.plan
+            .followers
+            .push(has_successor.then(|| index.try_into().expect("index is below 256")));
         self.get_lookups().add_key(index, key)
     }
 

@@ -123,13 +123,13 @@ impl Replica {
         &mut self,
         now: Timestamp,
         attempts: &mut Vec<Attempt>,
-        results: &SnapshotResults,
+        results: &mut SnapshotResults,
     ) {
         self.advance_clock(now);
         self.dispatch_requests(attempts, results);
     }
 
-    fn dispatch_requests(&mut self, attempts: &mut Vec<Attempt>, results: &SnapshotResults) {
+    fn dispatch_requests(&mut self, attempts: &mut Vec<Attempt>, results: &mut SnapshotResults) {
         if self.is_serving()
             && !attempts.is_empty()
             && let Some(leader) = &mut self.leader
@@ -333,7 +333,7 @@ impl Replica {
                     _ = leader.execute_requests(
                         context,
                         &mut [attempt],
-                        &SnapshotResults::default(),
+                        &mut SnapshotResults::default(),
                     )
                 }
                 None => {
@@ -474,10 +474,10 @@ impl Replica {
     fn resume_deferred_inputs(&mut self) {
         if self.deferral_state != self.get_serving_state() {
             self.deferral_state = self.get_serving_state();
-            let (mut attempts, results) = (Vec::new(), SnapshotResults::default());
+            let (mut attempts, mut results) = (Vec::new(), SnapshotResults::default());
             for input in self.deferred.take_inputs() {
                 if attempts.len() == MAX_BATCH_REQUESTS || !matches!(input, Input::Request(_)) {
-                    self.dispatch_requests(&mut attempts, &results);
+                    self.dispatch_requests(&mut attempts, &mut results);
                 }
                 if let Input::Request(attempt) = input {
                     attempts.push(attempt);
@@ -486,7 +486,7 @@ impl Replica {
                     self.resume_deferred_inputs();
                 }
             }
-            self.dispatch_requests(&mut attempts, &results);
+            self.dispatch_requests(&mut attempts, &mut results);
         }
     }
 

@@ -1,4 +1,5 @@
-//! Executes simple reads on a snapshot at the durable frontier, on any thread.
+//! Executes simple reads on a snapshot at the durable frontier, on any thread, and looks up the records of
+//! the other requests.
 //!
 //! A read gets a result only if nothing that it observes had an unsaved change when the snapshot was
 //! taken. No output leaves while a snapshot is in use, so every later mutation is concurrent with the read.
@@ -13,7 +14,7 @@ use flushline_protocol::{
     EncodedOutcome, EncodedOutcomes, InodeId, Lock, LockMode, LogPosition, Name, Object, Operation,
     PackedEntries, Request, ShardId,
 };
-use flushline_store::{BatchLookup, ReadJob, Reader, Undecided};
+use flushline_store::{BatchLookup, LookupBatch, ReadJob, Reader, Undecided};
 
 use crate::attempt::Attempt;
 use crate::lookup_plan::LookupPlan;
@@ -38,6 +39,8 @@ pub struct SnapshotResults {
     locks: Vec<Lock>,
     /// The argument of [`flushline_store::Store::record_searches`].
     pub search_count: u64,
+    /// Has the keys of all requests, so that the leader need not search for those of the mutations.
+    pub lookups: Option<LookupBatch>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,7 +70,7 @@ impl SnapshotResults {
 
 /// Whether the result of `request` follows from single records alone. A predecessor may execute after
 /// the snapshot was taken.
-pub fn is_simple_read(request: &Request) -> bool {
+fn is_simple_read(request: &Request) -> bool {
     use flushline_protocol::OperationKind::*;
     request.after.is_none()
         && matches!(
@@ -81,8 +84,9 @@ impl Snapshot {
         let requests = attempts.iter().map(|attempt| &attempt.request).enumerate();
         let mut job = self.reader.start_job(3 * attempts.len());
         let mut plan = LookupPlan::default();
-        let mut planner = plan.start(&mut job, self.shard, attempts.len());
-        for (index, request) in requests.clone().filter(|(_, request)| is_simple_read(request)) {
+        job.lookups_mut().reset(attempts.len());
+        let mut planner = plan.extend_batch(&mut job, self.shard);
+        for (index, request) in requests.clone() {
             planner.add_operation(index, &request.call.operation);
         }
         planner.search_keys();
@@ -105,6 +109,7 @@ impl Snapshot {
             outcomes,
             search_count: view.job.count_searches(),
             locks: view.locks,
+            lookups: Some(view.job.into_lookups()),
         }
     }
 }

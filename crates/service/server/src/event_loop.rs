@@ -35,7 +35,6 @@ pub struct Server {
     core: ServerCore,
     cpu_monitor: CpuMonitor,
     merge_thread: MergeThread,
-    /// Present while the I/O threads run.
     reader_threads: ReaderThreads,
     is_offloading_reads: bool,
     is_batching: bool,
@@ -60,7 +59,7 @@ impl Server {
         open_disk: impl FnOnce() -> Result<Box<dyn AsyncDevice>, FileError>,
         open_event_sink: impl FnOnce() -> io::Result<Option<Box<dyn EventSink>>>,
     ) -> Result<Self, ServerError> {
-        let ServerConfig { replica, is_test, .. } = config;
+        let ServerConfig { replica, is_test, forces_threads, .. } = config;
         let cluster = ClusterDirectory::new(&config.cluster_directory);
         let topology = cluster.load_topology()?;
         let cluster_id =
@@ -73,6 +72,9 @@ impl Server {
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.
         let mut network = Network::open(replica, topology, &cluster, seed)?;
+        if forces_threads {
+            network.force_io_threads();
+        }
         let disk = open_disk()?;
         network.endpoint.register_descriptor(disk.as_fd())?;
         let disk_path = (!config.is_disk_simulated).then(|| cluster.disk_path(replica));
@@ -111,7 +113,7 @@ impl Server {
             core: ServerCore::new(replica_config, map.into(), RelayConfig::default(), now),
             cpu_monitor: CpuMonitor::default(),
             merge_thread: MergeThread::start(network.endpoint.waker())?,
-            reader_threads: ReaderThreads::start(),
+            reader_threads: ReaderThreads::start(forces_threads),
             is_offloading_reads: false,
             is_batching: false,
             network,
@@ -182,8 +184,8 @@ impl Server {
             self.disk.drain_completions(&mut self.disk_completions)?;
         }
         self.deliver_disk_completions()?;
-        if self.network.has_io_threads() != self.is_offloading_reads {
-            self.is_offloading_reads = self.network.has_io_threads();
+        if self.network.needs_readers() != self.is_offloading_reads {
+            self.is_offloading_reads = self.network.needs_readers();
             let batch_size = self.reader_threads.batch_size().filter(|_| self.is_offloading_reads);
             self.deliver_input(ServerInput::OffloadReads { batch_size })?;
         }

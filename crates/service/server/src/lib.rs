@@ -35,6 +35,8 @@ pub struct ServerConfig {
     pub is_test: bool,
     /// Applied before recovery starts. Requires `is_test`.
     pub initial_faults: Vec<ServerFault>,
+    /// Runs the I/O and reader threads on any machine and under any load, so that a test can reach them.
+    pub forces_threads: bool,
     /// See [`NodeConfig`](flushline_consensus::NodeConfig).
     pub override_restart_rule: bool,
 }

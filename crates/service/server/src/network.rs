@@ -145,8 +145,13 @@ impl Network {
         }
     }
 
-    pub fn has_io_threads(&self) -> bool {
-        self.io_threads.is_running()
+    pub fn force_io_threads(&mut self) {
+        self.io_threads = IoThreads::new(usize::MAX);
+        self.io_threads.is_forced = true;
+    }
+
+    pub fn needs_readers(&self) -> bool {
+        self.io_threads.needs_readers()
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {

@@ -1,4 +1,4 @@
-//! Threads that execute the next reads of a core thread that is the bottleneck.
+//! Threads that execute the next reads and lookups of a core thread that is the bottleneck.
 //!
 //! The core thread runs any task that no thread has begun when it needs the result, so it never
 //! waits for a thread to wake. A wakeup costs it as much as several requests, so it wakes only the
@@ -12,17 +12,20 @@ use flushline_replica::ReadTask;
 
 /// A lookup takes a reader about twice as long as the core thread.
 const MAX_THREAD_COUNT: usize = 2;
-/// The core thread, the I/O threads and the merge thread come first.
-const RESERVED_CORE_COUNT: usize = 3;
+/// One for the core thread, and one that the threads for I/O, the disk and merges share.
+const RESERVED_CORE_COUNT: usize = 2;
 /// Further tasks are left to the core thread.
 const MAX_QUEUED_TASKS: usize = 64;
 /// Enough to overlap CPU cache misses, and few enough that the first result is soon ready.
 const BATCH_SIZE: u8 = 32;
+/// A light load has no longer batches.
+const FORCED_BATCH_SIZE: u8 = 2;
 
 /// The threads end when this is dropped.
 pub(crate) struct ReaderThreads {
     shared: Arc<Shared>,
     thread_count: usize,
+    is_forced: bool,
 }
 
 #[derive(Default)]
@@ -37,14 +40,25 @@ struct Queue {
     /// The threads that are running a task.
     busy_count: usize,
     is_closed: bool,
+    /// Whether a thread has run a task before the core thread did.
+    has_served: bool,
+}
+
+impl Queue {
+    fn is_awaiting_first_result(&self) -> bool {
+        !self.has_served && (self.busy_count > 0 || !self.tasks.is_empty())
+    }
 }
 
 impl ReaderThreads {
-    /// Starts as many threads as the machine has cores and resources for.
-    pub fn start() -> Self {
+    /// Starts as many threads as the machine has cores and resources for. See
+    /// [`ServerConfig::forces_threads`](crate::ServerConfig).
+    pub fn start(is_forced: bool) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut threads = Self { shared: Arc::default(), thread_count: 0 };
-        for _ in 0..core_count.saturating_sub(RESERVED_CORE_COUNT).min(MAX_THREAD_COUNT) {
+        let spare_count =
+            if is_forced { usize::MAX } else { core_count.saturating_sub(RESERVED_CORE_COUNT) };
+        let mut threads = Self { shared: Arc::default(), thread_count: 0, is_forced };
+        for _ in 0..spare_count.min(MAX_THREAD_COUNT) {
             let shared = Arc::clone(&threads.shared);
             match std::thread::Builder::new()
                 .name("reader".into())
@@ -59,7 +73,8 @@ impl ReaderThreads {
 
     /// `None` without threads.
     pub fn batch_size(&self) -> Option<NonZeroU8> {
-        NonZeroU8::new(BATCH_SIZE).filter(|_| self.thread_count > 0)
+        NonZeroU8::new(if self.is_forced { FORCED_BATCH_SIZE } else { BATCH_SIZE })
+            .filter(|_| self.thread_count > 0)
     }
 
     pub fn offer_task(&self, task: ReadTask) {
@@ -71,6 +86,10 @@ impl ReaderThreads {
         drop(queue);
         if needs_wakeup {
             self.shared.wakeup.notify_one();
+        }
+        // On a busy machine, the core thread might otherwise run every task first.
+        while self.is_forced && self.shared.lock_queue().is_awaiting_first_result() {
+            std::thread::yield_now();
         }
     }
 }
@@ -100,10 +119,13 @@ impl Shared {
             if needs_help {
                 self.wakeup.notify_one();
             }
-            task.run();
+            let has_served = task.run();
             drop(task);
             queue = self.lock_queue();
             queue.busy_count -= 1;
+            if has_served && !std::mem::replace(&mut queue.has_served, true) {
+                tracing::info!("a reader thread has executed its first batch");
+            }
         }
     }
 }

@@ -10,8 +10,10 @@ use crate::block::{BlockSearch, Successor};
 use crate::cache::{BlockHandle, BlockId, SharedBlocks};
 use crate::cpu_cache::prefetch_bytes;
 use crate::filter::FilterLine;
-use crate::lookup_batch::{Lookup, LookupBatch, LookupId, OlderRecord, Slot, append_bytes};
-use crate::memtable::{Memtable, Visibility};
+use crate::lookup_batch::{
+    Lookup, LookupBatch, LookupId, MissingBlock, OlderRecord, Slot, append_bytes,
+};
+use crate::memtable::{MAX_PREFETCHED_VERSIONS, Memtable, Records, Visibility};
 use crate::record_map::RecordMap;
 use crate::table::{Run, Table};
 use crate::tree::iter_candidate_tables;
@@ -25,21 +27,6 @@ pub struct OlderLayers<'a, M> {
     pub row_cache: Option<&'a mut RecordMap>,
     pub runs: &'a [Arc<Run>],
     pub blocks: &'a SharedBlocks,
-}
-
-/// A block that the key `id` needs, and that is not cached.
-pub struct MissingBlock<'a> {
-    pub id: LookupId,
-    pub table: &'a Table,
-    pub handle: BlockHandle,
-}
-
-#[derive(Default)]
-pub struct SearchSummary<'a> {
-    /// The keys that have reached the runs.
-    pub search_count: u64,
-    /// Newest first for each key, which is then [`OlderRecord::Uncached`].
-    pub missing_blocks: Vec<MissingBlock<'a>>,
 }
 
 /// A table whose range includes a key.
@@ -71,28 +58,36 @@ struct Results<'a, 'b, V> {
     slots: &'b mut [Slot],
     values: &'b mut Vec<u8>,
     row_cache: Option<&'a mut RecordMap>,
-    summary: SearchSummary<'a>,
+    missing_blocks: &'b mut Vec<MissingBlock>,
     visit: V,
 }
 
 impl LookupBatch {
-    /// `find_newest` returns the record of a key in the newest memtable, whose slot `prefetch_newest` loads.
+    /// `find_newest` returns the record of a key in the `newest` memtable. Returns the number of keys that have
+    /// reached the runs.
     #[inline(always)]
     pub(crate) fn search_layers<'a, 'n>(
         &mut self,
-        prefetch_newest: impl Fn(Lookup),
+        newest: Records,
         find_newest: impl Fn(Lookup) -> Option<Option<&'n [u8]>>,
         older: OlderLayers<'a, impl Iterator<Item = &'a Arc<Memtable>> + Clone>,
         mut visit: impl FnMut(LookupId, &[u8], &[u8]),
-    ) -> SearchSummary<'a> {
+    ) -> u64 {
         let OlderLayers { memtables, row_cache, runs, blocks } = older;
-        let Self { keys, values, slots, .. } = self;
+        let Self { keys, values, slots, missing_blocks, .. } = self;
         let first_index = std::mem::replace(&mut self.searched_count, slots.len());
         let rows = row_cache.as_deref().filter(|rows| rows.size_bytes() > 0);
-        for lookup in slots[first_index..].iter().map(|slot| slot.get_lookup(keys)) {
-            prefetch_newest(lookup);
-            memtables.clone().for_each(|memtable| memtable.prefetch_slot(lookup.hash));
-            rows.inspect(|rows| rows.prefetch_slot(lookup.hash));
+        for hash in slots[first_index..].iter().map(|slot| slot.hash) {
+            newest.index.prefetch_slot(hash);
+            memtables.clone().for_each(|memtable| memtable.prefetch_slot(hash));
+            rows.inspect(|rows| rows.prefetch_slot(hash));
+        }
+        for chunk in slots[first_index..].chunks(MAX_PREFETCHED_VERSIONS) {
+            let hashes = chunk.iter().map(|slot| slot.hash);
+            newest.prefetch_versions(hashes.clone());
+            for memtable in memtables.clone() {
+                memtable.get_records(Visibility::Saved).prefetch_versions(hashes.clone());
+            }
         }
 
         let key_count = slots.len() - first_index;
@@ -128,8 +123,14 @@ impl LookupBatch {
             pending.push((id, lookup, first_candidate..candidates.len()));
         }
 
-        let summary = SearchSummary { search_count: pending.len() as u64, ..Default::default() };
-        let mut results = Results { slots, values, row_cache, summary, visit };
+        for (_, lookup, range) in &pending {
+            let residents =
+                candidates[range.clone()].iter().filter_map(|it| it.table.get_resident());
+            residents.for_each(|resident| resident.prefetch_filtered_slot(lookup.hash));
+        }
+
+        let search_count = pending.len() as u64;
+        let mut results = Results { slots, values, row_cache, missing_blocks, visit };
         let mut searches = Vec::with_capacity(pending.len());
         for (id, lookup, range) in pending {
             let (candidates, handle) = (&candidates[range], BlockHandle { offset: 0, length: 0 });
@@ -137,7 +138,7 @@ impl LookupBatch {
             results.select_table(search, &mut searches);
         }
         results.run_searches(blocks, searches);
-        results.summary
+        search_count
     }
 }
 
@@ -189,7 +190,7 @@ impl<'a, V: FnMut(LookupId, &[u8], &[u8])> Results<'a, '_, V> {
     fn add_missing_block(&mut self, search: &Search<'a, '_>, handle: BlockHandle) {
         let (id, table) = (search.id, search.get_table());
         self.slots[id.0 as usize].older = OlderRecord::Uncached;
-        self.summary.missing_blocks.push(MissingBlock { id, table, handle });
+        self.missing_blocks.push(MissingBlock { id, extent_id: table.extent.id, handle });
     }
 
     #[inline(always)]

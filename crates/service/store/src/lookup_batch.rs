@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use crate::CacheMiss;
+use crate::cache::BlockHandle;
 use crate::filter::KeyHash;
 
 /// Ends the list of a group.
@@ -34,7 +35,7 @@ pub(crate) enum OlderRecord<V> {
 }
 
 pub(crate) struct Slot {
-    hash: KeyHash,
+    pub hash: KeyHash,
     key: Range<u32>,
     /// Refers to [`LookupBatch::values`].
     pub older: OlderRecord<Range<u32>>,
@@ -45,6 +46,13 @@ impl Slot {
     pub fn get_lookup<'a>(&self, keys: &'a [u8]) -> Lookup<'a> {
         Lookup { key: slice_bytes(keys, &self.key), hash: self.hash }
     }
+}
+
+/// A block that the key `id` needs, and that is not cached.
+pub(crate) struct MissingBlock {
+    pub id: LookupId,
+    pub extent_id: u64,
+    pub handle: BlockHandle,
 }
 
 /// An element of the list of a group.
@@ -60,6 +68,8 @@ pub struct LookupBatch {
     pub(crate) slots: Vec<Slot>,
     /// The length of the prefix of `slots` that has been searched.
     pub(crate) searched_count: usize,
+    /// Those of the keys that are [`OlderRecord::Uncached`], newest first for each key.
+    pub(crate) missing_blocks: Vec<MissingBlock>,
     members: Vec<Member>,
     /// The index in `members` at which each group starts.
     groups: Vec<u32>,
@@ -102,6 +112,7 @@ impl LookupBatch {
             values: Vec::with_capacity(TYPICAL_KEY_BYTES * key_count),
             slots: Vec::with_capacity(key_count),
             searched_count: 0,
+            missing_blocks: Vec::new(),
             members: Vec::with_capacity(key_count),
             groups: Vec::with_capacity(key_count),
             selected_index: NO_MEMBER,
@@ -113,6 +124,7 @@ impl LookupBatch {
         self.keys.clear();
         self.values.clear();
         self.slots.clear();
+        self.missing_blocks.clear();
         self.members.clear();
         self.groups.clear();
         self.groups.resize(group_count, NO_MEMBER);
@@ -144,6 +156,17 @@ impl LookupBatch {
         let index = self.members.len() as u32;
         let next_index = std::mem::replace(&mut self.groups[group_index], index);
         self.members.push(Member { fingerprint, id, next_index });
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub(crate) fn iter_hashes(&self, group_index: usize) -> impl Iterator<Item = KeyHash> + Clone {
+        let get_member = |index: u32| self.members.get(index as usize);
+        let first = get_member(self.groups[group_index]);
+        std::iter::successors(first, move |member| get_member(member.next_index))
+            .map(|member| self.get_hash(member.id))
     }
 
     #[inline]

@@ -58,13 +58,12 @@ impl BatchLookup for ReadJob<'_> {
 
     fn search_keys(&mut self, visit: impl FnMut(LookupId, &[u8], &[u8])) {
         let Reader { memtable, immutable_memtables, runs, blocks, .. } = self.reader;
-        let summary = self.lookups.search_layers(
-            |lookup| memtable.prefetch_slot(lookup.hash),
+        self.search_count += self.lookups.search_layers(
+            memtable.get_records(),
             |Lookup { key, hash }| memtable.find_saved_value(key, hash, true).unwrap_or(Some(None)),
             OlderLayers { memtables: immutable_memtables.iter(), row_cache: None, runs, blocks },
             visit,
         );
-        self.search_count += summary.search_count;
     }
 }
 
@@ -100,5 +99,10 @@ impl ReadJob<'_> {
     /// The argument for [`crate::Store::record_searches`].
     pub fn count_searches(&self) -> u64 {
         self.search_count
+    }
+
+    /// Returns the argument for [`crate::Store::adopt_lookups`].
+    pub fn into_lookups(self) -> LookupBatch {
+        self.lookups
     }
 }

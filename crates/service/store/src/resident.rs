@@ -159,6 +159,14 @@ impl ResidentTable {
         }
     }
 
+    /// Prefetches what [`Self::prefetch_record`] reads second, if anything.
+    #[inline(always)]
+    pub fn prefetch_filtered_slot(&self, hash: KeyHash) {
+        if self.filter.as_ref().is_some_and(|filter| filter.may_contain(hash)) {
+            prefetch_line(&self.slots[self.get_first_slot_index(hash)]);
+        }
+    }
+
     /// Returns false if no key has `hash`. Otherwise it prefetches the record that probably has.
     #[inline(always)]
     pub fn prefetch_record(&self, hash: KeyHash) -> bool {

@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use flushline_protocol::LogPosition;
 
-use crate::batch_search::{MissingBlock, OlderLayers};
+use crate::batch_search::OlderLayers;
 use crate::cache::BlockSet;
 use crate::empty_ranges::EmptyRanges;
 use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
-use crate::lookup_batch::{Lookup, LookupBatch, LookupId, OlderRecord};
-use crate::memtable::{Memtable, Visibility};
+use crate::lookup_batch::{Lookup, LookupBatch, LookupId, MissingBlock, OlderRecord};
+use crate::memtable::{MAX_PREFETCHED_VERSIONS, Memtable, Visibility};
 use crate::merge::Merge;
 use crate::record_map::{RecordId, RecordMap};
 use crate::table::{Run, Table};
@@ -137,15 +137,34 @@ impl Tree {
         self.checkpointed_count + self.immutable_memtables.len() as u64
     }
 
+    /// See [`crate::Store::adopt_lookups`].
+    pub fn adopt_lookups(
+        &mut self,
+        volume: &mut Volume,
+        lookups: LookupBatch,
+        group_indexes: impl Iterator<Item = usize>,
+    ) {
+        (self.lookups, self.lookup_rotation_count) = (lookups, self.count_rotations());
+        self.request_missing_blocks(volume);
+        let hashes = group_indexes.flat_map(|index| self.lookups.iter_hashes(index));
+        let hashes = Vec::from_iter(hashes.inspect(|hash| self.memtable.prefetch_slot(*hash)));
+        for chunk in hashes.chunks(MAX_PREFETCHED_VERSIONS) {
+            self.memtable
+                .get_records(Visibility::Executed)
+                .prefetch_versions(chunk.iter().copied());
+        }
+    }
+
     /// Searches for the new keys of `lookups`, and starts the reads of the blocks that they lack.
     pub fn search_keys(&mut self, volume: &mut Volume, visit: impl FnMut(LookupId, &[u8], &[u8])) {
         if self.lookups.searched_count == 0 {
             self.lookup_rotation_count = self.count_rotations();
         }
-        let (blocks, newest) = (volume.cache.share_blocks(), &self.memtable);
-        let summary = self.lookups.search_layers(
-            |lookup| newest.prefetch_slot(lookup.hash),
-            |Lookup { key, hash }| newest.get_records(Visibility::Executed).find_value(key, hash),
+        let (blocks, newest) =
+            (volume.cache.share_blocks(), self.memtable.get_records(Visibility::Executed));
+        self.search_count += self.lookups.search_layers(
+            newest,
+            |Lookup { key, hash }| newest.find_value(key, hash),
             OlderLayers {
                 memtables: self.immutable_memtables.iter(),
                 row_cache: Some(&mut self.row_cache),
@@ -154,12 +173,21 @@ impl Tree {
             },
             visit,
         );
-        self.search_count += summary.search_count;
-        for MissingBlock { id, table, handle } in summary.missing_blocks {
-            let result = volume.inspect_block(table, handle, |_| ());
-            let older = &mut self.lookups.slots[id.0 as usize].older;
-            if *older == OlderRecord::Uncached {
-                *older = result.err().map_or(OlderRecord::Unknown, OlderRecord::Loading);
+        self.request_missing_blocks(volume);
+    }
+
+    fn request_missing_blocks(&mut self, volume: &mut Volume) {
+        let LookupBatch { keys, slots, missing_blocks, .. } = &mut self.lookups;
+        for MissingBlock { id, extent_id, handle } in missing_blocks.drain(..) {
+            let slot = &mut slots[id.0 as usize];
+            let Lookup { key, hash } = slot.get_lookup(keys);
+            // A reader does not see the row cache.
+            let table = iter_candidate_tables(&self.runs, key)
+                .find(|table| table.extent.id == extent_id)
+                .filter(|_| self.row_cache.find_id(key, hash).is_none());
+            let miss = table.and_then(|table| volume.inspect_block(table, handle, |_| ()).err());
+            if slot.older == OlderRecord::Uncached {
+                slot.older = miss.map_or(OlderRecord::Unknown, OlderRecord::Loading);
             }
         }
     }

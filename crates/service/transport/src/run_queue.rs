@@ -12,11 +12,8 @@ pub(crate) const MAX_INTERVAL: Duration = Duration::from_millis(100);
 /// of these at an interval of zero to the second at `LONG_INTERVAL`, since short batches save the most per delay.
 const TARGET_RUN_QUEUE_FRACTIONS: [f64; 2] = [0.03, 0.2];
 pub(crate) const LONG_INTERVAL: Duration = Duration::from_millis(9);
-/// Work counts as a wait of this fraction of its duration. So a thread that works for less than 9% of its
-/// time delays nothing, and one that works for 20% gets an interval of 2 ms.
-const BUSY_TIME_WEIGHT: f64 = 1.0 / 3.0;
-/// Work alone causes an interval of at most 6.4 ms, because longer batches would not reduce it.
-const MAX_WEIGHTED_BUSY_FRACTION: f64 = 0.15;
+/// Work alone causes an interval just below `LONG_INTERVAL` at most, because longer batches would not reduce it.
+const MAX_WEIGHTED_BUSY_FRACTION: f64 = 0.195;
 /// The bounds of the factor by which a sample changes the interval.
 const MIN_FACTOR: f64 = 0.8;
 const MAX_FACTOR: f64 = 2.0;
@@ -30,6 +27,12 @@ pub fn read_run_queue_time() -> Duration {
     let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
     let nanoseconds = statistics.split(' ').nth(1).and_then(|field| field.parse().ok());
     Duration::from_nanos(nanoseconds.unwrap_or(0))
+}
+
+/// Returns the wait for a core that counts as much as working for `fraction` of the time. A thread that works
+/// for less than 15% delays nothing, one at 20% gets an interval of 1 ms, and one at 40% gets 8 ms.
+fn weigh_busy_fraction(fraction: f64) -> f64 {
+    (1.2 * fraction * fraction).min(MAX_WEIGHTED_BUSY_FRACTION)
 }
 
 /// How long a thread lets input accumulate. That buys CPU time with latency, so it is zero unless the
@@ -69,7 +72,7 @@ impl BatchInterval {
         let elapsed = now - std::mem::replace(&mut self.sample_start, now);
         let previous_time = std::mem::replace(&mut self.run_queue_time, run_queue_time);
         let busy_fraction = std::mem::take(&mut self.busy_time).div_duration_f64(elapsed);
-        let min_fraction = (BUSY_TIME_WEIGHT * busy_fraction).min(MAX_WEIGHTED_BUSY_FRACTION);
+        let min_fraction = weigh_busy_fraction(busy_fraction);
         // The wakeups, and so the waits, are inversely proportional to the interval. The square root
         // damps the correction, because all threads of the machine make it at once.
         let factor = run_queue_time.zip(previous_time).map_or(UNMEASURED_FACTOR, |(end, start)| {
@@ -119,7 +122,7 @@ mod tests {
     #[test]
     fn work_without_a_wait_for_cores_causes_a_bounded_interval() {
         let mut batches = BatchInterval::default();
-        for (busy_fraction, expected_ms) in [(0.08, 0.0), (0.2, 1.9), (1.0, 6.4), (0.08, 0.0)] {
+        for (busy_fraction, expected_ms) in [(0.14, 0.0), (0.2, 0.95), (1.0, 8.7), (0.14, 0.0)] {
             for _ in 0..100 {
                 batches.add_busy_time(SAMPLE_INTERVAL.mul_f64(busy_fraction));
                 batches.finish_sample(batches.sample_start + SAMPLE_INTERVAL, Some(Duration::ZERO));

@@ -41,7 +41,11 @@ impl PeerFullness {
     }
 
     /// Returns `None` unless a peer is low on space.
+    #[inline]
     pub fn max_used_reserve_percent(&self) -> Option<u64> {
+        if self.reports.is_empty() {
+            return None;
+        }
         self.reports.values().map(|(percent, _)| *percent).max()
     }
 }

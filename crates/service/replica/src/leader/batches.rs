@@ -23,27 +23,26 @@ const MAX_READ_SLOT_BATCHES: Limit<usize> = Limit::new(LimitName::TasksPerAdvanc
 
 type TaskBatch = SmallVec<[TaskId; MAX_BATCH_REQUESTS]>;
 
-/// A request of a batch, with its index and whether it has to read the namespace.
+/// A request of a batch, with its index and whether the keys of its operation are needed.
 type PlannedRequest<'a> = (usize, &'a Request, bool);
 
 fn look_up_records<'a>(
     context: &mut ReplicaContext,
     (plan, sessions): (&mut LookupPlan, &Sessions),
-    request_count: usize,
     requests: impl Iterator<Item = PlannedRequest<'a>>,
 ) {
     let (shard, is_serving) = (context.config.shard, context.node.is_serving());
-    let mut planner = plan.start(context.node.store_mut(), shard, request_count);
+    let mut planner = plan.extend_batch(context.node.store_mut(), shard);
     let requests = SmallVec::<[_; MAX_BATCH_REQUESTS]>::from_iter(requests.filter(|_| is_serving));
     let cached_sessions = SmallVec::<[_; MAX_BATCH_REQUESTS]>::from_iter(
         requests.iter().map(|(_, request, _)| sessions.find_cached(request.id.client)),
     );
     cached_sessions.iter().flatten().for_each(|session| session.prefetch_replies());
-    for (&(index, request, reads_namespace), session) in requests.iter().zip(&cached_sessions) {
+    for (&(index, request, needs_keys), session) in requests.iter().zip(&cached_sessions) {
         if session.is_none() && !sessions.is_cached(request.id.client) {
             planner.add_session(index, request.id.client);
         }
-        if reads_namespace {
+        if needs_keys {
             planner.add_operation(index, &request.call.operation);
         }
     }
@@ -56,16 +55,24 @@ impl Leader {
         &mut self,
         context: &mut ReplicaContext,
         attempts: &mut [Attempt],
-        results: &SnapshotResults,
+        results: &mut SnapshotResults,
     ) -> usize {
         self.run_read_slot_waiters(context);
-        context.node.store_mut().record_searches(results.search_count);
+        let (store, has_lookups) = (context.node.store_mut(), results.lookups.is_some());
+        store.record_searches(results.search_count);
+        match results.lookups.take() {
+            Some(lookups) => store
+                .adopt_lookups(lookups, (0..attempts.len()).filter(|it| !results.has_read(*it))),
+            None => store.lookups_mut().reset(attempts.len()),
+        }
         let parked_requests = &self.scheduler.parked_requests;
         let requests = (attempts.iter().enumerate())
-            .map(|(index, attempt)| (index, &attempt.request, !results.has_read(index)))
+            .map(|(index, attempt)| {
+                (index, &attempt.request, !has_lookups && !results.has_read(index))
+            })
             .filter(|(_, request, _)| !parked_requests.contains_key(&request.id));
         let caches = (&mut self.lookup_plan, &self.state.sessions);
-        look_up_records(context, caches, attempts.len(), requests);
+        look_up_records(context, caches, requests);
 
         let mut index = 0;
         while let Some(attempt) = attempts.get_mut(index)
@@ -184,12 +191,8 @@ impl Leader {
                 _ => None,
             }
         });
-        look_up_records(
-            context,
-            (&mut self.lookup_plan, &self.state.sessions),
-            ids.len(),
-            requests,
-        );
+        context.node.store_mut().lookups_mut().reset(ids.len());
+        look_up_records(context, (&mut self.lookup_plan, &self.state.sessions), requests);
         for (index, &task_id) in ids.iter().enumerate() {
             if let Some(task) = self.scheduler.take_parked(task_id) {
                 context.node.store_mut().lookups_mut().select_group(index);

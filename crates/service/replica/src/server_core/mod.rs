@@ -61,7 +61,7 @@ pub enum ServerInput {
     Advance,
     /// The step of the last [`Output::Merge`] has run.
     MergeCompleted,
-    /// Asks for an [`Output::Reads`] for every `batch_size` consecutive requests with a read, or for none.
+    /// Asks for an [`Output::Reads`] for every `batch_size` consecutive requests, or for none.
     OffloadReads {
         batch_size: Option<NonZeroU8>,
     },
@@ -377,7 +377,7 @@ impl ServerCore {
         self.replica.handle_input(now, input);
     }
 
-    /// Leaves the reads of the full `batch` to other threads if possible, and otherwise executes it.
+    /// Leaves the lookups of the full `batch` to other threads if possible, and otherwise executes it.
     fn offload_batch(&mut self, now: Timestamp) {
         let Some(task) = self.reads.offer_batch(&self.replica, &mut self.batch) else {
             return self.execute_batch(now);
@@ -392,7 +392,7 @@ impl ServerCore {
         self.update_grant();
         self.reads.execute_all_batches(&mut self.replica, now);
         if !self.batch.is_empty() {
-            self.replica.handle_requests(now, &mut self.batch, &SnapshotResults::default());
+            self.replica.handle_requests(now, &mut self.batch, &mut SnapshotResults::default());
         }
     }
 

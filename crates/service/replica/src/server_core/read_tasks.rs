@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use flushline_protocol::Timestamp;
 
 use super::iteration_budget::estimate_cost;
-use crate::snapshot_reads::{Snapshot, SnapshotResults, is_simple_read};
+use crate::snapshot_reads::{Snapshot, SnapshotResults};
 use crate::{Attempt, Replica};
 
 /// Bounds the work that a driver does not see when it limits the time of an iteration.
@@ -28,19 +28,18 @@ struct Batch {
 }
 
 impl ReadTask {
-    /// Does nothing if another thread has begun the task.
-    pub fn run(&self) {
-        if let Ok(mut batch) = self.0.try_lock() {
-            batch.execute_reads();
-        }
+    /// Returns false, and does nothing, if another thread has begun the task.
+    pub fn run(&self) -> bool {
+        self.0.try_lock().is_ok_and(|mut batch| batch.execute_reads())
     }
 }
 
 impl Batch {
-    fn execute_reads(&mut self) {
-        if let Some(snapshot) = self.snapshot.take() {
-            self.results = snapshot.execute_reads(&self.attempts);
-        }
+    /// Returns false if that has happened before.
+    fn execute_reads(&mut self) -> bool {
+        let Some(snapshot) = self.snapshot.take() else { return false };
+        self.results = snapshot.execute_reads(&self.attempts);
+        true
     }
 }
 
@@ -62,13 +61,12 @@ pub(super) struct ReadQueue {
 }
 
 impl ReadQueue {
-    /// Takes `attempts`, unless they include no simple read or `replica` does not serve.
+    /// Takes `attempts`, unless `replica` does not serve.
     pub fn offer_batch(
         &mut self,
         replica: &Replica,
         attempts: &mut Vec<Attempt>,
     ) -> Option<ReadTask> {
-        attempts.iter().find(|attempt| is_simple_read(&attempt.request))?;
         if self.snapshot.is_none() {
             self.snapshot = Some(Arc::new(replica.create_snapshot()?));
         }
@@ -102,9 +100,18 @@ impl ReadQueue {
             self.tasks.pop_front_if(|_| self.total_cost > max_remaining_cost)
         {
             self.total_cost -= cost;
-            let batch = &mut *batch.lock().expect("a reader thread has panicked");
+            // The readers take the tasks from the front. Running one from the back is better than waiting.
+            let mut later_tasks = self.tasks.iter().rev();
+            let mut guard = loop {
+                if let Ok(guard) = batch.try_lock() {
+                    break guard;
+                } else if !later_tasks.any(|(task, _)| task.run()) {
+                    break batch.lock().expect("a reader thread has panicked");
+                }
+            };
+            let batch = &mut *guard;
             batch.execute_reads();
-            replica.handle_requests(now, &mut batch.attempts, &batch.results);
+            replica.handle_requests(now, &mut batch.attempts, &mut batch.results);
         }
     }
 }

@@ -47,6 +47,8 @@ impl IoThread {
 
 pub(crate) struct IoThreads {
     policy: OffloadPolicy,
+    /// Overrides `policy`.
+    pub is_forced: bool,
     /// They exist from the start, so that no load changes the server's thread count.
     parked_threads: Vec<WorkerThread>,
     threads: Vec<IoThread>,
@@ -72,6 +74,7 @@ impl IoThreads {
         });
         Self {
             policy: OffloadPolicy::default(),
+            is_forced: false,
             parked_threads: threads.collect(),
             threads: Vec::new(),
             thread_indexes: FxHashMap::default(),
@@ -85,8 +88,8 @@ impl IoThreads {
         }
     }
 
-    pub fn is_running(&self) -> bool {
-        !self.threads.is_empty()
+    pub fn needs_readers(&self) -> bool {
+        self.is_forced || self.policy.needs_readers()
     }
 
     /// The inputs that the core thread has yet to take.
@@ -122,7 +125,7 @@ impl IoThreads {
     ) -> io::Result<()> {
         let needs_threads =
             self.policy.record_iteration(now, busy_time, endpoint.is_sparse(), read_run_queue_time);
-        if !needs_threads {
+        if !needs_threads && !self.is_forced {
             return self.stop_threads(endpoint);
         }
         if let Err(error) = self.start_threads(endpoint) {

@@ -1,5 +1,8 @@
 //! Decides when a server uses I/O threads. They add two wakeups to each batch, so they pay only
 //! while the core thread is the bottleneck and they take no core from another process.
+//!
+//! Reader threads add no latency, so they also run on a busy machine. There they give a saturated leader
+//! more than one thread's share, without which the backlog of its outage would not shrink.
 
 use std::time::Duration;
 
@@ -19,6 +22,8 @@ const START_RUN_QUEUE_FRACTION: f64 = 0.1;
 const STOP_RUN_QUEUE_FRACTION: f64 = 0.25;
 /// With fewer requests per iteration, the clients are bound by latency, which a thread would add to.
 const MIN_REQUESTS_PER_ITERATION: u64 = 4;
+/// The readers run after a sample in which the core thread has had a core for more than this fraction.
+const READER_RUNNING_FRACTION: f64 = 0.7;
 /// For how long every sample must speak against the threads before they stop.
 const STOP_DELAY: Duration = Duration::from_secs(1);
 
@@ -39,11 +44,17 @@ pub(super) struct OffloadPolicy {
     busy_sample_count: u32,
     /// Present while the threads should run.
     stop_time: Option<Timestamp>,
+    /// Of the last sample.
+    is_saturated: bool,
 }
 
 impl OffloadPolicy {
     pub fn count_requests(&mut self, request_count: usize) {
         self.sample.request_count += request_count as u64;
+    }
+
+    pub fn needs_readers(&self) -> bool {
+        self.is_saturated || self.stop_time.is_some()
     }
 
     /// Returns whether the threads should run after an iteration that took `busy_time`.
@@ -83,12 +94,16 @@ impl OffloadPolicy {
         let elapsed = now - sample.start;
         let busy_fraction = sample.busy_time.div_duration_f64(elapsed);
         let stop_fraction = if is_sparse { SPARSE_STOP_BUSY_FRACTION } else { STOP_BUSY_FRACTION };
+        let was_saturated = std::mem::take(&mut self.is_saturated);
         if busy_fraction < stop_fraction || sample.request_count == 0 {
             return false;
         }
         let total = *self.sample.run_queue_time.insert(read_run_queue_time());
         let Some(previous_total) = sample.run_queue_time else { return false };
         let run_queue_fraction = total.saturating_sub(previous_total).div_duration_f64(elapsed);
+        // The readers take about a third of the work.
+        let min_fraction = READER_RUNNING_FRACTION * if was_saturated { 0.7 } else { 1.0 };
+        self.is_saturated = busy_fraction - run_queue_fraction > min_fraction;
         if self.stop_time.is_some() {
             return run_queue_fraction < STOP_RUN_QUEUE_FRACTION;
         }
@@ -132,6 +147,24 @@ mod tests {
             1200,
             &[(0.9, 0.0, 20, true), (0.5, 0.0, 20, true), (0.3, 0.0, 20, false)],
         );
+    }
+
+    #[test]
+    fn readers_run_for_a_saturated_thread_even_if_it_waits_for_cores() {
+        let (mut policy, mut now) = (OffloadPolicy::default(), Timestamp(0));
+        let mut run_queue_time = Duration::ZERO;
+        for phase @ (busy_fraction, run_queue_fraction, expected) in
+            [(0.8, 0.2, false), (1.0, 0.2, true), (0.8, 0.2, true), (1.0, 0.7, false)]
+        {
+            for _ in 0..3 {
+                now = now + SAMPLE_INTERVAL;
+                run_queue_time += SAMPLE_INTERVAL.mul_f64(run_queue_fraction);
+                policy.count_requests(100);
+                let busy_time = SAMPLE_INTERVAL.mul_f64(busy_fraction);
+                assert!(!policy.record_iteration(now, busy_time, false, || run_queue_time));
+            }
+            assert_eq!(policy.needs_readers(), expected, "phase {phase:?}");
+        }
     }
 
     fn check_phases(is_sparse: bool, iteration_count: u32, phases: &[(f64, f64, u32, bool)]) {

@@ -22,8 +22,9 @@ use flushline_protocol::{EntryRange, KeyRange, LogPosition, Lsn};
 
 pub use self::sorted_keys::MemtableCursor;
 use self::sorted_keys::{SortKey, SortedKeys};
+use self::versions::VersionId;
 use self::versions::{Insertion, KeyId, Location, VersionIndex};
-use self::versions::{Records, VersionId};
+pub use self::versions::{MAX_PREFETCHED_VERSIONS, Records};
 use crate::batch::{Write, read_write};
 use crate::filter::KeyHash;
 use crate::key::KeyPrefix;
@@ -137,9 +138,9 @@ pub struct MemtableSnapshot {
 }
 
 impl MemtableSnapshot {
-    #[inline]
-    pub fn prefetch_slot(&self, hash: KeyHash) {
-        self.index.prefetch_slot(hash);
+    #[inline(always)]
+    pub fn get_records(&self) -> Records<'_> {
+        Records { index: &self.index, open_buffer: &self.open_buffer, horizon: self.index.end_id() }
     }
 
     /// See [`crate::ReadJob::get`]. Returns `None` if the result is in an older memtable or a run.
@@ -150,8 +151,7 @@ impl MemtableSnapshot {
         hash: KeyHash,
         ignores_updates: bool,
     ) -> Result<Option<Option<&[u8]>>, Undecided> {
-        let horizon = self.index.end_id();
-        let records = Records { index: &self.index, open_buffer: &self.open_buffer, horizon };
+        let records = self.get_records();
         let Some(mut id) = records.find_version(key, hash) else { return Ok(None) };
         if id >= self.saved_end_id && ignores_updates {
             id = self.index.get_base(id);

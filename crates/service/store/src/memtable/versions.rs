@@ -15,6 +15,8 @@ use crate::cpu_cache::{prefetch_line, prefetch_or_load};
 use crate::filter::KeyHash;
 
 const MIN_CAPACITY: usize = 8;
+/// [`Records::prefetch_versions`] ignores further hashes.
+pub const MAX_PREFETCHED_VERSIONS: usize = 64;
 
 /// Versions are numbered in the order of their insertion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -296,14 +298,19 @@ impl<'a> Records<'a> {
     /// CPU cache misses, and these overlap only in loops without unpredictable branches.
     #[inline]
     pub fn prefetch_versions(self, hashes: impl Iterator<Item = KeyHash>) {
-        let (VersionIndex { slots, nodes, .. }, mut key_ids, mut count) = (self.index, [0; 64], 0);
+        let (VersionIndex { slots, nodes, .. }, mut key_ids, mut count) =
+            (self.index, [0; MAX_PREFETCHED_VERSIONS], 0);
         for hash in hashes.take(key_ids.len()) {
             let slot = slots[hash.to_u32() as usize & (slots.len() - 1)].load(Relaxed);
             key_ids[count] = slot as u32;
-            count += usize::from(((slot >> 32) as u32 == hash.to_u32()) & (slot != 0));
+            count += usize::from(
+                ((slot >> 32) as u32 == hash.to_u32())
+                    & (1..self.horizon.0).contains(&(slot as u32)),
+            );
         }
         for id in &mut key_ids[..count] {
-            *id = nodes[*id as usize].newest.load(Relaxed).max(*id);
+            let newest = nodes[*id as usize].newest.load(Relaxed);
+            *id = if newest < self.horizon.0 { newest.max(*id) } else { *id };
         }
         key_ids[..count].iter().for_each(|id| self.prefetch_key(KeyId(*id)));
     }

@@ -93,6 +93,16 @@ impl Store {
         Reader::new(&self.tree, &self.volume.cache, self.is_repairing())
     }
 
+    /// Replaces the store's batch by that of a [`crate::ReadJob`], of which the groups `group_indexes` will
+    /// be read. It starts the disk reads that the keys need. The store must still be in a state that the job's [`Reader`] allows.
+    pub fn adopt_lookups(
+        &mut self,
+        lookups: LookupBatch,
+        group_indexes: impl Iterator<Item = usize>,
+    ) {
+        self.tree.adopt_lookups(&mut self.volume, lookups, group_indexes);
+    }
+
     /// Counts the searches of a [`crate::ReadJob`], enough of which cause a compaction.
     pub fn record_searches(&mut self, search_count: u64) {
         self.tree.search_count += search_count;

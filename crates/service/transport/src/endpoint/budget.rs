@@ -13,8 +13,11 @@ const MAX_TIME: Duration = Duration::from_millis(4);
 /// followers and the client take turns. Smaller batches overlap; each costs a few system calls.
 pub(super) const MAX_FRAMES: usize = 128;
 /// Sparse traffic is not a closed loop, so only the system calls count.
-const MAX_SPARSE_FRAMES: usize = 512;
+const MAX_SPARSE_FRAMES: usize = 1024;
 const MAX_BACKLOG_FRAMES: usize = 1024;
+/// What a frame may have on average, unless the budget is small.
+const BYTES_PER_FRAME: usize = 256;
+const MIN_BYTES: usize = 64 << 10;
 
 /// What one source of client input may still deliver in this iteration. The default is nothing.
 #[derive(Clone, Copy, Default)]
@@ -30,13 +33,27 @@ impl ClientBudget {
         Self { frame_count, ..Self::default() }
     }
 
+    /// After `iteration_count` consecutive iterations have left input unread, that input fills the pipeline.
+    pub(super) fn extend_for_unread_input(&mut self, iteration_count: u32) {
+        let doubling_count = (iteration_count / 2).min(MAX_BACKLOG_FRAMES.ilog2());
+        self.extend_for_backlog(2 * (MAX_FRAMES << doubling_count));
+    }
+
+    pub(super) fn has_no_frames(self) -> bool {
+        self.frame_count == 0
+    }
+
+    pub(super) fn get_max_bytes(self) -> usize {
+        MIN_BYTES.max(BYTES_PER_FRAME * self.frame_count)
+    }
+
     /// A long queue fills the pipeline with larger batches too, which need fewer system calls.
     pub fn extend_for_backlog(&mut self, queued_count: usize) {
         self.frame_count = self.frame_count.max((queued_count / 2).min(MAX_BACKLOG_FRAMES));
     }
 
     pub fn is_exhausted(&mut self) -> bool {
-        if self.frame_count == 0 {
+        if self.has_no_frames() {
             return true;
         }
         let now = read_clock();

@@ -14,7 +14,6 @@ use crate::frame::{self, HEADER_BYTES};
 use crate::{CloseReason, Identity};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
-const CLIENT_BUDGET_BYTES: usize = 64 << 10;
 /// The part of the budget that a read uses in addition to its bytes.
 const READ_COST_BYTES: usize = 128;
 /// The most that a connection may send without authenticating, its TLS handshake included.
@@ -51,6 +50,8 @@ pub(super) struct InputState {
     client_budget_bytes: usize,
     client_budget: ClientBudget,
     initial_budget: ClientBudget,
+    /// The consecutive iterations that have read as many frames as they may.
+    backlog_iteration_count: u32,
     /// See [`Endpoint::set_external_input`].
     has_external_input: bool,
     /// The connection whose bytes are being parsed.
@@ -101,13 +102,21 @@ impl InputState {
     }
 
     pub fn start_iteration(&mut self, reads_clients: bool, is_sparse: bool) {
+        if !self.is_deferring_clients {
+            self.backlog_iteration_count = if self.client_budget.has_no_frames() {
+                self.backlog_iteration_count.saturating_add(1)
+            } else {
+                0
+            };
+        }
         self.is_deferring_clients = !reads_clients;
         self.priority_queue.due_count = self.priority_queue.ids.len();
         self.handshake_queue.due_count =
             self.handshake_queue.ids.len().min(MAX_HANDSHAKE_READS_PER_ITERATION);
         self.client_queue.due_count = self.client_queue.ids.len();
-        self.client_budget_bytes = CLIENT_BUDGET_BYTES;
         self.client_budget = ClientBudget::new(is_sparse || self.is_paced);
+        self.client_budget.extend_for_unread_input(self.backlog_iteration_count);
+        self.client_budget_bytes = self.client_budget.get_max_bytes();
         self.initial_budget = if reads_clients { self.client_budget } else { Default::default() };
     }
 

@@ -5,6 +5,7 @@
 //! has one, because that entry lies between the call and its return.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
 use flushline_faults::{Limit, LimitName, Mutant};
@@ -12,6 +13,7 @@ use flushline_protocol::{
     ClientId, ConnectionId, EntryChange, InodeId, Lock, LogPosition, Lsn, NoticeBatch, Object,
     Success,
 };
+use rustc_hash::FxBuildHasher;
 
 use crate::attempt::Requester;
 use crate::gate::{Dependency, Gate, Message};
@@ -35,6 +37,8 @@ struct Subscription {
 #[derive(Default)]
 pub struct Watches {
     subscriptions: BTreeMap<(InodeId, ClientId), Subscription>,
+    /// Has the [`get_filter_bit`] of each watched directory, so that few changes search `subscriptions`.
+    directory_filter: [u64; 16],
     /// The unresolved prepares that lock an entry of each directory, watched or not.
     prepares: BTreeSet<(InodeId, Lsn)>,
     /// The changes without notices, by directory, first entry of their call and index in that call.
@@ -52,6 +56,12 @@ fn iter_directories(locks: &[Lock]) -> impl Iterator<Item = InodeId> {
 
 fn get_key_range(directory: InodeId) -> RangeInclusive<(InodeId, ClientId)> {
     (directory, ClientId(0))..=(directory, ClientId(u64::MAX))
+}
+
+/// Returns the index of a word of [`Watches::directory_filter`], and the mask of a bit in it.
+fn get_filter_bit(directory: InodeId) -> (usize, u64) {
+    let hash = FxBuildHasher.hash_one(directory) as usize;
+    (hash / 64 % 16, 1 << (hash % 64))
 }
 
 impl Watches {
@@ -72,6 +82,8 @@ impl Watches {
                 Subscription { connection, owner: None, since: executed, notice_count: 0 },
             )),
         }
+        let (index, mask) = get_filter_bit(directory);
+        self.directory_filter[index] |= mask;
         let Subscription { since, notice_count, .. } = self.subscriptions[&key];
         Some(Success::Watching { since, notice_count })
     }
@@ -94,7 +106,12 @@ impl Watches {
     }
 
     pub fn remove_closed(&mut self, is_closed: impl Fn(ConnectionId) -> bool) {
-        self.subscriptions.retain(|_, subscription| !is_closed(subscription.connection));
+        self.directory_filter.fill(0);
+        self.subscriptions.retain(|(directory, _), subscription| {
+            let (index, mask) = get_filter_bit(*directory);
+            self.directory_filter[index] |= mask;
+            !is_closed(subscription.connection)
+        });
     }
 
     pub fn subscription_count(&self) -> usize {
@@ -102,7 +119,9 @@ impl Watches {
     }
 
     pub fn is_watched(&self, directory: InodeId) -> bool {
-        self.subscriptions.range(get_key_range(directory)).next().is_some()
+        let (index, mask) = get_filter_bit(directory);
+        self.directory_filter[index] & mask != 0
+            && self.subscriptions.range(get_key_range(directory)).next().is_some()
     }
 
     /// Delays the notices of later calls in the directories of `locks`.
