@@ -8,6 +8,8 @@ a process's 5,000 sessions had about 500 bytes, a hash table and a timer, and wa
 
 ## The design
 
+[A later design](client-state.md) replaces the first item, and extends the fourth.
+
 - **An idle session is a record of 40 bytes.** An active one borrows the `Session` that was released last, whose tables are still in the cache
   and need no allocation. Replies, timers and failovers visit only the active sessions.
 - **One scan replaces the timers of the sessions.** It runs every 200 ms and gives a timer only to the deadlines of the next 200 ms.

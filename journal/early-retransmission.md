@@ -20,12 +20,14 @@ campaign is that of `a_burst_of_cross_shard_renames_causes_no_timeout`, which lo
 The first variant copied transactions that waited for locks, because an overloaded leader's grant is positive half of the time. We did not separate the
 two corrections. A loss during an overload still costs 400 ms.
 
+The mutant `early-copy-ends-retransmission` lets the copies replace the regular retransmission. 5 of the first 100 seeds of `simulation.toml` detect it.
+
 ## The backlog
 
 After a failover, the requests of the outage may use only a window of the credits, so that new requests pass them. That window doubled every 400 ms whatever the
 leader did. With 2 shards, 100,000 operations/s and five faults on a busy machine, the slowest operation waited 2.9 s in its client, although its leader was saturated
 for only 0.9 s of the run. The window now also follows the leader's grants, and doubles in each round trip until requests wait there for 11 ms.
-The growth with time remains as its minimum.
+The growth with time remains as its minimum. That delay later proved [too short for a leader with large batches](client-state.md#the-pace-of-a-backlog).
 
 The simulator ran that campaign with seed 1 and without CPU costs, with this growth switched off and on. The p99 net of outages fell from 717 to 227 ms, and the
 healthy p99 stayed at 18 ms. Its gain on real processes was not separated from the noise of a busy machine.

@@ -46,8 +46,9 @@ pub enum ClientMessage {
     },
 }
 
+/// A client encodes it with a borrowed call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Request {
+pub struct Request<C = Call> {
     pub id: RequestId,
     /// The client will never again send this shard, or name in `after`, a mutation with a smaller
     /// sequence number. The shard releases their reply records and rejects late copies.
@@ -63,7 +64,7 @@ pub struct Request {
     pub mode: ReplyMode,
     /// The time since the call was invoked, by its senders' monotonic clocks. It orders lock queues.
     pub age_ms: u64,
-    pub call: Call,
+    pub call: C,
 }
 
 /// The most `exceptions` of a [`SelectiveAcknowledgement`].

@@ -1,9 +1,6 @@
 //! The encoded requests that wait for the driver, in one batch for each route.
 
-use flushline_protocol::{
-    Call, ClientMessage, Lsn, Operation, ReplyMode, RequestId, SelectiveAcknowledgement, Sequence,
-    codec,
-};
+use flushline_protocol::{Call, ClientMessage, Operation, Request, codec};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
@@ -12,22 +9,10 @@ use crate::Route;
 /// A larger buffer is freed after its batch.
 const MAX_RETAINED_BYTES: usize = 256 << 10;
 
-/// Has the encoding of [`ClientMessage::Request`], and the fields of its request, but borrows the call.
+/// Has the encoding of [`ClientMessage::Request`], but borrows the call.
 #[derive(Serialize)]
 enum BorrowedMessage<'a> {
-    Request(BorrowedRequest<'a>),
-}
-
-#[derive(Serialize)]
-pub(crate) struct BorrowedRequest<'a> {
-    pub id: RequestId,
-    pub acknowledged_below: Sequence,
-    pub selective_acknowledgement: Option<Box<SelectiveAcknowledgement>>,
-    pub after: Option<Sequence>,
-    pub sent_after: Option<Lsn>,
-    pub mode: ReplyMode,
-    pub age_ms: u64,
-    pub call: &'a Call,
+    Request(Request<&'a Call>),
 }
 
 /// What decides the [transport](crate::TransportSelector) of a batch.
@@ -107,7 +92,7 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     #[inline]
-    pub fn append_request(&mut self, route: Route, request: BorrowedRequest) {
+    pub fn append_request(&mut self, route: Route, request: Request<&Call>) {
         let batch = self.open_batch(route);
         batch.summary.add_request(request.age_ms, &request.call.operation);
         batch.append_message(&BorrowedMessage::Request(request));

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, ClientId, CreditGrant, Durability, Operation, Refusal, ReplicaId, ReplyMode, RequestId,
-    Sequence, ShardId, Term, Timestamp,
+    Call, ClientId, CreditGrant, Durability, Operation, Refusal, ReplicaId, ReplyMode, Request,
+    RequestId, Sequence, ShardId, Term, Timestamp,
 };
 
 use super::operation::{Attempts, build_fsync_call, needs_all_stripes};
@@ -16,7 +16,6 @@ use crate::credits::CreditState;
 use crate::link_queue::MAX_LINK_DELAY;
 use crate::loss_detector::Expiry;
 use crate::mutation_window::MutationWindow;
-use crate::outbox::BorrowedRequest;
 use crate::shared::{Shared, Timer};
 use crate::{Failure, Output, Route};
 
@@ -155,9 +154,9 @@ fn build_request<'a>(
     id: RequestId,
     window: Option<&MutationWindow>,
     call: &'a Call,
-) -> BorrowedRequest<'a> {
+) -> Request<&'a Call> {
     let first_pinned = window.and_then(MutationWindow::first_sequence);
-    BorrowedRequest {
+    Request {
         id,
         acknowledged_below: first_pinned.map_or(id.sequence, |first| first.min(id.sequence)),
         selective_acknowledgement: window.and_then(MutationWindow::build_selective_acknowledgement),
@@ -285,7 +284,7 @@ impl<T> Session<T> {
             let call = build_fsync_call(shard);
             let request = build_request(id, Some(window), &call);
             let route = Route { group: self.group, replica: ReplicaId { shard, index } };
-            shared.outbox.append_request(route, BorrowedRequest { after: Some(after), ..request });
+            shared.outbox.append_request(route, Request { after: Some(after), ..request });
         }
     }
 
