@@ -46,9 +46,12 @@ lock of the fault scheduler. Their progress goes through a channel.
 
 ## On several machines
 
-The controller forwarded about 100 bytes per operation. It now forwards a reference in place of each batch over 1 KiB, and the receiver
+The controller received and sent every batch. It now forwards a reference in place of each batch over 1 KiB, and the receiver
 fetches the batch from the sender's agent, with the credentials that agents already have for each other. The controller stays the barrier,
 so an exchange of small batches takes no further round trip, and a node connects only to the nodes that send it much.
+
+For 80,540 operations of the nightly's mix on 4 shards and 3 agents, the batches that the controller handles fell from 49 to 4.3 bytes per operation.
+The first figure is of the same check with a routing rule that prohibited connections between the agents, which also tested the fallback.
 
 **The controller's traffic still grows with the rate of transactions and lock waits.** The router receives the servers' events about them, and
 borrows the operations that they name from the lanes. Sending those events to the lanes of their clients would end that.
