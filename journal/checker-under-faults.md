@@ -27,8 +27,9 @@ shards (2.3 million), and a simulated hot directory (1.6 million). Spilling play
 | 3. A server records the reads and the replies of a batch as one event each. The frequent events are decoded straight into their consumers. Blocks use LZ4 | 21 s to 18 s |
 | 4. The index of names, the notices, the dependencies and the indexes of the versions run side by side after the serial pass. The labels of followers are compared without decoding | The total stayed within the noise |
 | 5. Each shard handles its own messages, and audits its transactions beside the re-execution | Removes a serial part that was a fifth of the last stage's critical path |
+| 6. A loop starts with the load processes, or with the shard that has the most inputs | With 4 threads, 5.5 and 5.7 s to 5.2 and 5.3 s |
 
-These times are of one thread on a busy machine, so they are indications. After each change, the three reports were equal in every field to those of the earlier checker.
+The other times are of one thread. All are from a busy machine, so they are indications. After each change, the three reports were equal in every field to those of the earlier checker.
 
 **LZ4 costs space.** The three histories grew by 14%, 12% and 21%. On blocks of a client stream it compresses at 450 MB/s instead of 320, and
 decompresses at 2,770 instead of 900.

@@ -327,7 +327,10 @@ impl Checker {
     /// Decodes the available records before `end`, and returns a lower bound on the next time.
     pub(crate) fn read_records(&mut self, end: Timestamp) -> Result<Timestamp, StreamError> {
         let read_partition = |partition: &mut Partition| partition.read_before(end, &self.clock);
-        let times = self.workers.map_items(&mut self.partitions, read_partition);
+        // A load process has far more records than a replica.
+        let estimate_cost = |it: &Partition| usize::from(it.decoder.dispatcher.is_some());
+        let times =
+            self.workers.map_items_by_cost(&mut self.partitions, estimate_cost, read_partition);
         times.into_iter().try_fold(END_OF_TIME, |earliest, time| Ok(earliest.min(time?)))
     }
 

@@ -68,7 +68,7 @@ impl Cluster {
             ShardChecker::add_entry_message,
         );
         let has_fixed_point = self.exchange_votes(horizon, workers);
-        workers.map_items(&mut self.shards, |shard| {
+        workers.map_items_by_cost(&mut self.shards, ShardChecker::estimate_cost, |shard| {
             shard.executor.verdicts.is_stopped |= !has_fixed_point;
             shard.execute_window(workers);
         });
@@ -112,7 +112,12 @@ impl Cluster {
         build_messages: impl Fn(&mut ShardChecker) -> Vec<(ShardId, M)> + Send + Sync,
         queue_message: impl Fn(&mut ShardChecker, M),
     ) -> bool {
-        let sent = workers.map_items(&mut self.shards, build_messages).into_iter().flatten();
+        let sent = workers.map_items_by_cost(
+            &mut self.shards,
+            ShardChecker::estimate_cost,
+            build_messages,
+        );
+        let sent = sent.into_iter().flatten();
         let Some(received) = self.exchange.send_to_shards(sent) else { return false };
         self.deliver_messages(received, queue_message);
         true

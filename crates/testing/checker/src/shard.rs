@@ -119,6 +119,11 @@ impl ShardChecker {
         self.executor.model.state.shard
     }
 
+    /// Returns the number of inputs and entries that wait.
+    pub fn estimate_cost(&self) -> usize {
+        self.inbox.iter().map(Vec::len).sum::<usize>() + self.executor.log.entries.len()
+    }
+
     pub fn process_inbox(&mut self, horizon: Horizon) -> Vec<(ShardId, EntryMessage)> {
         let mut inbox = std::mem::take(&mut self.inbox);
         merge_with_prefetch(&mut inbox, prefetch_inputs, |time, input| {

@@ -2,6 +2,7 @@
 
 mod pool;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 
@@ -34,6 +35,20 @@ impl Workers {
             *result = Some(function(item));
         });
         slots.into_iter().map(|slot| slot.into_inner().1.expect("every index has run")).collect()
+    }
+
+    /// Like [`Self::map_items`], but starts the items with the highest `estimate_cost` first.
+    pub fn map_items_by_cost<T: Send, U: Send>(
+        &self,
+        items: &mut [T],
+        estimate_cost: impl Fn(&T) -> usize,
+        function: impl Fn(&mut T) -> U + Send + Sync,
+    ) -> Vec<U> {
+        let mut sorted = Vec::from_iter(items.iter_mut().enumerate());
+        sorted.sort_by_key(|(_, item)| Reverse(estimate_cost(item)));
+        let mut results = self.map_items(&mut sorted, |(index, item)| (*index, function(item)));
+        results.sort_unstable_by_key(|result| result.0);
+        results.into_iter().map(|result| result.1).collect()
     }
 
     pub fn run_tasks<const N: usize>(&self, mut tasks: [&mut (dyn FnMut() + Send); N]) {
