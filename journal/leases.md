@@ -1,6 +1,7 @@
 # Leases
 
-The protocol is designed and model-checked. The service does not use it yet; [the plan](#plan) says what remains.
+The protocol is designed and model-checked. The branch `leases-next` implements it for the mount, and stays apart until the checker can judge cached reads.
+[The plan](#plan) says what remains.
 
 ## The problem
 
@@ -98,15 +99,15 @@ A client whose handle is refused with `ENOSPC` for 60 s, and that sends nothing 
 
 ## What leases cost a writer
 
-The model checks the bound of one lease under one leader. The other figures are arithmetic.
+The model checks the bound of one lease under one leader. The times in parentheses are from three runs of the [implementation](#measurements).
 
 | Case | The change waits |
 |---|---|
 | No holder | Not at all. It costs one hash lookup for each object, and none while the shard has no holder. |
-| 4,000 live holders | For one round trip, and for the leader to send 4,000 recalls and execute 4,000 reads. At 32 µs for each read and as much for each recall, that is 0.26 s. |
-| A dead, paused or partitioned holder | Until 2.2 s after that holder's last renewal, plus a tick of 20 ms. This bounds every case, and each such holder causes it once. |
+| 4,000 live holders | For one round trip, and for the leader to send 4,000 recalls and execute 4,000 reads. (134 to 169 ms on one replica, against 3 to 4 ms without holders. One run on three replicas took 265 ms.) |
+| A dead, paused or partitioned holder | Until 2.2 s after that holder's last renewal, plus a tick of 20 ms. This bounds every case, and each such holder causes it once. (2.11 to 2.12 s.) |
 | A directory that is read and written everywhere | Never, if its changes are less than 2 s apart, because its contents get no lease. If they are less than 4.4 s apart, the backoff grows until one change in 64 s waits. Rarer changes take one recall each. |
-| A failover | Only if its object is marked: until the last recorded holder has found the new leader, and at most 2.2 s after the election. |
+| A failover | Only if its object is marked: until the last recorded holder has found the new leader, and at most 2.2 s after the election. (106, 117 and 219 ms from a power loss with one idle holder; 82, 87 and 133 ms without.) |
 | A transaction | The participants recall in turn, so each can add 2.2 s if it has its own dead holder. A recall at the origin's fetch would overlap those waits. |
 | A holder that has the file open | For one more flush. |
 
@@ -168,12 +169,56 @@ The model takes the 60 s of silence as an event, and a marker as covering one ob
 
 The first version let a change arrive and make its first attempt a tick later. A holder could renew in between, and the wait exceeded one lease. The bound therefore counts from the recall.
 
+## Measurements
+
+These are medians of three runs of `scripts/measure-mount /usr/lib/python3.11 MOUNTPOINT`, a tree of 1,501 entries, on an idle machine with 32 cores and Linux 6.18. Flushline had
+4 shards of 3 replicas, and was built without link-time optimization. ceph-fuse 16.2.15 had one metadata server and one unreplicated OSD, and replies before it has saved a mutation.
+The column for leases is from a second machine of the same type. Runs of one build differ by up to 40%.
+
+| | `e45b56b8` | [Without leases](mount-state-machine.md) | With leases | ceph-fuse |
+|---|---|---|---|---|
+| First `ls -lR`, s | 12.1 | 12.8 | 2.34 | 2.15 |
+| `find`, s | 0.52 | 0.55 | 0.067 | 0.22 |
+| `du -s`, s | 2.04 | 2.22 | 0.25 | 0.58 |
+| `rsync -an`, s | 1.80 | 1.99 | 0.26 | 0.53 |
+| Missing name, nine components, ms | 6.6 | 7.4 | 0.74 | 1.28 |
+| `stat`, nine components, ms | 6.8 | 7.3 | 0.80 | 1.46 |
+| `cp -a --attributes-only`, s | 18.6 | 16.3 | 13.9 | 3.0 |
+| `rm -rf`, s | 4.4 | 5.0 | 4.0 | 2.0 |
+| Create, rename, unlink with two components, ms | 5.1, 5.4, 3.5 | 4.3, 5.3, 3.6 | 3.5, 3.6, 2.6 | 1.0, 1.3, 0.9 |
+| The same with nine, ms | 11.5, 16.5, 8.8 | 11.2, 17.8, 9.1 | 4.3, 5.3, 3.4 | 1.9, 3.4, 1.9 |
+| The library's create by id, ms | 1.1 | 1.4 | 1.2 | |
+| Requests of the whole script | 195,106 | 186,983 | 39,877 | |
+
+A warm `stat`, open or missing name at depth 12 sends no request. On an imported copy of the tree, with its 95 directories, the first `ls -lR` sent 152 requests and the second 4 renewals. The first open
+of each file sent one read, and none a mutation.
+
+**Reads.** `cargo run --release -p flushline-mount --example bare_round_trips` times a filesystem that does nothing, for which a `stat` of nine components takes 19 round trips:
+
+| Receiving threads | Sleeping | Polling for 100 µs after a reply |
+|---|---|---|
+| 1 | 63 µs | 19 µs |
+| 16 | 21 µs | 41 µs |
+
+So that `stat` cannot take less than 0.35 ms, and the mount needs twice as long. Waking threads dominates: on another machine, with everything on one core, a round trip took 8 µs. There, under load,
+polling cut a round trip from 99 to 27 µs, so we added it to the mount's 16 threads. On the idle machine that changed no row beyond the noise (`stat` 0.84 ms), and it was removed. One polling thread that wakes the others only
+for a backlog is the next thing to try.
+
+**Mutations** take 2.4 to 3.4 times the library's call with two components, against an aim of 2. The directory that a process writes has no lease on its contents, so Linux's permission checks and lookups there remain
+requests: three for a create or an unlink, and six for a rename. To remove them, a sole holder must keep its lease across its own change. It would stop using the objects when it sends the mutation, and get their new
+values with the reply. That needs an extension of the model.
+
+**Tests.** With leases on, 134 tests and reproducers of the mount pass, pjdfstest included; the eight that take over 80 s were not run. A test of the table and three caches under random delays, losses, partitions, failovers and clock faults checks
+530,000 cached results. One run of the promise audit passed 15 of its 16 checks. Its check of `barrier` takes any success during a freeze for the server's, and found a cached read 8 ms into one.
+It must allow a mount's reads for one lease, or also run a mount without leases.
+
 ## Plan
 
-The three parts have disjoint files. `protocol/src/lease.rs` and the crate `service/lease`, with the table and the cache as state machines, come first and are shared.
+`leases-next` has `protocol/src/lease.rs`, the crate `service/lease` with the table and the cache as state machines, the leader's grants, recalls, records and pins, `Client::with_leases` and `mount --no-leases`.
+What remains has three parts with disjoint files.
 
 | Part | Files | Work |
 |---|---|---|
-| Leader | `lease/src/{table,stored}.rs`, `service/replica`, `service/backup`, `cluster/operator` | Grant after `run_read`. Recall in `log_mutation`, `prepare_transaction`, `decide_transaction` and the corrections of `fsck`, and at a fetch. Load the records before serving. Recall a holder when one of its sessions is evicted. Show holders and waits in the status. |
-| Client and mount | `lease/src/{cache,cached_records}.rs`, `client/*`, `src/commands`, `tests/mount`, `docs/client.md` | The core only carries the messages, and its driver owns the cache, so that a hit is answered on the calling thread. Ask on the second read by default. Return all leases at exit. Replace `--cache-timeout` by `--no-leases`. |
-| Harness | `testing/{history,checker,workload,sim,campaign}`, `protocol/src/{event,sent}.rs`, `faults`, `campaigns/` | One cache for each isolated client of the workload. The events, rules, faults and mutants above, and the campaign of a job's start. |
+| Leader | `lease/src/{table,stored}.rs`, `service/replica`, `service/backup`, `cluster/operator`, `docs/{protocol,replication,limits,formats}.md` | Recall at a fetch. Recall a holder when one of its sessions is evicted; until then it reads its cache for up to 2 s more. Label pins `InodePinned`, and accept a holder's handle on a full shard. Omit the records and pins from backups. Load the markers in bounded steps. Show holders and waits in the status. |
+| Client and mount | `lease/src/{cache,cached_records}.rs`, `client/*`, `src/commands`, `tests/mount`, `docs/{client,semantics}.md` | Ask on the second read by default, also in `fs`. Use the cache again once a session's provisional mutations are saved; now one async mutation ends that. Return all leases at exit, or the next writer waits 2.2 s. Keep a lease across an own change. Remove `--cache-timeout` if the rows above allow it. |
+| Harness | `testing/{history,checker,workload,sim,campaign}`, `protocol/src/{event,sent}.rs`, `faults`, `campaigns/`, `tests/promise_audit` | One cache for each isolated client of the workload. The events, rules, faults and mutants above, the audit's check of `barrier`, and the campaign of a job's start. Measure the nightly with leases. |
