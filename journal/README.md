@@ -150,7 +150,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Taking work off the core thread](core-thread.md). **Partly superseded** by [leader-batches.md](leader-batches.md), which replaced the search threads.
 - [The nightly's CPU time and healthy latency](nightly-cost.md)
 - [The nightly on half the cores](half-the-cores.md). **Partly superseded** by [batch-interval.md](batch-interval.md): an idle server does not wait.
-- [Batches only when cores are short](batch-interval.md)
+- [Batches only when CPU time is short](batch-interval.md)
 - [The cost of generating load](load-cost.md)
 - [The nightly mix at saturation](saturation.md)
 - [A new leader with a cold cache](cold-failover.md)

@@ -1,4 +1,4 @@
-# Batches only when cores are short
+# Batches only when CPU time is short
 
 ## The problem
 
@@ -26,6 +26,24 @@ healthy p50 rose from 0.7 to between 1.1 and 1.4 ms. The two ran on different VM
 [load's time in the kernel](client-batches.md#what-each-step-gained). A minimum interval would save more, but would delay calls on a machine with idle cores.
 
 With the rising target, 200 light clients get a p50 of 1.5 ms instead of 6.2, and the full nightly passes on 8 cores in 99.5 s, with a healthy p50 of 26 ms. Each is one run.
+
+## The server's own work counts too
+
+Waits for a core show only that the machine is full. Until then each leader woke for each request, and so filled it. A server's interval now also follows the
+fraction *b* of the time for which its thread works: that counts as a wait of 1.2 *b*², up to 19.5%. The same feedback then gives no interval below 15%, 1 ms at 20%, and 8.7 ms from 41% on.
+
+| Weight | Healthy p50 of the nightly's first 4 s on 32 cores, ms |
+|---|---|
+| *b* / 3, at most 15% | 3.4, 3.4 |
+| *b* / 4 + *b*² / 2 | 3.6, 3.6 |
+
+A third pair ran while the host took a tenth of the cores or more, and had 7.0 and 6.4 ms. These seconds include the loading of tables and sessions, so a whole nightly may be faster. Both exceed the limit of 3 ms, which is why
+the final weight is lower for a lightly loaded thread.
+
+An iteration used to end after 256 units of cost, which is 133 requests of the mix, and each one has its own append, read round and packets. A batch for which the server has waited now takes one iteration.
+
+Datagrams are received and sent with `recvmmsg` and `sendmmsg`. That saves only the entries into the kernel, and was not timed. Segmentation offload needs several datagrams for
+one port, and each client of the nightly has its own.
 
 ## The delays that remain
 

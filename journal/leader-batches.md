@@ -77,29 +77,84 @@ are likely CPU cache misses. The search threads used to take the searches of mut
   lifetime in `Operation`, `Object`, `Lock` and `Effect`. The execution no longer shares the name, except in an effect or a listed lock.
 - **Reading the clock once per 16 frames** broke the transport's time limit for a caller with slow requests, and was reverted.
 
+## Lookup batches
+
+### The profile
+
+`perf record -g` of `nightly-10x.toml`, scaled to 2 shards and 100,000 operations/s with 21 failovers, ran on five cores of a busy machine. So only its shares are reliable.
+At `e45b56b8` the servers' main threads took 14.8 µs per operation, of which the kernel had 2.4, and the merge threads took 2.5.
+
+**We first scaled the clients down with the shards, which was wrong.** Every client uses every shard, so a leader has 40,000 sessions at any size. With those,
+loading sessions rose from 0.5 to 2.9 µs per operation, or 19% of the main threads. A new leader scanned all runs once for each client, while its backlog waited.
+
+We had also expected system calls to dominate. At this load the batches are already large, and the time goes to CPU cache misses in user space.
+
+### The changes
+
+| Change | What it gained by itself |
+|---|---|
+| A `LookupBatch` keeps the result of each key, so an execution only probes the newest memtable again. The row cache gets only the results that needed blocks. | See the instruction counts below. In time, the searches and lookups stayed at about 1.5 µs apart from the sessions' keys, because the second lookup had hit the CPU cache. |
+| A session with fewer than 8 reply slots is loaded by lookups in that batch. | 2.9 µs per operation became 0.4, and about 0.5 more in the batch's search. |
+| The batch starts the disk reads of all its keys, and woken tasks and the requests that a new leader has deferred run in batches too. | Not measured by itself. A cold lookup had searched the runs 8 times, one key at a time. |
+| Beyond 2,048 disk reads, tasks wait in the order of their ages, and only as many run as find a slot. All of them used to run again after each wave of reads. | Not measured by itself. The old cost was quadratic in the backlog. |
+| Reader threads look up the keys of mutations too, and name the missing blocks. They run for any saturated leader, and no longer only on an idle machine. | In the profiles, the searches on the hottest leaders' main threads fell from 13% to 4%. |
+| An iteration grows from 128 to 1,024 requests under a lasting backlog, the filters and versions of a batch are prefetched in further steps, and merges have a lower priority. | Not measured by themselves. |
+| The main thread reuses the small blocks that it has freed last. | Not measured by itself. `mimalloc` had 5 to 6% of the main threads. |
+
+The last three rows were timed together, alternating with their predecessor `18431d58` on 32 EPYC cores. The nightly had a seventh of its faults, and so 16 s of load. The host
+took 9 and 18% of the cores during the first pair.
+
+| | Before | After |
+|---|---|---|
+| Nightly at ten times the load: servers' µs per operation | 27.8, 23.9, 24.1 | 24.9, 22.1, 23.1 |
+| Its healthy p99, ms | 2,802, 1,696, 1,036 | 3,113, 516, 864 |
+| Its busiest shard: saturated, s | 5.0, 13.1, 13.2 | 1.6, 13.2, 13.9 |
+| Its busiest shard: p99, s | 10.0, 5.8, 3.1 | 8.7, 10.7, 5.4 |
+| Thousand creates/s on one shard | 236, 302, 309 | 213, 336, 306 |
+| Thousand lookups/s on one shard | 684, 1,119, 1,166 | 891, 1,318, 1,258 |
+
+**So the busiest shard has not gained.**
+
+### What was not built
+
+- **Writing the inode count or a hot directory once per range.** The log can end after any entry, so each must be complete. Their reads are shared by the batch.
+- **Borrowed names.** The allocation is 60 of the 220 instructions that a name takes to decode. Its validation takes 90.
+- **Pages on the readers.** The sorted keys of the newest memtable change in place, so a snapshot cannot scan them, and the hot directories all have keys there.
+- **Extended attributes in records of their own.** A create still copies those of its directory. The change reaches locks, facts, backups, `fsck` and the final scan.
+- **Returning woken reads to the readers.** Their results do not enter the row cache, so a read would need all its blocks cached at once. That risks the livelock of HANG-89.
+
+## The simulator
+
+It passes the consecutive requests of a connection as one undecoded batch. Its first run found that the undecoded backlog ignored the limit of the admission queue, and could
+hold 8 MiB more. One limit now covers both.
+
+A packet now costs 3.6 µs and a request in it 2.6, where each request and its reply cost 23. An applied entry costs 3 µs instead of 20. These follow the shares of the profiles above, and
+were not fitted more closely. Batches are cheaper per request, so no single factor restores the old utilization. We saturated each campaign's mix instead, and chose the slowdown that gave the old rate.
+
+| Mix | Old slowdown; operations/s | New slowdown; operations/s |
+|---|---|---|
+| One shard with 20 clients | 5; 6,226 | 20.5; 6,422 at 20 and 6,026 at 21 |
+| A striped directory | 2; 23,981 | 6; 23,708 |
+| Cross-shard renames, whose ratio `long-rename-storm.toml` takes too | 3; 20,511 | 7.2; 20,669 |
+| One replica with 4 clients | 10; 2,286 | 55; 2,341 |
+| Lookups of one client | 8; 3,190 | 38; 3,432 at 36 and 3,051 at 40 |
+
 ## What stands in the way
 
-The targets are 8,000 per create, 5,000 per operation of the mix and 4,000 per lookup. With callees, in the last row:
+**The busiest shard needs 5 µs of its main thread per operation** to drain a backlog between two outages, and takes more than twice that. The three busiest leaders of one full-size profile spent:
 
-| | Create | Mix | Lookup |
-|---|---|---|---|
-| Decoding the request | 1,130 | 860 | 890 |
-| Prefetching in the store | 4,300 | 1,640 | 2,710 |
-| The store's lookups and scans during execution | 2,080 | 2,690 | 1,050 |
-| The rest of the execution, with the entry and the reply | 7,040 | 4,000 | 2,890 |
-| Indexing the writes | 1,810 | 480 | 0 |
-| The log, checkpoints and merges | 7,960 | 1,240 | 130 |
-| Disk completions, mostly the start | 2,120 | 2,330 | 1,710 |
-| Everything else | 2,750 | 2,320 | 1,070 |
+| Work | Share of the main thread, % |
+|---|---|
+| Tasks, most of which are the steps of transactions. Those are 2.5% of the operations. | 21 |
+| `readdir`, which is 3% of the operations and partly in that row | 17 |
+| Drafting and appending single-shard mutations | 7 |
+| Sending | 8 |
+| Searches | 4 |
 
-1. **Every key is looked up twice,** by the prefetch and by the execution, and the row cache lies between them. The prefetch could hand its
-   values to the execution. A create also reads its directory twice.
-2. **A create writes five records and reads six.** The inode count and the next number could stay in the leader's memory, and the count and a
-   hot directory could be written once per range. That needs a range to be atomic, which it is not for the checker.
-3. **Two reader threads** are all that the eight threads of `fsync-freeze.toml` leave. `readdir`, traverses and reads that name a
-   predecessor still run on the core thread.
-4. **Mutations are prefetched on the core thread again.** A reader could also look up their keys in the runs, which no mutation changes.
-5. **Extended attributes are still in the inode's record.** Only calls that change the inode or ask for them decode them now, but a create
-   copies those of its directory.
+No other part has more than 4%. A transaction costs about 90 µs over its shards, in copies of its proposal, B-trees and lone lookups, so it needs the rewrite that requests have had.
 
-The simulator passes single requests, so only the replica's tests and real runs reach the undecoded backlog. Its CPU costs are still those of `122832d0`.
+**Creates** keep the main thread busy at 3 µs each. It spends 15% on the evaluation, 10% on the draft, 13% on indexing five writes, and 8% on lookups that no reader had begun.
+**Lookups** leave the two readers 70% busy and the main thread 96%. That one spends 24% on executing tasks itself, and 15% on decoding. Both targets need the decoding and the reply
+to leave the main thread, so that it only checks the session.
+
+**A cold leader** executes each woken task on its main thread, with its second and third search.
