@@ -162,3 +162,6 @@ The three scale failures passed with seed 123: 4,000 parked waiters in 77 s, a l
 
 The main threads' saturation at 15,000 operations/s has no profile, and one machine has neither those disks nor that network. Two shards with the
 full 187 million files each answer the question: what do a leader's threads do there at 50,000 operations/s per shard?
+
+The next question needs all 73 machines: with witnesses, the direct exchanges of the checker and batched cold reads, how long does the nightly with 3 billion files take, and what
+limits it at ten times the load?
