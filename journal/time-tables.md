@@ -160,8 +160,62 @@ The three scale failures passed with seed 123: 4,000 parked waiters in 77 s, a l
 
 ## A cold leader on separate machines
 
-The main threads' saturation at 15,000 operations/s has no profile, and one machine has neither those disks nor that network. Two shards with the
-full 187 million files each answer the question: what do a leader's threads do there at 50,000 operations/s per shard?
+The main threads' saturation at 15,000 operations/s had no profile, and one machine has neither those disks nor that network. So the question for ten
+machines was what a leader's threads do there at 50,000 operations/s per shard. They ran two shards with the full 187 million files each, 13 failovers and seed 21.
+The last three runs shared their machines, in this order.
 
-The next question needs all 73 machines: with witnesses, the direct exchanges of the checker and batched cold reads, how long does the nightly with 3 billion files take, and what
-limits it at ten times the load?
+| Build | Served of 100,000/s | Net p99, s | Servers' CPU time, s | CPU time for the leaders' reads, s in 10 s | Bulk load: half, all, s |
+|---|---:|---:|---:|---:|---|
+| `e45b56b8`: 64 threads, buffered | 48,400 | 7.6 | 81 | About 3 on each leader's machine | 13.7, 22.2 |
+| `572d021f`: io_uring, buffered | 71,700 | 7.9 | 68 | 13.1 in all | 7.6, 10.2 |
+| The same with direct first reads | 92,900 | 5.3 | 60 | 6.3 | 7.5, 9.8 |
+| `572d021f` again | 88,600 | 5.4 | 66 | 10.5 | 7.8, 9.5 |
+
+The two runs of one build differ by more than the builds do, so only the CPU time of the reads speaks for direct reads.
+
+Our guess, the reads that the main thread attempts itself, was wrong. At `e45b56b8` that thread needed about 40 µs per operation: 15 to 20% for the first
+touch of new pages, which the hypervisor must supply again to each restarted process, 4% for a linear scan on each read, 4% for checksums, and
+the rest flat over repeated searches. At `572d021f` it needed 20 µs and was still saturated, while no reader thread ran and three cores idled.
+
+## With witnesses, batched cold reads and readers
+
+The next question needed all 73 machines: how long does the nightly with 3 billion files take now, and what limits it at ten times the load?
+Commit `07f9da71` ran once at each load, with two witnesses for each shard. The hosts took 7 to 9% of the servers' cores during the load, and up to 39% of the worst one's.
+A third run, at 320,000 operations/s, ended at once with `error`, because the images of the first two still filled the disks.
+
+### The nightly
+
+With seed 23 it passed in **122 s. Its limit is 81 s.**
+
+| Phase | Duration, s | Limit, s | Half, 90% and all finished after, s | Servers' cores: computing, kernel, network, disk, stolen, idle, % | Why the last were last |
+|---|---|---|---|---|---|
+| Bulk load | 23.2 | 6.9 | 10.6, 13.9, 22.4 | 35, 15, 1, 5, 4, 40 | The last two used less CPU time than the median one, 21 and 24 s against 27, and waited twice as long for their disks. The third lost 28% of its cores to the host. |
+| Startup | 2.0 | 0 | | | |
+| Load, faults and drain | 87.2 | 68.8 | Of the faults: 42.1, 75.2, 85.7 | 5, 13, 3, 14, 9, 55 | All wait for the schedule. A recovery takes 0.17 s on average, which is 10 s of the schedule. |
+| Final scan | 7.7 | 4.9 | 3.3, 5.6, 7.6 | 13, 9, 3, 33, 10, 33 | The hosts took half of the last two machines' cores. |
+| Check and the rest | 1.5 | 0 | | | All 680 crashes had been replayed during the faults. |
+
+Requests took 15 ms at the median and 1,360 ms at the 99th percentile, and healthy ones 12 and 103 ms. The median stall was 164 ms.
+
+**What stands in the way of 100 s.** With no tail at all the run would take 105 s: 11 to load, 2 to start, 87 for the faults, 3 to scan and 2 to finish. The tails add 16 s.
+So both must shrink. The load could start once two replicas of each shard are loaded, which removes most of the first tail. A recovery is flat over the start of the process (20 ms on
+one machine), the opening of the store, the catch-up and the status polls.
+
+### Ten times the load
+
+With seed 22 it was **`inconclusive` after 137 s.** It served 594,000 of 800,000 operations/s, where `31f4caab` had failed at 240,000. 23% were refused, and 1,615 timed out.
+
+| Phase | Duration, s | Limit, s | Half, 90% and all finished after, s | Servers' cores: computing, kernel, network, disk, stolen, idle, % | Why the last were last |
+|---|---|---|---|---|---|
+| Bulk load | 22.0 | 6.9 | 8.6, 10.9, 21.6 | 44, 18, 0, 2, 3, 32 | The hosts took 24 and 40% of the last two machines' cores. |
+| Startup | 1.8 | 0 | | | |
+| Load and faults | 96.7 | 68.8 | Of the faults: 49.9, 85.3, 96.6 | 11, 14, 2, 13, 7, 52 | A recovery takes 0.31 s on average, which is 18 s of the schedule. |
+| Drain | 7.0 | 0 | | 8, 10, 2, 19, 5, 56 | The backlogs. |
+| Final scan | 7.5 | 4.9 | 3.4, 5.4, 7.4 | 16, 8, 2, 35, 5, 33 | A host, and two slower disks. |
+| Check and the rest | 1.9 | 0 | | | The checker ended 1.3 s after the scan. |
+
+Requests took 573 ms at the median and 13.4 s at the 99th percentile, and healthy ones 188 ms and 3.8 s. The slowest healthy one waited 6.6 s in its client and 0.14 s for the service.
+
+**What stands in the way.** The leaders' main threads were saturated for 24 to 69 s of the 97, about 50 s on the median shard, which is most of the time in which it had a leader.
+Each shard served only 24,000 to 51,000 operations/s. The machines were half idle, the median load machine too. The servers read 259 GiB, or about 0.55 blocks per operation,
+which is 21,000 reads/s on an average leader and as much as the slowest disks can do. The profiles of the leaders were lost with the full disks, so it is not known how much the readers took over.
