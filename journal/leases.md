@@ -211,6 +211,8 @@ values with the reply. That needs an extension of the model.
 **Tests.** With leases on, 134 tests and reproducers of the mount pass, pjdfstest included; the eight that take over 80 s were not run. A test of the table and three caches under random delays, losses, partitions, failovers and clock faults checks
 530,000 cached results. One run of the promise audit passed 15 of its 16 checks. Its check of `barrier` takes any success during a freeze for the server's, and found a cached read 8 ms into one.
 It must allow a mount's reads for one lease, or also run a mount without leases.
+One test of the replica, `a_restored_shard_stops_until_the_operator_accepts_the_loss`, fails because it expects a mutation at once in a new era, which now waits 2.2 s.
+The simulator's tests and the other end-to-end tests have not run with leases.
 
 ## Plan
 
