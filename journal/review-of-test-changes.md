@@ -192,5 +192,5 @@ These changes came with the [leader's lookup batches](leader-batches.md).
 
 | Change | Finding |
 |---|---|
-| The store's simulation fills a `LookupBatch` instead of calling the removed `prefetch_records`, and leaves it selected for the later steps. | Not yet reviewed. |
-| The simulator's CPU costs are lower, so `cpu.slowdown` rose in three campaigns of `sim/tests/overload.rs`, three reproducers and `long-rename-storm.toml`. Each new value gives its mix the old [saturated rate](leader-batches.md#the-simulator) within 3%. | Not yet reviewed. |
+| The store's simulation fills a `LookupBatch` instead of calling the removed `prefetch_records`, and leaves it selected for the later steps. | A second reader accepted this: the oracle's assertions are unchanged. |
+| The simulator's CPU costs are lower, so `cpu.slowdown` rose in three campaigns of `sim/tests/overload.rs`, three reproducers and `long-rename-storm.toml`. Each new value gives its mix the old [saturated rate](leader-batches.md#the-simulator) within 3%. | A second reader accepted this. The slow shard of `overload.rs` completes 69,860 operations of an overload before and 70,392 after (ran). Nobody has rerun the reproducers without their fixes. |
