@@ -63,6 +63,9 @@ binary and random ones, breadth first, depth first and in a random order, with s
 The product estimates a directory's share well if siblings are made first. Depth first, most of them do not exist yet, and whole subtrees stayed.
 The depth costs up to three `lookup_parent` calls, only if the decision depends on it, and never for a directory that the process has made.
 
+`fs batch` then made four trees of depth 12 on real clusters of 16 shards, with two, five or eight top-level directories. By the ids of their directories, the worst shard
+leaves 88 to 92% of the paths, and the largest has 1.1 to 1.3 times the mean number of files.
+
 No rule can know whether `/a` will be a deep tree or one flat directory. A new cluster's first 16 directories used to spread, and now stay together
 unless each is filled before the next is made. That is how the subdirectories of any parent in a filled cluster already behaved.
 
