@@ -151,6 +151,9 @@ struct CompletedCommand {
 pub struct BlockCache {
     /// The damaged and the dropped blocks. They are never cached.
     pub bad_blocks: BlockSet,
+    /// A snapshot awaits one read at a time, and may exceed `MAX_PENDING_READS`. Requests would otherwise
+    /// take every read that becomes free, and an overloaded leader would never rebuild a follower.
+    pub is_reading_snapshot: bool,
     /// Lookups and scans never change it, so it can be shared meanwhile.
     blocks: Arc<FxHashMap<BlockId, CachedBlock>>,
     probation: Probation,
@@ -250,13 +253,13 @@ impl BlockCache {
             return CacheMiss(ReadToken::REPAIR);
         }
         let start_round = Some(self.round);
-        let id =
-            if let Some(id) = self.loading.get(&first_id).copied().or(self.find_limiting_read()) {
-                id
-            } else {
-                let is_data = handles[0].offset < table.filter.unwrap_or(table.index).offset;
-                self.submit_read(io, table.extent.clone(), handles, start_round, is_data)
-            };
+        let limiting_read = self.find_limiting_read().filter(|_| !self.is_reading_snapshot);
+        let id = if let Some(id) = self.loading.get(&first_id).copied().or(limiting_read) {
+            id
+        } else {
+            let is_data = handles[0].offset < table.filter.unwrap_or(table.index).offset;
+            self.submit_read(io, table.extent.clone(), handles, start_round, is_data)
+        };
         CacheMiss(ReadToken(id.0))
     }
 

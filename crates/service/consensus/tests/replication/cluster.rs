@@ -18,6 +18,7 @@ use flushline_store::{BulkLoader, StoreConfig};
 use crate::oracle::{Oracle, Records, build_batch};
 
 const CAPACITY_BYTES: u64 = 16 << 20;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -283,7 +284,7 @@ impl Cluster {
     ) -> Duration {
         let start = self.now;
         while !condition(self) {
-            if self.now - start > Duration::from_secs(10) {
+            if self.now - start > WAIT_TIMEOUT {
                 let nodes = self.replicas.iter().map(|replica| replica.node.as_ref());
                 let statuses: Vec<_> = nodes.map(|node| node.map(Node::get_status)).collect();
                 panic!("timed out waiting until {description}: {statuses:?}");
@@ -325,11 +326,15 @@ impl Cluster {
         self.load_interval = load_interval;
     }
 
-    /// Returns `None` unless the replica holds all applied entries during the whole scan.
+    /// Returns `None` unless the replica holds all applied entries during the whole scan, and that ends in time.
     fn scan_current_records(&mut self, index: usize) -> Option<Records> {
         let (applied, mut records) = (self.oracle.applied_lsn(), Records::new());
         let position = LogPosition { term: self.oracle.latest_term(), lsn: applied };
-        while *self.get_node(index).frontier() == position && self.oracle.applied_lsn() == applied {
+        let deadline = self.now + WAIT_TIMEOUT;
+        while *self.get_node(index).frontier() == position
+            && self.oracle.applied_lsn() == applied
+            && self.now <= deadline
+        {
             let start =
                 records.last_key_value().map_or(vec![], |(key, _)| [key, &[0][..]].concat());
             let result = self.get_node(index).store_mut().scan(&start, None, |key, value| {

@@ -217,8 +217,10 @@ impl Store {
     ) -> Result<SnapshotChunk, CacheMiss> {
         let mut chunk = std::mem::take(&mut snapshot.chunk);
         let free_bytes = max_bytes.saturating_sub(chunk.size_bytes());
+        self.volume.cache.is_reading_snapshot = true;
         let result = self
             .visit_snapshot(snapshot, free_bytes, |key, value| chunk.add_record(key, Some(value)));
+        self.volume.cache.is_reading_snapshot = false;
         snapshot.chunk = chunk;
         let (flow, mut data) = (result?, Vec::new());
         snapshot.chunk.finish_into(&mut data);

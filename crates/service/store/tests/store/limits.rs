@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 
 use flushline_disk::{AtomicUnit, BlockDevice, DiskModel, IoCommand, IoCompletion, Strategy};
+use flushline_faults::LimitName;
 use flushline_protocol::{LogPosition, Lsn, Term};
 use flushline_store::{
     BlockingStore, LogEntry, MAX_ENTRY_BYTES, StoreConfig, StoreError, StoreOutput,
@@ -244,4 +245,19 @@ fn compaction_of_large_records_on_a_full_disk_reuses_the_space_of_its_inputs() {
         key_count += 1;
     }
     (0..key_count).step_by(7).for_each(|key| put_large_record(&mut store, key));
+}
+
+#[test]
+fn snapshot_starts_its_read_while_lookups_have_all_others() {
+    let limits = [(LimitName::PendingReads, 1.try_into().unwrap())].into();
+    LimitName::shrink_during(&limits, || {
+        let config = StoreConfig { cache_bytes: 0, ..build_config() };
+        let mut store = BlockingStore::open(load_image(2000), config).unwrap();
+        store.run_until_idle().unwrap();
+        let mut snapshot = store.store.create_snapshot();
+        let [first, limited] =
+            [1999, 1000].map(|key| store.store.get(&u64::to_be_bytes(key)).unwrap_err());
+        assert_eq!(first, limited);
+        assert_ne!(store.store.read_snapshot_chunk(&mut snapshot, 512).err().unwrap(), first);
+    });
 }
