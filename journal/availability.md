@@ -130,6 +130,10 @@ tails, and the third party that saw the commit is absent, the shard would serve 
 | Witnesses do not count while a replica is excluded. | Both other replicas are then in every quorum, and a third voter would only be one more member that must be up. |
 | One replica that has lost its data may count as one of the two members of a quorum in the restart rule. | An absent replica is no longer excluded. With the rule for five replicas, an empty disk would have waited for it forever, where the shard used to continue. An empty witness does not count, because a running leader refills it within 120 ms. |
 
+One wrong step lost data. A damaged leader passes its damage on in a snapshot only if no member may still have a good copy, and an excluded member does not count. The first
+version treated every silent replica of a shard with witnesses as excluded. In one of 17,000 seeds of `random_faults.rs`, one flipped bit then ended on all three replicas: the snapshot let
+the shard commit again, and the replica with the good copy fell behind the log. A replica now counts as excluded only if the others formed a current quorum during its silence, as for a real exclusion.
+
 **What gets worse.** While a replica is down, the shard needs both other replicas and one witness, and without witnesses it needs only the replicas. Excluding a
 replica after a long absence would restore that, but would bring back the second problem above for long partitions. The agents replace a silent witness after 10 s instead.
 

@@ -297,7 +297,7 @@ impl Leader {
             }
             _ => return,
         }
-        peer.last_response_time = context.now();
+        (peer.last_response_time, peer.is_bypassed) = (context.now(), false);
     }
 
     /// Asks every follower to acknowledge again: `index` may have forgotten another member's restart.

@@ -22,6 +22,8 @@ pub struct Peer {
     pub reported: Lsn,
     /// The most that an earlier process of the peer acknowledged in this term.
     pub discarded: Lsn,
+    /// Since its last response, the peer would have been excluded if no witness voted.
+    pub is_bypassed: bool,
     sent_round: ReadRound,
     pub has_requested_snapshot: bool,
     /// The peer has requested a snapshot, but the log might continue its state instead.
@@ -45,6 +47,7 @@ impl Peer {
             counted: Lsn(0),
             reported: Lsn(0),
             discarded: Lsn(0),
+            is_bypassed: false,
             sent_round: ReadRound(0),
             has_requested_snapshot: false,
             may_match_log: false,
@@ -82,13 +85,12 @@ impl Peer {
             || self.is_abandoned(context)
     }
 
-    /// Whether the peer is absent, and either an operator has resumed the shard without it, it is excluded,
-    /// or witnesses vote instead. Such a shard commits without it whether or not its copies have damage.
+    /// Whether the peer is absent, and either an operator has resumed the shard without it or it is
+    /// excluded or bypassed. A shard commits without such a member whether or not its copies have damage.
     fn is_abandoned(&self, context: &Context) -> bool {
-        let membership = context.membership();
         (context.is_resuming()
-            || membership.excluded.contains(&self.index)
-            || membership.needs_third_voter() && membership.voters.contains(&self.index))
+            || self.is_bypassed
+            || context.membership().excluded.contains(&self.index))
             && !self.has_responded_within(context, context.config.timeouts.exclusion)
     }
 

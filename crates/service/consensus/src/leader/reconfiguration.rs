@@ -82,6 +82,7 @@ impl Leader {
             Some(next) => self.propose_configuration(context, &next.clone(), None),
             None if is_heartbeat => {
                 self.sample_frontier(context);
+                self.mark_bypassed_peers(context);
                 if let Some(next) = self.choose_next_membership(context) {
                     self.begin_change(context, next);
                 }
@@ -105,6 +106,16 @@ impl Leader {
             let frontier = context.raft.committed_lsn();
             let previous = Some(frontier_samples[1]).filter(|lsn| lsn.0 > 0);
             *frontier_samples = [previous.unwrap_or(frontier), frontier];
+        }
+    }
+
+    fn mark_bypassed_peers(&mut self, context: &Context) {
+        let (membership, timeout) = (context.membership(), context.config.timeouts.exclusion);
+        if membership.needs_third_voter() && self.has_active_quorum(context, membership) {
+            for peer in self.peers.iter_mut().filter(|peer| membership.voters.contains(&peer.index))
+            {
+                peer.is_bypassed |= !peer.has_responded_within(context, timeout);
+            }
         }
     }
 

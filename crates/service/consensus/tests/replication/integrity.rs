@@ -268,7 +268,17 @@ fn invalidation_makes_only_the_named_member_replace_its_records() {
 
 #[test]
 fn damage_is_not_passed_on_while_an_absent_replica_may_have_a_good_copy() {
+    pause_the_only_good_copy_during_a_rebuild(Cluster::new(12, 3, RECORD_COUNT));
+}
+
+#[test]
+fn witnesses_do_not_let_damage_displace_the_good_copy_of_an_absent_replica() {
     let mut cluster = Cluster::new(12, 3, RECORD_COUNT);
+    cluster.add_voting_witnesses(2);
+    pause_the_only_good_copy_during_a_rebuild(cluster);
+}
+
+fn pause_the_only_good_copy_during_a_rebuild(mut cluster: Cluster) {
     let leader = cluster.wait_for_leader();
     let [intact, empty] = [1, 2].map(|offset| (leader + offset) % 3);
     damage_table(&mut cluster, leader, 41, SectorDamage::Inverted);
