@@ -115,6 +115,18 @@ took 9 and 18% of the cores during the first pair.
 
 **So the busiest shard has not gained.**
 
+The instruction counts have not changed by more than their variation either. Both builds had frame pointers, and the machine was busy.
+
+| Instructions | Create | Mix | Lookup |
+|---|---|---|---|
+| `e45b56b8` | 30,400 | 15,200 | 12,800 |
+| `07f9da71` | 30,000 | 14,500 | 12,600 |
+| `07f9da71`, recorded for 9 s instead of 3 | 27,100 | 14,800 | 9,450 |
+| Target | 8,000 | 5,000 | 4,000 |
+
+**Handing the values to the execution saved almost no instructions.** A read of one key costs 355 instead of 370, because it still compares the key, probes the
+memtable and checks for a repair. In a recording of 3 s, most searches also reach tables that are not resident yet, which costs 2,500 per lookup.
+
 ### What was not built
 
 - **Writing the inode count or a hot directory once per range.** The log can end after any entry, so each must be complete. Their reads are shared by the batch.
