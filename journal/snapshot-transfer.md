@@ -23,7 +23,11 @@ A response names a transmission and not a time, because several chunks leave at 
 answer to an original would then pass for that to its copy, and the whole window would count as lost (HANG-80).
 
 A campaign on 32 cores that rebuilds a nearly idle shard of 20 million files ended in a violation in all three runs before. It now passes, and the rebuild takes 4.5 to 5.3 s.
-At that rate 187 million files would take about 50 s. That was not run, nor was a rebuild under load.
+At that rate 187 million files would take about 50 s. That was not run.
+
+Under 50,000 mutations/s, `campaigns/large-rebuild.toml` had not ended after 190 s at commit `6be31ac8`, and the shard had fallen up to 576,000
+operations behind. The run used only about 4 of 32 cores, and its simulated drives shared one disk, so that disk is the first suspect. The cause
+is not known. With 15 million files and 12,000 mutations/s on tmpfs, the campaign passes with one snapshot.
 
 The nightly has no fault that erases a disk or fills a cache of 1 GiB. Its cost was not measured separately.
 

@@ -57,3 +57,18 @@ Its rules follow from the promise, and share no code with `consensus`:
   answers that it received suffice, so the rule accepts every correct order of answers.
 - A witness's answer may not exceed what its drive has flushed, and may not fall below what it has confirmed unless a fault damaged the disk.
 - A leader may ask a witness to record only what a quorum of replicas has flushed. Otherwise a restart could wait for an entry that no present replica has.
+
+## Cost
+
+Commit `6be31ac8` ran `nightly.toml` with 112 of its 400 failovers on 32 cores, alternately with `placement.witnesses` at 0 and 2. All six runs passed.
+The host was busy during the third pair.
+
+| Witnesses | Stall p50, ms | Healthy latency p50, ms | Servers' CPU time, s | All CPU time, s |
+|---|---|---|---|---|
+| 0 | 128.9, 125.0, 135.1 | 3.6, 3.3, 4.8 | 180, 165, 169 | 273, 246, 263 |
+| 2 | 127.5, 130.3, 142.6 | 3.9, 4.0, 6.7 | 197, 202, 210 | 285, 293, 316 |
+
+By the medians, the witnesses add 1% to the stall, which is within the range of the runs without them, and 20% to the servers' CPU time.
+
+In the simulator, both site outages pass at full size with seed 1. With seven shards and a small load, each also passes 80 seeds on each of four
+layouts: 4, 5 and 7 machines in their own domains, and 6 machines in 3 domains.
