@@ -72,7 +72,11 @@ The simulator ran one shard at 60,000 operations/s from 10 processes, with a rou
 | The same, with twice the initial window too | 1,172; 346 | |
 | **The rest of the round trip, from 11 to 50 ms** | 1,294; 152 | |
 
-Faster growth overshoots, which new calls pay for. The simulator has no batches, so it understates what the old target cost. The new one is not yet measured on real processes at full size.
+Faster growth overshoots, which new calls pay for. The simulator has no batches, so it understates what the old target cost.
+
+On real processes, one shard took the hottest shard's 88,000 operations/s on four cores, under five power losses. Three runs had a net p99 of 0.55 to 0.71 s and no refusal.
+Two runs while other work filled those cores had 2.8 and 4.1 s, with a leader that again counted as hardly saturated. So a leader that lacks a core looks the same as a window
+that is too small, and the run at full size, which shared its machine, does not prove that the window was its limit. The new target is not yet measured at full size.
 
 ## What failed
 
