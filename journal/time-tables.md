@@ -166,8 +166,8 @@ The last three runs shared their machines, in this order.
 
 | Build | Served of 100,000/s | Net p99, s | Servers' CPU time, s | CPU time for the leaders' reads, s in 10 s | Bulk load: half, all, s |
 |---|---:|---:|---:|---:|---|
-| `e45b56b8`: 64 threads, buffered | 48,400 | 7.6 | 81 | About 3 on each leader's machine | 13.7, 22.2 |
-| `572d021f`: io_uring, buffered | 71,700 | 7.9 | 68 | 13.1 in all | 7.6, 10.2 |
+| `e45b56b8`: 64 threads, buffered | 48,400 | 7.6 | 81 | 14.7 | 13.7, 22.2 |
+| `572d021f`: io_uring, buffered | 71,700 | 7.9 | 68 | 13.1 | 7.6, 10.2 |
 | The same with direct first reads | 92,900 | 5.3 | 60 | 6.3 | 7.5, 9.8 |
 | `572d021f` again | 88,600 | 5.4 | 66 | 10.5 | 7.8, 9.5 |
 
@@ -216,6 +216,6 @@ With seed 22 it was **`inconclusive` after 137 s.** It served 594,000 of 800,000
 
 Requests took 573 ms at the median and 13.4 s at the 99th percentile, and healthy ones 188 ms and 3.8 s. The slowest healthy one waited 6.6 s in its client and 0.14 s for the service.
 
-**What stands in the way.** The leaders' main threads were saturated for 24 to 69 s of the 97, about 50 s on the median shard, which is most of the time in which it had a leader.
+**What stands in the way.** The leaders' main threads were saturated for 24 to 69 s of the 97, and for about 50 s on the median shard.
 Each shard served only 24,000 to 51,000 operations/s. The machines were half idle, the median load machine too. The servers read 259 GiB, or about 0.55 blocks per operation,
 which is 21,000 reads/s on an average leader and as much as the slowest disks can do. The profiles of the leaders were lost with the full disks, so it is not known how much the readers took over.
