@@ -46,6 +46,27 @@ impl CommandSequence {
         self.cluster.run(&format!("cluster {arguments}"));
     }
 
+    /// If a killed command has proposed to open the shard, the repetition completes that proposal, and
+    /// reports that it added none itself.
+    fn add_shard(&mut self) {
+        let previous_count = self.count_open_shards();
+        for _ in 0..=self.random.sample_below(2) {
+            self.interrupt_command("add-shards 1");
+        }
+        let output = self.cluster.build_command("cluster add-shards 1").output().unwrap();
+        let is_overtaken = output.status.code() == Some(4)
+            && String::from_utf8_lossy(&output.stderr).contains("has opened new shards meanwhile");
+        assert!(output.status.success() || is_overtaken, "{output:?}");
+        let shard_count = self.cluster.get_status()["shards"].as_array().unwrap().len();
+        assert!(shard_count > previous_count, "no shard was added");
+        assert_eq!(self.count_open_shards(), shard_count);
+    }
+
+    fn count_open_shards(&self) -> usize {
+        let status = self.cluster.get_status();
+        status["shards"].as_array().unwrap().iter().filter(|shard| shard["is_open"] == true).count()
+    }
+
     fn add_machine(&mut self) {
         let secrets = ClusterDirectory::new(self.agents.path().join("secrets"));
         ClusterDirectory::new(self.cluster.path()).copy_secrets_to(&secrets).unwrap();
@@ -65,7 +86,7 @@ impl CommandSequence {
         let arguments = match self.random.sample_below(15) {
             0 => "rolling-restart".into(),
             1 => "upgrade".into(),
-            2 => "add-shards 1".into(),
+            2 => return self.add_shard(),
             3 => format!("transfer-leader {}", self.sample_replica_options()),
             4 => format!("replace-replica {}", self.sample_replica_options()),
             5 => format!("configure --rebuild-delay {}", 300 + self.random.sample_below(100)),

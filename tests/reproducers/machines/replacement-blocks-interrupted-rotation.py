@@ -10,6 +10,7 @@ error advises `rotate-secrets`, so the old secrets can never be revoked, and `ad
 Expected: the repeated step 1 and `--finish` succeed. With --control the machine returns with its files.
 """
 
+import pathlib
 import shutil
 
 from machines_support import run_test
@@ -25,7 +26,9 @@ def test_replacement(testbed):
     require(wait_until(lambda: any(testbed.list_server_pids(it) != pids[it] for it in pids), 30, 0.002), "no restart of shard 1")
     testbed.kill_agent(hosts[1])
     print(command.communicate()[0], end="")
-    require(command.returncode and "uses_new = true" in open("cluster/rotation.toml").read(), "the machine failed outside the window")
+    rotation_path = pathlib.Path("cluster/rotation.toml")
+    require(command.returncode and rotation_path.exists(), "the machine failed before or after the rotation")
+    require("uses_new = true" in rotation_path.read_text(), "the machine failed outside the window")
     if not IS_CONTROL:
         shutil.rmtree(f"agent{hosts[1]}")
     testbed.start_agent(hosts[1], "cluster")
