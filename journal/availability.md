@@ -158,6 +158,9 @@ defers the third replica's entries. The cost is bounded instead: from 1,000 to 2
 (`requests_to_witnesses_do_not_grow_with_the_load`). Sending every append to both followers, so that no witness is needed, showed no gain in CPU time on real
 processes, but those runs shared a busy machine and settle nothing.
 
+On real processes, witnesses raise the servers' CPU time in the nightly by about a fifth ([witness-placement.md](witness-placement.md)). That load is light, so
+leaders hardly batch, and each commit pays for a report, a request and a write. The share at ten times the load was not measured.
+
 ### Detection of restores
 
 No layer can be deleted.
@@ -182,8 +185,21 @@ the leader reports an ordinary rollback. That needs a second value in the record
 The three bugs remain for shards without witnesses, which includes their reproducers, and for a rollback that includes every witness. A witness that is absent at the restart
 reveals the loss only when it returns, and the shard serves until then.
 
+## Sweeps
+
+All have two witnesses for each shard, or in a third of the seeds of the first two rows one.
+
+| Run | Seeds | Failures |
+|---|---|---|
+| `random_faults.rs` | 10,000 to 30,000 | Seed 17111, the damage that is described above |
+| `simulation-witnesses.toml` | 0 to 60, 100 to 400, 1,000 to 1,400, 3,000 to 3,060 | None |
+| `simulation.toml` with witnesses in every shard of three | 1,000 to 1,300, 2,000 to 2,500, 3,000 to 3,300 | Seed 2330: requests took every pending read of an overloaded leader, so its snapshot stalled. A snapshot may now exceed that limit. |
+
+Only the last range of the last two rows ran after both fixes.
+
 ## What remains
 
+- A healthy shard still asks a witness for many commits. A timeout for the third replica that follows the measured flush latencies would ask less often.
 - No model has eras together with witnesses, or the frontier. The simulator and `scenarios/witnesses/` cover both.
 - A shard gives up on witnesses after 127 of them, because an index is never used twice. Reuse would need a generation in the cluster map and in the record.
 - A witness has no start record. With one, its answer could show that a shard's history is current although one replica is absent and another is a copy. Such a shard now
