@@ -85,12 +85,14 @@ The first version passed them too, with seeds 1 and 2. With seeds 1 to 3, each u
 NATS 2.9.10 after 34 s, and Valkey 9.1.0 after 4 to 28 s. A lost key costs the 15 s of the catch-up timeout.
 
 On 32 idle cores, the etcd example with four times its counts and `--jobs 32` passed 400 failovers in 45.5, 45.2 and 44.9 s with the first version, on seeds 111 to 113.
+The present version has not been timed there.
 
 ## Flushline as the service
 
 The campaigns never cut the power of an agent's own files. A failover test does: five agents on ext4 with three shards ran cross-shard renames, registers in file sizes,
-and leadership transfers. Two operators read and wrote one setting of the cluster as a register, and a third of their commands were killed after 30 or 100 ms. Five seeds
-passed, with 105 faults, 675 disk crashes and 36,097 linearizable operations. Three of them had witnesses, and three drained and added machines meanwhile.
+and leadership transfers. Two operators read and wrote one setting of the cluster as a register, and a third of their commands were killed after 30 or 100 ms. Six seeds
+passed, with 126 faults, 813 disk crashes and 48,706 linearizable operations. Four of them had witnesses, and four drained and added machines meanwhile.
+A seventh, with bulk creates, kept 1.4 million names through 17 of its 21 faults, and was then interrupted by a time limit.
 
 A separate script killed all of five or six agents with witnesses 122 times. In most of those outages one machine then returned with old or empty disks or an old directory, and in all another stayed down at first.
 Some came during a drain, a change of `--max-witnesses` or the replacement of a witness. No listing lacked an acknowledged name, whereas one did after a rollback of all disks, as a control.
