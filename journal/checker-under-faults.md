@@ -4,6 +4,7 @@
 
 In `nightly-10x.toml` on 32 cores the checker took 19 µs of CPU time per operation, where 6 are available. It paused during the load, and
 then needed 82 s on cores that were 67% idle ([time-tables.md](time-tables.md)). The aim was 3 µs, and a verdict a few seconds after the load.
+**Both are missed:** see the measurements and what remains.
 
 ## The causes
 
@@ -34,6 +35,28 @@ The other times are of one thread. All are from a busy machine, so they are indi
 **LZ4 costs space.** The three histories grew by 14%, 12% and 21%. On blocks of a client stream it compresses at 450 MB/s instead of 320, and
 decompresses at 2,770 instead of 900.
 
+## Measurements
+
+A 32-core AMD EPYC VM that ran nothing else, release builds, three alternating runs of `flushline check --history-only --jobs N`. *Before* is
+`e45b56b8`, and *after* is `6be31ac8`. Each build recorded its own histories. *Nightly* is `nightly-10x.toml` at 500,000 operations/s with 20 power
+losses. *Hot* offers 300,000 operations/s to one directory for 5 s, of which the service completed less than half. The host delayed the
+VM's cores during the runs of the new build, by 21 to 97 s in all per round, against 4 to 6 s for the old one.
+
+| | Nightly, before | Nightly, after | Hot, before | Hot, after |
+|---|---|---|---|---|
+| Checked operations | 2.81 million | 3.15 million | 0.91 million | 0.61 million |
+| One thread, µs per operation | 8.7, 8.7, 9.4 | 6.6, 7.0, 7.3 | 7.9, 9.7, 9.5 | 6.5, 6.3, 6.2 |
+| 8 threads, thousands/s | 516, 512, 498 | 791, 782, 859 | | |
+| 32 threads, thousands/s | 684, 634, 676 | 1,104, 1,144, 1,149 | 262, 259, 256 | 460, 460, 485 |
+| 32 threads, µs of CPU time per operation | 15.1, 15.3, 15.0 | 11.0, 11.0, 11.1 | 13.5, 13.8, 14.2 | 11.0, 10.9, 10.1 |
+
+The new build also recorded 11.6 million operations at 600,000 per second, with 80 power losses and a growing backlog. 32 threads check those at
+916,000, 962,000 and 1,031,000 per second, with 12.3 to 12.9 µs of CPU time each. In one run, 16 threads were as fast, with 11.0 µs. During that load
+the cores were 14% idle, and the host took 19%. The check had done a fifth of the operations near its end, and needed 8 s more on cores that were 60% idle.
+
+So a backlog now adds about 15% to the cost, and **many threads add 60%.** We did not establish why. Transfers between the cores' caches and frees on
+other threads are the candidates, since most of it is user time.
+
 ## Scheduling
 
 | Option | Result |
@@ -61,7 +84,7 @@ borrows the operations that they name from the lanes. Sending those events to th
 
 - **Evaluating each mutation once** was not built. The lookahead of single-shard mutations is 4% of the CPU time. By the profile, keeping its
   results would gain 1%, and writing the model with an undo 4%.
-- **Keeping freed memory mapped** halves the system time with 32 threads, which is 5% of the total, and takes 6% more memory.
+- **Keeping freed memory mapped** gave 11.2 and 11.3 s for the long history, against 11.2 to 12.6 s.
 
 ## What remains
 
@@ -76,7 +99,7 @@ The critical path of each stage follows from one thread's CPU time, if a loop co
 | Router and lanes | 0.28 | 0.21 | The same, down to 0.1 |
 | Shards | 0.39 | 1.20 | Nothing: it is the busiest shard of each round |
 
-The next steps, by their expected gain:
+About 11 threads are busy on average, because every round waits for its busiest shard. The next steps, by their expected gain:
 
 1. **Requests in arenas per window,** with names inline. That removes most allocations, and the frees on other threads.
 2. **Overlap the lookahead of one window with the re-execution of the last.** They are equal parts of the busiest shard's path.
