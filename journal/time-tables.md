@@ -219,3 +219,37 @@ Requests took 573 ms at the median and 13.4 s at the 99th percentile, and health
 **What stands in the way.** The leaders' main threads were saturated for 24 to 69 s of the 97, and for about 50 s on the median shard.
 Each shard served only 24,000 to 51,000 operations/s. The machines were half idle, the median load machine too. The servers read 259 GiB, or about 0.55 blocks per operation,
 which is 21,000 reads/s on an average leader and as much as the slowest disks can do. The profiles of the leaders were lost with the full disks, so it is not known how much the readers took over.
+
+### On one machine
+
+The nightly ran on 32 cores, alternately at `122832d0` and at `d97c504b`, with seeds 211 to 213. All six runs passed. Only the new build has witnesses.
+The host was busy: the cores waited for it for 31 to 242 s in the old build's runs, and for more in the longer jobs that held the new build's.
+
+| | `122832d0` | `d97c504b` |
+|---|---|---|
+| Command to verdict, s | 93.3, 88.3, 89.4 | 87.5, 86.6, 87.0 |
+| Stall p50, ms | 148.3, 135.0, 138.6 | 135.6, 131.6, 133.2 |
+| Healthy p50, ms | 8.8, 8.1, 8.3 | 5.5, 4.8, 5.6 |
+| Healthy p99, ms | 34.3, 29.7, 30.3 | 45.8, 37.4, 41.5 |
+| CPU time, s | 1,008, 821, 913 | 1,152, 1,119, 1,150 |
+| Largest server, MiB | 132, 131, 129 | 161, 155, 157 |
+
+**The healthy p50 misses its 3 ms again.** It was 1.0 ms at `d6778aca`, with 1,550 s of CPU time. The [batch interval](batch-interval.md) of a busy server and the load's poll
+interval trade the one for the other. Their shares, and those of the witnesses and the host, were not separated. On 8 cores seed 223 passed in 100 s, with a healthy p50 of 61 ms.
+
+These are all the runs at higher loads, one of each. The CPU times are in µs per completed operation.
+
+| Build | Campaign and seed | Served, per s | Servers, load, agent, checker | Check after the load | Result |
+|---|---|---:|---|---|---|
+| `572d021f` | `nightly-10x.toml`, 201 | 624,000 | 27, 12, 5, 15 | 61 s, cores 67% idle | `inconclusive` after 165 s |
+| `572d021f` | The same at 600,000/s, 203 | 561,000 | 29, 9, 5, 12 | 27 s, 62% idle | `inconclusive` after 122 s |
+| `d97c504b` | `nightly-10x.toml`, 221 | | | | Stopped after 200 s without a verdict |
+| `572d021f` | `saturation.toml` at 2,000,000/s, 202 | 1,175,000 | 16, 9, 1, 10 | 13 s, 49% idle | `inconclusive` after 38 s |
+| `d97c504b` | The same, 222 | 1,176,000 | 16, 8, 1, 11 | 11 s, 41% idle | `inconclusive` after 37 s |
+
+The stopped run left no figures. The host kept the cores waiting for 1,034 s of the job that held it, so it does not show whether the later changes made this campaign worse.
+
+**What stands in the way.** The sum is 59 µs where 40 are available, and 36 where `saturation.toml` has 16. Small runs on idle cores cost about half as much per operation, so they do not predict this.
+Even at 600,000/s, with 16% of the cores idle, the busiest shard's main thread was saturated for 48 s. That shard has no leader or a backlog for much of the run, so it must drain at about 200,000 operations/s.
+
+`failover-test` passed 400 power losses of etcd on the same machine in 57, 51 and 50 s, with `--jobs 32` and seeds 121 to 123. Of the 920 crashes of each run, 769 to 796 had pending writes.
