@@ -38,8 +38,7 @@ secret rotation, upgrade, fault injection and history recording.
 | Run | Witnesses | Reason |
 |---|---|---|
 | With an inventory, or with `placement.machines` | As in a cluster | The run models machines, so it should test the rule that such a cluster runs. |
-| `nightly.toml` | Two, by `placement.witnesses` | It is the main job, so it should test the rule that the customer's cluster runs. |
-| Any other on one machine, without `[placement]` | None | The existing campaigns and their limits keep their meaning, and `nightly-10x.toml` has no CPU time to spare. |
+| On one machine, without `[placement]` | None | The existing campaigns and their limits keep their meaning, and `nightly-10x.toml` has no CPU time to spare. `nightly.toml` had two up to `98bb2d3a`, but it defines the main job and must not change; `--set placement.witnesses=2` adds them. |
 | `cluster up` on one machine | None | Its replicas return together, and share one disk. |
 
 A campaign places its witnesses before the load, and its agents move none, so that a seed selects the same targets in every run.
