@@ -107,8 +107,11 @@ def fill_filesystem(mountpoint):
 
 def damage_marker(path, marker):
     """Inverts one bit of each occurrence of marker in the tables of the disk at path."""
-    with open(path, "r+b") as file, mmap.mmap(file.fileno(), os.fstat(file.fileno()).st_blocks * 512) as data:
-        offsets = [match.start() for match in re.compile(marker).finditer(data, TABLE_OFFSET)]
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+        # The allocated part is a prefix of the file. st_blocks also counts the filesystem's extent index,
+        # so it can exceed the file's size, and finditer then stops at the end of the data.
+        end_offset = os.fstat(file.fileno()).st_blocks * 512
+        offsets = [match.start() for match in re.compile(marker).finditer(data, TABLE_OFFSET, end_offset)]
         for offset in offsets:
             data[offset] ^= 1
     require(offsets, f"{path} has no table with {marker}")
