@@ -111,6 +111,8 @@ pub enum ReplyMode {
     /// Like `Sync`, for a read whose result goes to these clients. It is refused if the shard has
     /// evicted one of them, and such an eviction ends a subscription that it starts.
     OnBehalfOf(Box<[ClientId]>),
+    /// Like `Sync`, from a process that caches under leases.
+    Leased(Box<crate::LeaseRequest>),
 }
 
 /// When a mutation returns to the application.
@@ -147,6 +149,8 @@ pub enum ServerMessage {
     },
     /// Precedes a leader's claim: the credits with which the client starts in that leader's term.
     InitialCredits(u32),
+    LeaseGrant(Box<crate::LeaseGrant>),
+    LeaseRecall(Box<crate::LeaseRecall>),
 }
 
 /// Lets the client of a connection send datagrams until that connection closes.

@@ -327,6 +327,8 @@ pub enum EntryLabel {
     IdsSkipped(u64),
     /// Changes nothing. Every replica keeps a snapshot of its state here, for a backup.
     BackupCut,
+    /// Opens the inode as handle 0 of [`PIN_CLIENT`](crate::PIN_CLIENT), until its `HandleReclaimed`.
+    InodePinned(InodeId),
 }
 
 impl EntryLabel {

@@ -36,8 +36,9 @@ impl MessageRef<'_> {
     /// Returns the accepted values of [`NetworkRule::message_type`].
     pub fn list_type_names() -> Vec<String> {
         let fixed_names = ["reply", "refusal", "notice", "find-leader", "leader", "credits"];
+        let lease_names = &["lease-grant", "lease-recall"][..];
         let fixed_names =
-            [&fixed_names, ConsensusMessage::TYPE_NAMES, TransactionMessage::VARIANTS];
+            [&fixed_names, lease_names, ConsensusMessage::TYPE_NAMES, TransactionMessage::VARIANTS];
         OperationKind::iter()
             .flat_map(|kind| [kind.to_string(), format!("{kind}{REPLY_SUFFIX}")])
             .chain(fixed_names.concat().into_iter().map(String::from))
@@ -85,6 +86,8 @@ impl MessageRef<'_> {
             Self::Server(ServerMessage::Refusal { .. }) => "refusal",
             Self::Server(ServerMessage::InitialCredits(_)) => "credits",
             Self::Server(ServerMessage::Notices(_)) => "notice",
+            Self::Server(ServerMessage::LeaseGrant(_)) => "lease-grant",
+            Self::Server(ServerMessage::LeaseRecall(_)) => "lease-recall",
             Self::Peer(PeerMessage::Consensus(message, _)) => message.type_name(),
             Self::Peer(PeerMessage::Transaction(message)) => message.as_ref().into(),
             Self::Client(

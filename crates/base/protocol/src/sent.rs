@@ -100,6 +100,16 @@ pub enum Sent {
         term: Term,
         position: LogPosition,
     },
+    /// The grant for a read needs a read round like its reply. That for a mutation needs none, because
+    /// `position` is at or after the mutation's entry.
+    LeaseGrant {
+        holder: crate::HolderId,
+        request: RequestId,
+        position: LogPosition,
+    },
+    LeaseRecall {
+        holder: crate::HolderId,
+    },
 }
 
 /// What a consensus message shows of the restarts that its sender knows.
@@ -149,6 +159,11 @@ impl Sent {
                 let position = batch.changes.iter().map(|change| change.position).max();
                 Self::Notice { client: batch.client, position: position.unwrap_or_default() }
             }
+            ServerMessage::LeaseGrant(grant) => {
+                let crate::LeaseGrant { holder, request, position, .. } = **grant;
+                Self::LeaseGrant { holder, request, position }
+            }
+            ServerMessage::LeaseRecall(recall) => Self::LeaseRecall { holder: recall.holder },
             ServerMessage::Leader(_)
             | ServerMessage::InitialCredits(_)
             | ServerMessage::Members(_)

@@ -290,6 +290,7 @@ impl<T> ClientCore<T> {
             ServerMessage::ClusterMap { query_number, map } => {
                 self.handle_cluster_map(query_number, &map)
             }
+            ServerMessage::LeaseGrant(_) | ServerMessage::LeaseRecall(_) => {}
             // No server nests envelopes, and the driver takes offers.
             ServerMessage::Relay(_) | ServerMessage::Datagrams(_) => {}
         }

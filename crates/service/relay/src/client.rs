@@ -96,7 +96,7 @@ impl ClientRelay {
             message => (first_hop, RelayPath::Direct, message),
         };
         // A notice is no answer, and a late answer on an abandoned path must not restore that path.
-        if !matches!(message, ServerMessage::Notices(_)) {
+        if !matches!(message, ServerMessage::Notices(_) | ServerMessage::LeaseRecall(_)) {
             self.record_answer(now, server, path);
         }
         if matches!(message, ServerMessage::Leader(hint) if hint.leader == Some(server.index)) {

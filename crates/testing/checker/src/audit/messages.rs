@@ -110,6 +110,10 @@ pub(super) fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -
             (Some(to_peer(replica, to)), format!("a request to record term {term} and {position}"))
         }
         Sent::Fetch { to, request } => (Some(Actor::Shard(to)), format!("a fetch for {request}")),
+        Sent::LeaseGrant { request, position, .. } => {
+            (Some(Actor::Client(request.client)), format!("a lease grant at {position}"))
+        }
+        Sent::LeaseRecall { .. } => (None, "a lease recall".into()),
         Sent::Refusal => (None, "a refusal".into()),
         Sent::Advisory | Sent::RestartQuery { .. } => (None, "a query or a hint".into()),
     };

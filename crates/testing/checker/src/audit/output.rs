@@ -545,6 +545,7 @@ impl OutputAudit {
                 }
                 return None;
             }
+            Sent::LeaseRecall { .. } => return None,
             Sent::RestartQuery { nonce } => {
                 self.process.restart.send_query(nonce);
                 return None;
@@ -585,6 +586,7 @@ impl OutputAudit {
             | Sent::PreparesResolvedFor { position, .. }
             | Sent::Facts { position }
             | Sent::Notice { position, .. }
+            | Sent::LeaseGrant { position, .. }
             | Sent::Vote { position, .. }
             | Sent::Decision { position, .. }
             | Sent::ResolvedBelow { position } => position,
