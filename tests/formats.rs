@@ -20,6 +20,8 @@ pin_encodings! {
     history_event: flushline_history::Event,
     history_source: flushline_history::Source,
     entry_label: EntryLabel,
+    changelog_entry: ChangelogEntry,
+    changelog_consumer: Consumer,
     proposal: PrepareRecord,
     decision: Decision,
     configuration: Configuration,

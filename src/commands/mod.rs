@@ -4,6 +4,7 @@ mod agent;
 mod bench;
 mod bundle;
 mod campaign_arguments;
+mod changelog;
 mod check;
 mod client_options;
 mod cluster;
@@ -44,6 +45,7 @@ pub enum Command {
     Fsck(fsck::Arguments),
     Import(transfer::ImportArguments),
     Export(transfer::ExportArguments),
+    Changelog(changelog::Arguments),
     Agent(agent::Arguments),
     Server(server::Arguments),
     Sim(sim::Arguments),
@@ -79,6 +81,7 @@ impl Command {
             Self::Fsck(arguments) => arguments.run(),
             Self::Import(arguments) => arguments.run(),
             Self::Export(arguments) => arguments.run(),
+            Self::Changelog(arguments) => arguments.run(),
             Self::Agent(arguments) => arguments.run(),
             Self::Server(arguments) => arguments.run(),
             Self::Sim(arguments) => arguments.run(),

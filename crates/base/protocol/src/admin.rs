@@ -67,6 +67,8 @@ pub enum AdminRequest {
     ListEvictions {
         start: ClientId,
     },
+    /// For the serving leader. Registers these consumers of the changelog, and lists all that the shard has.
+    AddConsumers(Vec<crate::Name>),
 }
 
 /// The parameters that all replicas of one resumption share.
@@ -117,6 +119,7 @@ pub enum AdminReply {
     ClusterMap(Box<ClusterMap>),
     Salvage(crate::SalvageReply),
     Evictions(EvictionPage),
+    Consumers(Vec<crate::Name>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

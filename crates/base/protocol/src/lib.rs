@@ -4,6 +4,7 @@
 
 mod admin;
 mod backup;
+mod changelog;
 mod client;
 mod cluster_map;
 pub mod codec;
@@ -41,6 +42,7 @@ mod time;
 
 pub use admin::*;
 pub use backup::*;
+pub use changelog::*;
 pub use client::*;
 pub use cluster_map::*;
 pub use consensus::*;

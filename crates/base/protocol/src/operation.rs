@@ -205,6 +205,33 @@ pub enum Operation {
         is_open: bool,
         is_chown: bool,
     },
+    /// Makes `shard` keep its later changes for `consumer`. With `has_gap`, the first page reports a gap.
+    RegisterConsumer {
+        shard: ShardId,
+        consumer: Name,
+        has_gap: bool,
+    },
+    UnregisterConsumer {
+        shard: ShardId,
+        consumer: Name,
+    },
+    /// Releases the entries of `shard` up to `position`, and merges `cursor` into the stored one.
+    AcknowledgeChangelog {
+        shard: ShardId,
+        consumer: Name,
+        position: crate::ChangelogPosition,
+        cursor: crate::ChangelogCursor,
+    },
+    /// Returns the saved changelog entries that follow both `after` and the last acknowledgement.
+    ReadChangelog {
+        shard: ShardId,
+        consumer: Name,
+        after: crate::ChangelogPosition,
+        max_bytes: u32,
+    },
+    GetChangelogStatus {
+        shard: ShardId,
+    },
 }
 
 impl OperationKind {
@@ -212,6 +239,8 @@ impl OperationKind {
     pub fn is_mutation(self) -> bool {
         use OperationKind::*;
         match self {
+            ReadChangelog | GetChangelogStatus => false,
+            RegisterConsumer | UnregisterConsumer | AcknowledgeChangelog => true,
             Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
             | Statfs | Watch | Unwatch | Fsync | GetPermissions | Traverse | TraverseParent
             | GetDeleted => false,
@@ -241,6 +270,20 @@ impl OperationKind {
                 | ReplaceExpected
                 | Ftruncate
                 | RemoveCapability
+        )
+    }
+
+    /// Whether it is a request of a changelog's consumer, which no namespace object affects.
+    #[inline]
+    pub fn is_changelog(self) -> bool {
+        use OperationKind::*;
+        matches!(
+            self,
+            RegisterConsumer
+                | UnregisterConsumer
+                | AcknowledgeChangelog
+                | ReadChangelog
+                | GetChangelogStatus
         )
     }
 
@@ -292,6 +335,11 @@ impl Operation {
             Self::Statfs { shard }
             | Self::Fsync { shard }
             | Self::GrantIds { shard, .. }
+            | Self::RegisterConsumer { shard, .. }
+            | Self::UnregisterConsumer { shard, .. }
+            | Self::AcknowledgeChangelog { shard, .. }
+            | Self::ReadChangelog { shard, .. }
+            | Self::GetChangelogStatus { shard }
             | Self::Import { shard, .. } => *shard,
             Self::Lookup { parent, name }
             | Self::Traverse { parent, name, .. }
@@ -416,6 +464,8 @@ pub enum Success {
         directories: Vec<InodeId>,
     },
     Deleted(Box<DeletedInode>),
+    ChangelogPage(Box<crate::ChangelogPage>),
+    ChangelogStatus(Box<crate::ChangelogStatus>),
 }
 
 /// An inode as its deletion left it.

@@ -5,6 +5,7 @@
 
 mod api;
 mod backlog_window;
+mod changelog;
 mod client_core;
 mod credits;
 mod id_pool;
@@ -24,6 +25,7 @@ mod subscription;
 mod transport_selector;
 
 pub use api::*;
+pub use changelog::{ChangeKind, ChangelogMerger, ChangelogRecord, InvalidPage};
 pub use client_core::{ClientCore, CoreHost};
 pub use outbox::{BatchSummary, RequestBatch};
 pub use path::{MissingComponent, PathCache, PathResolver, Progress, Resolution, StepId};

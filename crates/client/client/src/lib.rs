@@ -36,6 +36,7 @@
 //!
 //! Load generators use [`Driver`] instead, which needs no second thread.
 
+mod changelog;
 mod client;
 mod driver;
 mod error;
@@ -49,16 +50,19 @@ mod placement;
 mod resolution;
 mod stripes;
 
+pub use changelog::ChangelogReader;
 pub use client::{Client, to_file_time};
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};
 pub use error::{ConnectError, Error, Result};
 pub use executor::spawn_detached;
+pub use flushline_client_core::{ChangeKind, ChangelogRecord};
 pub use flushline_client_core::{Config, Failure, Response, UnsavedOperation, WatchEvent};
 pub use flushline_protocol::{
     AttributeChanges, Attributes, Child, Credentials, DirectoryEntry, Durability, Errno, FileKind,
     FileTime, InodeId, MAX_STRIPE_COUNT, Name, Notice, Operation, Permissions, ShardId, Success,
     TimeChange, XattrMode,
 };
+pub use flushline_protocol::{ChangelogCursor, ChangelogStatus, InodeState};
 pub use handles::{MAX_QUEUED_WATCH_EVENTS, OpenFile, Watcher};
 pub use operations::{ChangedInode, Listing, Mutation, Page, Usage};
 pub use paths::FinalSymlink;

@@ -9,12 +9,15 @@ use std::io::Read;
 use flushline_device::BlockDevice;
 use flushline_faults::Mutant;
 use flushline_namespace::effects::{count_created_inodes, encode_effect};
-use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_namespace::key::{Key, Table, decode_consumer, decode_integer};
 use flushline_namespace::value::{
     MalformedRecord, decode_counter, decode_inode, encode_counters, encode_inode,
 };
 use flushline_protocol::codec::{self, DecodeError};
-use flushline_protocol::{ClusterId, Effect, Inode, InodeId, RecordPage};
+use flushline_protocol::{
+    ChangelogPosition, ClusterId, Consumer, Effect, Inode, InodeId, Lsn, MAX_CONSUMER_COUNT, Name,
+    RecordPage,
+};
 use flushline_store::{BulkLoader, StoreConfig, StoreError, TableBatch};
 
 use crate::shard_file::ShardFileReader;
@@ -102,6 +105,7 @@ pub fn restore_shard(
         next_number: None,
         inode_count: None,
         inode_count_change: 0,
+        consumers: Vec::new(),
     };
     for effect in codec::decode::<Vec<Effect>>(&reader.read_frame()?.ok_or(MalformedRecord)?)? {
         restorer.inode_count_change += count_created_inodes(&effect);
@@ -121,6 +125,7 @@ struct Restorer<'a> {
     next_number: Option<u64>,
     inode_count: Option<u64>,
     inode_count_change: i64,
+    consumers: Vec<Name>,
 }
 
 impl Restorer<'_> {
@@ -165,6 +170,8 @@ impl Restorer<'_> {
             self.next_number = Some(decode_counter(Some(value))?);
         } else if is_in(Table::InodeCount) {
             self.inode_count = Some(decode_counter(Some(value))?);
+        } else if is_in(Table::ChangelogConsumer) && self.consumers.len() < MAX_CONSUMER_COUNT {
+            self.consumers.push(decode_consumer(key)?.into());
         } else {
             return Err(MalformedRecord.into());
         }
@@ -193,6 +200,12 @@ impl Restorer<'_> {
         let inode_count = inode_count.saturating_add_signed(self.inode_count_change);
         for (key, value) in encode_counters(next_number, inode_count) {
             self.disk.add_record(&key, &value)?;
+        }
+        // No entry of the original's changelog is restored, so each consumer starts with a gap.
+        let lost_through = ChangelogPosition { lsn: Lsn(1), ..ChangelogPosition::default() };
+        let consumer = codec::encode(&Consumer { lost_through, ..Consumer::default() });
+        for name in &self.consumers {
+            self.disk.add_record(&Key::for_consumer(name), &consumer)?;
         }
         self.disk.loader.write_batch(self.disk.batch)?;
         Ok(self.disk.loader.finish().map(drop)?)

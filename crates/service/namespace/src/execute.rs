@@ -150,6 +150,14 @@ impl<V: View> Context<'_, V> {
             Operation::Statfs { .. } | Operation::Unwatch { .. } | Operation::Fsync { .. } => {
                 Ok(Success::Done)
             }
+            // The leader executes the rest.
+            Operation::RegisterConsumer { .. }
+            | Operation::UnregisterConsumer { .. }
+            | Operation::AcknowledgeChangelog { .. }
+            | Operation::ReadChangelog { .. }
+            | Operation::GetChangelogStatus { .. } => {
+                Ok(require(self.caller.is_root(), Errno::EPERM).map(|()| Success::Done)?)
+            }
             Operation::Setattr { inode, changes } => self.execute_setattr(*inode, changes),
             Operation::Create { parent, name, id, kind, mode, device } => {
                 self.execute_create(*parent, name, self.build_inode(*id, *kind, *mode), *device)

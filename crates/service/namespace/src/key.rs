@@ -27,6 +27,8 @@ pub enum Table {
     GrantEra = 23,
     EvictionCount = 24,
     DiscardWatermark = 25,
+    Changelog = 32,
+    ChangelogConsumer = 33,
 }
 
 /// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in
@@ -100,6 +102,10 @@ impl Key {
         Self::from_parts(Table::Session, client.0, &slot.to_be_bytes())
     }
 
+    pub fn for_consumer(name: &Name) -> Self {
+        Self::new(Table::ChangelogConsumer).with_bytes(name.as_bytes())
+    }
+
     pub fn for_record(key: &RecordKey) -> Self {
         match key {
             RecordKey::Entry(parent, name) => Self::for_entry(*parent, name),
@@ -152,6 +158,11 @@ pub fn decode_integer(key: &[u8], index: usize) -> Result<u64, MalformedRecord> 
 #[inline]
 pub fn decode_name(key: &[u8]) -> Result<NameRef<'_>, MalformedRecord> {
     key.get(9..).and_then(|name| NameRef::new(name).ok()).ok_or(MalformedRecord)
+}
+
+/// Returns the name in a key of [`Table::ChangelogConsumer`].
+pub fn decode_consumer(key: &[u8]) -> Result<NameRef<'_>, MalformedRecord> {
+    key.get(1..).and_then(|name| NameRef::new(name).ok()).ok_or(MalformedRecord)
 }
 
 /// Returns the parts of a key of [`Table::Handle`].

@@ -21,4 +21,7 @@ mod xattrs;
 pub use context::View;
 pub use execute::{Execution, can_grow_shard, execute_call, list_named_objects, needs_space};
 pub use permissions::{Caller, READ, WRITE};
-pub use stripes::{check_listable, get_import_count, merge_attributes, merge_pages, record_change};
+pub use stripes::{
+    check_listable, decode_import_count, get_import_count, merge_attributes, merge_pages,
+    record_change,
+};

@@ -140,7 +140,12 @@ pub(crate) fn count_import(directory: &mut Inode) {
 }
 
 pub fn get_import_count(stripe: &Inode) -> i64 {
-    stripe.symlink_target[..].try_into().map_or(0, i64::from_le_bytes)
+    decode_import_count(&stripe.symlink_target)
+}
+
+/// `symlink_target` is that of a stripe.
+pub fn decode_import_count(symlink_target: &[u8]) -> i64 {
+    symlink_target.try_into().map_or(0, i64::from_le_bytes)
 }
 
 fn sum_change_counts(stripes: &[Attributes]) -> u32 {

@@ -9,6 +9,7 @@ use crate::Replica;
 const MAX_PAGE_LABELS: usize = 4096;
 
 impl Replica {
+    #[allow(clippy::too_many_lines, reason = "it has one arm for each request")]
     pub(crate) fn handle_admin_request(&mut self, connection: ConnectionId, request: AdminRequest) {
         let is_serving = self.is_serving();
         let refuse = |reason: &str| AdminReply::Refused(reason.into());
@@ -98,6 +99,12 @@ impl Replica {
             AdminRequest::ListEvictions { start } => match &mut self.leader {
                 Some(leader) if is_serving && !leader.has_rollback() => {
                     return leader.list_evictions(context, connection, start);
+                }
+                _ => refuse("this replica is not the serving leader"),
+            },
+            AdminRequest::AddConsumers(names) => match &mut self.leader {
+                Some(leader) if is_serving && !leader.has_rollback() => {
+                    return leader.add_consumers(context, connection, names);
                 }
                 _ => refuse("this replica is not the serving leader"),
             },

@@ -52,7 +52,7 @@ mod volume;
 
 use flushline_protocol::cpu_cache;
 
-pub use batch::{WriteBatch, WriteBatchBuilder};
+pub use batch::{WriteBatch, WriteBatchBuilder, iter_writes};
 pub use batch_digest::BatchDigest;
 pub use blocking::BlockingStore;
 pub use bulk::{BulkLoader, TableBatch, measure_table};

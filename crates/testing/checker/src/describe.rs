@@ -60,6 +60,11 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Open { inode, .. }
         | Close { inode, .. } => describe_inode(*inode),
         Import { shard, entries } => format!("of {} entries on s{shard}", entries.len()),
+        RegisterConsumer { shard, consumer, .. }
+        | UnregisterConsumer { shard, consumer }
+        | AcknowledgeChangelog { shard, consumer, .. }
+        | ReadChangelog { shard, consumer, .. } => format!("{consumer} on s{shard}"),
+        GetChangelogStatus { shard } => format!("s{shard}"),
         Statfs { shard } | Fsync { shard } | GrantIds { shard, .. } => format!("s{shard}"),
     };
     format!("{} {arguments}", operation.kind())

@@ -62,7 +62,7 @@ impl RandomCalls {
         };
         Self {
             weights: OperationKind::iter()
-                .filter(|kind| !kind.is_mount_only())
+                .filter(|kind| !kind.is_mount_only() && !kind.is_changelog())
                 .map(sample_weight)
                 .collect(),
             directories: [InodeId::ROOT].into(),
@@ -236,6 +236,11 @@ impl Generator {
                 let is_chown = is_open && changes.size.is_none();
                 RemoveCapability { inode, changes, is_open, is_chown }
             }
+            Kind::RegisterConsumer
+            | Kind::UnregisterConsumer
+            | Kind::AcknowledgeChangelog
+            | Kind::ReadChangelog
+            | Kind::GetChangelogStatus => unreachable!("{kind} has no weight"),
             Kind::GrantIds => {
                 GrantIds { shard, count: sample_count(random, MAX_GRANT_IDS as usize) as u32 }
             }

@@ -1,11 +1,11 @@
-//! Gives added shards the permanent evictions of the others.
+//! Gives added shards the permanent evictions of the others, and the consumers of the changelog.
 //!
 //! An eviction that overlaps the copy is not lost: its command reads the shard count again at its end.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use flushline_protocol::{AdminReply, AdminRequest, ClientId, ShardId};
+use flushline_protocol::{AdminReply, AdminRequest, CURSOR_SHARD, ClientId, ShardId};
 use flushline_transport::read_running_clock;
 
 use super::Deployment;
@@ -40,6 +40,24 @@ impl Deployment {
         Ok(())
     }
 
+    /// Registers on `added_shards` the consumers of [`CURSOR_SHARD`].
+    pub(super) fn copy_consumers(
+        &self,
+        added_shards: Range<u16>,
+        timeout: Duration,
+    ) -> Result<(), AgentError> {
+        let add_consumers = |shard: u16, names| {
+            self.call_any_leader(shard..shard + 1, &AdminRequest::AddConsumers(names), timeout)
+        };
+        match add_consumers(CURSOR_SHARD.0, Vec::new())? {
+            AdminReply::Consumers(names) if names.is_empty() => Ok(()),
+            AdminReply::Consumers(names) => added_shards
+                .into_iter()
+                .try_for_each(|shard| add_consumers(shard, names.clone()).map(drop)),
+            _ => Err(AgentError::Failed("AddConsumers got a reply of another kind".into())),
+        }
+    }
+
     /// Returns the first reply from a replica of `shards` that is no refusal.
     fn call_any_leader(
         &self,
@@ -60,7 +78,7 @@ impl Deployment {
             if read_running_clock() >= deadline {
                 return Err(AgentError::Failed(format!(
                     "no leader of the shards {shards:?} answered {request:?} within {timeout:?}, so the \
-                     added shards lack the evictions of clients and stay closed; repeat the command"
+                     added shards lack evictions or changelog consumers and stay closed; repeat the command"
                 )));
             }
             std::thread::sleep(RETRY_INTERVAL);

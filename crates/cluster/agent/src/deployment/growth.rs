@@ -135,6 +135,7 @@ impl Deployment {
                     .clone()
                     .try_for_each(|shard| self.wait_until_serving(ShardId(shard), timeout))?;
                 self.copy_evictions(shards.clone(), timeout)?;
+                self.copy_consumers(shards.clone(), timeout)?;
             }
             GrowthStep::Open { .. } => unreachable!("the caller opens the shards"),
         }

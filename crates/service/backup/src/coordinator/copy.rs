@@ -4,7 +4,7 @@
 use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    AdminReply, ClusterMap, KeyBound, KeyRange, LogPosition, ReplicaId, ShardId,
+    AdminReply, CURSOR_SHARD, ClusterMap, KeyBound, KeyRange, LogPosition, ReplicaId, ShardId,
 };
 
 use super::links::Links;
@@ -22,6 +22,8 @@ pub struct SnapshotCopy {
     transactions: CutTransactions,
     /// Empty until the transaction records are read.
     writers: Vec<ShardFileWriter>,
+    /// The consumers of the changelog, until [`CURSOR_SHARD`] has no other records left.
+    consumer_keys: Option<KeyRange>,
 }
 
 impl SnapshotCopy {
@@ -38,6 +40,10 @@ impl SnapshotCopy {
             sources: leaders.iter().zip(cuts).map(build_source).collect(),
             transactions: CutTransactions::default(),
             writers: Vec::new(),
+            consumer_keys: Some(KeyRange {
+                start: Key::new(Table::ChangelogConsumer).to_vec(),
+                end: KeyBound::Before(vec![Table::ChangelogConsumer as u8 + 1]),
+            }),
         }
     }
 
@@ -69,6 +75,9 @@ impl SnapshotCopy {
         if let Some(writer) = self.writers.get_mut(index) {
             let bytes = writer.encode_page(&page, record_count);
             links.outputs.push_back(Output::Append { shard, bytes });
+            if source.unread_keys.is_none() && shard == CURSOR_SHARD {
+                source.unread_keys = self.consumer_keys.take();
+            }
             if source.unread_keys.is_none() {
                 release_snapshots(links, map, shard, source.cut);
             }

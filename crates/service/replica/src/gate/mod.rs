@@ -50,6 +50,7 @@ pub enum Message {
     Transaction(ReplicaId, Box<TransactionMessage>),
     AdminDone(ConnectionId),
     Evictions(ConnectionId, EvictionPage),
+    Consumers(ConnectionId, Vec<flushline_protocol::Name>),
     BackupCut(ConnectionId, LogPosition),
     CrashPoint(CrashPoint, CrashScope),
 }
@@ -62,6 +63,7 @@ impl Message {
             Self::Notices(connection, _)
             | Self::AdminDone(connection)
             | Self::Evictions(connection, _)
+            | Self::Consumers(connection, _)
             | Self::BackupCut(connection, _) => Some(*connection),
             Self::Transaction(..) | Self::CrashPoint(..) => None,
         }
@@ -273,6 +275,9 @@ impl Gate {
             Message::Evictions(connection, page) => {
                 Output::Admin { connection, reply: AdminReply::Evictions(page) }
             }
+            Message::Consumers(connection, names) => {
+                Output::Admin { connection, reply: AdminReply::Consumers(names) }
+            }
             Message::BackupCut(connection, cut) => {
                 Output::Admin { connection, reply: AdminReply::Backup(BackupReply::Cut(cut)) }
             }
@@ -331,6 +336,7 @@ impl Gate {
                 Message::Refusal(to, _) => self.send_refusal(to, Refusal::Interrupted),
                 Message::AdminDone(connection)
                 | Message::Evictions(connection, _)
+                | Message::Consumers(connection, _)
                 | Message::BackupCut(connection, _) => self.interrupt_admin_request(connection),
                 // Subscribers detect the gap, and transaction messages are repeated.
                 Message::Notices(..) | Message::Transaction(..) | Message::CrashPoint(..) => {}

@@ -181,6 +181,16 @@ impl Leader {
         self.run_spawned_tasks(context);
     }
 
+    pub fn add_consumers(
+        &mut self,
+        context: &mut ReplicaContext,
+        connection: ConnectionId,
+        names: Vec<flushline_protocol::Name>,
+    ) {
+        self.scheduler.spawn_task(Task::AddConsumers(connection, names));
+        self.run_spawned_tasks(context);
+    }
+
     pub fn handle_corrections(
         &mut self,
         context: &mut ReplicaContext,
@@ -241,6 +251,7 @@ impl Leader {
             if self.is_loaded {
                 self.as_participant(context).retire_decisions();
                 self.state.sessions.drop_idle(context.now);
+                self.state.changelog.request_trim();
                 self.scheduler.wake_waiters(Wait::PeerCheck);
                 if self.state.rollback_detector.is_rollback_accepted(context) {
                     self.accept_rollback(context, None);
@@ -264,6 +275,7 @@ impl Leader {
             MAX_TASKS_PER_ADVANCE.get() + std::mem::take(&mut self.extra_task_count);
         self.run_woken_tasks(context, max_task_count);
         self.run_read_slot_waiters(context);
+        self.state.trim_changelog(context);
         let ExecutedState { rollback_detector, first_mutation, .. } = &mut self.state;
         rollback_detector.report_first_mutation(context, &mut self.exchanges, *first_mutation);
         rollback_detector.send_final_answers(context);
@@ -285,6 +297,7 @@ impl Leader {
         } else if self.scheduler.parked_count() > 0
             || !self.transactions.prepared.is_empty()
             || self.is_checking_peers()
+            || self.state.changelog.is_trim_due()
         {
             self.tick_deadline.min(self.cleanup_deadline)
         } else {
@@ -362,6 +375,9 @@ impl Leader {
             }
             Task::ListEvictions(connection, start) => {
                 Evictor { context, state, scheduler }.list_evictions(*connection, *start)
+            }
+            Task::AddConsumers(connection, names) => {
+                self.as_executor(context).add_consumers(*connection, names)
             }
             Task::Correct(connection, batch) => {
                 state.apply_corrections(context, *connection, batch)
@@ -526,6 +542,7 @@ fn interrupt_task(gate: &mut Gate, task: &Task) {
         Task::Request(task) => gate.send_refusal(task.requester(), Refusal::Interrupted),
         Task::Evict(connection, _)
         | Task::ListEvictions(connection, _)
+        | Task::AddConsumers(connection, _)
         | Task::Correct(connection, _)
         | Task::AcceptRollback(Some(connection)) => gate.interrupt_admin_request(*connection),
         _ => {}

@@ -149,7 +149,7 @@ impl CoverageGroup {
         match self {
             Self::CrashPoints => list_names::<CrashPoint>(),
             Self::Operations => OperationKind::iter()
-                .filter(|kind| !kind.is_mount_only())
+                .filter(|kind| !kind.is_mount_only() && !kind.is_changelog())
                 .map(|kind| kind.to_string())
                 .collect(),
             Self::Errors => {

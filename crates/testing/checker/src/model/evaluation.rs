@@ -112,6 +112,13 @@ impl<'a> Evaluation<'a> {
                 self.read_directory_stripe(*directory, READ)?;
                 Ok(Success::Watching { since: LogPosition::default(), notice_count: 0 })
             }
+            RegisterConsumer { .. }
+            | UnregisterConsumer { .. }
+            | AcknowledgeChangelog { .. }
+            | ReadChangelog { .. }
+            | GetChangelogStatus { .. } => {
+                require_condition(self.is_root(), EPERM).map(|()| Success::Done)
+            }
             Unwatch { .. } | Fsync { .. } => Ok(Success::Done),
             Setattr { inode, changes } => self.setattr(*inode, changes),
             Create { parent, name, id, kind, mode, device } => {

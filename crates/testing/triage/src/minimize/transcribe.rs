@@ -194,6 +194,12 @@ impl Transcriber {
                 ]
             }
             Statfs { shard } | GrantIds { shard, .. } => vec![command, format_shard(shard)],
+            // Scenarios lack consumers, which do not affect the namespace.
+            RegisterConsumer { shard, .. }
+            | UnregisterConsumer { shard, .. }
+            | AcknowledgeChangelog { shard, .. }
+            | ReadChangelog { shard, .. }
+            | GetChangelogStatus { shard } => self.translate_operation(Statfs { shard }),
             // Scenarios lack import, so its first entry stands for it.
             Import { shard, entries } => {
                 self.translate_operation(match entries.into_iter().next() {

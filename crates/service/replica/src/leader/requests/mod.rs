@@ -1,5 +1,6 @@
 //! Client requests, from admission to the reply.
 
+mod changelog;
 mod origin;
 mod reads;
 
@@ -23,6 +24,7 @@ use crate::leader::rules::requests::{
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::prediction::Prediction;
 use crate::leader::state::ExecutedState;
+use crate::leader::state::changelog::EffectSource;
 use crate::leader::state::evaluation::{evaluate_attempt, evaluate_call};
 use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 use crate::snapshot_reads::SnapshotRead;
@@ -129,9 +131,26 @@ impl RequestExecutor<'_> {
             }
         }
 
+        if is_lost {
+            return self.answer_after_loss(task_id, attempt);
+        }
+        self.run_operation(task_id, attempt, prediction, predecessor, must_succeed)
+    }
+
+    /// `predecessor` is the entry of the mutation that the request names in `after`.
+    #[inline(always)]
+    fn run_operation(
+        &mut self,
+        task_id: TaskId,
+        attempt: &mut Attempt,
+        prediction: &mut Option<Box<Prediction>>,
+        predecessor: Option<flushline_protocol::LogPosition>,
+        must_succeed: bool,
+    ) -> TaskResult {
+        let Request { id, ref call, .. } = attempt.request;
+        let is_mutation = call.operation.is_mutation();
         let dependency = predecessor.map_or(Dependency::None, |entry| Dependency::Entry(entry.lsn));
         match (&call.operation, predecessor) {
-            _ if is_lost => self.answer_after_loss(task_id, attempt),
             (Operation::Fsync { .. }, Some(position)) => {
                 let reply =
                     Reply { to: attempt, position, outcome: &Outcome::Succeeded(Success::Done) };
@@ -143,6 +162,12 @@ impl RequestExecutor<'_> {
                 let owner = list_owners(&attempt.request).first().copied();
                 self.state.watches.set_owner(directory, id.client, owner);
                 Ok(())
+            }
+            (operation, _)
+                if operation.kind().is_changelog()
+                    && !(is_mutation && attempt.request.mode == ReplyMode::Cancel) =>
+            {
+                self.run_changelog_request(attempt)
             }
             _ if !is_mutation => {
                 run_read(self.context, self.state, self.scheduler, task_id, attempt)
@@ -256,7 +281,8 @@ impl RequestExecutor<'_> {
             None => (EntryLabel::Lost(id), Outcome::Lost, Vec::new()),
         };
         let priority = get_priority(&attempt.request.call.operation);
-        let mut draft = self.state.draft_entry_with(self.context, &effects, priority)?;
+        let source = EffectSource::Call(&attempt.request);
+        let mut draft = self.state.draft_entry_for(self.context, &effects, priority, source)?;
         if is_out_of_space {
             self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }

@@ -35,6 +35,7 @@ pub enum Task {
     Resolve(TransactionId, Option<Decision>),
     Evict(ConnectionId, ClientId),
     ListEvictions(ConnectionId, ClientId),
+    AddConsumers(ConnectionId, Vec<flushline_protocol::Name>),
     Correct(ConnectionId, flushline_protocol::CorrectionBatch),
     /// Looks for the open handles of absent clients, from `cursor` on.
     ReclaimHandles {

@@ -10,6 +10,7 @@ use flushline_namespace::value;
 use flushline_protocol::{Effect, EntryChange, EntryLabel, FileKind, Inode, codec};
 
 use super::ExecutedState;
+use super::changelog::EffectSource;
 use super::deleted_inodes::DeletedRecord;
 use super::draft::DraftEntry;
 use super::path_versions::changes_version;
@@ -34,6 +35,16 @@ impl ExecutedState {
         context: &mut ReplicaContext,
         effects: &[Effect],
         priority: ProposalPriority,
+    ) -> TaskResult<Box<DraftEntry>> {
+        self.draft_entry_for(context, effects, priority, EffectSource::Internal)
+    }
+
+    pub fn draft_entry_for(
+        &self,
+        context: &mut ReplicaContext,
+        effects: &[Effect],
+        priority: ProposalPriority,
+        source: EffectSource,
     ) -> TaskResult<Box<DraftEntry>> {
         if !context.can_append_with(priority) {
             return Err(Stop::Wait(Wait::LogSpace));
@@ -75,6 +86,7 @@ impl ExecutedState {
             let inode_count = value::decode_counter(read_value(store, &key)?)?;
             draft.put(&key, &inode_count.saturating_add_signed(inode_count_change));
         }
+        self.changelog.record_effects(context, &mut draft, effects, source)?;
         Ok(draft)
     }
 

@@ -1,6 +1,7 @@
 //! The executed state of a shard.
 
 mod access_counts;
+pub mod changelog;
 mod deleted_inodes;
 pub mod draft;
 mod entry;
@@ -19,6 +20,7 @@ use flushline_namespace::value::decode_record;
 use flushline_protocol::{ClientId, Fact, Lock, Lsn};
 
 use self::access_counts::AccessCounts;
+use self::changelog::Changelog;
 use self::deleted_inodes::DeletedInodes;
 use self::draft::DraftEntry;
 use self::path_versions::PathVersions;
@@ -35,6 +37,7 @@ use crate::leader::wait::TaskResult;
 #[derive(Default)]
 pub struct ExecutedState {
     pub access_counts: AccessCounts,
+    pub changelog: Changelog,
     pub deleted_inodes: DeletedInodes,
     pub unsaved_entries: UnsavedEntries,
     pub path_versions: PathVersions,

@@ -43,6 +43,7 @@ use crate::leader::rules::striped_calls::{DELAYED_AGE_MS, changes_all_stripes};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::tasks::{AvailabilityChecks, Task};
 use crate::leader::state::ExecutedState;
+use crate::leader::state::changelog::EffectSource;
 use crate::leader::state::evaluation::evaluate_call;
 use crate::leader::state::sessions::Session;
 use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
@@ -311,8 +312,9 @@ impl Participant<'_> {
             None => (None, Vec::new()),
         };
         // The other participants hold locks until they learn the decision.
+        let source = EffectSource::Decision(request, prepares);
         let mut draft =
-            self.state.draft_entry_with(self.context, &effects, ProposalPriority::High)?;
+            self.state.draft_entry_for(self.context, &effects, ProposalPriority::High, source)?;
         if is_out_of_space {
             self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }
@@ -423,8 +425,14 @@ impl Participant<'_> {
         let scope = self.context.gate.outbox.get_crash_scope(proposal);
         let outcome = decision.and_then(|decision| decision.outcome.as_ref());
         let effects = decision.map_or(&[][..], |decision| &decision.effects);
+        let source = match decision.filter(|_| matches!(outcome, Some(Outcome::Succeeded(_)))) {
+            Some(decision) => {
+                EffectSource::Resolution(find_deciding_shard(proposal), decision.position)
+            }
+            None => EffectSource::Internal,
+        };
         let mut draft =
-            self.state.draft_entry_with(self.context, effects, ProposalPriority::High)?;
+            self.state.draft_entry_for(self.context, effects, ProposalPriority::High, source)?;
         if let Some(outcome) = outcome.filter(|_| is_origin) {
             load_requester(self.context, self.state, proposal)?;
             self.state.sessions.record_reply(

@@ -1,0 +1,196 @@
+//! Consumers of the changelog. `docs/changelog.md` specifies what they read.
+
+use flushline_client_core::{ChangelogMerger, ChangelogRecord};
+use flushline_protocol::{
+    CURSOR_SHARD, ChangelogCursor, ChangelogPage, ChangelogPosition, ChangelogStatus, Durability,
+    Errno, Name, Operation, OperationKind, ShardCursor, ShardId, Success,
+};
+use futures_util::future::try_join_all;
+
+use crate::operations::execute_typed;
+use crate::{Client, Error, Result};
+
+/// Reads the changelog of all shards for one consumer. Only one should exist for it at a time.
+pub struct ChangelogReader {
+    client: Client,
+    consumer: Name,
+    merger: ChangelogMerger,
+    /// Whether the last call of [`Self::read_record`] has returned `None`.
+    is_pass_finished: bool,
+    /// What this reader has acknowledged on each shard.
+    acknowledged: ChangelogCursor,
+    has_unacknowledged_record: bool,
+}
+
+/// The changelog. Only root may use it.
+impl Client {
+    /// Makes all shards keep their changes for `consumer`, at the latest from the return on. A consumer that
+    /// exists keeps its cursor.
+    ///
+    /// # Errors
+    /// `ENOSPC` if there are [`MAX_CONSUMER_COUNT`](flushline_protocol::MAX_CONSUMER_COUNT) others.
+    pub async fn register_consumer(&self, consumer: &Name) -> Result<()> {
+        let register = |shard| {
+            let consumer = consumer.clone();
+            self.execute_saved(Operation::RegisterConsumer { shard, consumer, has_gap: false })
+        };
+        // `cluster add-shards` copies the consumers of the first shard.
+        register(CURSOR_SHARD).await?;
+        let mut registered_count = 1;
+        while let shards = (registered_count..self.shard_count())
+            && !shards.is_empty()
+        {
+            registered_count = shards.end;
+            try_join_all(shards.map(ShardId).map(register)).await?;
+        }
+        Ok(())
+    }
+
+    /// Releases the records that only `consumer` has not acknowledged.
+    ///
+    /// # Errors
+    /// `ENOENT` if it is not registered.
+    pub async fn unregister_consumer(&self, consumer: &Name) -> Result<()> {
+        let unregister = |shard| {
+            self.execute_saved(Operation::UnregisterConsumer { shard, consumer: consumer.clone() })
+        };
+        self.get_changelog_status(CURSOR_SHARD).await?;
+        let shards = (1..self.shard_count()).map(ShardId);
+        try_join_all(shards.map(|shard| ignore_absence(unregister(shard)))).await?;
+        // After an interruption, the consumer is thus still listed.
+        unregister(CURSOR_SHARD).await
+    }
+
+    pub async fn get_changelog_status(&self, shard: ShardId) -> Result<ChangelogStatus> {
+        let operation = Operation::GetChangelogStatus { shard };
+        Ok(execute_typed!(self, operation, Success::ChangelogStatus(status) => *status).value)
+    }
+
+    /// Returns a reader that starts after the last acknowledged record of `consumer`.
+    ///
+    /// # Errors
+    /// `ENOENT` if it is not registered.
+    pub async fn open_changelog(&self, consumer: Name) -> Result<ChangelogReader> {
+        let mut consumers = self.get_changelog_status(CURSOR_SHARD).await?.consumers.into_iter();
+        let (_, stored) = consumers.find(|(name, _)| *name == consumer).ok_or(Errno::ENOENT)?;
+        Ok(ChangelogReader {
+            client: self.leave_scope(),
+            consumer,
+            merger: ChangelogMerger::new(stored.cursor),
+            is_pass_finished: false,
+            acknowledged: ChangelogCursor::default(),
+            has_unacknowledged_record: false,
+        })
+    }
+
+    /// Moves the stored cursor of `consumer` to `cursor`, atomically, and releases the records before it. It never
+    /// moves backwards. `cursor` must come from [`ChangelogReader::cursor`] on this cluster.
+    pub async fn acknowledge_changelog(
+        &self,
+        consumer: &Name,
+        cursor: &ChangelogCursor,
+    ) -> Result<()> {
+        self.acknowledge_changes(consumer, cursor, &ChangelogCursor::default()).await
+    }
+
+    /// Skips the shards on which `cursor` equals `previous`.
+    async fn acknowledge_changes(
+        &self,
+        consumer: &Name,
+        cursor: &ChangelogCursor,
+        previous: &ChangelogCursor,
+    ) -> Result<()> {
+        let get_position = |cursor: &ChangelogCursor, shard: ShardId| {
+            cursor.0.get(usize::from(shard.0)).unwrap_or(&ShardCursor::default()).position
+        };
+        let acknowledge = |shard, stored_cursor| {
+            self.execute_saved(Operation::AcknowledgeChangelog {
+                shard,
+                consumer: consumer.clone(),
+                position: get_position(cursor, shard),
+                cursor: stored_cursor,
+            })
+        };
+        // No shard may delete a record before the stored cursor has passed it.
+        acknowledge(CURSOR_SHARD, cursor.clone()).await?;
+        let shards = (1..cursor.0.len() as u16).map(ShardId);
+        let shards =
+            shards.filter(|&shard| get_position(cursor, shard) != get_position(previous, shard));
+        let calls = shards.map(|shard| ignore_absence(acknowledge(shard, Default::default())));
+        try_join_all(calls).await.map(drop)
+    }
+
+    async fn execute_saved(&self, operation: Operation) -> Result<()> {
+        self.with_durability(Durability::Sync).execute(operation).await.map(drop)
+    }
+}
+
+async fn ignore_absence(call: impl Future<Output = Result<()>>) -> Result<()> {
+    match call.await {
+        Err(Error::Errno(Errno::ENOENT)) => Ok(()),
+        result => result,
+    }
+}
+
+impl ChangelogReader {
+    /// Returns the next record, or `None` once it has returned all that were saved when the first call
+    /// after the previous `None` began. After an error, or if the future is dropped, no record is skipped.
+    pub async fn read_record(&mut self) -> Result<Option<ChangelogRecord>> {
+        if std::mem::take(&mut self.is_pass_finished) {
+            self.merger.start_pass();
+        }
+        loop {
+            if let Some(record) = self.merger.pop_record() {
+                self.has_unacknowledged_record = true;
+                return Ok(Some(record));
+            }
+            self.merger.add_shards(self.client.shard_count());
+            let reads = self.merger.list_reads();
+            if reads.is_empty() {
+                self.is_pass_finished = true;
+                return Ok(None);
+            }
+            let pages = reads.iter().map(|&(shard, after)| self.fetch_page(shard, after));
+            for (page, (shard, _)) in try_join_all(pages).await?.iter().zip(reads) {
+                let result = self.merger.add_page(shard, page);
+                result.or(Err(Error::UnexpectedReply(OperationKind::ReadChangelog)))?;
+            }
+        }
+    }
+
+    /// The cursor after the last record that was returned.
+    pub fn cursor(&self) -> &ChangelogCursor {
+        self.merger.cursor()
+    }
+
+    /// Stores [`Self::cursor`], so that no later reader returns the records before it.
+    pub async fn acknowledge(&mut self) -> Result<()> {
+        if self.has_unacknowledged_record {
+            let cursor = self.merger.cursor();
+            self.client.acknowledge_changes(&self.consumer, cursor, &self.acknowledged).await?;
+            self.acknowledged.clone_from(cursor);
+            self.has_unacknowledged_record = false;
+        }
+        Ok(())
+    }
+
+    async fn fetch_page(&self, shard: ShardId, after: ChangelogPosition) -> Result<ChangelogPage> {
+        let (client, max_bytes) = (&self.client, self.merger.compute_page_bytes());
+        let read_page = async || {
+            let consumer = self.consumer.clone();
+            let operation = Operation::ReadChangelog { shard, consumer, after, max_bytes };
+            Ok(execute_typed!(client, operation, Success::ChangelogPage(page) => *page).value)
+        };
+        match read_page().await {
+            // The shard was restored, or was added during the registration.
+            Err(Error::Errno(Errno::ENOENT)) if shard != CURSOR_SHARD => {
+                let consumer = self.consumer.clone();
+                client.open_changelog(consumer.clone()).await?;
+                let operation = Operation::RegisterConsumer { shard, consumer, has_gap: true };
+                client.execute_saved(operation).await?;
+                read_page().await
+            }
+            result => result,
+        }
+    }
+}
