@@ -91,7 +91,7 @@ impl RestoreArguments {
             manifest.shards.iter().map(|&shard| compute_restore_capacity(shard, store));
         let mut config = self.options.build_config(cluster, capacities.max(), false);
         config.first_inode_number = Some(first_inode_number);
-        let deployment = Deployment::create(directory, config, inventory.as_ref())?;
+        let deployment = Deployment::create(directory, config, inventory.as_ref(), &[])?;
         backup.restore_cluster(&deployment, |bytes| report_progress("restored", bytes))?;
         let summary = self.options.wait_until_serving(deployment, timeout)?;
         Ok(format!("restored {} records; {summary}", manifest.count_records()))

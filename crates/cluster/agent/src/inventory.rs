@@ -1,6 +1,5 @@
-//! The machines of a deployment, and the assignment of replicas to them.
+//! The machines of a deployment, as the user lists them.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -11,6 +10,7 @@ use flushline_transport::{ClusterDirectory, FileError, Secrets, read_toml};
 use serde::{Deserialize, Deserializer};
 
 use crate::AgentError;
+use crate::assignment::assign_replicas;
 
 /// Parses `HOST:PORT`.
 pub fn resolve_agent(text: &str) -> Result<AgentEntry, &'static str> {
@@ -101,14 +101,15 @@ impl Inventory {
         Ok(Self { path: path.to_owned(), secrets, agents })
     }
 
-    /// Returns the replicas of `cluster` that would be the only one on their machine.
+    /// Returns the replicas of `cluster` that would be the only one on their machine, if all had the same size.
     pub fn list_solitary_replicas(
         &self,
         cluster: ClusterConfig,
     ) -> Result<Vec<ReplicaId>, AgentError> {
         let mut machines = BTreeMap::<_, Vec<_>>::new();
-        for (agent, replica) in
-            assign_replicas(&self.agents, cluster)?.into_iter().zip(cluster.list_replicas())
+        for (agent, replica) in assign_replicas(&self.agents, cluster, &[], &[])?
+            .into_iter()
+            .zip(cluster.list_replicas())
         {
             machines.entry(agent).or_default().push(replica);
         }
@@ -120,112 +121,9 @@ impl Inventory {
     }
 }
 
-#[derive(Default)]
-struct Domain {
-    agent_indexes: Vec<usize>,
-    replica_count: usize,
-    leader_count: usize,
-}
-
-/// Loads are per agent, in fixed point.
-impl Domain {
-    fn get_replica_load(&self) -> usize {
-        (self.replica_count << 16) / self.agent_indexes.len()
-    }
-
-    fn get_leader_load(&self) -> usize {
-        (self.leader_count << 16) / self.agent_indexes.len()
-    }
-}
-
-/// Returns the index in `agents` of each replica of `cluster`, in its flat order. The replicas of a
-/// shard go to the least loaded domains, and its preferred leader to the agent with the fewest.
-/// Among equal agents, the leader goes to the domain with the fewest leaders per agent.
-pub(crate) fn assign_replicas(
-    agents: &[AgentEntry],
-    cluster: ClusterConfig,
-) -> Result<Vec<usize>, AgentError> {
-    let mut domains = BTreeMap::<_, Domain>::new();
-    for (index, agent) in agents.iter().enumerate() {
-        if agent.roles.contains(&AgentRole::Server) {
-            domains.entry(agent.get_domain()).or_default().agent_indexes.push(index);
-        }
-    }
-    let mut domains: Vec<_> = domains.into_values().collect();
-    let replica_count = usize::from(cluster.replicas);
-    if domains.len() < replica_count {
-        return Err(AgentError::InvalidRequest(format!(
-            "{replica_count} replicas need as many failure domains with the role `server`; the \
-             inventory has {}",
-            domains.len()
-        )));
-    }
-    let mut leader_counts = vec![0; agents.len()];
-    let mut assignment = Vec::new();
-    // Cancels the first rotation below, so that shard 0 follows the order of the inventory.
-    domains.rotate_left(1);
-    for shard in cluster.list_shards() {
-        // Of equally loaded domains, the one that most needs a leader joins those that least need one.
-        domains
-            .sort_by_key(|domain| (domain.get_replica_load(), Reverse(domain.get_leader_load())));
-        let min_load = domains[0].get_replica_load();
-        let tied_count = domains.partition_point(|domain| domain.get_replica_load() == min_load);
-        domains[..tied_count].rotate_right(1);
-        let take_agent = |domain: &mut Domain| {
-            domain.replica_count += 1;
-            domain.agent_indexes[(domain.replica_count - 1) % domain.agent_indexes.len()]
-        };
-        let mut selected: Vec<_> = domains[..replica_count].iter_mut().map(take_agent).collect();
-        let get_leader_load =
-            |&index: &usize| (leader_counts[selected[index]], domains[index].get_leader_load());
-        let leader_index =
-            (0..replica_count).min_by_key(get_leader_load).expect("a shard has replicas");
-        domains[leader_index].leader_count += 1;
-        selected.swap(0, leader_index);
-        leader_counts[selected[0]] += 1;
-        selected.rotate_right(shard.get_preferred_leader(cluster.replicas).0.into());
-        assignment.extend(selected);
-    }
-    Ok(assignment)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn create_agents(agent_count: u16, domain_count: u16) -> Vec<AgentEntry> {
-        let create_agent = |index: u16| AgentEntry {
-            domain: Some((index % domain_count).to_string()),
-            ..AgentEntry::new(([127, 0, 0, 1], index).into())
-        };
-        (0..agent_count).map(create_agent).collect()
-    }
-
-    #[test]
-    fn replicas_use_distinct_domains_and_agents_share_the_load() {
-        for (agent_count, domain_count, shards) in
-            [(3, 3, 16), (8, 4, 16), (48, 3, 16), (768, 12, 256)]
-        {
-            let agents = create_agents(agent_count, domain_count);
-            let assignment =
-                assign_replicas(&agents, ClusterConfig { shards, replicas: 3 }).unwrap();
-            let mut replica_counts = vec![0; agents.len()];
-            let mut leader_counts = replica_counts.clone();
-            for (shard, indexes) in assignment.chunks(3).enumerate() {
-                let domains: BTreeSet<_> =
-                    indexes.iter().map(|&index| agents[index].get_domain()).collect();
-                assert_eq!(domains.len(), 3);
-                indexes.iter().for_each(|&index| replica_counts[index] += 1);
-                leader_counts[indexes[shard % 3]] += 1;
-            }
-            for counts in [replica_counts, leader_counts] {
-                assert!(
-                    counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1,
-                    "{counts:?}"
-                );
-            }
-        }
-    }
 
     #[test]
     fn loopback_address_is_rejected_beside_a_network_address() {
@@ -236,28 +134,5 @@ mod tests {
             Some(remote.address)
         );
         assert!(check_reachability(&[local, remote]).unwrap_err().starts_with("localhost has"));
-    }
-
-    #[test]
-    fn preferred_leaders_are_balanced_over_domains() {
-        for (agent_count, domain_count, shards) in
-            [(12, 4, 4), (8, 4, 16), (192, 16, 64), (768, 12, 256), (768, 16, 256)]
-        {
-            let agents = create_agents(agent_count, domain_count);
-            let assignment =
-                assign_replicas(&agents, ClusterConfig { shards, replicas: 3 }).unwrap();
-            let mut leader_counts = vec![0; domain_count.into()];
-            for (shard, indexes) in assignment.chunks(3).enumerate() {
-                leader_counts[indexes[shard % 3] % usize::from(domain_count)] += 1;
-            }
-            let max_count = leader_counts.iter().max();
-            assert_eq!(max_count, Some(&shards.div_ceil(domain_count)), "{leader_counts:?}");
-        }
-    }
-
-    #[test]
-    fn too_few_domains_are_rejected() {
-        let result = assign_replicas(&create_agents(6, 2), ClusterConfig::default());
-        assert!(matches!(result, Err(AgentError::InvalidRequest(_))));
     }
 }

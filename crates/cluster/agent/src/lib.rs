@@ -5,6 +5,7 @@
 //! agents. It ends with its controller unless it is detached. The test harness adds its simulated
 //! drives, faults and load through an [`Extension`].
 
+mod assignment;
 mod compatibility;
 mod config;
 mod deployment;

@@ -178,6 +178,8 @@ define_requests! {
     ClassifyStoredSecrets { secrets: Secrets } -> (SecretsRole, bool);
     /// Confirms this connection's [`ReplaceDisk`]. The caller sends one at a time until that returns.
     ConfirmErasure {} -> ();
+    /// Returns how many cores the agent and its processes may use. Answered also by an idle agent.
+    CountCores {} -> usize;
 }
 
 define_requests! {

@@ -22,6 +22,7 @@ mod results;
 mod sampling;
 mod schedule;
 mod schedule_lag;
+mod shard_rates;
 mod stripes;
 mod targets;
 mod workers;

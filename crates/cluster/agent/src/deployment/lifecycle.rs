@@ -13,9 +13,10 @@ use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets, read_r
 use super::Deployment;
 use super::links::AgentLinks;
 use super::manifest::Manifest;
+use crate::assignment::assign_replicas;
 use crate::message::{
-    BRIEF_TIMEOUT, Close, Detach, ListDisks, Open, PrepareDisks, ReservePorts, StartServers,
-    StopServers,
+    BRIEF_TIMEOUT, Close, CountCores, Detach, ListDisks, Open, PrepareDisks, ReservePorts,
+    StartServers, StopServers,
 };
 use crate::process::{ChildProcess, ExitWatch};
 use crate::service::{DIRECTORY_IN_USE, OPEN_TIMEOUT, lock_directory};
@@ -46,15 +47,17 @@ impl Deployment {
                 directory.path().display()
             )));
         }
-        let deployment = Self::create(directory, config, inventory)?;
+        let deployment = Self::create(directory, config, inventory, &[])?;
         deployment.start_servers(true).map(|()| deployment)
     }
 
-    /// The first half of [`Self::start`], for a caller that supervises the bulk load.
+    /// The first half of [`Self::start`], for a caller that supervises the bulk load. The shards with the
+    /// highest `expected_rates` get the machines with the most cores; among equal ones, the lowest shards do.
     pub fn create(
         directory: &ClusterDirectory,
         config: DeploymentConfig,
         inventory: Option<&Inventory>,
+        expected_rates: &[f64],
     ) -> Result<Self, AgentError> {
         // The private agent of a killed command exits by itself, and only a manifest has its address.
         let deadline = read_running_clock() + 2 * OPEN_TIMEOUT;
@@ -73,11 +76,22 @@ impl Deployment {
             let message = format!("{} already holds a cluster", directory.path().display());
             return Err(AgentError::InvalidRequest(message));
         }
-        let manifest = Manifest::new(config, inventory)?;
+        let mut manifest = Manifest::new(config, inventory)?;
         match inventory {
             Some(inventory) => directory.store_secrets(&inventory.secrets)?,
             None if directory.has_secrets() => {}
             None => directory.store_secrets(&Secrets::generate(None))?,
+        }
+        if inventory.is_some() {
+            let state = manifest.load_state(directory)?;
+            let probe = Self::connect(directory, manifest.clone(), state, Identity::Admin)?;
+            let core_counts = probe.call_all(CountCores {})?;
+            manifest.assignment = assign_replicas(
+                &manifest.agents,
+                manifest.config.cluster,
+                &core_counts,
+                expected_rates,
+            )?;
         }
         let mut deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
         deployment.require_all_agents()?;

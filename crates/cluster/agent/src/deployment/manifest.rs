@@ -8,7 +8,7 @@ use flushline_protocol::ClusterMap;
 use flushline_transport::{ClusterDirectory, FileError, Topology, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
-use crate::inventory::assign_replicas;
+use crate::assignment::assign_replicas;
 use crate::message::DeploymentId;
 use crate::{
     AgentEntry, AgentError, ClusterSettings, ClusterState, DeploymentConfig, Inventory,
@@ -54,7 +54,7 @@ impl Manifest {
     ) -> Result<Self, AgentError> {
         let (agents, assignment) = match inventory {
             Some(Inventory { agents, .. }) => {
-                (agents.clone(), assign_replicas(agents, config.cluster)?)
+                (agents.clone(), assign_replicas(agents, config.cluster, &[], &[])?)
             }
             None => {
                 let agent = AgentEntry::new(([127, 0, 0, 1], 0).into());

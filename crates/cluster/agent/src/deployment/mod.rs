@@ -27,7 +27,8 @@ pub use self::links::PendingReply;
 pub(crate) use self::manifest::Manifest;
 pub use self::removed_disks::RemovedDisk;
 use crate::message::{
-    ConfirmErasure, GetStatus, ReadClock, ReplaceDisk, RestartServer, SetPollInterval, Subscribe,
+    ConfirmErasure, CountCores, GetStatus, ReadClock, ReplaceDisk, RestartServer, SetPollInterval,
+    Subscribe,
 };
 use crate::process::ChildProcess;
 use crate::{
@@ -97,6 +98,13 @@ impl Deployment {
 
     pub fn start_clock_read(&self, agent: usize) -> PendingReply<Timestamp> {
         self.start_call(agent, ReadClock {})
+    }
+
+    /// Returns the number of cores of each agent, or 1 for one that does not answer at once.
+    pub fn count_cores(&self) -> Vec<usize> {
+        let replies = self.call_briefly(CountCores {});
+        let get_count = |agent| replies.get(&agent).and_then(|reply| reply.clone().ok());
+        (0..self.agents().len()).map(|agent| get_count(agent).unwrap_or(1)).collect()
     }
 
     /// Lengthens `interval` for a large deployment, so that polling every agent with it takes a

@@ -29,6 +29,9 @@ impl Agent {
     ) -> anyhow::Result<Bytes> {
         match request {
             ControlRequest::ReadClock(call) => call.answer_with(|_| Ok(read_clock())),
+            ControlRequest::CountCores(call) => {
+                call.answer_with(|_| Ok(std::thread::available_parallelism()?.get()))
+            }
             ControlRequest::Open(call) => {
                 call.answer_with(|call| self.open_deployment(connection, id, call))
             }

@@ -5,20 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use flushline_agent::AgentRole;
-use flushline_checker::{Channel, CheckReport, Config, Layout, Node, NodeId, Progress};
+use flushline_checker::{Channel, CheckReport, Config, Node, NodeId, Progress};
 use flushline_history::Source;
-use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId, Timestamp};
+use flushline_protocol::Timestamp;
 use flushline_transport::read_clock;
 use parking_lot::Mutex;
 
 use super::Testbed;
 use super::hub::{Failures, Hub};
 use crate::message::StartCheck;
-use crate::parcel::{FETCH_ERROR, to_agent, to_node};
+use crate::parcel::{FETCH_ERROR, to_agent};
 
-/// Each round of votes waits for the slowest of these nodes, so more of them gain nothing.
-const MAX_SHARD_NODES: usize = 64;
 /// For up to 200 agents.
 const MIN_WINDOW: Duration = Duration::from_millis(400);
 /// Bounds the batches that a node holds at a time.
@@ -181,29 +178,5 @@ impl Testbed {
             node.mark_incomplete(format!("the history of an agent is unavailable: {error}"));
         }
         Ok(node)
-    }
-
-    fn build_layout(&self, shard_count: u16, lost_nodes: &Failures) -> Layout {
-        let is_available =
-            |&agent: &usize| !self.may_restart(agent) && !lost_nodes.contains_key(&to_node(agent));
-        let agents = (0..self.agents().len()).filter(is_available);
-        let iter_with_role =
-            |role| agents.clone().filter(move |&agent| self.agents()[agent].roles.contains(&role));
-        let (loads, checkers) = (iter_with_role(AgentRole::Load), iter_with_role(AgentRole::Check));
-        // The replica after the preferred leader is usually a follower, with time to spare.
-        let cluster = self.config().cluster;
-        let followers = (0..cluster.shards).rev().map(|shard| ReplicaId {
-            shard: ShardId(shard),
-            index: ReplicaIndex(((shard + 1) % u16::from(cluster.replicas)) as u8),
-        });
-        let hosts = followers.flat_map(|follower| self.find_agent(follower)).filter(is_available);
-        let hosts: Vec<_> = hosts.chain(loads.clone()).take(MAX_SHARD_NODES).map(to_node).collect();
-        // A skewed load is heaviest on the lowest shards.
-        let shard_nodes = checkers.map(to_node).chain(hosts.into_iter().cycle());
-        Layout {
-            nodes: agents.clone().map(to_node).collect(),
-            lane_nodes: loads.map(to_node).collect(),
-            shard_nodes: shard_nodes.take(shard_count.into()).collect(),
-        }
     }
 }

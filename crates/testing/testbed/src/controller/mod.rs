@@ -2,6 +2,7 @@
 
 mod actions;
 mod check;
+mod check_layout;
 mod clocks;
 mod download;
 mod hub;
@@ -46,6 +47,8 @@ pub struct Testbed {
     /// By agent.
     starvation: Vec<Mutex<starvation::AgentStarvation>>,
     check_count: AtomicU32,
+    /// Of each shard's load. Empty for a run that has ended.
+    expected_rates: Vec<f64>,
     /// Dropped after `deployment`, when no process needs the secrets any more.
     secrets: Mutex<Option<RunSecrets>>,
 }
@@ -79,12 +82,16 @@ impl Testbed {
         // The secrets of an existing cluster stay when `Deployment::create` refuses its directory.
         let is_unused = Deployment::load_config(&directory)?.is_none();
         let secrets = Mutex::new(is_unused.then(|| RunSecrets(directory.clone())));
-        let testbed = Self::new(Deployment::create(&directory, config, inventory)?)?;
+        let shard_count = campaign.cluster.shards;
+        let leaves_per_shard = test_config.build_dataset(shard_count).leaves_per_shard();
+        let expected_rates = campaign.load.estimate_shard_rates(shard_count, leaves_per_shard);
+        let testbed =
+            Self::new(Deployment::create(&directory, config, inventory, &expected_rates)?)?;
         testbed
             .place_witnesses(&testbed.assign_witnesses(campaign), campaign.placement.witnesses)?;
         let agents = (0..testbed.agents().len()).filter(|&agent| testbed.may_restart(agent));
         agents.for_each(|agent| testbed.expect_restarts(agent));
-        Ok(Self { secrets, ..testbed })
+        Ok(Self { secrets, expected_rates, ..testbed })
     }
 
     pub fn new(deployment: Deployment) -> Result<Self, AgentError> {
@@ -98,6 +105,7 @@ impl Testbed {
             outages: Mutex::default(),
             starvation: deployment.get_state().machines.iter().map(|_| Mutex::default()).collect(),
             check_count: AtomicU32::new(0),
+            expected_rates: Vec::new(),
             secrets: Mutex::default(),
             deployment,
         })
