@@ -50,6 +50,10 @@ pub enum RelayPayload {
     Pong(Timestamp),
     /// The client's connection to its first relay has closed.
     Close,
+    /// A busy sender asks whether it may bypass its relays. `sender_id` is the same on every path.
+    QueryDirectLink { sender_id: u64 },
+    /// The answer, if the destination has the capacity.
+    OfferDirectLink,
 }
 
 impl RelayPayload {

@@ -341,7 +341,9 @@ impl<T> ClientCore<T> {
     pub fn handle_disconnect(&mut self, now: Timestamp, route: Route) {
         self.shared.advance_clock(now);
         if self.relay.is_direct(route.replica) {
-            self.interrupt_sessions(route.replica, route.group..=route.group);
+            let groups =
+                if self.relay.is_grouped() { ALL_GROUPS } else { route.group..=route.group };
+            self.interrupt_sessions(route.replica, groups);
         }
         if route.group == ConnectionGroup::default() {
             for server in self.relay.list_servers_behind(route.replica) {
@@ -490,13 +492,17 @@ impl<T> ClientCore<T> {
             return false;
         }
         let server = batch.route.replica;
-        let path = self.relay.select_request_path(self.shared.now, server);
+        let path =
+            self.relay.select_request_path(self.shared.now, server, batch.summary.request_count);
         if path != RelayPath::Direct {
             // All sessions share one connection to a relay.
             let replica = path.iter_relays().next().unwrap_or(server);
             batch.wrap_messages(Route { group: ConnectionGroup::default(), replica }, |payload| {
                 build_envelope(server, path, RelayPayload::Message(payload.to_vec().into())).1
             });
+        } else if self.relay.is_grouped() {
+            (batch.route.group, batch.summary.needs_connection) =
+                (ConnectionGroup::default(), true);
         }
         true
     }

@@ -29,7 +29,7 @@ impl ClientRelay {
     pub fn new(map: Arc<ClusterMap>, config: RelayConfig, client: ClientId) -> Self {
         // Consecutive ids spread evenly, and random ones as well as a hash would.
         let slot = client.0 as u16;
-        Self { selector: PathSelector::new(Layout::new(map, config, None, slot)) }
+        Self { selector: PathSelector::new(Layout::new(map, config, None, slot), client.0) }
     }
 
     pub fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
@@ -51,15 +51,25 @@ impl ClientRelay {
             ClientMessage::Relay(_) | ClientMessage::ReportLink(_) => return None,
             _ => {}
         }
-        let path = self.selector.select_path(now, server);
+        let path = self.selector.select_path(now, server, 1);
         (path != RelayPath::Direct)
             .then(|| build_envelope(server, path, RelayPayload::encode_message(message)))
     }
 
     /// Returns the path for requests that leave now. Unless it is direct, each needs [`build_envelope`].
-    pub fn select_request_path(&mut self, now: Timestamp, server: ReplicaId) -> RelayPath {
+    pub fn select_request_path(
+        &mut self,
+        now: Timestamp,
+        server: ReplicaId,
+        request_count: u32,
+    ) -> RelayPath {
         self.selector.monitor_relay(now, server);
-        self.selector.select_path(now, server)
+        self.selector.select_path(now, server, request_count)
+    }
+
+    /// Whether the cluster is so large that all sessions share every connection.
+    pub fn is_grouped(&self) -> bool {
+        self.selector.is_grouped()
     }
 
     /// Does what [`Self::unwrap_message`] would for a reply without an envelope.
@@ -87,8 +97,10 @@ impl ClientRelay {
                     Some(second_relay) => RelayPath::Two(first_hop, second_relay),
                     None => RelayPath::from_relay(Some(first_hop).filter(|&hop| hop != server)),
                 };
-                if let RelayPayload::Pong(time) = payload {
-                    self.selector.handle_pong(now, server, path, time);
+                match payload {
+                    RelayPayload::Pong(time) => self.selector.handle_pong(now, server, path, time),
+                    RelayPayload::OfferDirectLink => self.selector.handle_offer(now, server),
+                    _ => {}
                 }
                 self.selector.layout().map().get_address(server)?;
                 (server, path, payload.decode_message()?)

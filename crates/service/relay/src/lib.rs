@@ -13,6 +13,7 @@
 
 mod answer_timeout;
 mod client;
+mod direct_link;
 mod group_relay;
 mod layout;
 mod link_status;
@@ -23,6 +24,7 @@ mod server;
 mod virtual_connections;
 
 pub use client::{ClientRelay, ClientRelayAction, build_envelope};
+pub use direct_link::compute_direct_link_limit;
 pub use layout::RelayConfig;
 pub use pacer::Pacer;
 pub use server::{RelayAction, ServerRelay};

@@ -4,7 +4,8 @@
 //! query unanswered too, a search pings it on the current path and on some others. Another path is
 //! adopted only if it answers and the current one still does not, so a destination that is down or
 //! slow changes nothing. While a detour is in use, the preferred path is pinged in the background.
-//! In a large cluster, the preferred path leads through the [`GroupRelay`] of the destination's group.
+//! In a large cluster, the preferred path leads through the [`GroupRelay`] of the destination's group,
+//! unless the destination has offered a [`DirectLink`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use flushline_protocol::{
 };
 
 use crate::answer_timeout::AnswerTimeout;
+use crate::direct_link::DirectLink;
 use crate::group_relay::GroupRelay;
 use crate::layout::Layout;
 
@@ -65,10 +67,13 @@ struct Entry {
     failed_search_count: u32,
     /// Of the ping that found the detour, or else the expected one.
     round_trip: Duration,
+    direct_link: DirectLink,
 }
 
 pub struct PathSelector {
     layout: Layout,
+    /// Names this sender to the destinations that offer it a direct link.
+    sender_id: u64,
     /// Indexed by group. Empty in a full mesh.
     relays: Vec<GroupRelay>,
     /// At most one for each server.
@@ -80,17 +85,18 @@ pub struct PathSelector {
     actions: VecDeque<SelectorAction>,
 }
 
-fn get_preferred_path(layout: &Layout, relays: &[GroupRelay], destination: ReplicaId) -> RelayPath {
+fn get_default_path(layout: &Layout, relays: &[GroupRelay], destination: ReplicaId) -> RelayPath {
     let relay = relays.get(layout.get_group(destination.shard));
     relay.map_or(RelayPath::Direct, |relay| layout.build_path(&[relay.active()], destination))
 }
 
 impl PathSelector {
-    pub fn new(layout: Layout) -> Self {
+    pub fn new(layout: Layout, sender_id: u64) -> Self {
         let (entries, actions) = Default::default();
         Self {
             relays: layout.iter_home_relays().map(GroupRelay::new).collect(),
             layout,
+            sender_id,
             entries,
             next_deadline: NEVER,
             retry_time: Timestamp(0),
@@ -121,22 +127,49 @@ impl PathSelector {
         changed_groups.into_iter().for_each(|group| self.reset_group_paths(group));
     }
 
-    /// Returns the path for a message that is sent now.
-    pub fn select_path(&mut self, now: Timestamp, destination: ReplicaId) -> RelayPath {
+    /// Returns the path for `message_count` messages that are sent now.
+    pub fn select_path(
+        &mut self,
+        now: Timestamp,
+        destination: ReplicaId,
+        message_count: u32,
+    ) -> RelayPath {
         // Every detour has a deadline.
         if self.next_deadline == NEVER && self.relays.is_empty() {
             return RelayPath::Direct;
         }
         self.update_relay(destination, |relay, _| relay.record_use(now));
+        let is_grouped = self.is_grouped();
         let entry = self.get_entry(now, destination);
         entry.last_use = now;
-        entry.path
+        let path = entry.path;
+        if is_grouped && entry.direct_link.count_messages(now, message_count) {
+            let ping = RelayPayload::QueryDirectLink { sender_id: self.sender_id };
+            self.actions.push_back(SelectorAction::Ping { destination, path, ping });
+            self.next_deadline = self.next_deadline.min(now);
+        }
+        path
+    }
+
+    pub fn is_grouped(&self) -> bool {
+        !self.relays.is_empty()
+    }
+
+    /// The traffic moves once a ping has returned on the direct path.
+    pub fn handle_offer(&mut self, now: Timestamp, destination: ReplicaId) {
+        if let Some(entry) = self.entries.get_mut(&destination) {
+            entry.direct_link.accept_offer(now);
+            if entry.path != RelayPath::Direct {
+                self.actions.push_back(build_test_ping(now, destination, RelayPath::Direct));
+            }
+            self.next_deadline = self.next_deadline.min(now);
+        }
     }
 
     pub fn get_path(&self, destination: ReplicaId) -> RelayPath {
         let entry = self.entries.get(&destination);
         entry.map_or_else(
-            || get_preferred_path(&self.layout, &self.relays, destination),
+            || get_default_path(&self.layout, &self.relays, destination),
             |entry| entry.path,
         )
     }
@@ -147,7 +180,10 @@ impl PathSelector {
 
     /// The relay for the group of `destination` is tested unless it delivers an answer soon.
     pub fn monitor_relay(&mut self, now: Timestamp, destination: ReplicaId) {
-        self.may_be_searching |= !self.relays.is_empty();
+        if !self.is_grouped() || self.entries.get(&destination).is_some_and(Entry::uses_offer) {
+            return;
+        }
+        self.may_be_searching = true;
         self.update_relay(destination, |relay, layout| {
             if !layout.is_sender(relay.active()) {
                 relay.expect_answer(now);
@@ -234,7 +270,7 @@ impl PathSelector {
         if path == entry.path {
             entry.timeout.add_round_trip(now, round_trip);
             entry.state = State::Idle;
-        } else if path == get_preferred_path(&self.layout, &self.relays, destination)
+        } else if path == entry.get_preferred_path(get_default_path(&self.layout, &self.relays, destination))
             // Traffic does not return to a path that is still congested.
             && round_trip <= entry.round_trip + switch_delay
         {
@@ -287,9 +323,17 @@ impl PathSelector {
         self.next_deadline =
             self.relays.iter().filter_map(GroupRelay::next_deadline).min().unwrap_or(NEVER);
         for (&destination, entry) in &mut self.entries {
-            let preferred = get_preferred_path(&self.layout, &self.relays, destination);
+            let default_path = get_default_path(&self.layout, &self.relays, destination);
+            let used_offer = entry.uses_offer();
+            if entry.direct_link.expire_offer(now) && used_offer && entry.path != default_path {
+                (entry.path, entry.state) = (default_path, State::Idle);
+                self.actions.push_back(SelectorAction::PathChanged(destination));
+            }
+            self.next_deadline =
+                self.next_deadline.min(entry.direct_link.offer_end().unwrap_or(NEVER));
+            let preferred = entry.get_preferred_path(default_path);
             if is_retry_due && entry.path != preferred {
-                entry.retry_preferred_path(now, destination, preferred, &mut self.actions);
+                entry.retry_preferred_path(now, destination, default_path, &mut self.actions);
             }
             entry.advance_search(now, destination, &self.layout, &self.relays, &mut self.actions);
             if let State::Searching { deadline, .. } | State::Switching { deadline, .. } =
@@ -311,7 +355,7 @@ impl PathSelector {
         let links = self.entries.iter().filter_map(move |(&destination, entry)| {
             entry.describe_failure(
                 destination,
-                get_preferred_path(&self.layout, &self.relays, destination),
+                get_default_path(&self.layout, &self.relays, destination),
             )
         });
         links.chain(self.relays.iter().filter_map(GroupRelay::describe_failure))
@@ -331,8 +375,8 @@ impl PathSelector {
         let is_in_group =
             |(server, _): &(&ReplicaId, _)| self.layout.get_group(server.shard) == group;
         for (&destination, entry) in self.entries.iter_mut().filter(is_in_group) {
-            let preferred = get_preferred_path(&self.layout, &self.relays, destination);
-            if std::mem::replace(&mut entry.path, preferred) != preferred {
+            let path = get_default_path(&self.layout, &self.relays, destination);
+            if !entry.uses_offer() && std::mem::replace(&mut entry.path, path) != path {
                 entry.state = State::Idle;
                 self.actions.push_back(SelectorAction::PathChanged(destination));
                 self.next_deadline = Timestamp(0);
@@ -342,18 +386,35 @@ impl PathSelector {
 
     fn get_entry(&mut self, now: Timestamp, destination: ReplicaId) -> &mut Entry {
         self.entries.entry(destination).or_insert_with(|| Entry {
-            path: get_preferred_path(&self.layout, &self.relays, destination),
+            path: get_default_path(&self.layout, &self.relays, destination),
             state: State::Idle,
             last_use: now,
             last_query: None,
             timeout: AnswerTimeout::default(),
             failed_search_count: 0,
             round_trip: self.layout.get_relay_delay(),
+            direct_link: DirectLink::default(),
         })
     }
 }
 
+fn build_test_ping(now: Timestamp, destination: ReplicaId, path: RelayPath) -> SelectorAction {
+    SelectorAction::Ping {
+        destination,
+        path,
+        ping: RelayPayload::Ping { is_search: false, time: now },
+    }
+}
+
 impl Entry {
+    fn get_preferred_path(&self, default_path: RelayPath) -> RelayPath {
+        self.direct_link.offer_end().map_or(default_path, |_| RelayPath::Direct)
+    }
+
+    fn uses_offer(&self) -> bool {
+        self.direct_link.offer_end().is_some() && self.path == RelayPath::Direct
+    }
+
     fn advance_search(
         &mut self,
         now: Timestamp,
@@ -366,8 +427,8 @@ impl Entry {
             State::Switching { path, deadline } if now >= deadline => {
                 (self.path, self.state, self.last_use) = (path, State::Idle, now);
                 actions.push_back(SelectorAction::PathChanged(destination));
-                let preferred = get_preferred_path(layout, relays, destination);
-                let link = self.describe_failure(destination, preferred);
+                let default_path = get_default_path(layout, relays, destination);
+                let link = self.describe_failure(destination, default_path);
                 actions.extend(link.map(SelectorAction::Report));
             }
             State::Searching { round, deadline } if now >= deadline => {
@@ -408,30 +469,27 @@ impl Entry {
         &mut self,
         now: Timestamp,
         destination: ReplicaId,
-        preferred: RelayPath,
+        default_path: RelayPath,
         actions: &mut VecDeque<SelectorAction>,
     ) {
         if now - self.last_use >= DETOUR_IDLE_TIMEOUT {
-            self.path = preferred;
+            self.path = default_path;
             return actions.push_back(SelectorAction::PathChanged(destination));
         }
-        actions.extend(self.describe_failure(destination, preferred).map(SelectorAction::Report));
-        actions.push_back(SelectorAction::Ping {
-            destination,
-            path: preferred,
-            ping: RelayPayload::Ping { is_search: false, time: now },
-        });
+        actions
+            .extend(self.describe_failure(destination, default_path).map(SelectorAction::Report));
+        actions.push_back(build_test_ping(now, destination, self.get_preferred_path(default_path)));
     }
 
     /// Without a detour, only a search that has outlasted an election counts as a failure.
-    fn describe_failure(&self, destination: ReplicaId, preferred: RelayPath) -> Option<BadLink> {
+    fn describe_failure(&self, destination: ReplicaId, default_path: RelayPath) -> Option<BadLink> {
         let is_unreachable = matches!(self.state, State::Searching { round: 5.., .. });
-        let has_detour = self.path != preferred;
+        let has_detour = self.path != default_path && !self.uses_offer();
         let detour = Some(self.path).filter(|_| !is_unreachable);
         (is_unreachable || has_detour).then_some(BadLink {
             client: None,
             destination,
-            path: preferred,
+            path: default_path,
             detour,
         })
     }

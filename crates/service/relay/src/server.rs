@@ -12,6 +12,7 @@ use flushline_protocol::{
 use flushline_random::derive_seed;
 
 use crate::RelayConfig;
+use crate::direct_link::DirectLinkOffers;
 use crate::layout::Layout;
 use crate::link_status::LinkStatus;
 use crate::read_combiner::{CombinedRead, ReadCombiner};
@@ -44,6 +45,7 @@ pub struct ServerRelay {
     virtual_connections: VirtualConnections,
     combiner: ReadCombiner,
     link_status: LinkStatus,
+    direct_link_offers: DirectLinkOffers,
     tick_time: Timestamp,
     actions: OutputQueue<RelayAction>,
 }
@@ -60,11 +62,15 @@ impl ServerRelay {
         Self {
             own_id,
             token_offset: seed,
-            selector: PathSelector::new(Layout::new(map, config, Some(own_id), own_id.shard.0)),
+            selector: PathSelector::new(
+                Layout::new(map, config, Some(own_id), own_id.shard.0),
+                seed,
+            ),
             forwarded_clients: BTreeMap::new(),
             virtual_connections: VirtualConnections::default(),
             combiner: ReadCombiner::new(ClientId(derive_seed(seed, 0))),
             link_status: LinkStatus::default(),
+            direct_link_offers: DirectLinkOffers::default(),
             tick_time: now + TICK_INTERVAL,
             actions: OutputQueue::default(),
         }
@@ -72,6 +78,11 @@ impl ServerRelay {
 
     pub fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
         self.selector.set_cluster_map(map);
+    }
+
+    /// Sets how many busy senders of a large cluster may bypass their relays. It is 0 at first.
+    pub fn set_direct_link_limit(&mut self, limit: u16) {
+        self.direct_link_offers.limit = limit;
     }
 
     pub fn get_relay_delay(&self) -> Duration {
@@ -107,7 +118,7 @@ impl ServerRelay {
         if message == PeerMessage::FindLeader {
             self.selector.expect_answer(now, to);
         }
-        match self.selector.select_path(now, to) {
+        match self.selector.select_path(now, to, 1) {
             RelayPath::Direct => (to, message),
             path => {
                 let payload = RelayPayload::encode_message(&message);
@@ -139,9 +150,8 @@ impl ServerRelay {
     ) {
         let ClientEnvelope { server, second_relay, payload } = envelope;
         if server == self.own_id
-            && let RelayPayload::Ping { time, .. } = payload
+            && let Some(payload) = self.answer_query(now, &payload)
         {
-            let payload = RelayPayload::Pong(time);
             self.send_to_client(connection, ClientEnvelope { server, second_relay: None, payload });
         } else if second_relay.into_iter().chain([server]).all(|hop| self.is_peer(hop))
             && second_relay != Some(server)
@@ -180,11 +190,15 @@ impl ServerRelay {
         }
         match (envelope.kind, &envelope.payload) {
             (EnvelopeKind::ToClient(token), _) => self.forward_to_client(token, *envelope),
-            (kind, &RelayPayload::Ping { is_search, time }) => {
-                if is_search && kind == EnvelopeKind::Peer {
+            (kind, query @ (RelayPayload::Ping { .. } | RelayPayload::QueryDirectLink { .. })) => {
+                if let (EnvelopeKind::Peer, RelayPayload::Ping { is_search: true, .. }) =
+                    (kind, query)
+                {
                     self.selector.handle_search_ping(now, envelope.source);
                 }
-                self.send_envelope(envelope.build_answer(RelayPayload::Pong(time)).into());
+                if let Some(answer) = self.answer_query(now, query) {
+                    self.send_envelope(envelope.build_answer(answer).into());
+                }
             }
             (EnvelopeKind::FromClient(token), _) => self.receive_from_client(now, token, &envelope),
             (EnvelopeKind::Peer, _) => self.receive_from_peer(now, &envelope),
@@ -195,6 +209,7 @@ impl ServerRelay {
         if now >= self.tick_time {
             self.tick_time = now + TICK_INTERVAL;
             self.close_stale_connections(now, None);
+            self.direct_link_offers.expire_offers(now);
             let members = self.selector.layout().map().list_members(self.own_id.shard);
             let peers: Vec<_> = members.filter(|&member| member != self.own_id).collect();
             self.link_status.start_round(now, &peers);
@@ -236,6 +251,17 @@ impl ServerRelay {
         server != self.own_id && server.shard.0 < self.selector.layout().map().shard_count()
     }
 
+    fn answer_query(&mut self, now: Timestamp, query: &RelayPayload) -> Option<RelayPayload> {
+        match *query {
+            RelayPayload::Ping { time, .. } => Some(RelayPayload::Pong(time)),
+            RelayPayload::QueryDirectLink { sender_id } => self
+                .direct_link_offers
+                .grant_offer(now, sender_id)
+                .then_some(RelayPayload::OfferDirectLink),
+            _ => None,
+        }
+    }
+
     fn close_stale_connections(&mut self, now: Timestamp, lost_relay: Option<ReplicaId>) {
         let closed = self.virtual_connections.close_stale(now, lost_relay);
         self.actions.extend(closed.into_iter().map(RelayAction::DeliverClose));
@@ -246,6 +272,8 @@ impl ServerRelay {
         if let RelayPayload::Pong(time) = envelope.payload {
             self.link_status.clear_peer(source);
             self.selector.handle_pong(now, source, envelope.path.reverse(), time);
+        } else if envelope.payload == RelayPayload::OfferDirectLink {
+            self.selector.handle_offer(now, source);
         } else if source.shard != self.own_id.shard {
             let message = envelope.payload.decode_message();
             self.actions

@@ -4,8 +4,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use flushline_protocol::{CpuPressure, Timestamp};
+use flushline_transport::read_idle_time;
+use procfs::FromRead;
 use procfs::process::Schedstat;
-use procfs::{CurrentSI, FromRead, KernelStats};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -63,16 +64,6 @@ fn read_quota_hash() -> u64 {
     compute_hash(
         ["/proc/sys/kernel/random/boot_id", "/proc/self/cgroup"]
             .map(|path| std::fs::read(path).ok()),
-    )
-}
-
-fn read_idle_time(cores: &CpuSet) -> Option<Duration> {
-    let times = KernelStats::current().ok()?.cpu_time.into_iter().take(CpuSet::MAX_CPU).enumerate();
-    let usable_times = times.filter(|(core, _)| cores.is_set(*core));
-    Some(
-        usable_times
-            .map(|(_, time)| time.idle_duration() + time.iowait_duration().unwrap_or_default())
-            .sum(),
     )
 }
 

@@ -12,7 +12,7 @@ use flushline_device::{AsyncDevice, IoCompletion, IoRequest};
 use flushline_protocol::{
     AdminReply, AdminRequest, ConnectionId, Era, Role, ServerEvent, ServerFault, Term, Timestamp,
 };
-use flushline_relay::RelayConfig;
+use flushline_relay::{RelayConfig, compute_direct_link_limit};
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_store::StoreConfig;
 use flushline_transport::{ClusterDirectory, FileError, UPGRADE_REQUIRED, read_clock, read_toml};
@@ -143,6 +143,8 @@ impl Server {
     }
 
     fn run_until_error(&mut self) -> Result<Infallible, ServerError> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        self.handle_input(ServerInput::SetDirectLinkLimit(compute_direct_link_limit(core_count)))?;
         for fault in std::mem::take(&mut self.config.initial_faults) {
             let request = AdminRequest::InjectFault(fault);
             self.handle_input(ServerInput::Local(Input::Admin {

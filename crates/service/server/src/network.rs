@@ -232,8 +232,7 @@ impl Network {
                     None
                 }
                 Event::Frame { connection, identity: Some(Identity::Client), payload } => {
-                    // One pacer must see all writes of a grouped server.
-                    if !self.is_grouped && RequestBatch::is_request(payload) {
+                    if RequestBatch::is_request(payload) {
                         self.io_threads.offer_connection(connection);
                     }
                     match self.endpoint_inputs.push_frame(connection, payload) {

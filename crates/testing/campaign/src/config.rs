@@ -168,6 +168,8 @@ pub struct NetworkConfig {
     pub client_processes: u32,
     /// Replaces the number of shards above which all traffic is relayed.
     pub max_direct_shards: Option<u16>,
+    /// The busy senders that may bypass their relays to one server.
+    pub max_direct_links: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]

@@ -50,6 +50,41 @@ fn clients_replace_a_dead_relay_within_one_second() {
     );
 }
 
+/// A relayed call takes four hops of 10 ms, and a direct one two.
+#[test]
+fn busy_clients_bypass_their_relays_up_to_the_limit_of_the_leader() {
+    let run_with_limit = |max_direct_links: u16, max_latency_ms: &str| {
+        let text = format!(
+            "cluster.shards = 1
+             cluster.replicas = 3
+             namespace.files = 2000
+             load = {{ clients = 8, ops_per_s = 800, mix_percent = {{ lookup = 100 }} }}
+             phases = [{{ duration_s = 8 }}]
+             require.max_latency_ms = {max_latency_ms}
+             [network]
+             latency_ms = {{ median = 10, p99 = 10 }}
+             client_processes = 4
+             max_direct_shards = 0
+             max_direct_links = {max_direct_links}"
+        );
+        let campaign = Campaign::parse_text("", &text, &[]).unwrap();
+        run_seeds(&campaign, 0..1, &RunOptions::default(), |_| {}).unwrap().verdict
+    };
+    let verdicts = [0, 1, 3].map(|limit| run_with_limit(limit, "{ p50 = 55 }"));
+    assert_eq!(verdicts, [Verdict::Inconclusive, Verdict::Inconclusive, Verdict::Pass]);
+}
+
+#[test]
+fn direct_links_survive_failovers_dead_links_and_their_expiry() {
+    assert_seeds_pass(
+        "cluster.shards = 4
+         network = { max_direct_shards = 1, max_direct_links = 3, client_processes = 3, dead_links_percent = 10 }
+         load = { clients = 12, watching_clients = 3, ops_per_s = 1200, zipf_exponent = 1.5 }
+         phases = [{ duration_s = 6 }, { duration_s = 35, ops_per_s = 20 }, { duration_s = 2 }]
+         faults = [{ kind = 'power-loss', target = 'leader', shards = [0], at_s = 3 }]",
+    );
+}
+
 #[test]
 fn a_busy_leader_whose_replies_are_lost_hands_over() {
     let text = "cluster.shards = 1

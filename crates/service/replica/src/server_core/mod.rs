@@ -68,6 +68,8 @@ pub enum ServerInput {
     /// Whether the driver delays client input to form batches, so that CPU time counts more than latency.
     SetBatching(bool),
     CpuPressure(flushline_protocol::CpuPressure),
+    /// See [`ServerRelay::set_direct_link_limit`].
+    SetDirectLinkLimit(u16),
 }
 
 impl From<Input> for ServerInput {
@@ -174,6 +176,7 @@ impl ServerCore {
                 self.replica.context.node.store_mut().handle_merge_completion()
             }
             ServerInput::OffloadReads { batch_size } => self.reads.batch_size = batch_size,
+            ServerInput::SetDirectLinkLimit(limit) => self.relay.set_direct_link_limit(limit),
             ServerInput::SetBatching(is_batching) => {
                 self.is_batching = is_batching;
                 self.replica.context.node.set_batching(is_batching)

@@ -221,8 +221,10 @@ impl IoThreads {
     fn start_threads(&mut self, core_endpoint: &Endpoint) -> io::Result<()> {
         while let Some(thread) = self.parked_threads.pop() {
             let (commands, receiver) = mpsc::sync_channel(MAX_QUEUED_COMMANDS);
+            let mut endpoint = Endpoint::new()?;
+            endpoint.copy_pacing(core_endpoint);
             let worker = Worker {
-                endpoint: Endpoint::new()?,
+                endpoint,
                 commands: receiver,
                 batches: self.batch_sender.clone(),
                 queued_count: Arc::clone(&self.queued_count),

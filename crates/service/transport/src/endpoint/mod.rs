@@ -34,6 +34,7 @@ use self::input::InputState;
 use self::listener::Listener;
 pub use self::migration::DetachedConnection;
 use crate::connection::{Connection, Origin};
+use crate::idle_time::IdleMonitor;
 use crate::tls::TlsSession;
 use crate::{
     CloseReason, Connector, DatagramSession, Identity, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES,
@@ -91,6 +92,7 @@ pub struct Endpoint {
     input: InputState,
     coalescer: Coalescer,
     pacer: Option<Pacer<ConnectionId>>,
+    idle_monitor: IdleMonitor,
     /// The open connections that have close priority: those to the peers of a server's own shard.
     prioritized_ids: Vec<ConnectionId>,
     write_queue: Vec<ConnectionId>,
@@ -123,6 +125,7 @@ impl Endpoint {
             input: InputState::new(),
             coalescer: Coalescer::default(),
             pacer: None,
+            idle_monitor: IdleMonitor::default(),
             prioritized_ids: Vec::new(),
             write_queue: Vec::new(),
             queued_events: VecDeque::new(),
@@ -143,6 +146,11 @@ impl Endpoint {
     pub fn enable_pacing(&mut self, shard_count: u16) {
         self.input.is_paced = true;
         self.pacer = Some(Pacer::new(shard_count, self.listener.is_none()));
+    }
+
+    /// Gives an endpoint that takes over some connections of `other` a pacer of the same kind.
+    pub fn copy_pacing(&mut self, other: &Self) {
+        self.pacer = other.pacer.as_ref().map(Pacer::duplicate_rate);
     }
 
     /// Enables pacing once the cluster has grown to a `shard_count` that needs it. Returns whether
@@ -320,6 +328,9 @@ impl Endpoint {
 
     /// Writes queued messages, those for clients last. [`Self::wait`] does this too.
     pub fn flush(&mut self) {
+        if let Some(pacer) = &mut self.pacer {
+            pacer.adapt_rate(read_clock(), || self.idle_monitor.measure_idle_fraction());
+        }
         while let Some(id) = self.pacer.as_mut().and_then(|pacer| pacer.pop_due(read_clock())) {
             if let Some(connection) = self.connections.get_mut(&id) {
                 queue_write(&mut self.write_queue, id, connection);
@@ -381,6 +392,7 @@ impl Endpoint {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.is_closing |= event.is_read_closed() || event.is_error();
             if event.is_readable() || connection.is_closing {
+                self.pacer.iter_mut().for_each(|pacer| pacer.record_input(id));
                 self.input.queue_read(id, connection);
             }
             if event.is_writable() && std::mem::take(&mut connection.is_write_blocked) {

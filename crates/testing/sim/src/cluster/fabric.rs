@@ -32,6 +32,9 @@ pub struct Fabric {
 struct PacketQueue {
     packet_time: Duration,
     busy_until: Timestamp,
+    /// The packets since the last measurement of the idle time.
+    packet_count: u32,
+    measurement_time: Timestamp,
 }
 
 impl Fabric {
@@ -58,10 +61,21 @@ impl Fabric {
         let queue = self.machines.entry(machine).or_insert_with(|| {
             let is_slow = self.random.sample_bool(self.config.slow_machines_percent / 100.0);
             let packet_time = Duration::from_secs(1 + u64::from(is_slow)) / rate.get();
-            PacketQueue { packet_time, busy_until: now }
+            PacketQueue { packet_time, busy_until: now, packet_count: 0, measurement_time: now }
         });
         queue.busy_until = queue.busy_until.max(now) + queue.packet_time;
+        queue.packet_count += 1;
         queue.busy_until
+    }
+
+    /// Returns the share of the time since the previous call in which `machine` handled no packet. It is 0
+    /// if machines have no packet rate, so those keep the base rate of their pacers.
+    pub fn measure_idle_fraction(&mut self, now: Timestamp, machine: Endpoint) -> f64 {
+        self.machines.get_mut(&machine).map_or(0.0, |queue| {
+            let busy_time = queue.packet_time * std::mem::take(&mut queue.packet_count);
+            let interval = now - std::mem::replace(&mut queue.measurement_time, now);
+            1.0 - busy_time.div_duration_f64(interval)
+        })
     }
 
     /// Accounts for the acknowledgements around a packet that is sent now, and returns when the link

@@ -92,11 +92,13 @@ impl<T> Cluster<T> {
 
     pub(super) fn start_process(&mut self, replica: ReplicaId, crash_points: Vec<CrashPoint>) {
         let (now, seed, map) = (self.now(), self.random.next_u64(), self.map.clone());
-        let relay = self.network.relay_config;
+        let (relay, max_direct_links) = (self.network.relay_config, self.network.max_direct_links);
         let machine = self.get_machine_mut(replica);
         machine.config.node.seed = seed;
         machine.process_number += 1;
-        machine.process = Some(Box::new(Process::new(machine.config, map, relay, now)));
+        let mut process = Process::new(machine.config, map, relay, now);
+        process.core.handle_input(now, ServerInput::SetDirectLinkLimit(max_direct_links));
+        machine.process = Some(Box::new(process));
         self.network.handle_process_start(replica);
         self.inject_server_fault(replica, ServerFault::ArmCrashPoints(crash_points));
     }

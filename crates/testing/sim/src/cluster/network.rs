@@ -76,6 +76,16 @@ pub enum Link {
     Peer(ReplicaId, ReplicaId),
 }
 
+impl Link {
+    fn reverse(self) -> Self {
+        match self {
+            Self::ToServer(id) => Self::ToClient(id),
+            Self::ToClient(id) => Self::ToServer(id),
+            Self::Peer(from, to) => Self::Peer(to, from),
+        }
+    }
+}
+
 type Batch = Vec<(Packet, Delivery)>;
 
 pub enum NetworkEvent {
@@ -83,7 +93,7 @@ pub enum NetworkEvent {
     /// The sender has handled the link's next packet.
     Departure(Link),
     /// The batch has reached this machine, which has yet to handle it.
-    Reception(Endpoint, Batch),
+    Reception(Link, Batch),
 }
 
 #[derive(Clone, Copy)]
@@ -112,6 +122,7 @@ pub struct Network {
     datagram_filter: Option<DatagramFilter>,
     pub(super) fabric: Fabric,
     pub relay_config: RelayConfig,
+    pub max_direct_links: u16,
     /// Present if the cluster is large enough for its machines to be paced.
     pacers: Option<FxHashMap<Endpoint, (Pacer<Link>, Timer)>>,
     shard_count: u16,
@@ -133,6 +144,7 @@ impl Network {
             });
         Self {
             relay_config,
+            max_direct_links: campaign.network.max_direct_links,
             pacers: relay_config.is_grouped(campaign.cluster.shards).then(FxHashMap::default),
             shard_count: campaign.cluster.shards,
             unsent_batches: FxHashMap::default(),
@@ -275,6 +287,7 @@ impl Network {
                     .and_then(|pacers| pacers.get_mut(&machine))
                     .expect("the timer has a pacer");
                 if timer.take_expiry(now) {
+                    pacer.adapt_rate(now, || self.fabric.measure_idle_fraction(now, machine));
                     let links: Vec<_> = std::iter::from_fn(|| pacer.pop_due(now)).collect();
                     arm_pacer_timer(queue, machine, pacer, timer);
                     links.into_iter().for_each(|link| self.write_link(queue, machine, link));
@@ -287,9 +300,16 @@ impl Network {
                 );
                 let ready_time = self.fabric.use_link(now, from, to);
                 let arrival = self.sample_arrival(ready_time, link);
-                queue.push_event(arrival, Event::Network(NetworkEvent::Reception(to, batch)));
+                queue.push_event(arrival, Event::Network(NetworkEvent::Reception(link, batch)));
             }
-            NetworkEvent::Reception(machine, batch) => {
+            NetworkEvent::Reception(link, batch) => {
+                let (_, machine) = self.get_link_ends(link);
+                if let Some((pacer, timer)) =
+                    self.pacers.as_mut().and_then(|pacers| pacers.get_mut(&machine))
+                {
+                    pacer.record_input(link.reverse());
+                    arm_pacer_timer(queue, machine, pacer, timer);
+                }
                 let arrival = self.fabric.queue_packet(now, machine);
                 if let (Endpoint::Replica(replica), 2..) = (machine, batch.len()) {
                     queue.push_event(arrival, Event::BatchStart(replica));
