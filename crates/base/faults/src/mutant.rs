@@ -208,8 +208,10 @@ pub enum Mutant {
     AcceptedValueIgnored,
     /// An agent that has lost its register counts in a majority.
     BlankAcceptorCounts,
-    /// A read on a snapshot at the frontier does not wait for a transaction that is in doubt.
+    /// A read on a snapshot does not wait for a transaction that is in doubt.
     SnapshotReadIgnoresLocks,
+    /// A read on a snapshot does not wait for the unsaved entries whose records it has read.
+    SnapshotReadIgnoresUnsaved,
     /// The client never repeats a request after its early copies.
     EarlyCopyEndsRetransmission,
     /// In a shard with witnesses, two replicas commit an entry.
@@ -336,6 +338,7 @@ impl Mutant {
             Self::StaleRead
             | Self::ReadJoinsSentRead
             | Self::SearchOutlivesCheckpoint
+            | Self::SnapshotReadIgnoresUnsaved
             | Self::PathVersionIgnoresTerm
             | Self::ChmodKeepsPathVersion
             | Self::PathIgnoresVersion

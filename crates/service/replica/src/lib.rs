@@ -15,11 +15,11 @@ mod deferred;
 mod gate;
 mod io;
 mod leader;
+mod lock_filter;
 mod lookup_plan;
 mod replica;
 mod scans;
 mod server_core;
-mod snapshot_reads;
 
 use std::time::Duration;
 

@@ -17,10 +17,9 @@ use crate::backup::BackupSnapshots;
 use crate::context::ReplicaContext;
 use crate::deferred::{DeferredInputs, as_fsync};
 use crate::gate::{CrashScope, Gate};
-use crate::leader::Leader;
+use crate::leader::{Leader, Snapshot, SnapshotResults};
 use crate::lookup_plan::MAX_BATCH_REQUESTS;
 use crate::scans::Scans;
-use crate::snapshot_reads::{Snapshot, SnapshotResults};
 use crate::{Input, Output, ReplicaConfig};
 
 /// How often waiters are checked against their deadlines.
@@ -108,14 +107,9 @@ impl Replica {
     }
 
     /// Returns `None` unless this replica serves.
-    pub(crate) fn create_snapshot(&self) -> Option<Snapshot> {
-        let (leader, node) = (self.leader.as_ref()?, &self.context.node);
-        (self.is_serving() && node.is_serving()).then(|| Snapshot {
-            reader: node.store().create_reader(),
-            shard: self.context.config.shard,
-            frontier: *node.frontier(),
-            release_count: leader.count_lock_releases(),
-        })
+    pub(crate) fn create_snapshot(&mut self, can_list: bool) -> Option<Snapshot> {
+        let leader = self.leader.as_ref().filter(|_| self.is_serving())?;
+        self.context.node.is_serving().then(|| leader.create_snapshot(&mut self.context, can_list))
     }
 
     /// Executes and removes `attempts`, in order.

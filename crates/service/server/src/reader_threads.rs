@@ -10,8 +10,8 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use flushline_replica::ReadTask;
 
-/// A lookup takes a reader about twice as long as the core thread.
-const MAX_THREAD_COUNT: usize = 2;
+/// A request of a mix with listings takes a reader about three times as long as the core thread.
+const MAX_THREAD_COUNT: usize = 4;
 /// One for the core thread, and one that the threads for I/O, the disk and merges share.
 const RESERVED_CORE_COUNT: usize = 2;
 /// Further tasks are left to the core thread.

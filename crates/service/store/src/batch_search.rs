@@ -63,13 +63,11 @@ struct Results<'a, 'b, V> {
 }
 
 impl LookupBatch {
-    /// `find_newest` returns the record of a key in the `newest` memtable. Returns the number of keys that have
-    /// reached the runs.
+    /// Returns the number of keys that have reached the runs.
     #[inline(always)]
-    pub(crate) fn search_layers<'a, 'n>(
+    pub(crate) fn search_layers<'a>(
         &mut self,
         newest: Records,
-        find_newest: impl Fn(Lookup) -> Option<Option<&'n [u8]>>,
         older: OlderLayers<'a, impl Iterator<Item = &'a Arc<Memtable>> + Clone>,
         mut visit: impl FnMut(LookupId, &[u8], &[u8]),
     ) -> u64 {
@@ -100,7 +98,7 @@ impl LookupBatch {
                 let value = value.inspect(|value| visit(id, key, value));
                 slot.older = OlderRecord::Known(value.map(|value| append_bytes(values, value)));
             };
-            if let Some(value) = find_newest(lookup) {
+            if let Some(value) = newest.find_value(key, hash) {
                 value.inspect(|value| visit(id, key, value));
                 continue;
             }

@@ -16,6 +16,7 @@ use crate::cursors::{Cursor, merge_cursors};
 use crate::memtable::{Memtable, Visibility};
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
+use crate::older_tables::OlderTables;
 use crate::pruning::{PruningPass, Rewrite, RewriteProgress, collect_damaged_extents};
 use crate::residency::count_fitting_runs;
 use crate::table::{Run, Table, TableBuilder};
@@ -317,11 +318,17 @@ impl Compactor {
             };
             let newer_count = tree.immutable_memtables.len() - memtable_count;
             let memtables = tree.immutable_memtables.range(newer_count..).cloned().collect();
+            let older_runs = &tree.runs[inputs.end..];
             let merge =
                 Merge { runs: &tree.runs[inputs], ..tree.build_merge(SEQUENTIAL_READ_AHEAD_COUNT) };
             job.state = match merge.collect_cached_blocks(volume, &progress.next_key) {
                 Ok(runs) => {
-                    JobState::Merging(MergeStep::new(StepInput { progress, memtables, runs }))
+                    let older_tables = (!older_runs.is_empty()
+                        && volume.cache.bad_blocks.is_empty())
+                    .then(|| OlderTables::new(older_runs, &progress.next_key))
+                    .flatten();
+                    let input = StepInput { progress, memtables, runs, older_tables };
+                    JobState::Merging(MergeStep::new(input))
                 }
                 Err(CacheMiss(token)) => {
                     self.awaited_read = Some(token);

@@ -32,6 +32,7 @@ mod manifest;
 mod memtable;
 mod merge;
 mod merge_step;
+mod older_tables;
 mod probation;
 mod pruning;
 mod reader;

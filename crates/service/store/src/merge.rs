@@ -14,10 +14,10 @@ use crate::cpu_cache::prefetch_bytes;
 use crate::cursors::{Cursor, merge_cursors};
 use crate::filter::{FilterLine, KeyHash, has_groups, hash_enclosing_group};
 use crate::key::count_shared_bytes;
-use crate::memtable::{Memtable, Visibility};
+use crate::memtable::{Memtable, MemtableCursor, Visibility};
 use crate::table::{Run, Table};
 use crate::tree::iter_candidate_tables;
-use crate::volume::{Volume, decode_handle};
+use crate::volume::{BlockSource, Volume, decode_handle};
 
 /// The read-ahead of a merge that reads whole runs, in blocks.
 pub const SEQUENTIAL_READ_AHEAD_COUNT: usize = 63;
@@ -51,9 +51,22 @@ impl Merge<'_> {
         volume: &mut Volume,
         next_key: &mut Vec<u8>,
         end: Option<&[u8]>,
+        visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, CacheMiss> {
+        self.visit_layers(None, volume, next_key, end, visit)
+    }
+
+    /// Like `visit_range`. The records of `newest`, which must be on `next_key` or above, hide all others.
+    pub fn visit_layers(
+        &self,
+        newest: Option<MemtableCursor>,
+        volume: &mut impl BlockSource,
+        next_key: &mut Vec<u8>,
+        end: Option<&[u8]>,
         mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, CacheMiss> {
-        let mut cursors = Vec::with_capacity(self.memtables.len() + self.runs.len());
+        let mut cursors = Vec::with_capacity(1 + self.memtables.len() + self.runs.len());
+        cursors.extend(newest.map(Cursor::Memtable));
         let memtables = self
             .memtables
             .iter()
@@ -135,7 +148,7 @@ impl Merge<'_> {
     /// Calls `add_cursor` for each run that has a key at or above `key`. It may omit those that have none below `end`.
     fn seek_runs<'a>(
         &'a self,
-        volume: &mut Volume,
+        volume: &mut impl BlockSource,
         key: &[u8],
         end: Option<&'a [u8]>,
         mut add_cursor: impl FnMut(BlockCursor, RunCursor<'a>),
@@ -191,7 +204,7 @@ impl<'a> RunCursor<'a> {
     /// `key` must not exceed the last key of the first table.
     fn seek(
         merge: &Merge,
-        volume: &mut Volume,
+        volume: &mut impl BlockSource,
         mut tables: &'a [Table],
         key: &[u8],
         end: Option<&'a [u8]>,
@@ -214,7 +227,7 @@ impl<'a> RunCursor<'a> {
         &mut self,
         block: &mut BlockCursor,
         merge: &Merge,
-        volume: &mut Volume,
+        volume: &mut impl BlockSource,
     ) -> Result<bool, CacheMiss> {
         volume.require_decoded(self.table, block.advance().map(Some))?;
         if self.advance_index(volume)?
@@ -228,7 +241,7 @@ impl<'a> RunCursor<'a> {
     }
 
     /// Returns false at the table's end.
-    fn advance_index(&mut self, volume: &mut Volume) -> Result<bool, CacheMiss> {
+    fn advance_index(&mut self, volume: &mut impl BlockSource) -> Result<bool, CacheMiss> {
         volume.require_decoded(self.table, self.index.advance().map(Some))
     }
 
@@ -236,7 +249,7 @@ impl<'a> RunCursor<'a> {
     fn seek_block(
         &mut self,
         merge: &Merge,
-        volume: &mut Volume,
+        volume: &mut impl BlockSource,
         key: &[u8],
     ) -> Result<Option<BlockCursor>, CacheMiss> {
         while merge.is_skipped(self.table, decode_handle(self.index.value())) {

@@ -13,6 +13,7 @@ use crate::block::BlockCursor;
 use crate::cursors::{Cursor, merge_cursors};
 use crate::memtable::{Memtable, Visibility};
 use crate::merge::CachedBlocks;
+use crate::older_tables::OlderTables;
 use crate::residency::LoadStep;
 use crate::table::{EncodedTable, TableBuilder};
 
@@ -28,6 +29,8 @@ pub struct StepInput {
     /// Newest first, and newer than `runs`.
     pub memtables: Vec<Arc<Memtable>>,
     pub runs: Vec<(BlockCursor, CachedBlocks)>,
+    /// Without them, the step keeps every tombstone that its builder accepts.
+    pub older_tables: Option<OlderTables>,
 }
 
 pub struct StepOutput {
@@ -98,7 +101,7 @@ enum Interrupt {
 
 impl StepInput {
     fn merge_records(self) -> Result<StepOutput, StoreError> {
-        let Self { mut progress, memtables, runs } = self;
+        let Self { mut progress, memtables, runs, mut older_tables } = self;
         let MergeProgress { builder, next_key } = &mut *progress;
         let memtables = memtables
             .iter()
@@ -107,7 +110,10 @@ impl StepInput {
         let cursors = memtables.map(Cursor::Memtable).chain(runs).collect();
         let result =
             merge_cursors(cursors, next_key, advance_run, |(key, value), shared_length| {
-                if builder.try_add_record(key, shared_length, value) {
+                if value.is_none() && older_tables.as_mut().is_some_and(|it| !it.has_value(key)) {
+                    builder.omit_record();
+                    ControlFlow::Continue(())
+                } else if builder.try_add_record(key, shared_length, value) {
                     ControlFlow::Continue(())
                 } else {
                     ControlFlow::Break(())

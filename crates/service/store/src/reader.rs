@@ -1,19 +1,27 @@
-//! Lookups on other threads, while the store's own thread goes on proposing entries.
+//! Lookups and scans on other threads, while the store's own thread goes on proposing entries.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use flushline_faults::{Limit, LimitName};
+
+use crate::Version;
 use crate::batch_search::OlderLayers;
-use crate::cache::{BlockCache, SharedBlocks};
-use crate::lookup_batch::{BatchLookup, Lookup, LookupBatch, LookupId, OlderRecord};
-use crate::memtable::{Memtable, MemtableSnapshot};
+use crate::cache::{BlockCache, BlockSet, SharedBlocks};
+use crate::lookup_batch::{BatchLookup, LookupBatch, LookupId, OlderRecord};
+use crate::memtable::{Memtable, MemtableSnapshot, Visibility};
+use crate::merge::Merge;
 use crate::table::Run;
 use crate::tree::Tree;
 
-/// Only the store itself can answer the lookup.
+/// A scan that meets more tombstones is left to the store, which remembers their ranges.
+const MAX_SCANNED_TOMBSTONES: Limit<usize> = Limit::new(LimitName::TombstonesPerRound, 8192);
+
+/// Only the store itself can answer the read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Undecided;
 
-/// The saved state at one moment. Its results depend on nothing that happens after its creation.
+/// The executed state at one moment. Its results depend on nothing that happens after its creation.
 ///
 /// While it exists, the store may only be read and get proposals. A change of the block cache would copy the
 /// cache's index, and the end of the leadership or a checkpoint would hide versions from the reader.
@@ -21,6 +29,7 @@ pub struct Reader {
     memtable: MemtableSnapshot,
     immutable_memtables: Vec<Arc<Memtable>>,
     runs: Vec<Arc<Run>>,
+    dropped_blocks: BlockSet,
     blocks: SharedBlocks,
     is_repairing: bool,
 }
@@ -33,14 +42,54 @@ pub struct ReadJob<'a> {
 }
 
 impl Reader {
-    pub(crate) fn new(tree: &Tree, cache: &BlockCache, is_repairing: bool) -> Self {
+    pub(crate) fn new(
+        tree: &mut Tree,
+        cache: &BlockCache,
+        is_repairing: bool,
+        scanned_byte: Option<u8>,
+    ) -> Self {
         Self {
-            memtable: tree.memtable.create_snapshot(),
+            memtable: tree.memtable.create_snapshot(scanned_byte),
             immutable_memtables: tree.immutable_memtables.iter().cloned().collect(),
             runs: tree.runs.clone(),
+            dropped_blocks: tree.dropped_blocks.clone(),
             blocks: cache.share_blocks(),
             is_repairing,
         }
+    }
+
+    /// Visits the records in `start..end` in key order. After an error, `visit` has seen a prefix. The scan is
+    /// undecided if a block is not cached, after too many tombstones, during a repair, and outside the keys that
+    /// [`crate::Store::create_reader`] has named.
+    pub fn scan(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), Undecided> {
+        let newest = self.memtable.seek(start, end).filter(|_| !self.is_repairing);
+        let merge = Merge {
+            memtables: self.immutable_memtables.iter().map(Arc::as_ref).collect(),
+            visibility: Visibility::Saved,
+            runs: &self.runs,
+            skipped_blocks: &self.dropped_blocks,
+            read_ahead_count: 0,
+        };
+        let (mut remaining_count, blocks) = (MAX_SCANNED_TOMBSTONES.get(), &mut &self.blocks);
+        let visit_record = |key: &[u8], value: Option<&[u8]>| match value {
+            Some(value) => visit(key, value),
+            None => {
+                remaining_count = remaining_count.saturating_sub(1);
+                if remaining_count == 0 {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
+            }
+        };
+        let (newest, next_key) = (newest.ok_or(Undecided)?, &mut start.to_vec());
+        let result = merge.visit_layers(newest, blocks, next_key, Some(end), visit_record);
+        if result.is_ok() && remaining_count > 0 { Ok(()) } else { Err(Undecided) }
     }
 
     /// `key_count` is an estimate of the number of keys that the job reads.
@@ -49,7 +98,7 @@ impl Reader {
     }
 }
 
-/// It finds saved values, and starts no disk read.
+/// It finds executed values, and starts no disk read.
 impl BatchLookup for ReadJob<'_> {
     #[inline(always)]
     fn lookups_mut(&mut self) -> &mut LookupBatch {
@@ -60,7 +109,6 @@ impl BatchLookup for ReadJob<'_> {
         let Reader { memtable, immutable_memtables, runs, blocks, .. } = self.reader;
         self.search_count += self.lookups.search_layers(
             memtable.get_records(),
-            |Lookup { key, hash }| memtable.find_saved_value(key, hash, true).unwrap_or(Some(None)),
             OlderLayers { memtables: immutable_memtables.iter(), row_cache: None, runs, blocks },
             visit,
         );
@@ -68,23 +116,21 @@ impl BatchLookup for ReadJob<'_> {
 }
 
 impl ReadJob<'_> {
-    /// Returns the saved value of `key`. It is undecided if the key had an unsaved version, if a block is not
-    /// cached, and during a repair.
-    ///
-    /// With `ignores_updates`, unsaved [updates](crate::WriteBatchBuilder::mark_update) do not count, and the
-    /// result may lack saved ones too.
+    /// Like [`crate::Store::get_executed`]. It is undecided if a block is not cached, and during a repair.
     #[inline]
-    pub fn get(&mut self, key: &[u8], ignores_updates: bool) -> Result<Option<&[u8]>, Undecided> {
+    pub fn get(&mut self, key: &[u8]) -> Result<Version<'_>, Undecided> {
         if self.reader.is_repairing {
             return Err(Undecided);
         }
         let id = self.lookups.find_key(key).unwrap_or_else(|| self.search_key(key));
         let hash = self.lookups.get_hash(id);
-        if let Some(value) = self.reader.memtable.find_saved_value(key, hash, ignores_updates)? {
-            return Ok(value);
+        if let Some(version) = self.reader.memtable.find_version(key, hash) {
+            return Ok(version);
         }
         match self.lookups.get_older_record(id) {
-            OlderRecord::Known(range) => Ok(range.map(|range| self.lookups.get_value(range))),
+            OlderRecord::Known(range) => {
+                Ok(Version::from_saved(range.map(|range| self.lookups.get_value(range))))
+            }
             _ => Err(Undecided),
         }
     }

@@ -194,6 +194,11 @@ impl TableBuilder {
         self.add_measured_record(key, 0, value, self.compute_bytes_with(key, value));
     }
 
+    /// Stands for a record of a merge that is not added. The next key's shared length refers to that record.
+    pub fn omit_record(&mut self) {
+        self.has_omitted_record = true;
+    }
+
     /// Adds the record and returns true, unless the table [is full](Self::is_full_for). `key` must share at least
     /// `min_shared_length` bytes with the last key that the builder has accepted.
     #[inline(always)]

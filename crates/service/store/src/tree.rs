@@ -164,7 +164,6 @@ impl Tree {
             (volume.cache.share_blocks(), self.memtable.get_records(Visibility::Executed));
         self.search_count += self.lookups.search_layers(
             newest,
-            |Lookup { key, hash }| newest.find_value(key, hash),
             OlderLayers {
                 memtables: self.immutable_memtables.iter(),
                 row_cache: Some(&mut self.row_cache),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::block::{BlockCursor, find_successor};
-use crate::cache::{BlockCache, BlockHandle, BlockId, BlockSet};
+use crate::cache::{BlockCache, BlockHandle, BlockId, BlockSet, SharedBlocks};
 use crate::encoding::read_varint;
 use crate::filter::{KeyHash, may_contain, may_have_digest};
 use crate::io::IoQueue;
@@ -57,60 +57,6 @@ impl Volume {
         let result =
             self.cache.get_unwritten_block(&self.io, &table.extent, handle).as_ref().map(inspect);
         result.ok_or_else(|| self.cache.request_blocks(&mut self.io, table, vec![handle]))
-    }
-
-    /// Returns a data or index block, if that needs no read.
-    #[inline]
-    pub fn find_loaded_block(&self, table: &Table, handle: BlockHandle) -> Option<Bytes> {
-        if let Some(resident) = table.get_resident() {
-            return resident.get_block(handle);
-        }
-        let cached = self.cache.get_block(BlockId::new(&table.extent, handle)).cloned();
-        cached.or_else(|| self.cache.get_unwritten_block(&self.io, &table.extent, handle))
-    }
-
-    /// Returns the table's filter, or an empty one if it has none in memory.
-    #[inline]
-    pub fn find_loaded_filter<'a>(&'a self, table: &'a Table) -> &'a [u8] {
-        let Some(handle) = table.filter else { return &[] };
-        match table.get_resident() {
-            Some(resident) => resident.borrow_block(handle).unwrap_or_default(),
-            None => self.cache.get_block(BlockId::new(&table.extent, handle)).map_or(&[], |it| it),
-        }
-    }
-
-    /// Returns a cursor on the entry of the first data block whose last key is at least `key`.
-    pub fn seek_index(&mut self, table: &Table, key: &[u8]) -> Result<BlockCursor, CacheMiss> {
-        let index = (self.find_loaded_block(table, table.index))
-            .ok_or_else(|| self.cache.request_blocks(&mut self.io, table, vec![table.index]))?;
-        self.require_decoded(table, BlockCursor::seek(index, key))
-    }
-
-    /// Reads the data block at `index`. A miss also loads up to `read_ahead_count` later blocks that may have
-    /// keys below `end`.
-    pub fn read_data_block(
-        &mut self,
-        table: &Table,
-        index: &BlockCursor,
-        read_ahead_count: usize,
-        end: Option<&[u8]>,
-    ) -> Result<Bytes, CacheMiss> {
-        let mut handle = self.require_decoded(table, Ok(decode_handle(index.value())))?;
-        if let Some(block) = self.find_loaded_block(table, handle) {
-            return Ok(block);
-        }
-        let (mut index, mut handles) = (index.clone(), vec![handle]);
-        while handles.len() <= read_ahead_count
-            && end.is_none_or(|end| index.key() < end)
-            && index.advance() == Ok(true)
-            && let Some(next) = decode_handle(index.value())
-            && next.to_range().start == handle.to_range().end
-            && self.cache.can_read_ahead(BlockId::new(&table.extent, next))
-        {
-            handle = next;
-            handles.push(next);
-        }
-        Err(self.cache.request_blocks(&mut self.io, table, handles))
     }
 
     /// Calls `visit` with the last key and the handle of each data block.
@@ -198,19 +144,132 @@ impl Volume {
         }
         result
     }
+}
 
-    /// Unwraps something that a valid `table` contains. Otherwise the store fails, and the caller
-    /// gets a token that never becomes ready.
-    pub fn require_decoded<T>(
+/// Where a scan gets the blocks of tables.
+pub trait BlockSource {
+    fn get_cached_block(&self, id: BlockId) -> Option<&Bytes>;
+
+    /// Returns a block of a table that is still being written.
+    fn get_unwritten_block(&self, table: &Table, handle: BlockHandle) -> Option<Bytes>;
+
+    fn can_read_ahead(&self, id: BlockId) -> bool;
+
+    fn request_blocks(&mut self, table: &Table, handles: Vec<BlockHandle>) -> CacheMiss;
+
+    fn report_malformed(&mut self, table: &Table) -> CacheMiss;
+
+    /// Returns a data or index block, if that needs no read.
+    #[inline]
+    fn find_loaded_block(&self, table: &Table, handle: BlockHandle) -> Option<Bytes> {
+        if let Some(resident) = table.get_resident() {
+            return resident.get_block(handle);
+        }
+        let cached = self.get_cached_block(BlockId::new(&table.extent, handle)).cloned();
+        cached.or_else(|| self.get_unwritten_block(table, handle))
+    }
+
+    /// Returns the table's filter, or an empty one if it has none in memory.
+    #[inline]
+    fn find_loaded_filter<'a>(&'a self, table: &'a Table) -> &'a [u8] {
+        let Some(handle) = table.filter else { return &[] };
+        match table.get_resident() {
+            Some(resident) => resident.borrow_block(handle).unwrap_or_default(),
+            None => self.get_cached_block(BlockId::new(&table.extent, handle)).map_or(&[], |it| it),
+        }
+    }
+
+    /// Returns a cursor on the entry of the first data block whose last key is at least `key`.
+    fn seek_index(&mut self, table: &Table, key: &[u8]) -> Result<BlockCursor, CacheMiss> {
+        let index = (self.find_loaded_block(table, table.index))
+            .ok_or_else(|| self.request_blocks(table, vec![table.index]))?;
+        self.require_decoded(table, BlockCursor::seek(index, key))
+    }
+
+    /// Reads the data block at `index`. A miss also loads up to `read_ahead_count` later blocks that may have
+    /// keys below `end`.
+    fn read_data_block(
+        &mut self,
+        table: &Table,
+        index: &BlockCursor,
+        read_ahead_count: usize,
+        end: Option<&[u8]>,
+    ) -> Result<Bytes, CacheMiss> {
+        let mut handle = self.require_decoded(table, Ok(decode_handle(index.value())))?;
+        if let Some(block) = self.find_loaded_block(table, handle) {
+            return Ok(block);
+        }
+        let (mut index, mut handles) = (index.clone(), vec![handle]);
+        while handles.len() <= read_ahead_count
+            && end.is_none_or(|end| index.key() < end)
+            && index.advance() == Ok(true)
+            && let Some(next) = decode_handle(index.value())
+            && next.to_range().start == handle.to_range().end
+            && self.can_read_ahead(BlockId::new(&table.extent, next))
+        {
+            handle = next;
+            handles.push(next);
+        }
+        Err(self.request_blocks(table, handles))
+    }
+
+    /// Unwraps something that a valid `table` contains.
+    fn require_decoded<T>(
         &mut self,
         table: &Table,
         decoded: Result<Option<T>, MalformedData>,
     ) -> Result<T, CacheMiss> {
-        decoded.ok().flatten().ok_or_else(|| {
-            let offset = table.extent.offset;
-            self.io.report_error(StoreError::Corrupt { structure: "table", offset });
-            CacheMiss(ReadToken::REPAIR)
-        })
+        decoded.ok().flatten().ok_or_else(|| self.report_malformed(table))
+    }
+}
+
+impl BlockSource for Volume {
+    #[inline]
+    fn get_cached_block(&self, id: BlockId) -> Option<&Bytes> {
+        self.cache.get_block(id)
+    }
+
+    fn get_unwritten_block(&self, table: &Table, handle: BlockHandle) -> Option<Bytes> {
+        self.cache.get_unwritten_block(&self.io, &table.extent, handle)
+    }
+
+    fn can_read_ahead(&self, id: BlockId) -> bool {
+        self.cache.can_read_ahead(id)
+    }
+
+    fn request_blocks(&mut self, table: &Table, handles: Vec<BlockHandle>) -> CacheMiss {
+        self.cache.request_blocks(&mut self.io, table, handles)
+    }
+
+    /// The store fails, and the token never becomes ready.
+    fn report_malformed(&mut self, table: &Table) -> CacheMiss {
+        let offset = table.extent.offset;
+        self.io.report_error(StoreError::Corrupt { structure: "table", offset });
+        CacheMiss(ReadToken::REPAIR)
+    }
+}
+
+/// It starts no read and reports nothing, so its tokens have no meaning.
+impl BlockSource for &SharedBlocks {
+    #[inline]
+    fn get_cached_block(&self, id: BlockId) -> Option<&Bytes> {
+        self.get_block(id)
+    }
+
+    fn get_unwritten_block(&self, _: &Table, _: BlockHandle) -> Option<Bytes> {
+        None
+    }
+
+    fn can_read_ahead(&self, _: BlockId) -> bool {
+        false
+    }
+
+    fn request_blocks(&mut self, _: &Table, _: Vec<BlockHandle>) -> CacheMiss {
+        CacheMiss(ReadToken::NEXT_ROUND)
+    }
+
+    fn report_malformed(&mut self, _: &Table) -> CacheMiss {
+        CacheMiss(ReadToken::NEXT_ROUND)
     }
 }
 

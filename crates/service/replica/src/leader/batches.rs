@@ -11,10 +11,10 @@ use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
 use crate::leader::rules::requests::is_for_other_term;
 use crate::leader::scheduler::tasks::{RequestTask, Task};
+use crate::leader::snapshot_reads::{Snapshot, SnapshotRead, SnapshotResults};
 use crate::leader::state::sessions::Sessions;
 use crate::leader::wait::{Stop, TaskId, Wait};
 use crate::lookup_plan::{LookupPlan, MAX_BATCH_REQUESTS};
-use crate::snapshot_reads::{SnapshotRead, SnapshotResults};
 
 /// The waiters for a disk read run in batches of this size while a slot is free. Those of the last batch
 /// may find none.
@@ -50,6 +50,10 @@ fn look_up_records<'a>(
 }
 
 impl Leader {
+    pub fn create_snapshot(&self, context: &mut ReplicaContext, can_list: bool) -> Snapshot {
+        Snapshot::new(context, &self.scheduler.locks, can_list)
+    }
+
     /// Executes `attempts` in order until a crash point freezes the replica, and returns their count.
     pub fn execute_requests(
         &mut self,

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use flushline_namespace::key::Key;
-use flushline_namespace::value::decode_entry;
+use flushline_namespace::value::{MalformedRecord, decode_entry};
 use flushline_protocol::{InodeId, Name, PackedEntries, codec};
 use flushline_store::{CacheMiss, Store};
 use serde::de::DeserializeOwned;
@@ -27,20 +27,46 @@ pub fn list_entries(
     after: Option<&Name>,
     limit: usize,
 ) -> TaskResult<(PackedEntries, Option<Name>)> {
+    let ((start, end), mut page) = (find_page_bounds(directory, after), PageBuilder::new(limit));
+    store.scan_executed(&start, Some(&end), |key, value| page.add_record(key, value))?;
+    Ok(page.finish()?)
+}
+
+/// Returns the range of the keys of the entries of `directory` with names greater than `after`.
+pub fn find_page_bounds(directory: InodeId, after: Option<&Name>) -> (Key, Vec<u8>) {
     let prefix = Key::for_directory(directory);
-    let start =
-        after.map_or(prefix.clone(), |name| Key::for_entry(directory, name).into_successor());
-    let (mut entries, mut next_name) = (PackedEntries::with_capacity(limit), None);
-    scan_prefix(store, &prefix, &start, |key, value| {
-        let entry = decode_entry(key, value)?;
-        if entries.len() == limit {
-            next_name = Some(entry.name.into());
-            return Ok(ControlFlow::Break(()));
+    let end = find_prefix_end(&prefix);
+    (after.map_or(prefix, |name| Key::for_entry(directory, name).into_successor()), end)
+}
+
+/// Collects the records of a scan into a page.
+pub struct PageBuilder {
+    entries: PackedEntries,
+    limit: usize,
+    next_name: Result<Option<Name>, MalformedRecord>,
+}
+
+impl PageBuilder {
+    pub fn new(limit: usize) -> Self {
+        Self { entries: PackedEntries::with_capacity(limit), limit, next_name: Ok(None) }
+    }
+
+    #[inline]
+    pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
+        match decode_entry(key, value) {
+            Ok(entry) if self.entries.len() < self.limit => {
+                self.entries.push(entry);
+                return ControlFlow::Continue(());
+            }
+            result => self.next_name = result.map(|entry| Some(entry.name.into())),
         }
-        entries.push(entry);
-        Ok(ControlFlow::Continue(()))
-    })?;
-    Ok((entries, next_name))
+        ControlFlow::Break(())
+    }
+
+    /// Returns the entries, and the name that follows them.
+    pub fn finish(self) -> Result<(PackedEntries, Option<Name>), MalformedRecord> {
+        Ok((self.entries, self.next_name?))
+    }
 }
 
 /// Visits in order the records from `start` on whose keys begin with `prefix`.

@@ -17,6 +17,7 @@ use flushline_protocol::{InodeId, Lock, LockMode, LockWait, Name, Object, Reques
 use rustc_hash::FxHashMap;
 
 use crate::leader::wait::TaskId;
+use crate::lock_filter::{LockCounts, LockFilter};
 
 /// How long a task needs its locks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +112,7 @@ pub struct LockTable {
     queues: FxHashMap<Object, BTreeSet<(OwnerState, u8, TaskId)>>,
     owners: FxHashMap<TaskId, Owner>,
     release_count: u64,
+    held_counts: LockCounts,
 }
 
 fn list_conflicting_modes(mode: LockMode) -> &'static [LockMode] {
@@ -227,6 +229,10 @@ impl LockTable {
         self.release_count
     }
 
+    pub fn held_filter(&self) -> &LockFilter {
+        self.held_counts.filter()
+    }
+
     /// Returns the range with which `task` waits.
     pub fn get_range(&self, task: TaskId) -> Option<&NameRange> {
         self.owners.get(&task)?.range.as_deref()
@@ -306,6 +312,9 @@ impl LockTable {
     ) -> Option<Owner> {
         let previous = self.remove_owner(task);
         let state = if blocker.is_some() { OwnerState::Waiting } else { OwnerState::Holding };
+        if state == OwnerState::Holding {
+            self.held_counts.add_holder(locks);
+        }
         for lock in locks {
             self.queues.entry(lock.object.clone()).or_default().insert((
                 state,
@@ -332,6 +341,9 @@ impl LockTable {
 
     fn remove_owner(&mut self, task: TaskId) -> Option<Owner> {
         let owner = self.owners.remove(&task)?;
+        if owner.state == OwnerState::Holding {
+            self.held_counts.remove_holder(&owner.locks);
+        }
         for lock in &owner.locks {
             if let Some(queue) = self.queues.get_mut(&lock.object) {
                 queue.remove(&(owner.state, lock.mode as u8, task));

@@ -10,6 +10,7 @@
 //! | `locks` | The lock table |
 //! | `executed_records` | Reads of the store |
 //! | `unsaved_entries` | The entries that a result depends on |
+//! | `snapshot_reads` | Reads that any thread can execute |
 //! | `rules` | Functions of a request or a proposal |
 //! | `exchanges` | Messages that are repeated until they are answered |
 //! | `scheduler` | Parked tasks. Every call passes `Scheduler::acquire_locks` before it takes effect. |
@@ -33,6 +34,7 @@ mod requests;
 mod rules;
 mod scheduler;
 mod session;
+mod snapshot_reads;
 mod state;
 mod striped_reads;
 mod stripes;
@@ -59,6 +61,7 @@ use self::scheduler::Scheduler;
 use self::scheduler::tasks::{RequestTask, Task};
 use self::session::eviction::Evictor;
 use self::session::release::{SweepSchedule, release_sessions};
+pub use self::snapshot_reads::{Snapshot, SnapshotResults};
 use self::state::ExecutedState;
 use self::state::rollback::checks::PeerChecker;
 use self::stripes::locks::run_stripe_step;
@@ -144,12 +147,6 @@ impl Leader {
         self.scheduler
             .wake_block_waiters(token, MAX_TASKS_PER_ADVANCE.get() + self.extra_task_count);
         self.extra_task_count += 1;
-    }
-
-    /// Returns `None` if the lock table is empty.
-    pub fn count_lock_releases(&self) -> Option<u64> {
-        let locks = &self.scheduler.locks;
-        (locks.object_count() > 0).then_some(locks.release_count())
     }
 
     pub fn iter_parked_requests(&self) -> impl Iterator<Item = Requester> {

@@ -33,8 +33,8 @@ use self::iteration_budget::{IterationBudget, estimate_cost};
 use self::read_tasks::ReadQueue;
 pub use self::read_tasks::ReadTask;
 use self::recorder::Recorder;
+use crate::leader::SnapshotResults;
 use crate::lookup_plan::MAX_BATCH_REQUESTS;
-use crate::snapshot_reads::SnapshotResults;
 use crate::{Attempt, Input, Output, Replica, ReplicaConfig};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -382,7 +382,7 @@ impl ServerCore {
 
     /// Leaves the lookups of the full `batch` to other threads if possible, and otherwise executes it.
     fn offload_batch(&mut self, now: Timestamp) {
-        let Some(task) = self.reads.offer_batch(&self.replica, &mut self.batch) else {
+        let Some(task) = self.reads.offer_batch(&mut self.replica, &mut self.batch) else {
             return self.execute_batch(now);
         };
         self.recorder.push_output(Output::Reads(task));

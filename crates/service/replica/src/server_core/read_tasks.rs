@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 use std::num::NonZeroU8;
 use std::sync::{Arc, Mutex};
 
-use flushline_protocol::Timestamp;
+use flushline_protocol::{OperationKind, Timestamp};
 
 use super::iteration_budget::estimate_cost;
-use crate::snapshot_reads::{Snapshot, SnapshotResults};
+use crate::leader::{Snapshot, SnapshotResults};
 use crate::{Attempt, Replica};
 
 /// Bounds the work that a driver does not see when it limits the time of an iteration.
@@ -56,7 +56,7 @@ pub(super) struct ReadQueue {
     /// Each with the cost of its requests.
     tasks: VecDeque<(ReadTask, usize)>,
     total_cost: usize,
-    /// Shared by `tasks`.
+    /// That of the last of `tasks`.
     snapshot: Option<Arc<Snapshot>>,
 }
 
@@ -64,11 +64,13 @@ impl ReadQueue {
     /// Takes `attempts`, unless `replica` does not serve.
     pub fn offer_batch(
         &mut self,
-        replica: &Replica,
+        replica: &mut Replica,
         attempts: &mut Vec<Attempt>,
     ) -> Option<ReadTask> {
-        if self.snapshot.is_none() {
-            self.snapshot = Some(Arc::new(replica.create_snapshot()?));
+        let has_listing =
+            attempts.iter().any(|it| it.request.call.operation.kind() == OperationKind::Readdir);
+        if self.snapshot.as_ref().is_none_or(|snapshot| has_listing && !snapshot.can_list) {
+            self.snapshot = Some(Arc::new(replica.create_snapshot(has_listing)?));
         }
         let cost = attempts.iter().map(|it| estimate_cost(&it.request.call.operation)).sum();
         self.total_cost += cost;

@@ -7,19 +7,21 @@
 //! versions. So a checkpoint or a snapshot cannot contain one.
 //!
 //! New keys are sorted only when a scan or a checkpoint needs them, and a checkpoint does that on its
-//! own thread. A scan sorts only the keys that start like its own.
+//! own thread, as a reader does. A scan sorts only the keys that start like its own.
 
+mod key_order;
 mod sort;
 mod sorted_keys;
 mod versions;
 
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use flushline_protocol::{EntryRange, KeyRange, LogPosition, Lsn};
 
+use self::key_order::KeyOrder;
 pub use self::sorted_keys::MemtableCursor;
 use self::sorted_keys::{SortKey, SortedKeys};
 use self::versions::VersionId;
@@ -28,7 +30,7 @@ pub use self::versions::{MAX_PREFETCHED_VERSIONS, Records};
 use crate::batch::{Write, read_write};
 use crate::filter::KeyHash;
 use crate::key::KeyPrefix;
-use crate::{MalformedData, Undecided, Version, WriteBatch, WriteBatchBuilder};
+use crate::{MalformedData, Version, WriteBatch, WriteBatchBuilder};
 
 /// Keys are sorted separately by their first byte, and all from this one on together.
 const LAST_KEY_GROUP: u8 = 15;
@@ -72,7 +74,12 @@ fn find_key_group(key: &[u8]) -> u8 {
 /// Returns the groups of the keys in `start..end`.
 fn find_key_groups(start: &[u8], end: Option<&[u8]>) -> Range<usize> {
     let first = find_key_group(start);
-    usize::from(first)..usize::from(end.map_or(LAST_KEY_GROUP, find_key_group).max(first)) + 1
+    let last = match end {
+        None => LAST_KEY_GROUP,
+        Some(&[byte]) => find_key_group(&[byte.saturating_sub(1)]),
+        Some(end) => find_key_group(end),
+    };
+    usize::from(first)..usize::from(last.max(first)) + 1
 }
 
 /// Includes the prefix of every key in `start..end`.
@@ -112,6 +119,8 @@ pub struct Memtable {
     /// Saved writes that `index_queued_writes` has yet to insert.
     queue: Vec<QueuedWrite>,
     sorted_keys: SortedKeys,
+    /// Replaces `sorted_keys`, from a snapshot that can scan until this memtable sorts further keys.
+    lent_keys: Option<Arc<KeyOrder>>,
     /// The keys that `sorted_keys` lacks, by their group.
     unsorted_keys: [Vec<SortKey>; LAST_KEY_GROUP as usize + 1],
     /// Whether `sort_keys` has covered each group.
@@ -130,11 +139,14 @@ pub struct Memtable {
     pub delete_count: u64,
 }
 
-/// A memtable at one moment, for any thread. It shares the index.
+/// The executed state of a memtable at one moment, for any thread. It shares the index.
 pub struct MemtableSnapshot {
     index: VersionIndex,
     open_buffer: Vec<u8>,
     saved_end_id: VersionId,
+    saved_lsn: Lsn,
+    /// The group that can be scanned, and an order with all its keys.
+    order: Option<(usize, Arc<KeyOrder>)>,
 }
 
 impl MemtableSnapshot {
@@ -143,31 +155,79 @@ impl MemtableSnapshot {
         Records { index: &self.index, open_buffer: &self.open_buffer, horizon: self.index.end_id() }
     }
 
-    /// See [`crate::ReadJob::get`]. Returns `None` if the result is in an older memtable or a run.
+    /// Returns `None` if the result is in an older memtable or a run.
     #[inline(always)]
-    pub fn find_saved_value(
-        &self,
-        key: &[u8],
-        hash: KeyHash,
-        ignores_updates: bool,
-    ) -> Result<Option<Option<&[u8]>>, Undecided> {
+    pub fn find_version(&self, key: &[u8], hash: KeyHash) -> Option<Version<'_>> {
         let records = self.get_records();
-        let Some(mut id) = records.find_version(key, hash) else { return Ok(None) };
-        if id >= self.saved_end_id && ignores_updates {
-            id = self.index.get_base(id);
+        let id = records.find_version(key, hash)?;
+        Some(records.get_version(id, self.saved_end_id, self.saved_lsn))
+    }
+
+    /// Like [`Memtable::seek`]. The outer `None` means that the snapshot cannot scan `start..end`.
+    pub fn seek(&self, start: &[u8], end: &[u8]) -> Option<Option<MemtableCursor<'_>>> {
+        let ((group, order), records) = (self.order.as_ref()?, self.get_records());
+        (find_key_groups(start, Some(end)) == (*group..group + 1))
+            .then(|| order.get_keys(records).seek(records, start))
+    }
+}
+
+impl<'a> Records<'a> {
+    /// The versions from `saved_end_id` on are unsaved, and follow the entry at `saved_lsn`.
+    #[inline(always)]
+    fn get_version(self, id: VersionId, saved_end_id: VersionId, saved_lsn: Lsn) -> Version<'a> {
+        let value = self.get_write(id).1;
+        if id < saved_end_id {
+            return Version::from_saved(value);
         }
-        if id >= self.saved_end_id {
-            return Err(Undecided);
-        }
-        Ok((id != VersionId::NONE).then(|| records.get_write(id).1))
+        let base = self.index.get_base(id);
+        let base_lsn =
+            if base < saved_end_id { Lsn(0) } else { self.index.get_lsn(base, saved_lsn) };
+        Version { value, lsn: self.index.get_lsn(id, saved_lsn), base_lsn }
     }
 }
 
 impl Memtable {
-    /// Requires that the snapshot is dropped before any unsaved version is hidden.
-    pub fn create_snapshot(&self) -> MemtableSnapshot {
-        let (index, open_buffer) = (self.index.clone(), self.open_buffer.clone());
-        MemtableSnapshot { index, open_buffer, saved_end_id: self.saved_end_id() }
+    /// The snapshot can scan the keys that start with `scanned_byte`. It must be dropped before any unsaved
+    /// version is hidden.
+    pub fn create_snapshot(&mut self, scanned_byte: Option<u8>) -> MemtableSnapshot {
+        let order = scanned_byte.map(|byte| {
+            let group = usize::from(find_key_group(&[byte]));
+            (group, self.lend_keys(group))
+        });
+        MemtableSnapshot {
+            index: self.index.clone(),
+            open_buffer: self.open_buffer.clone(),
+            saved_end_id: self.saved_end_id(),
+            saved_lsn: self.position.lsn,
+            order,
+        }
+    }
+
+    /// Returns an order that has all keys of `group`.
+    fn lend_keys(&mut self, group: usize) -> Arc<KeyOrder> {
+        self.scanned_groups[group] = true;
+        if let Some(order) =
+            self.lent_keys.as_ref().filter(|_| self.unsorted_keys[group].is_empty())
+        {
+            return Arc::clone(order);
+        }
+        self.reclaim_keys();
+        let new_keys = &mut self.unsorted_keys[group];
+        let new_keys = std::mem::replace(new_keys, Vec::with_capacity(new_keys.len()));
+        let order = KeyOrder::new(std::mem::take(&mut self.sorted_keys), new_keys);
+        Arc::clone(self.lent_keys.insert(Arc::new(order)))
+    }
+
+    /// Makes `sorted_keys` valid.
+    fn reclaim_keys(&mut self) {
+        if let Some(order) = self.lent_keys.take() {
+            self.sorted_keys = order.into_keys(self.get_records(Visibility::Executed));
+        }
+    }
+
+    fn get_sorted_keys(&self) -> &SortedKeys {
+        let records = self.get_records(Visibility::Executed);
+        self.lent_keys.as_ref().map_or(&self.sorted_keys, |order| order.get_keys(records))
     }
 
     pub fn new(position: LogPosition) -> Self {
@@ -208,17 +268,10 @@ impl Memtable {
         self.index.prefetch_slot(hash);
     }
 
-    #[inline]
-    fn get_unsaved(&self, id: VersionId) -> Option<&UnsavedVersion> {
-        self.unsaved.get(id.0.checked_sub(self.saved_end_id().0)? as usize)
-    }
-
     #[inline(always)]
     pub fn get_version(&self, id: VersionId) -> Version<'_> {
-        let value = self.get_records(Visibility::Executed).get_write(id).1;
-        let Some(unsaved) = self.get_unsaved(id) else { return Version::from_saved(value) };
-        let base_lsn = self.get_unsaved(self.index.get_base(id)).map_or(Lsn(0), |base| base.lsn);
-        Version { value, lsn: unsaved.lsn, base_lsn }
+        let records = self.get_records(Visibility::Executed);
+        records.get_version(id, self.saved_end_id(), self.position.lsn)
     }
 
     /// Yields the LSNs of the unsaved versions of `key`, newest first.
@@ -236,7 +289,7 @@ impl Memtable {
                 next
             };
             next = self.index.get_previous(id);
-            Some(self.get_unsaved(id)?.lsn)
+            (id >= self.saved_end_id()).then(|| self.index.get_lsn(id, self.position.lsn))
         })
     }
 
@@ -333,7 +386,7 @@ impl Memtable {
             true if previous < saved_end_id => previous,
             true => self.index.get_base(previous),
         };
-        self.index.set_base(id, base);
+        self.index.set_dependencies(id, base, lsn);
         self.unsaved.push_back(UnsavedVersion { lsn, hash: write.hash, key_id, growth });
     }
 
@@ -419,6 +472,7 @@ impl Memtable {
 
     /// Returns the next memtable, which takes over the unsaved versions and the open buffer.
     pub fn split_off_unsaved(&mut self) -> Self {
+        self.reclaim_keys();
         let hidden = self.hide_unsaved_versions();
         let (mut next, has_hidden_keys) = (Self::new(self.position), !hidden.is_empty());
         (next.index, next.unsaved) =
@@ -465,7 +519,7 @@ impl Memtable {
     pub fn copy_range(&self, keys: &KeyRange) -> Self {
         let (records, mut batch) =
             (self.get_records(Visibility::Saved), WriteBatchBuilder::default());
-        let mut cursor = self.sorted_keys.seek(records, &keys.start);
+        let mut cursor = self.get_sorted_keys().seek(records, &keys.start);
         while let Some(sorted) = cursor.as_mut().filter(|cursor| keys.end.is_above(cursor.key)) {
             batch.push(sorted.key, sorted.value);
             cursor.take_if(|cursor| !cursor.advance());
@@ -493,10 +547,10 @@ impl Memtable {
     ) -> Option<MemtableCursor<'_>> {
         let records = self.get_records(visibility);
         let sorted = if self.iter_unsorted_keys(start, end).next().is_none() {
-            &self.sorted_keys
+            self.get_sorted_keys()
         } else {
             self.complete_keys
-                .get_or_init(|| self.sorted_keys.merge_keys(records, &self.unsorted_keys))
+                .get_or_init(|| self.get_sorted_keys().merge_keys(records, &self.unsorted_keys))
         };
         sorted.seek(records, start)
     }
@@ -523,12 +577,12 @@ impl Memtable {
     }
 
     fn add_sorted_keys(&mut self, keys: &[SortKey]) {
+        if keys.is_empty() {
+            return;
+        }
+        self.reclaim_keys();
         let horizon = self.index.end_id();
         let records = Records { index: &self.index, open_buffer: &self.open_buffer, horizon };
-        if self.sorted_keys.prefers_insertion(keys.len()) {
-            self.sorted_keys.insert_keys(records, keys);
-        } else {
-            self.sorted_keys = self.sorted_keys.merge_keys(records, &[keys]);
-        }
+        self.sorted_keys.add_keys(records, keys);
     }
 }

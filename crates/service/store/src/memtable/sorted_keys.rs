@@ -76,6 +76,15 @@ impl SortedKeys {
         new_count <= self.key_count / REBUILD_DIVISOR
     }
 
+    /// The keys of `new_keys` must all have one group.
+    pub fn add_keys(&mut self, records: Records, new_keys: &[SortKey]) {
+        if self.prefers_insertion(new_keys.len()) {
+            self.insert_keys(records, new_keys);
+        } else {
+            *self = self.merge_keys(records, &[new_keys]);
+        }
+    }
+
     pub fn insert_keys(&mut self, records: Records, new_keys: &[SortKey]) {
         self.key_count += new_keys.len();
         new_keys.iter().for_each(|key| self.insert_key(records, *key));

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use flushline_protocol::Lsn;
 
 use crate::batch::{Write, read_write};
 use crate::cpu_cache::{prefetch_line, prefetch_or_load};
@@ -43,6 +44,8 @@ struct Node {
     offset: AtomicU32,
     /// In an unsaved version, the newest one up to it that was saved at its insertion or is not an update.
     base: AtomicU32,
+    /// In an unsaved version, the low half of the LSN of its entry.
+    lsn: AtomicU32,
     /// The next older version of the key.
     previous: AtomicU32,
     /// In a key's first version, its newest one.
@@ -140,8 +143,17 @@ impl VersionIndex {
 
     /// Requires that no clone can see `id` yet.
     #[inline]
-    pub fn set_base(&mut self, id: VersionId, base: VersionId) {
-        self.nodes[id.0 as usize].base.store(base.0, Relaxed);
+    pub fn set_dependencies(&mut self, id: VersionId, base: VersionId, lsn: Lsn) {
+        let node = &self.nodes[id.0 as usize];
+        node.base.store(base.0, Relaxed);
+        node.lsn.store(lsn.0 as u32, Relaxed);
+    }
+
+    /// Returns the LSN of the unsaved version `id`, which follows `saved_lsn`.
+    #[inline]
+    pub fn get_lsn(&self, id: VersionId, saved_lsn: Lsn) -> Lsn {
+        let low_half = self.nodes[id.0 as usize].lsn.load(Relaxed);
+        Lsn(saved_lsn.0 + u64::from(low_half.wrapping_sub(saved_lsn.0 as u32)))
     }
 
     #[inline]
@@ -227,6 +239,7 @@ impl VersionIndex {
                 buffer_index: node.buffer_index.load(Relaxed).into(),
                 offset: node.offset.load(Relaxed).into(),
                 base: node.base.load(Relaxed).into(),
+                lsn: node.lsn.load(Relaxed).into(),
                 previous: node.previous.load(Relaxed).into(),
                 newest: node.newest.load(Relaxed).into(),
             });

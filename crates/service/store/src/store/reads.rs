@@ -87,10 +87,11 @@ impl Store {
         self.volume.cache.find_limiting_read().map(|id| ReadToken(id.0))
     }
 
-    /// Lets other threads read the saved state.
-    pub fn create_reader(&self) -> Reader {
+    /// Lets other threads read the executed state, and scan the keys that start with `scanned_byte`.
+    pub fn create_reader(&mut self, scanned_byte: Option<u8>) -> Reader {
         self.assert_open();
-        Reader::new(&self.tree, &self.volume.cache, self.is_repairing())
+        let is_repairing = self.is_repairing();
+        Reader::new(&mut self.tree, &self.volume.cache, is_repairing, scanned_byte)
     }
 
     /// Replaces the store's batch by that of a [`crate::ReadJob`], of which the groups `group_indexes` will

@@ -3,10 +3,8 @@
 use std::ops::ControlFlow;
 
 use flushline_device::{BlockDevice, IoCommand, IoCompletion, IoError, IoRequest};
-use flushline_protocol::Term;
-use flushline_store::{
-    BlockingStore, Store, StoreConfig, StoreOutput, Undecided, WriteBatchBuilder,
-};
+use flushline_protocol::{Lsn, Term};
+use flushline_store::{BlockingStore, Store, StoreConfig, StoreOutput, Version, WriteBatchBuilder};
 
 use crate::fixture::{VALUE, apply_batch, build_config, list_keys, load_image, put_record};
 
@@ -191,21 +189,65 @@ fn a_reader_keeps_its_state_while_another_thread_proposes_entries() {
     let (updated_keys, replaced_keys) = ([1, 101], [2, 102, 202]);
     updated_keys.iter().for_each(|key| propose_write(&mut store, *key, true));
     replaced_keys.iter().for_each(|key| propose_write(&mut store, *key, false));
-    let reader = store.create_reader();
+    let (reader, saved_lsn) = (store.create_reader(Some(0)), store.applied_position().lsn);
+    let find_lsn = |key: u64| {
+        let index = updated_keys.iter().chain(&replaced_keys).position(|other| *other == key);
+        Lsn(index.map_or(0, |index| saved_lsn.0 + 1 + index as u64))
+    };
+    let find_value = |key: u64| match find_lsn(key) {
+        Lsn(0) => (key < 200).then_some(&VALUE[..]),
+        _ => Some(&b"unsaved"[..]),
+    };
     let check_reader = || {
         let mut job = reader.start_job(0);
-        for (key, ignores_updates) in (0..300u64).flat_map(|key| [(key, false), (key, true)]) {
-            let is_unsaved =
-                replaced_keys.contains(&key) || updated_keys.contains(&key) && !ignores_updates;
-            let expected =
-                if is_unsaved { Err(Undecided) } else { Ok((key < 200).then_some(&VALUE[..])) };
-            assert_eq!(job.get(&key.to_be_bytes(), ignores_updates), expected, "key {key}");
+        for key in 0..300u64 {
+            let (value, lsn) = (find_value(key), find_lsn(key));
+            let base_lsn = if replaced_keys.contains(&key) { lsn } else { Lsn(0) };
+            let expected = Ok(Version { value, lsn, base_lsn });
+            assert_eq!(job.get(&key.to_be_bytes()), expected, "key {key}");
         }
+        let mut expected =
+            (0..300u64).filter_map(|key| Some((key.to_be_bytes(), find_value(key)?)));
+        let result = reader.scan(&[0], &[1], |key, value| {
+            assert_eq!(Some((key.try_into().unwrap(), value)), expected.next());
+            ControlFlow::Continue(())
+        });
+        assert_eq!((result, expected.next()), (Ok(()), None));
     };
     std::thread::scope(|scope| {
         scope.spawn(|| (0..200).for_each(|_| check_reader()));
-        (0..100_000)
-            .for_each(|index| propose_write(&mut store, index % (1 + index / 8), index % 3 == 0));
+        for index in 0..100_000 {
+            propose_write(&mut store, index % (1 + index / 8), index % 3 == 0);
+            if index % 1000 == 0 {
+                store.scan_executed(&[0], Some(&[1]), |_, _| ControlFlow::Break(())).unwrap();
+            }
+        }
     });
     check_reader();
+}
+
+#[test]
+fn merges_keep_only_the_tombstones_that_hide_a_record() {
+    let config = StoreConfig { cache_bytes: 1 << 22, ..build_config() };
+    let mut store = BlockingStore::open(load_image(2000), config).unwrap();
+    list_keys(&mut store).unwrap();
+    store.run_until_idle().unwrap();
+    // Each step also deletes one of the loaded records.
+    for step in 0..400u64 {
+        let mut batch = WriteBatchBuilder::default();
+        for key in (0..40).map(|index| 10_000 + 40 * step + index) {
+            batch.put(&key.to_be_bytes(), &VALUE);
+            batch.delete(&key.to_be_bytes());
+        }
+        batch.delete(&step.to_be_bytes());
+        apply_batch(&mut store.store, batch);
+        store.run_until_idle().unwrap();
+    }
+    // A reader gives up after half as many tombstones as the steps have written.
+    let mut keys = Vec::new();
+    let result = store.store.create_reader(Some(0)).scan(&[0], &[1], |key, _| {
+        keys.push(u64::from_be_bytes(key.try_into().unwrap()));
+        ControlFlow::Continue(())
+    });
+    assert_eq!((result, keys), (Ok(()), Vec::from_iter(400..2000)));
 }

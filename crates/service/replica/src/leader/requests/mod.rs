@@ -8,10 +8,10 @@ use flushline_faults::{CrashPoint, Mutant};
 use flushline_namespace::Execution;
 use flushline_protocol::{
     ClientId, EntryLabel, Lock, Operation, Outcome, Refusal, ReplyMode, Request, RequestId,
-    ServerEvent, Success,
+    Sequence, ServerEvent, Success,
 };
 
-use self::reads::{is_unblocked, run_read, send_read_reply};
+use self::reads::{run_read, send_read_reply};
 use crate::attempt::Attempt;
 use crate::context::{ReplicaContext, get_priority};
 use crate::gate::{CrashScope, Dependency, Message, Reply};
@@ -23,11 +23,12 @@ use crate::leader::rules::requests::{
 };
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::prediction::Prediction;
+use crate::leader::snapshot_reads::SnapshotRead;
 use crate::leader::state::ExecutedState;
 use crate::leader::state::changelog::EffectSource;
 use crate::leader::state::evaluation::{evaluate_attempt, evaluate_call};
+use crate::leader::state::sessions::Session;
 use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
-use crate::snapshot_reads::SnapshotRead;
 
 /// Returns the clients besides its sender to which the result of `request` goes.
 fn list_owners(request: &Request) -> &[ClientId] {
@@ -35,6 +36,15 @@ fn list_owners(request: &Request) -> &[ClientId] {
         ReplyMode::OnBehalfOf(owners) => owners,
         _ => &[],
     }
+}
+
+/// Whether the mutation `sequence` of `session` has executed before the snapshot of `read`, and is not lost.
+fn is_predecessor_included(session: &Session, sequence: Sequence, read: SnapshotRead) -> bool {
+    // No reply has left since the snapshot, so the client has acknowledged no later entry.
+    session.is_acknowledged(sequence)
+        || session.get_reply(sequence).is_some_and(|record| {
+            read.includes_entry(record.position.lsn) && record.outcome != Outcome::Lost
+        })
 }
 
 /// A shard's role for the requests that clients send to it.
@@ -79,10 +89,12 @@ impl RequestExecutor<'_> {
                 .send_when_all_saved(Message::Refusal(attempt.requester(), Refusal::Evicted));
             return Ok(());
         }
-        if let Some(read) =
-            snapshot_read.filter(|read| is_unblocked(&self.scheduler.locks, task_id, read))
+        if let Some(read) = snapshot_read
+            && read.is_unblocked(&self.scheduler.locks, task_id)
+            && after.is_none_or(|sequence| is_predecessor_included(session, sequence, read))
         {
-            let reply = Reply { to: &*attempt, position: read.position, outcome: &read.outcome };
+            let reply =
+                Reply { to: &*attempt, position: read.position(), outcome: &read.outcome() };
             send_read_reply(self.context, reply);
             return Ok(());
         }

@@ -12,7 +12,7 @@ use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Reply};
 use crate::leader::executed_records::read_value;
 use crate::leader::locks::LockDuration::Instant;
-use crate::leader::locks::{LockSet, LockTable};
+use crate::leader::locks::LockSet;
 use crate::leader::rules::requests::refuse_request;
 use crate::leader::rules::striped_calls::list_directory_locks;
 use crate::leader::scheduler::Scheduler;
@@ -20,7 +20,6 @@ use crate::leader::state::ExecutedState;
 use crate::leader::state::evaluation::{Evaluation, evaluate_attempt};
 use crate::leader::unsaved_entries::find_read_position;
 use crate::leader::wait::{TaskId, TaskResult};
-use crate::snapshot_reads::SnapshotRead;
 
 pub fn run_read(
     context: &mut ReplicaContext,
@@ -90,16 +89,6 @@ pub fn run_read(
     }
     send_read_reply(context, Reply { to: attempt, position, outcome: &Outcome::from(result) });
     Ok(())
-}
-
-/// Whether no transaction was in doubt on the objects of `read` when its snapshot was taken.
-#[inline]
-pub fn is_unblocked(table: &LockTable, task_id: TaskId, read: &SnapshotRead) -> bool {
-    read.locks.is_none_or(|(release_count, locks)| {
-        release_count == table.release_count()
-            && table.find_blocker(task_id, LockSet::new(locks), Instant).is_none()
-            || Mutant::SnapshotReadIgnoresLocks.is_active()
-    })
 }
 
 #[inline]

@@ -131,8 +131,7 @@ impl Workload {
             get_newest(&lsns),
             get_newest(&base_lsns),
         );
-        let is_reader_correct =
-            check_reader(store, &key, expected, oracle.get_records(store.applied_position()));
+        let is_reader_correct = check_reader(store, &key, expected, records);
         let mut is_correct = is_reader_correct
             && store.iter_unsaved_lsns(&key, false).eq(lsns)
             && store.iter_unsaved_lsns(&key, true).eq(base_lsns)
@@ -176,14 +175,14 @@ impl Workload {
     }
 }
 
-/// `expected` is the executed value of `key`, with the LSNs of its version.
+/// `expected` is the executed value of `key`, with the LSNs of its version, and `records` are all executed ones.
 fn check_reader(
-    store: &Store,
+    store: &mut Store,
     key: &[u8],
     expected: (Option<&[u8]>, Lsn, Lsn),
-    saved: &Records,
+    records: &Records,
 ) -> bool {
-    let reader = store.create_reader();
+    let reader = store.create_reader(key.first().copied());
     let mut job = reader.start_job(1);
     if key.len().is_multiple_of(2) {
         job.lookups_mut().reset(1);
@@ -191,13 +190,20 @@ fn check_reader(
         job.lookups_mut().select_group(0);
         job.search_keys(|_, _, _| {});
     }
-    let (value, lsn, base_lsn) = expected;
-    // The updates of this workload replace whole values, so a result that lacks some can be any older value.
-    let is_update_saved = is_update(saved.get(key).map(|value| &value[..]));
-    job.get(key, false).ok().is_none_or(|found| lsn == Lsn(0) && found == value)
-        && job.get(key, true).ok().is_none_or(|found| {
-            base_lsn == Lsn(0) && (is_update_saved || found == saved.get(key).map(|it| &it[..]))
-        })
+    let mut is_correct = (job.get(key).ok())
+        .is_none_or(|version| (version.value, version.lsn, version.base_lsn) == expected);
+    // The other readers leave the sort to the store.
+    if let Some(first_byte) = key.first().filter(|_| !key.len().is_multiple_of(3)) {
+        let end = [first_byte + 1];
+        let mut expected = (records.iter().map(|(key, value)| (&key[..], &value[..])))
+            .filter(|(other, _)| (key..&end[..]).contains(other));
+        let result = reader.scan(key, &end, |key, value| {
+            is_correct &= expected.next() == Some((key, value));
+            ControlFlow::Continue(())
+        });
+        is_correct &= result.is_err() || expected.next().is_none();
+    }
+    is_correct
 }
 
 fn apply_up_to(store: &mut Store, lsn: Lsn) {
