@@ -107,7 +107,21 @@ pub enum ClientEvent {
         id: RequestId,
         position: LogPosition,
     },
+    /// A read or an open that the client answered from its leases. Its time is that at which the client read
+    /// its clock. The position of `completion` is saved, and precedes no grant that the result is derived from.
+    CachedRead {
+        id: RequestId,
+        call: Box<Call>,
+        completion: Box<Completion>,
+    },
+    /// The application closes the handle that the `CachedRead` of `id` has opened.
+    CachedClose {
+        id: RequestId,
+    },
 }
+
+/// The handle of [`EntryLabel::InodePinned`].
+pub const PIN_HANDLE: RequestId = RequestId { client: crate::PIN_CLIENT, sequence: Sequence(0) };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Completion {
@@ -327,7 +341,7 @@ pub enum EntryLabel {
     IdsSkipped(u64),
     /// Changes nothing. Every replica keeps a snapshot of its state here, for a backup.
     BackupCut,
-    /// Opens the inode as handle 0 of [`PIN_CLIENT`](crate::PIN_CLIENT), until its `HandleReclaimed`.
+    /// Opens the inode with [`PIN_HANDLE`], until its `HandleReclaimed`.
     InodePinned(InodeId),
 }
 

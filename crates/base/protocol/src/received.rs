@@ -70,6 +70,13 @@ pub enum Received {
         term: Term,
         lsn: Lsn,
     },
+    /// A request that a [`Sent::LeaseGrant`](crate::Sent::LeaseGrant) with these values may follow.
+    LeaseRequest {
+        holder: crate::HolderId,
+        sent_at: crate::Timestamp,
+        /// Present if it also stands for a `Read`.
+        read: Option<RequestId>,
+    },
 }
 
 impl Received {
@@ -78,7 +85,11 @@ impl Received {
         let operation = &request.call.operation;
         let observes_nothing =
             matches!(operation, Operation::Fsync { .. } | Operation::Unwatch { .. });
-        (!operation.is_mutation() && !observes_nothing).then_some(Self::Read(request.id))
+        let read = (!operation.is_mutation() && !observes_nothing).then_some(request.id);
+        if let crate::ReplyMode::Leased(lease) = &request.mode {
+            return Some(Self::LeaseRequest { holder: lease.holder, sent_at: lease.sent_at, read });
+        }
+        read.map(Self::Read)
     }
 
     pub fn from_peer_message(sender: ReplicaId, message: &PeerMessage) -> Option<Self> {

@@ -104,7 +104,7 @@ pub enum Sent {
     /// `position` is at or after the mutation's entry.
     LeaseGrant {
         holder: crate::HolderId,
-        request: RequestId,
+        sent_at: crate::Timestamp,
         position: LogPosition,
     },
     LeaseRecall {
@@ -160,8 +160,8 @@ impl Sent {
                 Self::Notice { client: batch.client, position: position.unwrap_or_default() }
             }
             ServerMessage::LeaseGrant(grant) => {
-                let crate::LeaseGrant { holder, request, position, .. } = **grant;
-                Self::LeaseGrant { holder, request, position }
+                let crate::LeaseGrant { holder, sent_at, position, .. } = **grant;
+                Self::LeaseGrant { holder, sent_at, position }
             }
             ServerMessage::LeaseRecall(recall) => Self::LeaseRecall { holder: recall.holder },
             ServerMessage::Leader(_)

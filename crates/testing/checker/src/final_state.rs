@@ -112,6 +112,7 @@ pub(crate) fn check_final_state(
     let mut findings = Findings::default();
     if logs.iter().all(LogStatus::is_complete) {
         let parts = workers.map_items(&mut shards, |shard| {
+            shard.executor.check_pins(end.undisturbed_since, end.load_end);
             let ShardEnd { members, max_reply_count, .. } = end.get_shard(shard);
             Some(shard.check_final_state(members.as_ref()?.iter().copied(), *max_reply_count))
         });

@@ -265,6 +265,16 @@ impl EventVisitor for TimedDecoder<'_> {
     }
 
     #[inline]
+    fn visit_cached_read(&mut self, id: RequestId, call: Call, completion: Completion) {
+        let Self(decoder, time) = self;
+        match &mut decoder.dispatcher {
+            Some(dispatcher) => dispatcher.add_cached_read(*time, id, call, completion),
+            None => decoder.reject_event(*time),
+        }
+        decoder.count_record(*time);
+    }
+
+    #[inline]
     fn visit_server_event(&mut self, event: ServerEvent) {
         let Self(decoder, time) = self;
         let Some((replica, audit)) = decoder.replica.zip(decoder.audit.as_mut()) else {

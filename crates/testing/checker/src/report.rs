@@ -297,6 +297,9 @@ pub struct OperationCounts {
     pub completed: u64,
     /// Operations whose definite outcome was compared with the model.
     pub checked: u64,
+    /// Those of `completed` that a client answered from its leases. They have no part in any latency.
+    #[serde(default)]
+    pub cached: u64,
     pub lost: u64,
     /// Those of `lost` that had a provisional reply.
     pub provisional_lost: u64,
@@ -315,9 +318,24 @@ pub struct OperationCounts {
 }
 
 impl OperationCounts {
+    pub(crate) fn add_cached_results(
+        &mut self,
+        kind: OperationKind,
+        errno: Option<Errno>,
+        count: u64,
+    ) {
+        self.invoked += count;
+        self.completed += count;
+        self.cached += count;
+        if let Some(errno) = errno {
+            *self.errnos.entry(kind).or_default().entry(errno).or_default() += count;
+        }
+    }
+
     pub(crate) fn add_counts(&mut self, other: &Self) {
         self.invoked += other.invoked;
         self.completed += other.completed;
+        self.cached += other.cached;
         self.lost += other.lost;
         self.provisional_lost += other.provisional_lost;
         self.timed_out += other.timed_out;

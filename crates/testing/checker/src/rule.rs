@@ -99,6 +99,9 @@ pub enum Rule {
     WrongControl,
     WrongStoreSize,
     BrokenLimit,
+    StaleCachedRead,
+    EarlyLeaseGrant,
+    OpenFileDeleted,
 }
 
 impl Rule {
@@ -128,17 +131,18 @@ impl Rule {
             | EarlyNotice
             | EarlyTransactionMessage
             | UnsavedPosition
+            | EarlyLeaseGrant
             | ClientOrder => Promise::Dependency,
             InconsistentOutcome | ForgottenPrepare | InDoubtConflict | MissingParticipant
             | WrongRetirement => Promise::Atomicity,
             UnreachableState | InvalidTrace | WrongDiskRead => Promise::Reachability,
             OutputWhileFrozen | IgnoredFreeze => Promise::Barrier,
-            WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice | NoticeOrder
-            | HiddenGap | UnconfirmedRead | WrongPath | InconsistentSnapshot
-            | InconsistentBackup => Promise::Linearizability,
+            WrongResult | StaleRead | StaleCachedRead | RealTimeOrder | WrongNotice
+            | SkippedNotice | NoticeOrder | HiddenGap | UnconfirmedRead | WrongPath
+            | InconsistentSnapshot | InconsistentBackup => Promise::Linearizability,
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
             EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
-            TreeShape | LinkCount => Promise::Namespace,
+            TreeShape | LinkCount | OpenFileDeleted => Promise::Namespace,
             ScenarioResult => Promise::Linearizability,
             ScenarioTimeout | Hang | BrokenLimit => Promise::Liveness,
             UnexplainedTimeout | NoResult | NotIdle | UnjustifiedLoss | UnjustifiedEviction
@@ -165,6 +169,7 @@ impl Rule {
                 | EarlyNotice
                 | EarlyTransactionMessage
                 | EarlyGrant
+                | EarlyLeaseGrant
                 | UnflushedClaim
                 | UnconfirmedRead
         )

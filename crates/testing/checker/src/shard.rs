@@ -16,7 +16,9 @@ use crate::audit::{
     ResolutionReport, RetirementAudit, RetirementEvent, SentFacts, ShardEvent, TransactionAudit,
 };
 use crate::cluster::Horizon;
-use crate::execution::{Executor, ReadBatch, SnapshotAudit, TransactionMessage, WatchTransition};
+use crate::execution::{
+    CachedReadBatch, Executor, ReadBatch, SnapshotAudit, TransactionMessage, WatchTransition,
+};
 use crate::merge::{Batch, merge_with_prefetch};
 use crate::model::ShardState;
 use crate::request::{ProvisionalResult, Request};
@@ -30,6 +32,9 @@ use crate::{Actor, Config, Progress, Rule, Step};
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ShardInput {
     Reads(Box<ReadBatch>),
+    CachedReads(Box<CachedReadBatch>),
+    CachedOpen(RequestId, InodeId),
+    CachedClose(RequestId, InodeId),
     /// With the replies that arrived in the same window.
     Mutation(Box<Request>),
     // The later events of a mutation.
@@ -198,6 +203,11 @@ impl ShardChecker {
     fn handle_input(&mut self, time: Timestamp, input: ShardInput) {
         match input {
             ShardInput::Reads(batch) => self.executor.add_reads(*batch),
+            ShardInput::CachedReads(batch) => self.executor.cached_reads.add_batch(*batch),
+            ShardInput::CachedOpen(id, inode) => self.executor.open_files.add_open(time, id, inode),
+            ShardInput::CachedClose(id, inode) => {
+                self.executor.open_files.add_close(time, id, inode)
+            }
             ShardInput::Mutation(request) => self.executor.add_mutation(request),
             ShardInput::Provisional(id, result) => self.executor.add_provisional_result(id, result),
             ShardInput::Completed(id, completion) => {
@@ -222,6 +232,7 @@ impl ShardChecker {
             ShardInput::Action(replica, ActionKind::ForceStart) => {
                 self.forced_starts.add_forced_start(replica);
                 self.log.allow_abandonment();
+                self.executor.open_files.add_forced_start(time);
             }
             ShardInput::Action(replica, action) => {
                 self.executor.sessions.add_action(time, replica, action)

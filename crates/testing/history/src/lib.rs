@@ -25,4 +25,4 @@ pub use stream::{
     HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamFollower, StreamReader,
     StreamWriter, expand_event,
 };
-pub use visitor::{EventVisitor, take_value};
+pub use visitor::{EventVisitor, encode_cached_read, take_value};

@@ -14,6 +14,7 @@ const CLIENT: u8 = 0;
 const SERVER: u8 = 1;
 const INVOKED: u8 = 0;
 const COMPLETED: u8 = 2;
+const CACHED_READ: u8 = 21;
 
 /// Removes one value from the start of `input`.
 #[inline(always)]
@@ -21,6 +22,17 @@ pub fn take_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
     let value;
     (value, *input) = codec::decode_prefix(input).ok()?;
     Some(value)
+}
+
+/// Appends the encoding of an [`Event`] with a [`ClientEvent::CachedRead`], without its allocations.
+#[inline]
+pub fn encode_cached_read(
+    id: RequestId,
+    call: &Call,
+    completion: &Completion,
+    output: &mut Vec<u8>,
+) {
+    codec::encode_into(&(CLIENT, CACHED_READ, id, call, completion), output);
 }
 
 /// Each event is passed to exactly one method.
@@ -36,6 +48,9 @@ pub trait EventVisitor {
 
     /// For [`ClientEvent::Completed`].
     fn visit_completion(&mut self, id: RequestId, completion: Completion);
+
+    /// For [`ClientEvent::CachedRead`].
+    fn visit_cached_read(&mut self, id: RequestId, call: Call, completion: Completion);
 
     fn visit_server_event(&mut self, event: ServerEvent);
 
@@ -54,6 +69,10 @@ pub trait EventVisitor {
                 *input = &input[2..];
                 self.visit_completion(take_value(input)?, take_value(input)?)
             }
+            [CLIENT, CACHED_READ, ..] => {
+                *input = &input[2..];
+                self.visit_cached_read(take_value(input)?, take_value(input)?, take_value(input)?)
+            }
             [SERVER, ..] => {
                 *input = &input[1..];
                 self.visit_server_event(take_value(input)?)
@@ -71,6 +90,9 @@ pub trait EventVisitor {
             }
             Event::Client(ClientEvent::Completed { id, completion }) => {
                 self.visit_completion(id, completion)
+            }
+            Event::Client(ClientEvent::CachedRead { id, call, completion }) => {
+                self.visit_cached_read(id, *call, *completion)
             }
             Event::Server(event) => self.visit_server_event(event),
             event => self.visit_other_event(event),

@@ -110,8 +110,8 @@ pub(super) fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -
             (Some(to_peer(replica, to)), format!("a request to record term {term} and {position}"))
         }
         Sent::Fetch { to, request } => (Some(Actor::Shard(to)), format!("a fetch for {request}")),
-        Sent::LeaseGrant { request, position, .. } => {
-            (Some(Actor::Client(request.client)), format!("a lease grant at {position}"))
+        Sent::LeaseGrant { holder, position, .. } => {
+            (None, format!("a lease grant at {position} to the holder {holder}"))
         }
         Sent::LeaseRecall { .. } => (None, "a lease recall".into()),
         Sent::Refusal => (None, "a refusal".into()),
@@ -127,6 +127,7 @@ fn select_rule(sent: Sent, is_read: bool) -> Rule {
         Sent::Reply { class: ReplyClass::IdGrant, .. } => Rule::EarlyGrant,
         Sent::Reply { .. } => Rule::EarlyResult,
         Sent::Notice { .. } => Rule::EarlyNotice,
+        Sent::LeaseGrant { .. } => Rule::EarlyLeaseGrant,
         _ => Rule::EarlyTransactionMessage,
     }
 }

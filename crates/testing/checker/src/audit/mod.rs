@@ -6,6 +6,7 @@ mod facts;
 mod flushed_log;
 mod forced_starts;
 mod freezes;
+mod lease_requests;
 mod log;
 mod membership;
 mod messages;

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use super::DiskAudit;
 use super::elections::Elections;
+use super::lease_requests::LeaseRequests;
 use super::membership::{
     find_change_error, find_quorum_value, find_replica_value, get_quorum_size, is_witness_index,
     list_new_voters,
@@ -85,6 +86,7 @@ pub(crate) struct Process {
     counts_excluded_members: bool,
     pub(super) unreported_forced_term: Option<Term>,
     read_rounds: ReadRounds,
+    lease_requests: LeaseRequests,
     /// Those to mutations, the latest first.
     provisional_replies: VecDeque<(ClientId, LogPosition)>,
 }
@@ -135,6 +137,14 @@ impl OutputAudit {
             Received::Read(id) => self.process.read_rounds.receive_read(time, ReadId::Request(id)),
             Received::StripeRead { stripe, snapshot } => {
                 self.process.read_rounds.receive_read(time, ReadId::Stripe(stripe, snapshot))
+            }
+            Received::LeaseRequest { holder, sent_at, read: Some(id) } => {
+                let Process { lease_requests, read_rounds, .. } = &mut self.process;
+                read_rounds.receive_read(time, ReadId::Request(id));
+                lease_requests.add_read(holder, sent_at, read_rounds)
+            }
+            Received::LeaseRequest { holder, sent_at, read: None } => {
+                self.process.lease_requests.add_mutation(holder, sent_at)
             }
             Received::Vote { nonce, .. } if self.process.nonces.is_retired(nonce) => {}
             Received::Acknowledgement { from, nonce, term, lsn, read_round } => {
@@ -578,6 +588,15 @@ impl OutputAudit {
                 answers_read = self.check_read_round(time, ReadId::Request(id), findings);
                 position
             }
+            Sent::LeaseGrant { holder, sent_at, position } => {
+                let confirmed = self.confirm_read_rounds();
+                if !self.process.lease_requests.is_confirmed(holder, sent_at, confirmed) {
+                    let reason = "although no quorum has confirmed its leadership since the \
+                                  request arrived";
+                    self.report_message(Rule::EarlyLeaseGrant, time, sent, reason, findings);
+                }
+                position
+            }
             Sent::StripeContents { stripe, snapshot, position } => {
                 self.check_read_round(time, ReadId::Stripe(stripe, snapshot), findings);
                 position
@@ -586,7 +605,6 @@ impl OutputAudit {
             | Sent::PreparesResolvedFor { position, .. }
             | Sent::Facts { position }
             | Sent::Notice { position, .. }
-            | Sent::LeaseGrant { position, .. }
             | Sent::Vote { position, .. }
             | Sent::Decision { position, .. }
             | Sent::ResolvedBelow { position } => position,

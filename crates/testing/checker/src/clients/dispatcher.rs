@@ -4,13 +4,14 @@
 //! which its lane knows it. A read stays in its slot until it completes. A mutation goes straight into the
 //! batch of its shard, where the later events of the same window complete it.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use flushline_history::{ClientEvent, Completion};
 use flushline_protocol::{
     Call, ClientId, Credentials, Durability, FileTime, InodeId, LogPosition, Lsn, Operation,
-    OperationKind, RequestId, ShardId, Success, Timestamp,
+    OperationKind, RequestId, Sequence, ShardId, Success, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -20,9 +21,12 @@ use super::operation::Moment;
 use super::paths::PathAudit;
 use super::pending_reads::PendingReadCounts;
 use super::stripes::iterate_hidden_stripes;
-use crate::execution::{ReadBatch, WatchTransition};
+use crate::Rule;
+use crate::execution::{CachedReadCollector, ReadBatch, WatchTransition};
 use crate::merge::{Batch, take_batch};
-use crate::request::{HistoryVersion, ProvisionalResult, Request, is_placeholder};
+use crate::request::{
+    HistoryVersion, ProvisionalResult, Request, get_reply_position, is_placeholder,
+};
 use crate::shard::ShardInput;
 
 /// Fills a slot without a pending read.
@@ -39,6 +43,17 @@ pub(super) struct ShardOutbox {
     pending_reads: PendingReadCounts,
     /// The highest LSN in a saved reply.
     saved_lsn: Lsn,
+    /// The latest position in a saved reply. After a forced start, its LSN may be below `saved_lsn`.
+    saved_position: LogPosition,
+    cached_reads: CachedReadCollector,
+}
+
+impl ShardOutbox {
+    #[inline]
+    fn add_saved_position(&mut self, position: LogPosition) {
+        self.saved_lsn = self.saved_lsn.max(position.lsn);
+        self.saved_position = self.saved_position.max(position);
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -75,6 +90,8 @@ pub(crate) struct Dispatcher {
     /// Those of the reads of all stripes that are about to complete.
     pub(super) stripe_positions: FxHashMap<RequestId, Vec<LogPosition>>,
     paths: PathAudit,
+    /// The inode of each handle that a client has opened from its cache, and not closed.
+    cached_opens: BTreeMap<RequestId, InodeId>,
     outboxes: Outboxes,
     lane_batch: LaneBatch,
 }
@@ -138,8 +155,53 @@ impl Dispatcher {
             completion
         {
             self.send_to_lane(time, ClientInput::IdsGranted { shard, first, count });
+        } else if matches!(completion, Completion::Evicted) {
+            self.close_cached_opens(time, id.client);
         }
         self.complete_call(time, id, slot, completion);
+    }
+
+    /// A cached read takes no slot, and no lane sees it.
+    #[inline]
+    pub fn add_cached_read(
+        &mut self,
+        time: Timestamp,
+        id: RequestId,
+        call: Call,
+        completion: Completion,
+    ) {
+        self.event_count += 1;
+        let Some(position) = get_reply_position(&completion) else {
+            return self.lane_batch.findings.report_unmatched(id);
+        };
+        let shard = call.operation.origin_shard();
+        match (&call.operation, &completion) {
+            (&Operation::Open { inode, .. }, Completion::Finished { result: Ok(_), .. }) => {
+                self.cached_opens.insert(id, inode);
+                self.route_input(time, shard, ShardInput::CachedOpen(id, inode));
+            }
+            (Operation::Open { .. }, _) => {}
+            (operation, _) if operation.is_mutation() => {
+                let request = Request::new(self.version, id, call, time);
+                let (step, reason) = (request.explain_invocation(), "returns from the cache");
+                let findings = &mut self.lane_batch.findings;
+                return findings.report_step(Rule::EarlyReply, shard, step, reason, []);
+            }
+            _ => {}
+        }
+        let (moment, outbox) = (self.get_moment(time), self.outboxes.get_mut(shard));
+        outbox.add_saved_position(position);
+        self.paths.add_cached_step(moment, id, (&call, &completion), outbox.saved_lsn);
+        let instant = (time, outbox.saved_position);
+        outbox.cached_reads.add_read(instant, self.version, id, call, completion);
+    }
+
+    /// The handles of `client` have ended with its session.
+    fn close_cached_opens(&mut self, time: Timestamp, client: ClientId) {
+        let [first, last] = [0, u64::MAX].map(|it| RequestId { client, sequence: Sequence(it) });
+        for (id, inode) in Vec::from_iter(self.cached_opens.extract_if(first..=last, |_, _| true)) {
+            self.route_input(time, inode.shard(), ShardInput::CachedClose(id, inode));
+        }
     }
 
     /// `event` is neither an invocation nor a completion.
@@ -168,11 +230,15 @@ impl Dispatcher {
         self.window_number += 1;
         let (discarded, outboxes) =
             self.outboxes.0.split_last_mut().expect("`new` adds one outbox");
-        (discarded.reads, discarded.inputs) = Default::default();
+        (discarded.reads, discarded.inputs, discarded.cached_reads) = Default::default();
         for (outbox, shard) in outboxes.iter_mut().zip((0..).map(ShardId)) {
             outbox.reads.earliest_pending = outbox.pending_reads.get_earliest_invocation();
             if !outbox.reads.is_empty() {
                 let reads = ShardInput::Reads(outbox.reads.take_reads().into());
+                shard_batches.push((shard, vec![(Timestamp(0), reads)]));
+            }
+            if let Some(batch) = outbox.cached_reads.take_batch(&mut self.lane_batch.counts) {
+                let reads = ShardInput::CachedReads(batch.into());
                 shard_batches.push((shard, vec![(Timestamp(0), reads)]));
             }
             shard_batches.push((shard, take_batch(&mut outbox.inputs)));
@@ -371,7 +437,7 @@ impl Dispatcher {
         self.send_to_lane(time, ClientInput::Completed(slot, summary));
         let shard = self.calls[slot.to_index()].shard;
         let outbox = self.get_outbox(shard);
-        outbox.saved_lsn = outbox.saved_lsn.max(summary.get_position().unwrap_or_default().lsn);
+        outbox.add_saved_position(summary.get_position().unwrap_or_default());
         shard
     }
 
@@ -430,6 +496,7 @@ impl Dispatcher {
 
     fn remove_client(&mut self, time: Timestamp, client: ClientId) {
         self.paths.remove_client(client);
+        self.close_cached_opens(time, client);
         let mut calls = Vec::from_iter(self.slots.extract_if(|id, _| id.client == client));
         calls.sort_unstable_by_key(|call| call.0);
         for (id, slot) in calls {
@@ -533,12 +600,21 @@ impl Dispatcher {
             ClientEvent::StripesRead { id, positions } => {
                 _ = self.stripe_positions.insert(id, positions)
             }
+            ClientEvent::CachedClose { id } => {
+                let counts = &mut self.lane_batch.counts;
+                counts.add_cached_results(OperationKind::Close, None, 1);
+                *counts.by_kind.entry(OperationKind::Close).or_default() += 1;
+                if let Some(inode) = self.cached_opens.remove(&id) {
+                    self.route_input(time, inode.shard(), ShardInput::CachedClose(id, inode));
+                }
+            }
             ClientEvent::SessionOpened(_) => self.version = HistoryVersion::Second,
             ClientEvent::SessionStarted(_) => self.version = HistoryVersion::Third,
             ClientEvent::SessionCreated(_) => self.version = HistoryVersion::Current,
             ClientEvent::Invoked { .. }
             | ClientEvent::Provisional { .. }
             | ClientEvent::Completed { .. }
+            | ClientEvent::CachedRead { .. }
             | ClientEvent::Saved { .. }
             | ClientEvent::IdAssigned { .. } => unreachable!("other methods handle these"),
         }

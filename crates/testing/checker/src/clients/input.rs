@@ -169,5 +169,7 @@ pub(crate) struct LaneBatch {
     pub inputs: Batch<ClientInput>,
     /// Those that have not invoked an operation before.
     pub new_clients: Vec<ClientId>,
+    /// Of the cached results.
+    pub counts: crate::OperationCounts,
     pub findings: Findings,
 }

@@ -107,6 +107,7 @@ impl Lanes {
         });
         self.client_lanes.extend(batch.new_clients.iter().map(|&client| (client, index)));
         self.groups[index.0].outputs.findings.merge_findings(batch.findings);
+        self.groups[index.0].outputs.counts.add_counts(&batch.counts);
         self.get_lane(index).add_inputs(batch.new_clients.len(), batch.inputs);
         self.new_clients.extend(batch.new_clients);
     }

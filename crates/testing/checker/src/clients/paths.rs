@@ -70,6 +70,19 @@ impl PathAudit {
         }
     }
 
+    /// Like an invocation and its completion at once.
+    #[inline]
+    pub fn add_cached_step(
+        &mut self,
+        now: Moment,
+        id: RequestId,
+        (call, completion): (&Call, &Completion),
+        saved: Lsn,
+    ) {
+        self.add_invocation(now, id, call, saved);
+        self.add_completion(now, id, completion);
+    }
+
     pub fn remove_client(&mut self, client: ClientId) {
         self.0.remove(&client);
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use flushline_history::{Completion, EntryLabel};
 use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
-    Call, ClientId, InodeId, LogPosition, Lsn, Operation, ReplicaId, RequestId, Timestamp,
-    TransactionId,
+    Call, ClientId, InodeId, LogPosition, Lsn, Operation, PIN_HANDLE, ReplicaId, RequestId,
+    Timestamp, TransactionId,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -18,9 +18,11 @@ use super::executions::Execution;
 use super::mutations::dependencies::DependencyAudit;
 use super::mutations::{Mutations, check_mutation};
 use super::notices::NoticeAudit;
+use super::open_files::OpenFileAudit;
 use super::reads::Reads;
 use super::reads::batch::ReadBatch;
 use super::reads::bounds::LowerBound;
+use super::reads::cached::CachedReads;
 use super::reads::own_writes::OwnWriteAudit;
 use super::reads::snapshots::StripeOutbox;
 use super::reads::versions::Versions;
@@ -35,6 +37,7 @@ use super::verdicts::Verdicts;
 use crate::Rule;
 use crate::audit::{Entry, SentFacts};
 use crate::cluster::Horizon;
+use crate::describe::describe_inode;
 use crate::model::{Effect, Footprint, PREFETCH_CALL_COUNT, ShardState, evaluate_call};
 use crate::partition::END_OF_TIME;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};
@@ -52,6 +55,8 @@ pub(crate) struct Executor {
     pub dependencies: DependencyAudit,
     pub notices: NoticeAudit,
     pub sessions: SessionAudit,
+    pub cached_reads: CachedReads,
+    pub open_files: OpenFileAudit,
     pub cuts: Cuts,
     pub stripes: StripeOutbox,
     /// By the LSN at which they were read.
@@ -81,6 +86,8 @@ impl Executor {
             dependencies: DependencyAudit::default(),
             notices: NoticeAudit::new(spill.clone(), clock_uncertainty),
             sessions: SessionAudit::default(),
+            cached_reads: CachedReads::default(),
+            open_files: OpenFileAudit::new(clock_uncertainty),
             cuts: Cuts::default(),
             facts: BTreeMap::new(),
             mutations: Mutations::new(spill.clone()),
@@ -106,6 +113,8 @@ impl Executor {
     pub fn truncate_log(&mut self, time: Timestamp, end: LogPosition) {
         self.queue_reads_before(time);
         self.reads.move_reads(end, |position| self.log.has_position(position));
+        let last = self.log.entries.back().map_or(self.log.executed, |entry| entry.position);
+        self.cached_reads.abandon_entries(end, last);
         let abandoned = self.log.truncate_entries(end);
         move_items(&mut self.facts, end.lsn);
         self.notices.move_observations(end.lsn);
@@ -213,6 +222,7 @@ impl Executor {
     /// Call it after the last input of each window. It sets how far the model may advance.
     pub fn end_inputs(&mut self, horizon @ Horizon { now, .. }: Horizon) {
         self.queue_window_reads(now);
+        self.check_open_files(now);
         let EntryQueue { entries, executed, limit, .. } = &mut self.log;
         if now == END_OF_TIME {
             return *limit = Lsn(u64::MAX);
@@ -224,6 +234,12 @@ impl Executor {
             let spanning = self.lookahead.transactions.values().map(|it| it.request_id);
             entries.iter().filter_map(to_named_mutation).chain(spanning).collect()
         });
+    }
+
+    /// Every open and close before `now` must be known.
+    fn check_open_files(&mut self, now: Timestamp) {
+        let executed_until = self.log.entries.front().map_or(now, |entry| entry.time);
+        self.open_files.check_deletions([now, executed_until], &self.sessions, &mut self.verdicts);
     }
 
     /// Executes until an entry has to wait for records or for another shard.
@@ -352,6 +368,7 @@ impl Executor {
             EntryLabel::HandleReclaimed { inode, client, handle: sequence } => {
                 self.reclaim_handle(entry, inode, RequestId { client, sequence }, footprint);
             }
+            EntryLabel::InodePinned(inode) => self.pin_inode(entry, inode, footprint),
             EntryLabel::BackupCut => {
                 let open_prepares = self.prepares.values().map(OpenPrepare::get_lsn).collect();
                 self.model.state.index_names(&Workers::default());
@@ -363,7 +380,7 @@ impl Executor {
                     .report_mismatch(self.sessions.release_client(&entry, term_start, client));
             }
             EntryLabel::IdsSkipped(count) => self.model.state.next_number += count,
-            EntryLabel::Internal | EntryLabel::Decided { .. } | EntryLabel::InodePinned(_) => {}
+            EntryLabel::Internal | EntryLabel::Decided { .. } => {}
         }
     }
 
@@ -410,6 +427,18 @@ impl Executor {
         })
     }
 
+    fn pin_inode(&mut self, entry: Entry, inode: InodeId, footprint: &mut Footprint) {
+        let request = build_pin(&entry, inode);
+        let result = evaluate_call(&[&self.model.state], &request, footprint);
+        if matches!(result, Ok(Ok(_))) && self.open_files.pins.insert(inode, entry.time).is_none() {
+            return self.apply_footprint(entry, None, request, footprint);
+        }
+        let message =
+            format!("{} was pinned, but it has a pin or does not exist", describe_inode(inode));
+        let mismatch = Mismatch { rule: Rule::LinkCount, message, evidence: vec![entry.to_step()] };
+        self.verdicts.stop_on_error::<()>(Err(mismatch));
+    }
+
     fn reclaim_handle(
         &mut self,
         entry: Entry,
@@ -419,7 +448,11 @@ impl Executor {
     ) {
         let request = build_reclaim(&entry, inode, id);
         let result = evaluate_call(&[&self.model.state], &request, footprint);
-        if matches!(result, Ok(Ok(_))) && self.sessions.evicted_clients.contains_key(&id.client) {
+        let may_close = match id {
+            PIN_HANDLE => self.open_files.pins.remove(&inode).is_some(),
+            _ => self.sessions.evicted_clients.contains_key(&id.client),
+        };
+        if matches!(result, Ok(Ok(_))) && may_close {
             return self.apply_footprint(entry, None, request, footprint);
         }
         let message = format!("handle {id} was reclaimed, but no evicted client held it");
@@ -440,12 +473,13 @@ impl Executor {
         let (prepare_lsn, mut writes) =
             (prepare.as_ref().map(|it| it.position.lsn), SmallVec::new());
         model.deleted_inodes.add_deletions(&footprint.effects, &model.state);
+        self.open_files.add_effects(&entry, &footprint.effects);
         for effect in &footprint.effects {
             match *effect {
                 Effect::SetEntry { parent, ref name, child } => {
                     self.notices.add_change(position, prepare_lsn, &request, parent, name, child)
                 }
-                Effect::SetHandle { handle, is_open, .. } => {
+                Effect::SetHandle { handle, is_open, .. } if handle != PIN_HANDLE => {
                     self.sessions.update_handles(handle.client, is_open)
                 }
                 _ => {}
@@ -504,9 +538,25 @@ impl Executor {
         self.sessions.find_abandoned_owner(self.log.find_term_start(self.log.executed.lsn).1, end)
     }
 
+    /// Reports a pin that the shard should have closed by `end`. No fault has acted since `undisturbed_since`.
+    pub fn check_pins(&mut self, undisturbed_since: Timestamp, end: Timestamp) {
+        let (_, term_start) = self.log.find_term_start(self.log.executed.lsn);
+        let start = term_start.max(undisturbed_since);
+        if let Some((inode, time)) = self.open_files.find_abandoned_pin(start, end) {
+            let shard = self.model.state.shard;
+            let text = format!("keeps the pin of {}", describe_inode(inode));
+            let [pin, step] = [(time, "pins it".into()), (end, text)]
+                .map(|(time, text)| crate::Step::new(time, crate::Actor::Shard(shard), text));
+            let reason = "although every holder has answered or long been silent";
+            self.verdicts.findings.report_step(Rule::NotIdle, shard, step, reason, [pin]);
+        }
+    }
+
     /// Reports the acknowledged operations that the whole log did not account for.
     pub fn check_remainder(&mut self) {
         self.mutations.check_remainder(&mut self.verdicts);
+        self.cached_reads.check_remainder(&mut self.verdicts);
+        self.check_open_files(END_OF_TIME);
         for request in self.reads.take_queued() {
             self.verdicts.report_unsaved_read(&request);
         }
@@ -528,6 +578,7 @@ impl Executor {
         self.model.executions.end_window(&Workers::default());
         self.conflicts = ConflictAudit::new(self.spill_timer.context.clone());
         drop(self.reads.take_queued());
+        drop(self.cached_reads.take_queued());
         self.model.versions = Versions::new(self.spill_timer.context.clone());
     }
 }
@@ -557,4 +608,11 @@ pub(super) fn build_reclaim(entry: &Entry, inode: InodeId, id: RequestId) -> Box
     let operation = Operation::Close { inode, handle: id.sequence };
     let call = Call { caller: Default::default(), time: Default::default(), operation };
     Request::new(Default::default(), id, call, entry.time).into()
+}
+
+/// A pin is an open by the shard itself.
+pub(super) fn build_pin(entry: &Entry, inode: InodeId) -> Box<Request> {
+    let operation = Operation::Open { inode, access: 0 };
+    let call = Call { caller: Default::default(), time: Default::default(), operation };
+    Request::new(Default::default(), PIN_HANDLE, call, entry.time).into()
 }

@@ -18,6 +18,9 @@ use crate::request::HistoryVersion;
 const TIMEOUT_TOLERANCE: Duration = Duration::from_secs(2);
 
 const MAX_RECLAIM_DELAY: Duration = Duration::from_secs(10);
+/// A shard has reclaimed the handles of a client that has been silent for this long.
+pub(super) const MAX_SILENT_HANDLE_AGE: Duration =
+    Duration::from_secs(SESSION_TIMEOUT.as_secs() * 3 / 2 + MAX_RECLAIM_DELAY.as_secs());
 
 #[derive(Default)]
 struct HandleOwner {
@@ -143,7 +146,7 @@ impl SessionAudit {
         let is_abandoned = |client: &ClientId| {
             let eviction = self.evicted_clients.get(client).map(|&time| time.max(start));
             let arrival = self.latest_arrivals.get(client).map_or(start, |&time| time.max(start));
-            eviction.unwrap_or(arrival + SESSION_TIMEOUT * 3 / 2) + MAX_RECLAIM_DELAY < end
+            eviction.map_or(arrival + MAX_SILENT_HANDLE_AGE, |time| time + MAX_RECLAIM_DELAY) < end
         };
         self.owners.keys().copied().filter(is_abandoned).min()
     }

@@ -61,7 +61,12 @@ impl Verdicts {
     }
 
     pub(super) fn count_operation(&mut self, request: &Request) {
-        *self.get_kind_count(request.call.operation.kind() as usize) += 1;
+        self.count_operations(request.call.operation.kind(), 1);
+    }
+
+    #[inline]
+    pub(super) fn count_operations(&mut self, kind: OperationKind, count: u64) {
+        *self.get_kind_count(kind as usize) += count;
     }
 
     #[inline]

@@ -20,20 +20,20 @@ use crate::request::Request;
 use crate::workers::Workers;
 
 /// The results for one chunk. They are merged in the order of the chunks, whichever thread had it.
-struct ChunkResults {
-    verdicts: Verdicts,
+pub(super) struct ChunkResults {
+    pub verdicts: Verdicts,
     stripes: StripeOutbox,
     /// Of the reads after an open prepare, which may conflict with its transaction.
-    accesses: AccessResults,
+    pub accesses: AccessResults,
     /// The reads that follow a provisional mutation of their client which has yet to execute.
-    overtaking_reads: Vec<(Box<Request>, Vec<Object>)>,
+    pub overtaking_reads: Vec<(Box<Request>, Vec<Object>)>,
 }
 
-struct ReadChecker<'a> {
-    executor: &'a Executor,
+pub(super) struct ReadChecker<'a> {
+    pub executor: &'a Executor,
     /// The highest LSN whose state the model has or had.
-    end: Lsn,
-    first_open_prepare: Option<Lsn>,
+    pub end: Lsn,
+    pub first_open_prepare: Option<Lsn>,
 }
 
 impl Executor {
@@ -41,12 +41,14 @@ impl Executor {
     pub(in crate::execution) fn check_reads(&mut self, workers: &Workers) {
         let Some(end) = self.log.get_last_state() else { return };
         let mut chunks = std::mem::take(&mut self.reads.queued);
+        let mut cached = self.cached_reads.take_queued();
         let first_open_prepare = self.conflicts.get_first_open_prepare();
         let checker = ReadChecker { executor: self, end, first_open_prepare };
         let mut ready = Vec::from_iter(chunks.iter_mut().filter(|chunk| chunk.min_lsn <= end));
-        for results in workers.map_items(&mut ready, |chunk| checker.check_chunk(chunk)) {
-            self.merge_results(results);
-        }
+        let results = workers.map_items(&mut ready, |chunk| checker.check_chunk(chunk));
+        let cached_results = workers.map_items(&mut cached, |it| checker.check_cached_reads(it));
+        results.into_iter().chain(cached_results).for_each(|results| self.merge_results(results));
+        self.cached_reads.keep_unchecked(cached);
         chunks.retain(|chunk| !chunk.requests.is_empty());
         self.reads.queued = chunks;
         self.conflicts.end_window();
@@ -65,14 +67,18 @@ impl Executor {
 }
 
 impl ReadChecker<'_> {
-    /// Leaves in `chunk` the reads after `end`.
-    fn check_chunk(&self, chunk: &mut ReadChunk) -> ChunkResults {
-        let mut results = ChunkResults {
+    pub(super) fn build_results(&self) -> ChunkResults {
+        ChunkResults {
             verdicts: self.executor.verdicts.to_empty(),
             stripes: StripeOutbox { shard: self.executor.stripes.shard, events: Vec::new() },
             accesses: AccessResults::default(),
             overtaking_reads: Vec::new(),
-        };
+        }
+    }
+
+    /// Leaves in `chunk` the reads after `end`.
+    fn check_chunk(&self, chunk: &mut ReadChunk) -> ChunkResults {
+        let mut results = self.build_results();
         let mut footprint = Footprint::default();
         chunk.min_lsn = Lsn(u64::MAX);
         for requests in chunk.requests.chunks(PREFETCH_CALL_COUNT) {
@@ -126,7 +132,7 @@ impl ReadChecker<'_> {
 }
 
 /// Returns the outcome of `request` on `state`, if its replies agree with that.
-fn check_result(
+pub(super) fn check_result(
     state: &PastState,
     request: &Request,
     footprint: &mut Footprint,
@@ -147,7 +153,7 @@ fn check_result(
 
 /// Searches the transactions that were in doubt at `access` and are resolved now for one that writes what
 /// `request` read.
-fn find_resolved_conflict(
+pub(super) fn find_resolved_conflict(
     state: &PastState,
     request: &Request,
     access: Access,
@@ -188,7 +194,7 @@ fn find_resolved_conflict(
 }
 
 /// Searches the executed mutations after `state` for a provisional one that `request` had to observe.
-fn find_missed_write(
+pub(super) fn find_missed_write(
     state: &PastState,
     request: &Request,
     footprint: &Footprint,

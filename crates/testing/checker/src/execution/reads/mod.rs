@@ -2,6 +2,8 @@
 
 pub(super) mod batch;
 pub(super) mod bounds;
+pub(super) mod cached;
+pub(super) mod cached_batch;
 mod change_filter;
 mod checks;
 pub(super) mod deleted_inodes;
@@ -102,6 +104,7 @@ impl Executor {
         let pending = batches.iter().filter_map(|batch| batch.earliest_pending);
         self.reads.earliest_invocation = pending.fold(now, Ord::min);
         self.queue_reads(batches);
+        self.cached_reads.queue_batches(&self.reads.bounds, self.verdicts.is_stopped);
         self.reads.bounds.discard_before(self.reads.earliest_invocation);
     }
 

@@ -58,7 +58,13 @@ impl OwnWriteAudit {
 
     /// Whether `read` was invoked after the reply to a provisional mutation that has yet to execute.
     pub fn is_overtaken_by(&self, read: &Request) -> bool {
-        self.clients.get(&read.id.client).is_some_and(|it| it.mutations[0].0 < read.invoked)
+        self.has_unexecuted_mutation(read.id.client, read.invoked)
+    }
+
+    /// Whether such a mutation of `client` got its reply before `time`.
+    #[inline]
+    pub fn has_unexecuted_mutation(&self, client: ClientId, time: Timestamp) -> bool {
+        self.clients.get(&client).is_some_and(|it| it.mutations[0].0 < time)
     }
 
     /// [`Self::is_overtaken_by`] must hold for `read`, which observed `objects`.

@@ -22,7 +22,7 @@ use crate::Rule;
 use crate::audit::Entry;
 use crate::cluster::Horizon;
 use crate::execution::Executor;
-use crate::execution::executor::{build_reclaim, is_overdue};
+use crate::execution::executor::{build_pin, build_reclaim, is_overdue};
 use crate::execution::results::{Mismatch, can_add_bytes};
 use crate::model::{
     EntryKey, Excerpt, Footprint, Overlay, PREFETCH_CALL_COUNT, StateView, evaluate_call,
@@ -277,6 +277,7 @@ impl Pass<'_> {
                 let request = build_reclaim(entry, inode, RequestId { client, sequence });
                 self.evaluate_mutation(&request);
             }
+            EntryLabel::InodePinned(inode) => self.evaluate_mutation(&build_pin(entry, inode)),
             EntryLabel::IdsSkipped(count) => {
                 self.overlay.next_number += count;
                 return Some(());

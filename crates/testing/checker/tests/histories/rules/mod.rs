@@ -6,6 +6,7 @@ mod consensus;
 mod deferred;
 mod disks;
 mod forced_starts;
+mod leases;
 mod notices;
 mod output;
 mod paths;
@@ -77,6 +78,7 @@ fn every_rule_has_a_scenario() {
         consensus::RULES,
         deferred::RULES,
         disks::RULES,
+        leases::RULES,
         notices::RULES,
         output::RULES,
         paths::RULES,
