@@ -16,6 +16,7 @@ cluster = {{ shards = 2, replicas = 1 }}
 disk = {{ capacity_bytes = {(128 if IS_CONTROL else 4) << 20}, flush_latency_ms = {{ median = 1, p99 = 8 }} }}
 store.preset = "tiny"
 namespace.files = 1000
+limits.overflow_xattr_bytes = 1
 load = {{ clients = 100, xattr_bytes = 16000, cross_shard_percent = 100, zipf_exponent = 0 }}
 phases = [
   {{ duration_s = 8, ops_per_s = 300, mix_percent = {{ setxattr = 100 }} }},

@@ -78,6 +78,10 @@ pub enum LimitName {
     TablesPerCommit,
     /// The bytes in one read of a scrub of the log.
     ScrubReadBytes,
+    /// The extended attributes that stay in the record of their inode.
+    InlineXattrBytes,
+    /// Those in an overflow record. Larger ones stay in the record of their inode, as before disk format 6.
+    OverflowXattrBytes,
     /// The unanswered fetches of a leader to one other shard.
     FetchWindow,
     /// The bytes in the admission queue of a leader.

@@ -109,6 +109,8 @@ pub enum Object {
     NextNumber(ShardId),
     /// The reply record of a request on its origin shard.
     Reply(ShardId, RequestId),
+    /// The extended attributes that do not fit in the record of an inode. A change also writes that record.
+    Xattrs(InodeId),
 }
 
 impl Object {
@@ -119,6 +121,7 @@ impl Object {
             | Self::Inode(inode)
             | Self::Contents(inode)
             | Self::Parent(inode)
+            | Self::Xattrs(inode)
             | Self::Handle { inode, .. } => inode.shard(),
             Self::NextNumber(shard) | Self::Reply(shard, _) => *shard,
         }
@@ -240,6 +243,11 @@ pub enum Effect {
         entry_count: u32,
         subdirectory_count: u32,
     },
+    /// `value` is the stored form of an [`Object::Xattrs`].
+    SetXattrs {
+        inode: InodeId,
+        value: Option<Bytes>,
+    },
 }
 
 impl Effect {
@@ -269,6 +277,7 @@ impl Effect {
                 Object::Handle { inode, client, handle }
             }
             Self::SetNextNumber { shard, .. } => Object::NextNumber(shard),
+            Self::SetXattrs { inode, .. } => Object::Xattrs(inode),
         }
     }
 }

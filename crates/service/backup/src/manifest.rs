@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Covers the manifest and the shard files.
-pub const FORMAT_VERSION: u32 = 1;
+/// Version 2 may have overflow records of extended attributes.
+pub const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,7 +39,9 @@ pub struct ShardSummary {
 pub enum ManifestError {
     #[error("the manifest is damaged: {0}")]
     Malformed(#[from] serde_json::Error),
-    #[error("the backup has format version {0}, and this release reads version {FORMAT_VERSION}")]
+    #[error(
+        "the backup has format version {0}, and this release reads versions 1 to {FORMAT_VERSION}"
+    )]
     UnknownVersion(u32),
     #[error("the manifest is damaged: its checksum does not match")]
     WrongChecksum,
@@ -71,7 +74,7 @@ impl Manifest {
 
     pub fn from_json(json: &[u8]) -> Result<Self, ManifestError> {
         let VersionField { version } = serde_json::from_slice(json)?;
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(ManifestError::UnknownVersion(version));
         }
         let ManifestFile { backup, checksum, .. } = serde_json::from_slice(json)?;

@@ -9,7 +9,8 @@ use std::io::Read;
 use flushline_device::BlockDevice;
 use flushline_faults::Mutant;
 use flushline_namespace::effects::{count_created_inodes, encode_effect};
-use flushline_namespace::key::{Key, Table, decode_consumer, decode_integer};
+use flushline_namespace::key::{Key, Table, decode_consumer, decode_integer, is_xattrs_key};
+use flushline_namespace::overflow::{decode_pairs, find_overflow_bytes};
 use flushline_namespace::value::{
     MalformedRecord, decode_counter, decode_inode, encode_counters, encode_inode,
 };
@@ -106,6 +107,7 @@ pub fn restore_shard(
         inode_count: None,
         inode_count_change: 0,
         consumers: Vec::new(),
+        inode_with_stub: None,
     };
     for effect in codec::decode::<Vec<Effect>>(&reader.read_frame()?.ok_or(MalformedRecord)?)? {
         restorer.inode_count_change += count_created_inodes(&effect);
@@ -126,6 +128,8 @@ struct Restorer<'a> {
     inode_count: Option<u64>,
     inode_count_change: i64,
     consumers: Vec<Name>,
+    /// The last written inode, if an overflow record belongs to it.
+    inode_with_stub: Option<InodeId>,
 }
 
 impl Restorer<'_> {
@@ -162,6 +166,11 @@ impl Restorer<'_> {
         let is_in = |table: Table| key[0] == table as u8;
         if key.len() > MAX_KEY_BYTES || value.len() > MAX_VALUE_BYTES {
             return Err(MalformedRecord.into());
+        } else if is_xattrs_key(key) {
+            decode_pairs(value)?;
+            if self.inode_with_stub == Some(InodeId(decode_integer(key, 0)?)) {
+                self.disk.add_record(key, value)?;
+            }
         } else if is_in(Table::Inode) {
             self.write_closed_inode(key, value)?;
         } else if is_in(Table::Entry) || is_in(Table::Parent) {
@@ -181,10 +190,12 @@ impl Restorer<'_> {
     /// Writes the inode as the close of its last handle would leave it.
     fn write_closed_inode(&mut self, key: &[u8], value: &[u8]) -> Result<(), RestoreError> {
         let inode = decode_inode(InodeId(decode_integer(key, 0)?), value)?;
+        self.inode_with_stub = find_overflow_bytes(&inode).map(|_| inode.attributes.id);
         if inode.open_count == 0 || Mutant::RestoreKeepsOrphans.is_active() {
             self.disk.add_record(key, value)?;
         } else if inode.attributes.link_count == 0 {
             self.inode_count_change -= 1;
+            self.inode_with_stub = None;
         } else {
             let mut value = Vec::new();
             encode_inode(&Inode { open_count: 0, ..inode }, &mut value);

@@ -3,6 +3,8 @@
 
 use flushline_backup::*;
 use flushline_disk::Image;
+use flushline_namespace::key::{Key, is_xattrs_key};
+use flushline_namespace::overflow::{RecordJoiner, build_stub, encode_pairs};
 use flushline_namespace::value::{decode_counter, decode_record, encode_counters, encode_record};
 use flushline_protocol::*;
 use flushline_random::fuzz_decoder;
@@ -100,9 +102,16 @@ fn restore_file(
     assert_eq!(store.is_ok(), result.is_ok(), "only a complete restore leaves a store");
     result?;
     let (mut records, mut counters) = (Vec::new(), Vec::new());
-    store?.scan_all(|key, value| match decode_record(key, value) {
-        Ok(None) => counters.push(decode_counter(Some(value)).unwrap()),
-        record => records.extend(record.unwrap_or_default()),
+    let mut joiner = RecordJoiner::default();
+    store?.scan_all(|key, value| {
+        let inode = joiner.complete_record(Some((key, value))).unwrap();
+        match decode_record(key, value) {
+            _ if is_xattrs_key(key) => records.push(inode.expect("an inode precedes its overflow")),
+            Ok(None) => counters.push(decode_counter(Some(value)).unwrap()),
+            record => {
+                records.extend(record.unwrap_or_default().and_then(|it| joiner.add_record(it)))
+            }
+        }
     })?;
     Ok((records, counters))
 }
@@ -121,7 +130,8 @@ fn writer_produces_the_golden_bytes() {
         capacity_bytes: 1 << 30,
         shards: vec![summary],
     };
-    assert_eq!((&*file, &*manifest.to_json()), (GOLDEN_FILE, GOLDEN_MANIFEST));
+    let expected_manifest = GOLDEN_MANIFEST.replace(r#""version": 1"#, r#""version": 2"#);
+    assert_eq!((&*file, manifest.to_json()), (GOLDEN_FILE, expected_manifest));
 }
 
 #[test]
@@ -133,6 +143,31 @@ fn restore_completes_transactions_closes_handles_and_skips_ids() {
     let entries = [build_entry("new", 5), build_entry("open", 2)];
     assert_eq!(records, [&entries[..], &inodes, &[ROOT_PARENT]].concat());
     assert_eq!(counters, [NEXT_NUMBER + SKIPPED_INODE_NUMBERS, 3]);
+}
+
+/// Inode 3 is open and unlinked, and inode 4 gets its overflow record from a transaction.
+#[test]
+fn restore_keeps_the_overflow_records_of_the_inodes_that_it_keeps() {
+    let (mut page, overflow) = (RecordPageBuilder::default(), encode_pairs(&[(b"user.a", b"b")]));
+    let add_stub = |inode| Inode { xattrs: build_stub(7), ..inode };
+    for inode in [build_inode(2, 1, 2), build_inode(3, 0, 1)] {
+        let (key, mut value) = (Key::for_xattrs(inode.attributes.id), Vec::new());
+        page.add_record(
+            &encode_record(&NamespaceRecord::Inode(add_stub(inode)), &mut value),
+            &value,
+        );
+        page.add_record(&key, &overflow);
+    }
+    let effects = [
+        Effect::SetXattrs { inode: InodeId(4), value: Some(overflow) },
+        Effect::CreateInode(add_stub(build_inode(4, 1, 0))),
+    ];
+    let (file, summary) = write_file(&effects, &page.into_page(), NEXT_NUMBER);
+    let expected = [2, 4].map(|number| {
+        let xattrs = [("user.a".into(), "b".into())].into();
+        NamespaceRecord::Inode(Inode { xattrs, ..build_inode(number, 1, 0) })
+    });
+    assert_eq!(restore_file(&file, summary).unwrap().0, expected);
 }
 
 #[test]
@@ -170,8 +205,8 @@ fn damaged_manifest_is_rejected_unless_it_has_the_same_values() {
     fuzz_decoder(GOLDEN_MANIFEST.as_bytes(), |json| {
         Manifest::from_json(&json).map(|found| assert_eq!(found, read_golden_manifest())).is_ok()
     });
-    let error = Manifest::from_json(br#"{"version": 2, "files": []}"#).unwrap_err();
-    assert!(matches!(error, ManifestError::UnknownVersion(2)));
+    let error = Manifest::from_json(br#"{"version": 3, "files": []}"#).unwrap_err();
+    assert!(matches!(error, ManifestError::UnknownVersion(3)));
     let json = Manifest { shards: Vec::new(), ..read_golden_manifest() }.to_json();
     assert!(matches!(Manifest::from_json(json.as_bytes()), Err(ManifestError::InvalidCluster)));
 }

@@ -58,7 +58,7 @@ impl<V: View> Context<'_, V> {
             attributes.mode = clear_set_id_bits(attributes.mode);
         }
         apply_changes(caller, attributes, changes, self.time);
-        inode.xattrs.remove(CAPABILITY_XATTR);
+        self.change_xattr(&mut inode, CAPABILITY_XATTR, None)?;
         Ok(Success::Attributes(self.touch_inode(inode.into())))
     }
 }

@@ -90,7 +90,8 @@ impl<V: View> Context<'_, V> {
         Ok(value.map(|value| value::decode_inode(id, value)).transpose()?)
     }
 
-    /// Reads an inode. Of a directory, the parts in [`Object::Contents`] must not be used.
+    /// Reads an inode. Of a directory, the parts in [`Object::Contents`] must not be used. Its `xattrs` may
+    /// be a [stub](crate::overflow), so only [`Self::visit_xattrs`] can read them.
     pub fn read_inode(&mut self, id: InodeId, mode: LockMode) -> StepResult<Inode, V> {
         require(id.stripe_index() == 0, Errno::ENOENT)?;
         Ok(self.read_stored_inode(id, mode)?.ok_or(Errno::ENOENT)?)
@@ -174,10 +175,25 @@ impl<V: View> Context<'_, V> {
         Ok(codec::decode(value.ok_or(Errno::ENOENT)?).map_err(MalformedRecord::from)?)
     }
 
+    /// Adds `inode`, which has all its extended attributes.
+    #[inline]
+    pub fn create_inode(&mut self, mut inode: Inode) {
+        if !inode.xattrs.is_empty() {
+            self.move_large_xattrs(&mut inode);
+        }
+        self.effects.push(Effect::CreateInode(inode));
+    }
+
     /// Writes back an exclusively locked inode, or deletes it if nothing refers to it.
-    pub fn write_inode(&mut self, inode: Inode) -> Attributes {
+    pub fn write_inode(&mut self, mut inode: Inode) -> Attributes {
         let attributes = inode.attributes;
         let is_referenced = attributes.link_count > 0 || inode.open_count > 0;
+        if !inode.xattrs.is_empty() {
+            match is_referenced {
+                true => self.move_large_xattrs(&mut inode),
+                false => self.remove_xattrs(&mut inode),
+            }
+        }
         self.effects.push(if is_referenced {
             Effect::UpdateInode(inode)
         } else {

@@ -37,7 +37,9 @@ pub fn encode_effect<'a, E: From<MalformedRecord>>(
         Effect::SetParent { parent: Some(parent), .. } => codec::encode_into(parent, buffer),
         Effect::SetHandle { is_open: true, .. } => {}
         Effect::SetNextNumber { number, .. } => codec::encode_into(number, buffer),
+        Effect::SetXattrs { value: Some(value), .. } => buffer.extend_from_slice(value),
         Effect::SetEntry { child: None, .. }
+        | Effect::SetXattrs { value: None, .. }
         | Effect::DeleteInode(_)
         | Effect::SetParent { parent: None, .. }
         | Effect::SetHandle { is_open: false, .. } => return Ok(false),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 use flushline_protocol::{
-    Attributes, Child, Effect, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_PAGE_ENTRIES,
+    Attributes, Child, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_PAGE_ENTRIES,
     MAX_SYMLINK_BYTES, Name, Object, Permissions, Success,
 };
 
@@ -115,7 +115,7 @@ impl<V: View> Context<'_, V> {
             attributes.mode &= !SETGID;
         }
         let success = Success::Attributes(*attributes);
-        self.effects.push(Effect::CreateInode(inode));
+        self.create_inode(inode);
         self.write_entry(parent, name, None, Some(child));
         Ok(success)
     }

@@ -140,10 +140,7 @@ impl<V: View> Context<'_, V> {
                 Ok(Success::Bytes(inode.symlink_target))
             }
             Operation::Getxattr { inode, name } => self.execute_getxattr(*inode, name),
-            Operation::Listxattr { inode } => {
-                let xattrs = self.read_inode(*inode, Shared)?.xattrs;
-                Ok(Success::XattrNames(xattrs.into_keys().collect()))
-            }
+            Operation::Listxattr { inode } => self.execute_listxattr(*inode),
             Operation::Watch { directory } => {
                 self.read_stripe(*directory, READ).map(|_| Success::Done)
             }

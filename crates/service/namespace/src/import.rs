@@ -12,6 +12,7 @@ use flushline_protocol::{
 
 use crate::context::{Context, StepResult, View, check_directory};
 use crate::entries::{add_link, check_target};
+use crate::overflow::count_stored_xattr_bytes;
 use crate::permissions::require;
 use crate::stripes::{advance_ctime, count_import};
 use crate::value::decode_child;
@@ -39,6 +40,8 @@ impl Batch {
             || Mutant::ImportCountsInodeTwice.is_active()
         {
             self.variable_bytes += inode.count_variable_bytes();
+            self.variable_bytes += count_stored_xattr_bytes(inode);
+            self.variable_bytes -= inode.count_xattr_bytes();
             if inode.attributes.kind == FileKind::Directory {
                 // This is the import count of a stripe.
                 self.variable_bytes -= inode.symlink_target.len();
@@ -131,7 +134,7 @@ impl<V: View> Context<'_, V> {
             self.write_parent(id, Some(entry.parent));
             self.create_stripes(inode.attributes);
         }
-        self.effects.push(Effect::CreateInode(inode));
+        self.create_inode(inode);
         Ok(Child { id, kind })
     }
 

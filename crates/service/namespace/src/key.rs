@@ -38,6 +38,7 @@ pub enum Table {
 pub struct Key(SmallVec<[u8; INLINE_KEY_BYTES]>);
 
 const INLINE_KEY_BYTES: usize = 112;
+const XATTRS_SUFFIX: u8 = b'x';
 
 impl Key {
     #[inline]
@@ -87,6 +88,11 @@ impl Key {
         Self::from_parts(Table::Inode, id.0, &[])
     }
 
+    /// The key of the [overflow record](crate::overflow) of the inode `id`.
+    pub fn for_xattrs(id: InodeId) -> Self {
+        Self::from_parts(Table::Inode, id.0, &[XATTRS_SUFFIX])
+    }
+
     pub fn for_parent(directory: InodeId) -> Self {
         Self::from_parts(Table::Parent, directory.0, &[])
     }
@@ -114,6 +120,14 @@ impl Key {
         }
     }
 
+    /// Returns the smallest key above those that store the record `key`.
+    pub fn after_record(key: &RecordKey) -> Self {
+        match key {
+            RecordKey::Inode(id) => Self::for_xattrs(*id).into_successor(),
+            _ => Self::for_record(key).into_successor(),
+        }
+    }
+
     /// Returns the key of the one record that `effect` changes.
     #[inline]
     pub fn for_effect(effect: &Effect) -> Self {
@@ -133,6 +147,7 @@ impl Key {
             Object::Entry(parent, name) => Self::for_entry(*parent, name),
             Object::Inode(id) => Self::for_inode(*id),
             Object::Parent(directory) => Self::for_parent(*directory),
+            Object::Xattrs(id) => Self::for_xattrs(*id),
             Object::NextNumber(_) => Self::new(Table::NextNumber),
             Object::Handle { inode, client, handle } => [client.0, inode.0, handle.0]
                 .into_iter()
@@ -152,6 +167,12 @@ impl From<&[u8]> for Key {
 pub fn decode_integer(key: &[u8], index: usize) -> Result<u64, MalformedRecord> {
     let bytes = key.get(1 + 8 * index..).and_then(<[u8]>::first_chunk).ok_or(MalformedRecord)?;
     Ok(u64::from_be_bytes(*bytes))
+}
+
+/// Whether `key` is that of an [overflow record](crate::overflow).
+#[inline]
+pub fn is_xattrs_key(key: &[u8]) -> bool {
+    key.len() == 10 && key[0] == Table::Inode as u8 && key[9] == XATTRS_SUFFIX
 }
 
 /// Returns the name in a key of [`Table::Entry`].

@@ -11,6 +11,7 @@ mod entries;
 mod execute;
 mod import;
 pub mod key;
+pub mod overflow;
 mod permissions;
 mod rename;
 mod stripes;

@@ -203,12 +203,15 @@ pub fn encode_record(record: &NamespaceRecord, buffer: &mut Vec<u8>) -> Key {
     }
 }
 
-/// Returns `None` for the keys of other tables, which sort after every namespace record.
+/// Returns `None` for the keys of other tables, which sort after every namespace record, and for a valid
+/// overflow record. A [`RecordJoiner`](crate::overflow::RecordJoiner) adds that to its inode.
 pub fn decode_record(key: &[u8], value: &[u8]) -> Result<Option<NamespaceRecord>, MalformedRecord> {
     let is_in_table = |table: Table| key.first() == Some(&(table as u8));
     let id = key::decode_integer(key, 0).map(InodeId);
     Ok(if is_in_table(Table::Entry) {
         Some(NamespaceRecord::Entry { parent: id?, entry: decode_entry(key, value)?.into() })
+    } else if key::is_xattrs_key(key) {
+        crate::overflow::decode_pairs(value).map(|_| None)?
     } else if is_in_table(Table::Inode) {
         Some(NamespaceRecord::Inode(decode_inode(id?, value)?))
     } else if is_in_table(Table::Parent) {

@@ -2,11 +2,15 @@
 
 use bytes::Bytes;
 use flushline_protocol::{
-    Errno, FileKind, Inode, InodeId, LockMode, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success,
-    XattrMode,
+    Effect, Errno, FileKind, Inode, InodeId, LockMode, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES,
+    Object, Success, XattrMode,
 };
 
 use crate::context::{Context, StepResult, View};
+use crate::overflow::{
+    XattrMap, XattrPair, build_stub, collect_pairs, count_stored_xattr_bytes, decode_pairs,
+    encode_pairs, find_overflow_bytes, is_always_inline, needs_overflow,
+};
 use crate::permissions::{READ, WRITE, require};
 use crate::stripes::WholeInode;
 
@@ -21,15 +25,53 @@ fn check_name(name: &[u8]) -> Result<(), Errno> {
     require(!name.contains(&0), Errno::EINVAL)
 }
 
+fn list_inline_pairs(xattrs: &XattrMap) -> Vec<XattrPair<'_>> {
+    xattrs.iter().map(|(name, value)| (&name[..], &value[..])).collect()
+}
+
+fn count_bytes<'a>(pairs: impl Iterator<Item = XattrPair<'a>>) -> usize {
+    pairs.map(|(name, value)| name.len() + value.len()).sum()
+}
+
+/// Extended attributes as the record of their inode and its overflow record have them.
+#[derive(Default)]
+struct StoredXattrs {
+    inline: XattrMap,
+    overflow: Option<Bytes>,
+}
+
+impl StoredXattrs {
+    fn new(pairs: &[XattrPair]) -> Self {
+        let (fixed, movable): (Vec<_>, Vec<_>) =
+            pairs.iter().partition(|(name, _)| is_always_inline(name));
+        let byte_count = count_bytes(movable.iter().copied());
+        if !needs_overflow(byte_count) {
+            return Self { inline: collect_pairs(pairs), overflow: None };
+        }
+        let mut inline = build_stub(byte_count);
+        inline.append(&mut collect_pairs(&fixed));
+        Self { inline, overflow: Some(encode_pairs(&movable)) }
+    }
+}
+
 impl<V: View> Context<'_, V> {
     pub fn execute_getxattr(&mut self, id: InodeId, name: &Bytes) -> StepResult<Success, V> {
         check_name(name)?;
-        let mut inode = self.read_inode(id, LockMode::Shared)?;
+        let inode = self.read_inode(id, LockMode::Shared)?;
         if name.starts_with(USER_PREFIX) {
             self.caller.check_access(&inode.attributes, READ)?;
         }
         require(self.caller.is_root() || !name.starts_with(TRUSTED_PREFIX), Errno::ENODATA)?;
-        Ok(Success::Bytes(inode.xattrs.remove(name).ok_or(Errno::ENODATA)?))
+        Ok(Success::Bytes(self.find_xattr(&inode, name)?.ok_or(Errno::ENODATA)?))
+    }
+
+    pub fn execute_listxattr(&mut self, id: InodeId) -> StepResult<Success, V> {
+        let inode = self.read_inode(id, LockMode::Shared)?;
+        self.visit_xattrs(&inode, |pairs| {
+            Success::XattrNames(
+                pairs.iter().map(|(name, _)| Bytes::copy_from_slice(name)).collect(),
+            )
+        })
     }
 
     pub fn execute_setxattr(
@@ -41,18 +83,91 @@ impl<V: View> Context<'_, V> {
     ) -> StepResult<Success, V> {
         let mut whole = self.read_inode_to_change_xattr(id, name)?;
         require(value.len() <= MAX_XATTR_BYTES, Errno::E2BIG)?;
-        match whole.inode.xattrs.insert(name.clone(), value.clone()) {
-            Some(_) => require(mode != XattrMode::Create, Errno::EEXIST)?,
-            None => require(mode != XattrMode::Replace, Errno::ENODATA)?,
+        match self.change_xattr(&mut whole.inode, name, Some(value))? {
+            true => require(mode != XattrMode::Create, Errno::EEXIST)?,
+            false => require(mode != XattrMode::Replace, Errno::ENODATA)?,
         }
-        require(whole.inode.count_xattr_bytes() <= MAX_XATTR_BYTES, Errno::ENOSPC)?;
+        require(count_stored_xattr_bytes(&whole.inode) <= MAX_XATTR_BYTES, Errno::ENOSPC)?;
         Ok(Success::Attributes(self.touch_inode(whole)))
     }
 
     pub fn execute_removexattr(&mut self, id: InodeId, name: &Bytes) -> StepResult<Success, V> {
         let mut whole = self.read_inode_to_change_xattr(id, name)?;
-        whole.inode.xattrs.remove(name).ok_or(Errno::ENODATA)?;
+        require(self.change_xattr(&mut whole.inode, name, None)?, Errno::ENODATA)?;
         Ok(Success::Attributes(self.touch_inode(whole)))
+    }
+
+    /// Passes the names and values of the stored `inode` to `visit`, in the order of the names.
+    pub fn visit_xattrs<T>(
+        &mut self,
+        inode: &Inode,
+        visit: impl FnOnce(&[XattrPair]) -> T,
+    ) -> StepResult<T, V> {
+        if find_overflow_bytes(inode).is_none() {
+            return Ok(visit(&list_inline_pairs(&inode.xattrs)));
+        }
+        let value = self.read_object(Object::Xattrs(inode.attributes.id), LockMode::Shared)?;
+        let mut pairs = value.map_or(Ok(Vec::new()), decode_pairs)?;
+        if inode.xattrs.len() > 1 {
+            pairs.extend(&list_inline_pairs(&inode.xattrs)[1..]);
+            pairs.sort();
+        }
+        Ok(visit(&pairs))
+    }
+
+    pub fn find_xattr(&mut self, inode: &Inode, name: &[u8]) -> StepResult<Option<Bytes>, V> {
+        self.visit_xattrs(inode, |pairs| {
+            let index = pairs.binary_search_by_key(&name, |pair| pair.0).ok()?;
+            Some(Bytes::copy_from_slice(pairs[index].1))
+        })
+    }
+
+    /// Sets the attribute `name` of the exclusively locked `inode`, or without `value` removes it. Returns
+    /// whether it existed. A call may do so only once, and must then write `inode`.
+    pub fn change_xattr(
+        &mut self,
+        inode: &mut Inode,
+        name: &[u8],
+        value: Option<&[u8]>,
+    ) -> StepResult<bool, V> {
+        let (has_existed, changed) = self.visit_xattrs(inode, |pairs| {
+            let result = pairs.binary_search_by_key(&name, |pair| pair.0);
+            let (start, end) =
+                result.map_or_else(|index| (index, index), |index| (index, index + 1));
+            let new_pair = value.map(|value| (name, value));
+            let build_xattrs = || {
+                StoredXattrs::new(&[&pairs[..start], new_pair.as_slice(), &pairs[end..]].concat())
+            };
+            (result.is_ok(), (result.is_ok() || value.is_some()).then(build_xattrs))
+        })?;
+        if let Some(xattrs) = changed {
+            self.replace_xattrs(inode, xattrs);
+        }
+        Ok(has_existed)
+    }
+
+    /// Moves the inline attributes of `inode` to an overflow record if they exceed the limit.
+    pub(crate) fn move_large_xattrs(&mut self, inode: &mut Inode) {
+        let pairs = inode.xattrs.iter().map(|(name, value)| (&name[..], &value[..]));
+        if find_overflow_bytes(inode).is_none()
+            && needs_overflow(count_bytes(pairs.filter(|(name, _)| !is_always_inline(name))))
+        {
+            let xattrs = StoredXattrs::new(&list_inline_pairs(&inode.xattrs));
+            self.replace_xattrs(inode, xattrs);
+        }
+    }
+
+    pub(crate) fn remove_xattrs(&mut self, inode: &mut Inode) {
+        self.replace_xattrs(inode, StoredXattrs::default());
+    }
+
+    /// The lock on `inode` covers its overflow record.
+    fn replace_xattrs(&mut self, inode: &mut Inode, xattrs: StoredXattrs) {
+        if xattrs.overflow.is_some() || find_overflow_bytes(inode).is_some() {
+            let (inode, value) = (inode.attributes.id, xattrs.overflow);
+            self.effects.push(Effect::SetXattrs { inode, value });
+        }
+        inode.xattrs = xattrs.inline;
     }
 
     /// Checks the extended attributes of an `inode` that the caller creates with them.

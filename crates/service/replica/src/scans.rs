@@ -5,7 +5,8 @@ use std::ops::ControlFlow;
 
 use flushline_consensus::{Node, ScrubNumber};
 use flushline_faults::{Limit, LimitName};
-use flushline_namespace::key::{Key, Table, count_internal_record};
+use flushline_namespace::key::{Key, Table, count_internal_record, is_xattrs_key};
+use flushline_namespace::overflow::RecordJoiner;
 use flushline_namespace::value::decode_record;
 use flushline_protocol::{
     AdminReply, ConnectionId, EntryLabel, InternalRecordCounts, KeyRange, MAX_SCAN_RECORDS,
@@ -55,8 +56,7 @@ impl Scans {
         after: Option<RecordKey>,
         limit: u32,
     ) {
-        let start =
-            after.map_or(Key::new(Table::Entry), |key| Key::for_record(&key).into_successor());
+        let start = after.map_or(Key::new(Table::Entry), |key| Key::after_record(&key));
         let limit = limit.clamp(1, MAX_SCAN_RECORDS) as usize;
         self.run_step(context, connection, ScanKind::Page { start, limit });
     }
@@ -275,11 +275,19 @@ impl DigestScan {
 /// Returns a short page at a cache miss, unless that page would be empty.
 fn read_page(node: &mut Node, start: &Key, limit: usize) -> Result<AdminReply, CacheMiss> {
     let (mut records, mut byte_count, mut is_last, mut failure) = (Vec::new(), 0, true, None);
+    let mut joiner = RecordJoiner::default();
+    // The counters follow the namespace, so a later key completes every inode.
     let result = node.store_mut().scan(start, None, |key, value| {
-        match decode_record(key, value) {
+        let completed = joiner.complete_record(Some((key, value)));
+        match completed.map(|inode| records.extend(inode)).and_then(|()| decode_record(key, value))
+        {
+            Ok(None) if is_xattrs_key(key) => {
+                byte_count += key.len() + value.len();
+                return ControlFlow::Continue(());
+            }
             Ok(Some(record)) if records.len() < limit && byte_count < MAX_PAGE_BYTES.get() => {
                 byte_count += key.len() + value.len();
-                records.push(record);
+                records.extend(joiner.add_record(record));
                 return ControlFlow::Continue(());
             }
             Ok(record) => is_last = record.is_none(),

@@ -8,6 +8,7 @@ use flushline_dataset::Dataset;
 use flushline_disk::Image;
 use flushline_history::{RestoredShard, hash_record};
 use flushline_namespace::key::{Table, count_internal_record};
+use flushline_namespace::overflow::RecordJoiner;
 use flushline_namespace::value::{MalformedRecord, decode_counter, decode_record};
 use flushline_protocol::{ClusterId, ShardId};
 use flushline_store::{BlockingStore, StoreConfig};
@@ -43,8 +44,10 @@ impl RestoreInspector {
         let digest_change = self.get_initial_digest(summary.shard).wrapping_neg();
         let (mut shard, mut result) =
             (RestoredShard { digest_change, ..Default::default() }, Ok(()));
-        BlockingStore::open(image, config)?
-            .scan_all(|key, value| result = result.and(add_record(&mut shard, key, value)))?;
+        let mut joiner = RecordJoiner::default();
+        BlockingStore::open(image, config)?.scan_all(|key, value| {
+            result = result.and(add_record(&mut shard, &mut joiner, key, value))
+        })?;
         Ok(result.map(|()| shard)?)
     }
 
@@ -59,12 +62,21 @@ impl RestoreInspector {
     }
 }
 
-fn add_record(shard: &mut RestoredShard, key: &[u8], value: &[u8]) -> Result<(), MalformedRecord> {
-    match decode_record(key, value)? {
-        Some(record) => {
+fn add_record(
+    shard: &mut RestoredShard,
+    joiner: &mut RecordJoiner,
+    key: &[u8],
+    value: &[u8],
+) -> Result<(), MalformedRecord> {
+    let mut count_record = |record: Option<_>| {
+        if let Some(record) = record {
             shard.digest_change = shard.digest_change.wrapping_add(hash_record(&record));
             shard.record_count += 1;
         }
+    };
+    count_record(joiner.complete_record(Some((key, value)))?);
+    match decode_record(key, value)? {
+        Some(record) => count_record(joiner.add_record(record)),
         None if key == [Table::NextNumber as u8] => {
             shard.next_number = decode_counter(Some(value))?
         }

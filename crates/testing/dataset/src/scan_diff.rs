@@ -6,6 +6,8 @@
 use std::cmp::Ordering;
 
 use flushline_history::ScanEvent;
+use flushline_namespace::key::is_xattrs_key;
+use flushline_namespace::overflow::RecordJoiner;
 use flushline_namespace::value::{MalformedRecord, decode_record, encode_record};
 use flushline_protocol::{Lsn, NamespaceRecord, ShardId};
 
@@ -18,6 +20,7 @@ pub struct ScanDiff<'a> {
     initial_records: EncodedRecords,
     next_index: usize,
     record_count: u64,
+    joiner: RecordJoiner,
 }
 
 impl<'a> ScanDiff<'a> {
@@ -36,6 +39,7 @@ impl<'a> ScanDiff<'a> {
             initial_records: EncodedRecords::default(),
             next_index: 0,
             record_count: 0,
+            joiner: RecordJoiner::default(),
         }
     }
 
@@ -59,14 +63,25 @@ impl<'a> ScanDiff<'a> {
         value: &[u8],
         mut emit: impl FnMut(ScanEvent),
     ) -> Result<(), MalformedRecord> {
+        if let Some(inode) = self.joiner.complete_record(Some((key, value)))? {
+            emit(ScanEvent::Changed(inode));
+            if is_xattrs_key(key) {
+                return Ok(());
+            }
+        }
+        // That also rejects an overflow record without an inode.
         if !self.match_record(key, value, &mut emit) {
-            emit(ScanEvent::Changed(decode_record(key, value)?.ok_or(MalformedRecord)?));
+            let record = decode_record(key, value)?.ok_or(MalformedRecord)?;
+            self.joiner.add_record(record).into_iter().map(ScanEvent::Changed).for_each(emit);
         }
         Ok(())
     }
 
     /// Emits the remaining initial records as missing, and returns the number of compared records.
     pub fn emit_remainder(mut self, mut emit: impl FnMut(ScanEvent)) -> u64 {
+        if let Ok(Some(inode)) = self.joiner.complete_record(None) {
+            emit(ScanEvent::Changed(inode));
+        }
         let record_count = self.record_count;
         self.match_record(&[u8::MAX], &[], &mut emit);
         record_count

@@ -111,7 +111,7 @@ fn take_spans(
 impl<'a> Section<'a> {
     pub fn get_key_range(&self) -> Range<Key> {
         let get_bound = |key: &Option<RecordKey>, table| {
-            key.as_ref().map_or(Key::new(table), |key| Key::for_record(key).into_successor())
+            key.as_ref().map_or(Key::new(table), Key::after_record)
         };
         get_bound(&self.after, Table::Entry)..get_bound(&self.last, Table::NextNumber)
     }

@@ -7,7 +7,8 @@
 use bytes::Bytes;
 use flushline_device::{IoCommand, IoError};
 use flushline_history::{InitialNamespace, ScanEvent};
-use flushline_namespace::key::{Key, Table, decode_integer, decode_name};
+use flushline_namespace::key::{Key, Table, decode_integer, decode_name, is_xattrs_key};
+use flushline_namespace::overflow::RecordJoiner;
 use flushline_namespace::value::{MalformedRecord, decode_record};
 use flushline_protocol::{DirectoryEntry, InodeId, NamespaceRecord, RecordKey};
 use flushline_store::{BatchDigest, CheckpointReader, StoreError};
@@ -26,7 +27,16 @@ impl Section<'_> {
         let (mut events, mut is_decoded) = (Vec::new(), true);
         let mut record_count = self.count_records();
         if digest.map_or(Ok(false), |digest| checkpoint.verify_batch(keys.clone(), digest))? {
+            let mut joiner = RecordJoiner::default();
             checkpoint.scan_changes(keys, |key, value| {
+                let Ok(inode) = joiner.complete_record(value.map(|value| (key, value))) else {
+                    return is_decoded = false;
+                };
+                let has_inode = inode.is_some();
+                events.extend(inode.map(ScanEvent::Changed));
+                if is_xattrs_key(key) {
+                    return is_decoded &= has_inode || value.is_none();
+                }
                 let Ok([initial, stored]) = self.decode_change(key, value) else {
                     return is_decoded = false;
                 };
@@ -34,9 +44,13 @@ impl Section<'_> {
                     record_count + u64::from(stored.is_some()) - u64::from(initial.is_some());
                 if stored != initial {
                     let missing = initial.map(|record| ScanEvent::Missing(record.to_key()));
-                    events.extend(stored.map(ScanEvent::Changed).or(missing));
+                    events.extend(match stored {
+                        Some(record) => joiner.add_record(record).map(ScanEvent::Changed),
+                        None => missing,
+                    });
                 }
             })?;
+            events.extend(joiner.complete_record(None).ok().flatten().map(ScanEvent::Changed));
         } else {
             let mut diff = ScanDiff::for_section(self);
             checkpoint.scan_range(keys, |key, value| {

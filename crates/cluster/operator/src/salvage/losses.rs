@@ -3,14 +3,15 @@
 mod decisions;
 mod transactions;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 
 use flushline_agent::AgentError;
 use flushline_backup::skip_inode_numbers;
-use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_namespace::key::{Key, Table, decode_integer, is_xattrs_key};
+use flushline_namespace::overflow::find_overflow_bytes;
 use flushline_namespace::value::{decode_entry, decode_inode, encode_counters};
 use flushline_protocol::{
     Child, DirectoryEntry, FileKind, InodeId, KeyBound, KeyRange, LogPosition, Name, ShardId,
@@ -28,6 +29,10 @@ pub enum Loss {
     Inode {
         path: String,
         kind: FileKind,
+    },
+    /// The inode survives, but not its overflow record.
+    Xattrs {
+        path: String,
     },
     /// The count is unknown if the directory's inode is lost too.
     Names {
@@ -56,6 +61,7 @@ impl fmt::Display for Loss {
                 write!(formatter, "lost the attributes of directory {path}")
             }
             Self::Inode { path, kind } => write!(formatter, "lost {kind} {path}"),
+            Self::Xattrs { path } => write!(formatter, "lost the extended attributes of {path}"),
             Self::Names { path, count: Some(count) } => {
                 write!(formatter, "lost {count} names in {path}")
             }
@@ -87,6 +93,8 @@ pub(super) struct LossSurvey<'a> {
     copies: BTreeMap<ShardId, ShardCopies>,
     /// The inodes in `lost_ranges` that survive, in ascending order.
     surviving_inodes: Vec<InodeId>,
+    /// The surviving inodes whose overflow records are lost.
+    inodes_without_xattrs: BTreeSet<InodeId>,
     /// The parent and the name of each directory whose parent pointer may be lost.
     names: BTreeMap<InodeId, (InodeId, Name)>,
     paths: BTreeMap<InodeId, String>,
@@ -123,8 +131,23 @@ impl<'a> LossSurvey<'a> {
         saved_position: LogPosition,
     ) -> Result<Self, AgentError> {
         let (inode_keys, mut surviving_inodes) = (get_table_range(Table::Inode), Vec::new());
+        let mut inodes_without_xattrs = BTreeSet::new();
         for keys in lost_ranges.iter().filter_map(|keys| keys.intersect(&inode_keys)) {
-            copies.scan_range(keys, &mut |key, _| surviving_inodes.push(decode_id(key)))?;
+            // The range may begin between an inode and its overflow record.
+            let start = Key::for_inode(decode_id(&keys.start)).to_vec().min(keys.start.clone());
+            copies.scan_range(KeyRange { start, ..keys.clone() }, &mut |key, value| {
+                let id = decode_id(key);
+                if is_xattrs_key(key) {
+                    inodes_without_xattrs.remove(&id);
+                    return;
+                }
+                surviving_inodes.extend(keys.contains(key).then_some(id));
+                if keys.contains(&Key::for_xattrs(id))
+                    && decode_inode(id, value).is_ok_and(|it| find_overflow_bytes(&it).is_some())
+                {
+                    inodes_without_xattrs.insert(id);
+                }
+            })?;
         }
         let (copies, paths) = ([(shard, copies)].into(), [(InodeId::ROOT, "/".into())].into());
         Ok(Self {
@@ -133,6 +156,7 @@ impl<'a> LossSurvey<'a> {
             lost_ranges,
             copies,
             surviving_inodes,
+            inodes_without_xattrs,
             names: BTreeMap::new(),
             paths,
             saved_position,
@@ -143,6 +167,10 @@ impl<'a> LossSurvey<'a> {
     pub fn list_losses(&mut self) -> Result<Vec<Loss>, AgentError> {
         let (mut losses, lost_inodes) = (Vec::new(), self.find_lost_inodes()?);
         for (path, child) in lost_inodes {
+            if !child.id.iter_stripes().any(|id| self.is_inode_lost(id)) {
+                losses.push(Loss::Xattrs { path });
+                continue;
+            }
             let has_lost_names = child.kind == FileKind::Directory
                 && child.id.iter_stripes().any(|stripe| {
                     self.is_inode_lost(stripe) && self.overlaps_loss(&get_directory_range(stripe))
@@ -187,7 +215,7 @@ impl<'a> LossSurvey<'a> {
             let id = decode_id(key).to_directory();
             max_number =
                 max_number.max(if id.shard() == shard { id.to_granted().number() } else { 0 });
-            inode_count += 1;
+            inode_count += u64::from(!is_xattrs_key(key));
         })?;
         let next_number = skip_inode_numbers(max_number + 1).unwrap_or(max_number + 1);
         // The lost ids may follow an earlier skip from the same number. Grants resume before the new era.
@@ -209,6 +237,10 @@ impl<'a> LossSurvey<'a> {
     fn is_inode_lost(&self, id: InodeId) -> bool {
         self.is_in_lost_range(id, &Key::for_inode(id))
             && self.surviving_inodes.binary_search(&id).is_err()
+    }
+
+    fn is_inode_affected(&self, id: InodeId) -> bool {
+        self.is_inode_lost(id) || self.inodes_without_xattrs.contains(&id)
     }
 
     /// Reads the entries of all shards, because any of them can refer to a lost inode. It also fills
@@ -233,7 +265,7 @@ impl<'a> LossSurvey<'a> {
                 {
                     names.insert(child.id, (parent, name.clone()));
                 }
-                if child.id.iter_stripes().any(|id| self.is_inode_lost(id)) {
+                if child.id.iter_stripes().any(|id| self.is_inode_affected(id)) {
                     entries.push((parent, name, child));
                 }
             })?;
@@ -242,7 +274,7 @@ impl<'a> LossSurvey<'a> {
         self.names = names;
         let root = Child { id: InodeId::ROOT, kind: FileKind::Directory };
         let mut lost_inodes =
-            Vec::from_iter(self.is_inode_lost(root.id).then(|| ("/".into(), root)));
+            Vec::from_iter(self.is_inode_affected(root.id).then(|| ("/".into(), root)));
         for (parent, name, child) in entries {
             lost_inodes.push((join_path(&self.find_path(parent)?, &name), child));
         }
@@ -264,7 +296,7 @@ impl<'a> LossSurvey<'a> {
         self.scan_range(self.shard, KeyRange { start: start.to_vec(), end }, &mut |key, value| {
             let attributes = decode_inode(decode_id(key), value).map(|inode| inode.attributes);
             let directory =
-                attributes.ok().filter(|attributes| attributes.kind == FileKind::Directory);
+                attributes.ok().filter(|it| it.kind == FileKind::Directory && !is_xattrs_key(key));
             counts.extend(directory.map(|directory| (directory.id, directory.size)));
         })?;
         let entry_keys =

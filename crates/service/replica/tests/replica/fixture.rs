@@ -35,6 +35,8 @@ pub struct Cluster {
     /// Every transaction message so far, delivered or not.
     pub transaction_messages: Vec<Envelope>,
     pub probe_count: usize,
+    /// To all disks.
+    pub written_bytes: usize,
     /// How far the host lets each sparse disk grow.
     pub host_bytes: u64,
     admin_reply: Option<AdminReply>,
@@ -99,6 +101,7 @@ impl Cluster {
             client_messages: Vec::new(),
             transaction_messages: Vec::new(),
             probe_count: 0,
+            written_bytes: 0,
             host_bytes: u64::MAX,
             admin_reply: None,
             is_dropped: |_| false,
@@ -176,6 +179,17 @@ impl Cluster {
     pub fn restart_shard(&mut self, shard: u16) {
         self.restore_disk(shard, self.copy_disk(shard));
         self.run_for(Duration::from_secs(1));
+    }
+
+    pub fn read_record(&mut self, shard: u16, key: &[u8]) -> Option<Vec<u8>> {
+        self.call_admin(shard, AdminRequest::Checkpoint);
+        let (config, mut record) = (self.shards[usize::from(shard)].config.node.store, None);
+        let mut disk = BlockingStore::open(self.copy_disk(shard), config).unwrap();
+        disk.scan_all(|other, value| {
+            record = (other == key).then(|| value.to_vec()).or(record.take())
+        })
+        .unwrap();
+        record
     }
 
     /// Restarts `shard` with a damaged record of `key`, and discards that like `discard-damage`.
@@ -292,6 +306,9 @@ impl Cluster {
         let Shard { disk, stalled_flushes, .. } = &mut self.shards[usize::from(shard)];
         if let (IoCommand::Flush, Some(stalled)) = (&request.command, stalled_flushes) {
             return stalled.push(request);
+        }
+        if let IoCommand::Write { data, .. } = &request.command {
+            self.written_bytes += data.len();
         }
         let result = match request.command {
             IoCommand::Reserve { end_offset } if end_offset > self.host_bytes => {

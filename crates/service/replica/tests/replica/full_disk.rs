@@ -256,6 +256,10 @@ fn full_shard_limits_its_prepares_for_each_deciding_shard() {
 
 #[test]
 fn large_prepares_do_not_exhaust_the_reserve_of_a_full_shard() {
+    crate::run_with_inline_xattrs(check_large_prepares);
+}
+
+fn check_large_prepares() {
     let (mut client, parent, names) = start_full_shard(2);
     let target = InodeId::new(ShardId(1), 10);
     let (name, value) = ("user.a".into(), vec![0; 16_350].into());

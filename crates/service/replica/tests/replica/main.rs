@@ -21,8 +21,18 @@ mod stripes;
 mod transactions;
 mod votes;
 mod waiters;
+mod xattrs;
 
 use flushline_protocol::{FileKind, InodeId, Name, Operation, Outcome, Refusal};
+
+/// Runs `test` with extended attributes of any size in the records of their inodes, as earlier disks have them.
+fn run_with_inline_xattrs(test: impl FnOnce()) {
+    use flushline_faults::LimitName;
+    LimitName::shrink_during(
+        &[(LimitName::OverflowXattrBytes, std::num::NonZeroU16::MIN)].into(),
+        test,
+    )
+}
 
 fn build_name(name: &str) -> Name {
     Name::new(name).unwrap()

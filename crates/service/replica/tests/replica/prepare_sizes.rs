@@ -82,11 +82,13 @@ fn check_import_of_growing_files(origin: usize, file_shard: usize) {
 #[test]
 fn middle_participant_aborts_a_vote_that_has_outgrown_its_prediction() {
     check_import_of_growing_files(0, 1);
+    crate::run_with_inline_xattrs(|| check_import_of_growing_files(0, 1));
 }
 
 #[test]
 fn first_participant_aborts_a_vote_that_has_outgrown_its_prediction() {
     check_import_of_growing_files(1, 0);
+    crate::run_with_inline_xattrs(|| check_import_of_growing_files(1, 0));
 }
 
 #[test]

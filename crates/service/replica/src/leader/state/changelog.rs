@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 
 use flushline_consensus::ProposalPriority;
 use flushline_namespace::key::{Key, Table, decode_consumer, decode_integer};
+use flushline_namespace::overflow::{attach_overflow, find_overflow_bytes};
 use flushline_namespace::value::decode_inode;
 use flushline_protocol::{
     CallSummary, Change, ChangelogEntry, ChangelogPosition, Consumer, Effect, EntryLabel, Era,
@@ -197,6 +198,21 @@ fn build_inode_state(inode: &Inode) -> InodeState {
     }
 }
 
+/// Like [`build_inode_state`], for an `inode` that one of `effects` writes.
+fn build_written_state(inode: &Inode, effects: &[Effect]) -> TaskResult<InodeState> {
+    if find_overflow_bytes(inode).is_none() {
+        return Ok(build_inode_state(inode));
+    }
+    let overflow = effects.iter().find_map(|effect| match effect {
+        Effect::SetXattrs { inode: id, value } if *id == inode.attributes.id => value.as_deref(),
+        _ => None,
+    });
+    let mut inode = inode.clone();
+    attach_overflow(&mut inode, overflow)?;
+    let state = build_inode_state(&inode);
+    Ok(InodeState { xattrs: state.xattrs.filter(|_| overflow.is_some()), ..state })
+}
+
 /// The decision has recorded the changes of a resolution that do not depend on the state of `shard`.
 fn list_changes<'a>(
     store: &mut Store,
@@ -220,7 +236,11 @@ fn list_changes<'a>(
             Effect::DeleteInode(id) if id.stripe_index() > 0 => continue,
             Effect::DeleteInode(id) if id.shard() == shard => {
                 let Some(value) = read_value(store, &Key::for_inode(id))? else { continue };
-                let mut state = build_inode_state(&decode_inode(id, value)?);
+                let mut inode = decode_inode(id, value)?;
+                if find_overflow_bytes(&inode).is_some() {
+                    attach_overflow(&mut inode, read_value(store, &Key::for_xattrs(id))?)?;
+                }
+                let mut state = build_inode_state(&inode);
                 state.attributes.link_count = 0;
                 Change::Freed(state)
             }
@@ -229,10 +249,13 @@ fn list_changes<'a>(
             Effect::SetEntry { parent, ref name, child } => {
                 Change::Entry { parent: parent.to_directory(), name: name.to_ref(), child }
             }
-            Effect::CreateInode(ref inode) => Change::Created(build_inode_state(inode)),
+            Effect::CreateInode(ref inode) => Change::Created(build_written_state(inode, effects)?),
             Effect::UpdateInode(_) if changes_handle => continue,
-            Effect::UpdateInode(ref inode) => Change::Updated(build_inode_state(inode)),
-            Effect::SetParent { .. } | Effect::SetHandle { .. } | Effect::SetNextNumber { .. } => {
+            Effect::UpdateInode(ref inode) => Change::Updated(build_written_state(inode, effects)?),
+            Effect::SetParent { .. }
+            | Effect::SetHandle { .. }
+            | Effect::SetNextNumber { .. }
+            | Effect::SetXattrs { .. } => {
                 continue;
             }
         });

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use flushline_namespace::key::Key;
+use flushline_namespace::overflow::attach_overflow;
 use flushline_namespace::value::decode_inode;
 use flushline_protocol::{DeletedInode, Effect, Inode, InodeId};
 use flushline_store::Store;
@@ -20,6 +21,7 @@ const RECORD_OVERHEAD_BYTES: usize = 96;
 pub struct DeletedRecord {
     id: InodeId,
     value: Box<[u8]>,
+    overflow: Option<Box<[u8]>>,
     parent: Option<InodeId>,
 }
 
@@ -32,11 +34,17 @@ impl DeletedRecord {
             true => read_record(store, &Key::for_parent(id)).ok()?,
             false => None,
         };
-        Some(Self { id, value, parent })
+        let overflow = match effects.contains(&Effect::SetXattrs { inode: id, value: None }) {
+            true => read_value(store, &Key::for_xattrs(id)).ok()?.map(Box::from),
+            false => None,
+        };
+        Some(Self { id, value, overflow, parent })
     }
 
     fn count_bytes(&self) -> usize {
-        self.value.len() + RECORD_OVERHEAD_BYTES
+        self.value.len()
+            + self.overflow.as_ref().map_or(0, |value| value.len())
+            + RECORD_OVERHEAD_BYTES
     }
 }
 
@@ -65,6 +73,7 @@ impl DeletedInodes {
         let record = self.records.get(&id)?;
         let mut inode = Inode { open_count: 0, ..decode_inode(id, &record.value).ok()? };
         inode.attributes.link_count = 0;
+        attach_overflow(&mut inode, record.overflow.as_deref()).ok()?;
         Some(DeletedInode { inode, parent: record.parent })
     }
 }
@@ -78,7 +87,12 @@ mod tests {
         let mut inodes = DeletedInodes::default();
         for number in 0..100 {
             let value = vec![0; MAX_BYTES / 8 - RECORD_OVERHEAD_BYTES].into();
-            inodes.insert_record(DeletedRecord { id: InodeId(number), value, parent: None });
+            inodes.insert_record(DeletedRecord {
+                id: InodeId(number),
+                value,
+                overflow: None,
+                parent: None,
+            });
         }
         let mut numbers = Vec::from_iter(inodes.records.keys().map(|id| id.0));
         numbers.sort_unstable();

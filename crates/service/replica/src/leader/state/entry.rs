@@ -8,6 +8,7 @@ use flushline_namespace::effects::count_created_inodes;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value;
 use flushline_protocol::{Effect, EntryChange, EntryLabel, FileKind, Inode, codec};
+use flushline_store::ReadToken;
 
 use super::ExecutedState;
 use super::changelog::EffectSource;
@@ -63,6 +64,13 @@ impl ExecutedState {
             {
                 let (position, name) = (draft.position, name.clone());
                 draft.watched_changes.push((*parent, EntryChange { position, name, child: *child }))
+            }
+            // `get_deleted` returns the attributes too, so a cold overflow record is worth a read.
+            if let Effect::SetXattrs { inode, value: None } = *effect
+                && let Err(miss) = read_value(store, &Key::for_xattrs(inode))
+                && miss.0 != ReadToken::REPAIR
+            {
+                return Err(miss.into());
             }
             if let Effect::DeleteInode(id) = *effect {
                 draft.deleted_records.extend(DeletedRecord::read_before(id, effects, store));

@@ -36,7 +36,7 @@ impl Participant<'_> {
         let evaluation = evaluate_call(self.context, request.id, &request.call, facts)?;
         let (mut vote, predicted) = (proposal.clone(), find_predicted_inode(proposal));
         vote.locks.retain(|lock| {
-            !matches!(lock.object, Object::Inode(id) | Object::Contents(id) | Object::Parent(id)
+            !matches!(lock.object, Object::Inode(id) | Object::Contents(id) | Object::Parent(id) | Object::Xattrs(id)
                 if Some(id) == predicted)
         });
         evaluation.locks.into_iter().for_each(|lock| merge_lock(&mut vote.locks, lock));
