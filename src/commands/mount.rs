@@ -1,11 +1,10 @@
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Context;
 use flushline_client::InodeId;
 use flushline_mount::{MountOptions, mount_namespace};
 
-use super::client_options::{ClientOptions, block_on, parse_seconds};
+use super::client_options::{ClientOptions, block_on};
 use super::fuse_session::serve_session;
 use crate::exit::{Exit, reject_input};
 
@@ -18,11 +17,9 @@ pub struct Arguments {
     mountpoint: PathBuf,
     #[command(flatten)]
     options: ClientOptions,
-    // It saves the lookups of each path component (journal/mount.md). It is off because it can show
-    // half of another client's rename; turn it on where one mount works alone.
-    /// Let the kernel cache names and attributes, which hides other clients' changes for this long
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
-    cache_timeout: Option<Duration>,
+    /// Send every read to the service instead of caching under leases, so that no result depends on this machine's clock
+    #[arg(long)]
+    no_leases: bool,
     // It lets programs that need file locks run (journal/mount-races.md). It is off because two
     // mounts can then hold one exclusive lock; turn it on where all lock users share one mount.
     /// Grant file locks that exclude only the users of this mount, instead of failing with ENOLCK
@@ -42,7 +39,6 @@ impl Arguments {
         })?;
         let session_id = client.session_id();
         let options = MountOptions {
-            cache_timeout: self.cache_timeout.unwrap_or_default(),
             has_local_locks: self.local_locks,
             operation_timeout: self.options.timeout,
         };

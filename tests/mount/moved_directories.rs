@@ -87,7 +87,7 @@ fn calls_through_moved_directories_wait_for_a_stalled_rename() {
 /// WRONG-17 and WRONG-34.
 #[test]
 fn mkdir_finds_a_moved_directory_during_a_rename() {
-    for (options, is_unmounted) in [("", false), ("--cache-timeout 600", false), ("", true)] {
+    for (options, is_unmounted) in [("", false), ("--no-leases", false), ("", true)] {
         let Some(mounts) = Mounts::start_with_options(CLUSTER_OPTIONS, options, &[]) else {
             return;
         };

@@ -86,22 +86,6 @@ fn deep_path_shows_every_change_of_an_ancestor() {
 }
 
 #[test]
-fn listing_of_a_caching_mount_has_the_attributes_of_its_files() {
-    let Some(mounts) = Mounts::start_with_options(CLUSTER_OPTIONS, "--cache-timeout 600", &[])
-    else {
-        return;
-    };
-    let paths = Vec::from_iter((0..300).map(|index| format!("{}{index}", "f".repeat(index % 9))));
-    mounts.cluster.run(&format!("fs create --mode 604 {}", paths.join(" ")));
-    let entries = Vec::from_iter(mounts.path().join("a").read_dir().unwrap().flatten());
-    assert_eq!(entries.len(), paths.len());
-    let request_count = mounts.count_reads(|| {
-        assert!(entries.iter().all(|entry| entry.metadata().unwrap().mode() == 0o100_604));
-    });
-    assert!(request_count < 10, "{request_count} requests");
-}
-
-#[test]
 fn walks_that_race_with_a_rename_do_not_undo_it_in_the_kernel() {
     let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
     let parent = mounts.path().join("a/1/2/3/4/5/6");

@@ -125,7 +125,7 @@ fn parent_of_the_working_directory_follows_a_move_by_the_other_mount() {
 
 #[test]
 fn directory_that_the_other_mount_moved_can_be_renamed_and_keeps_its_inode_number() {
-    for options in ["", "--cache-timeout 600"] {
+    for options in ["", "--no-leases"] {
         let Some(mounts) = Mounts::start_with_options(CLUSTER_OPTIONS, options, &[]) else {
             return;
         };
@@ -191,9 +191,9 @@ fn former_ancestor_is_found_below_the_working_directory() {
 }
 
 #[test]
-fn server_refuses_an_open_that_the_cached_mode_allows() {
+fn open_is_refused_after_a_chmod_on_the_other_mount() {
     let Some(mounts) =
-        Mounts::start_with_options(CLUSTER_OPTIONS, "--cache-timeout 600", &["setpriv"])
+        Mounts::start(CLUSTER_OPTIONS, &["setpriv"])
     else {
         return;
     };
@@ -208,10 +208,10 @@ fn server_refuses_an_open_that_the_cached_mode_allows() {
 }
 
 #[test]
-fn server_refuses_an_open_that_the_callers_capabilities_do_not_cover() {
+fn open_is_refused_if_the_callers_capabilities_do_not_cover_it() {
     let programs = ["setpriv", "unshare"];
     let Some(mounts) =
-        Mounts::start_with_options(CLUSTER_OPTIONS, "--cache-timeout 600", &programs)
+        Mounts::start(CLUSTER_OPTIONS, &programs)
     else {
         return;
     };

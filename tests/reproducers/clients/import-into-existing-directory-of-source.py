@@ -26,7 +26,7 @@ def main():
         subprocess.run([BINARY, "import", "-", "/tree", *options], input=listing, text=True, check=True)
         if not IS_CONTROL:
             cluster.run_command("fs mkdir /tree/copy")
-        mount = cluster.start_mount("--cache-timeout 1")
+        mount = cluster.start_mount()
         try:
             command = [BINARY, "import", f"{mount}/tree", "/tree/copy", *options]
             result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)

@@ -37,7 +37,7 @@ def run_scenario():
     os.mkdir("mount")
     cluster.processes.append(
         subprocess.Popen(
-            [BINARY, "mount", "mount", "--cluster", cluster.directory, "--cache-timeout", "60"],
+            [BINARY, "mount", "mount", "--cluster", cluster.directory],
             preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT, DESCRIPTOR_LIMIT)),
         )
     )

@@ -51,8 +51,7 @@ def wait_for_opens(pids, read_pipe):
 def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with Cluster(disk="file") as cluster:
-        # The cache only makes the opens faster.
-        os.chdir(f"{cluster.start_mount('--cache-timeout 60')}/s0")
+        os.chdir(f"{cluster.start_mount()}/s0")
         os.open("log", os.O_CREAT | os.O_WRONLY)
         expected_count, (read_pipe, ready_pipe) = cluster.get_inode_count(), os.pipe()
         for index in range(FILE_COUNT):

@@ -2,7 +2,7 @@
 # Race: a reply with another client's new mode must overlap an unlink
 # Seconds: 10
 # Cores: 2
-"""With --cache-timeout, link() of a file that always exists fails with ENOENT beside an unlink and another client's chmod.
+"""On a caching mount, link() of a file that always exists fails with ENOENT beside an unlink and another client's chmod.
 
 One process links the file and removes that link. Another calls `fstat` on it, and another client changes its mode.
 --control: that client sets the same mode each time.
@@ -38,7 +38,7 @@ def repeat_fstats(path):
 
 def main():
     with Cluster() as cluster:
-        root, execute_request = f"{cluster.start_mount('--cache-timeout 0.001')}/s0", cluster.start_batch()
+        root, execute_request = f"{cluster.start_mount()}/s0", cluster.start_batch()
         os.mknod(f"{root}/input")
         pids = []
         for index in range(2):

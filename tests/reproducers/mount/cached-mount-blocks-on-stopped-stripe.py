@@ -2,7 +2,7 @@
 # Expected failure: the stat of the file did not return within
 # Seconds: 20
 # Cores: 0.5
-"""With --cache-timeout, the stat of a file waits for a stopped stripe of its directory that does not hold it.
+"""On a mount with leases, the stat of a file waits for a stopped stripe of its directory that does not hold it.
 
 A directory has stripes on shards 0 to 2, and a file in it is on shard 0 or 1. Shard 2 loses power.
 Expected: a path beside the directory works at once. The stat of the file returns within 10 s, and that of the directory
@@ -22,7 +22,7 @@ SHARD_SHIFT, MAX_LATENCY_S = 52, 10
 
 def main():
     with Cluster(shard_count=3) as cluster:
-        mount = cluster.start_mount("--timeout 600 --cache-timeout 1")
+        mount = cluster.start_mount("--timeout 600")
         cluster.run_command(f"fs mkdir --shard 0 --stripes {2 if IS_CONTROL else 3} /striped")
         paths = [f"{mount}/striped/file-{index}" for index in range(10)]
         for path in paths:

@@ -2,7 +2,7 @@
 # Race: a reply with the file's attributes must overlap an unlink
 # Seconds: 12
 # Cores: 2
-"""With --cache-timeout, link() of a file that always exists fails with ENOENT while another process removes another link of it.
+"""On a caching mount, link() of a file that always exists fails with ENOENT while another process removes another link of it.
 
 Two processes each link the file and remove their link, one by unlink and one by a rename onto it. A third lists its directory.
 --control: each process has its own source, and nobody lists them.
@@ -39,7 +39,7 @@ def repeat_listings(path):
 
 def main():
     with Cluster() as cluster:
-        root, pids = f"{cluster.start_mount('--cache-timeout 1')}/s0", []
+        root, pids = f"{cluster.start_mount()}/s0", []
         os.mkdir(f"{root}/inputs")
         for index in range(2):
             os.mknod(f"{root}/inputs/{index}")

@@ -1,11 +1,11 @@
 # Bug: WRONG-33
 # Seconds: 10
 # Cores: 0.5
-"""With --cache-timeout, each fchmod gives ESTALE after another client's chgrp, also long after the cache has expired.
+"""On a caching mount, each fchmod gives ESTALE after another client's chgrp, also long after the cache has expired.
 
 User 1000 has its file of group 50 open, and is not in that group. It changes the group to 1000 on a second mount.
 Expected: at most the first fchmod fails, because docs/client.md tells the caller to repeat it.
---control: the mount has no --cache-timeout.
+--control: the mount has no leases.
 """
 
 import os
@@ -31,7 +31,7 @@ def repeat_fchmod(path, remote_path):
 
 def main():
     with Cluster() as cluster:
-        mounts = cluster.start_mount("" if IS_CONTROL else "--cache-timeout 1"), cluster.start_mount()
+        mounts = cluster.start_mount("--no-leases" if IS_CONTROL else ""), cluster.start_mount()
         path, remote_path = (f"{mount}/s0/file" for mount in mounts)
         os.mknod(remote_path, 0o644)
         os.chown(remote_path, 1000, 50)

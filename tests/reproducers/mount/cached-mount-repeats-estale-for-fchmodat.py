@@ -1,11 +1,11 @@
 # Bug: WRONG-37
 # Seconds: 15
 # Cores: 0.5
-"""With --cache-timeout, a chmod through a descriptor still gives ESTALE in each repetition after another client's chgrp.
+"""On a caching mount, a chmod through a descriptor still gives ESTALE in each repetition after another client's chgrp.
 
 The fix of WRONG-33 recognizes only the system call fchmod. fchmodat2 with AT_EMPTY_PATH and chmod of /proc/self/fd/N,
 the two ways to change an O_PATH descriptor, fail long after the cache has expired, on a root mount.
---control: the mount has no --cache-timeout.
+--control: the mount has no leases.
 """
 
 import ctypes
@@ -39,7 +39,7 @@ def repeat_call(function, path, remote_path):
 
 def main():
     with Cluster(disk="file") as cluster:
-        mounts = cluster.start_mount("" if IS_CONTROL else "--cache-timeout 1"), cluster.start_mount()
+        mounts = cluster.start_mount("--no-leases" if IS_CONTROL else ""), cluster.start_mount()
         exit_codes = []
         for function in call_fchmodat2, call_chmod:
             path, remote_path = (f"{mount}/s0/{function.__name__}" for mount in mounts)

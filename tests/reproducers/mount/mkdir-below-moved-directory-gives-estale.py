@@ -3,7 +3,7 @@
 # Cores: 0.5
 """mkdir by the present path gives ESTALE below directories that another client moved before the call. Nothing races.
 
-With --cache-timeout, two moved directories on the path fail the call, also after the cache has expired. In a bind
+On a caching mount, two moved directories on the path fail the call, also after the cache has expired. In a bind
 mount whose original mountpoint is unmounted, one moved directory fails each repetition, until some other kind of call
 looks up the new path.
 --control: a stat of the new path precedes the mkdir.
@@ -26,13 +26,13 @@ def create_children(directory):
 
 def main():
     with Cluster() as cluster:
-        cached_mount, mount = cluster.start_mount("--cache-timeout 1"), cluster.start_mount()
+        cached_mount, mount = cluster.start_mount(), cluster.start_mount()
         run_shell(f"cd {cached_mount}/s0; mkdir -p old/first old/second new; stat {mount}/s0/old/first > /dev/null")
         cluster.run_command("fs mv /s0/old/first /s0/new/first")
         cluster.run_command("fs mv /s0/old/second /s0/new/first/second")
         time.sleep(2)
         cached_results = create_children(f"{cached_mount}/s0/new/first/second")
-        print(f"--cache-timeout 1, mkdir results: {cached_results}")
+        print(f"two moved directories, mkdir results: {cached_results}")
 
         bind_path = f"{cluster.directory}/bind"
         run_shell(f"mkdir {bind_path}; mount --bind {mount} {bind_path}; umount {mount}")

@@ -46,4 +46,4 @@ def is_parent_blocked(options):
         return bool(blocked_calls)
 
 
-run_reproducer(lambda: any(map(is_parent_blocked, ["", "--cache-timeout 600"])))
+run_reproducer(lambda: any(map(is_parent_blocked, ["", "--no-leases"])))

@@ -5,8 +5,8 @@
 
 A rename on the mount waits for shard 2. Another client moves /s0/old/job to /s0/new/job, all on shard 0, and one thread calls
 stat on the new path. 6 s later, 24 more threads do. The kernel sends their lookups one at a time while all hold the lock of
-/s0/new, and the mount delays each by 1 s, or by 5 s with --cache-timeout.
-Expected (C20, client.md): other calls in /s0/new are delayed by 1 s, or by 5 s with --cache-timeout.
+/s0/new, and the mount delays each by 1 s.
+Expected (C20, client.md): other calls in /s0/new are delayed by 1 s.
 --control: one more thread calls stat, instead of 24.
 """
 
@@ -55,4 +55,4 @@ def is_parent_blocked(options):
         return any(duration_s > MAX_LATENCY_S for duration_s, _ in results.values())
 
 
-run_reproducer(lambda: any(is_parent_blocked(options) for options in ("", "--cache-timeout 600")))
+run_reproducer(lambda: any(is_parent_blocked(options) for options in ("", "--no-leases")))

@@ -3,7 +3,7 @@
 # Cores: 0.5
 """On a mount without CAP_DAC_READ_SEARCH and CAP_SYS_PTRACE, each fchmod gives ESTALE after another client's chgrp.
 
-Expected: the second fchmod succeeds and sets the setgid bit, with and without --cache-timeout.
+Expected: the second fchmod succeeds and sets the setgid bit, with and without leases.
 --control: the mount has all capabilities.
 """
 
@@ -26,7 +26,7 @@ def repeat_fchmod(path, remote_path):
 def main():
     with Cluster(replica_count=1) as cluster:
         remote_mount, exit_codes = cluster.start_mount(), []
-        for options in ("", "--cache-timeout 600"):
+        for options in ("", "--no-leases"):
             mount = cluster.start_mount(options, wrapper="" if IS_CONTROL else WITHOUT_CAPABILITIES)
             for create in (os.mknod, os.mkdir):
                 paths = [f"{root}/s0/{len(exit_codes)}" for root in (mount, remote_mount)]

@@ -14,7 +14,7 @@ use flushline_client::{Attributes, Client, Errno, Error, InodeId, Mutation, Name
 use fuser::{
     FileHandle, FileType, FopenFlags, INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner,
     LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek,
     ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr,
     Whence, WriteFlags, XattrFlags,
 };
@@ -27,7 +27,6 @@ use crate::convert::{
     BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
     to_location, to_node, to_saved_attributes,
 };
-use crate::internal::Purpose;
 use crate::internal::aliases::PROBE_FILE;
 use crate::internal::move_locks::HeldLock;
 use crate::operations::open::to_access_mask;
@@ -36,6 +35,8 @@ use crate::state::{MountState, ignore_missing};
 
 /// Direct I/O makes a write or a shared mapping fail at once, instead of in a later writeback.
 const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_NOFLUSH);
+/// The kernel counts a timeout from the arrival of a reply, which may be after the end of the mount's lease.
+const KERNEL_CACHE_TIMEOUT: Duration = Duration::ZERO;
 /// Only for the free inode count of statfs.
 const ESTIMATED_BYTES_PER_INODE: u64 = 128;
 
@@ -70,16 +71,6 @@ impl Filesystem {
         Ok(self.state.get_client(read_open_credentials(request, access_mask)?))
     }
 
-    /// The reply to a refresh can have a link that the service has removed, so no call may get it from the cache.
-    fn get_cache_timeout(&self, request: &Request) -> Duration {
-        let is_refresh = self.state.is_caching()
-            && matches!(
-                self.state.get_purpose(request.into()),
-                Some(Purpose::RefreshAttributes(_))
-            );
-        if is_refresh { Duration::ZERO } else { self.options.cache_timeout }
-    }
-
     fn spawn_empty<T: Send + 'static>(
         &self,
         request: &Request,
@@ -95,10 +86,9 @@ impl Filesystem {
         reply: ReplyEntry,
         operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
-        let timeout = self.get_cache_timeout(request);
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, entry| {
             let Some(attributes) = entry else { return reply.error(fuser::Errno::ESTALE) };
-            reply.entry(&timeout, &to_file_attr(&attributes), GENERATION);
+            reply.entry(&KERNEL_CACHE_TIMEOUT, &to_file_attr(&attributes), GENERATION);
         });
     }
 
@@ -144,10 +134,9 @@ impl Filesystem {
         reply: ReplyAttr,
         operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
-        let timeout = self.get_cache_timeout(request);
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, value| {
             let Some(value) = value else { return reply.error(fuser::Errno::ESTALE) };
-            reply.attr(&timeout, &to_file_attr(&value));
+            reply.attr(&KERNEL_CACHE_TIMEOUT, &to_file_attr(&value));
         });
     }
 
@@ -174,10 +163,6 @@ impl fuser::Filesystem for Filesystem {
         let mut flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_HANDLE_KILLPRIV;
         if !self.options.has_local_locks {
             flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
-        }
-        // Without caching, the kernel would discard the attributes in a listing.
-        if self.state.is_caching() {
-            flags |= InitFlags::FUSE_DO_READDIRPLUS;
         }
         // Since Linux 5.11, a truncation then says whether its caller lacks `CAP_FSETID`.
         _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
@@ -310,14 +295,14 @@ impl fuser::Filesystem for Filesystem {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
-        let operation = async move { state.unlink_entry(&client?, thread, location?).await };
+        let operation = async move { state.unlink_entry(&client?, thread, location?).await.map(|()| true) };
         self.spawn_removal(request, HeldLock::Inode(parent), reply, operation);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
-        let operation = async move { state.remove_directory(&client?, thread, location?).await };
+        let operation = async move { state.remove_directory(&client?, thread, location?).await.map(|()| true) };
         self.spawn_removal(request, HeldLock::Inode(parent), reply, operation);
     }
 
@@ -403,7 +388,6 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
-        let timeout = self.options.cache_timeout;
         let operation =
             async move { state.create_file(&client?, thread, location?, mode.bits(), flags).await };
         let state = self.state.clone();
@@ -411,7 +395,7 @@ impl fuser::Filesystem for Filesystem {
             let Some((attributes, handle)) = file else { return reply.error(fuser::Errno::ESTALE) };
             state.add_to_writer_count(to_node(attributes.id), flags, 1);
             let attributes = to_file_attr(&attributes);
-            reply.created(&timeout, &attributes, GENERATION, handle, OPEN_FLAGS);
+            reply.created(&KERNEL_CACHE_TIMEOUT, &attributes, GENERATION, handle, OPEN_FLAGS);
         });
         self.state.record_held_lock(request.request_id(), HeldLock::Inode(parent));
     }
@@ -564,29 +548,6 @@ impl fuser::Filesystem for Filesystem {
             operation,
             move |mut reply, stream| {
                 stream.fill_reply(offset, &mut reply);
-                reply.ok();
-            },
-        );
-    }
-
-    fn readdirplus(
-        &self,
-        request: &Request,
-        node: INodeNo,
-        handle: FileHandle,
-        offset: u64,
-        reply: ReplyDirectoryPlus,
-    ) {
-        let (state, reply_state) = (self.state.clone(), self.state.clone());
-        let (capacity, timeout) = (reply.remaining_capacity(), self.options.cache_timeout);
-        let operation = async move { state.list_with_attributes(handle, offset, capacity).await };
-        self.state.spawn_request(
-            request,
-            Target::Name,
-            reply,
-            operation,
-            move |mut reply, entries| {
-                reply_state.fill_reply_with_attributes(node, entries, timeout, &mut reply);
                 reply.ok();
             },
         );

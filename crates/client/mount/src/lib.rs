@@ -29,9 +29,6 @@ const MAX_THREAD_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MountOptions {
-    /// For how long the kernel caches names and attributes. Only with zero does every system call
-    /// see the completed operations of other clients.
-    pub cache_timeout: Duration,
     /// Grants file locks that exclude only the users of this mount, instead of `ENOLCK`.
     pub has_local_locks: bool,
     /// That of the client. It also limits a wait behind another call that holds a lock of the kernel.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use flushline_client::{Errno, Error, spawn_detached};
 use fuser::{
-    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
     ReplyLseek, ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
@@ -75,7 +75,6 @@ implement_reply!(
     ReplyCreate,
     ReplyData,
     ReplyDirectory,
-    ReplyDirectoryPlus,
     ReplyEmpty,
     ReplyEntry,
     ReplyLseek,

@@ -65,9 +65,7 @@ impl MountState {
         options: MountOptions,
         runtime: runtime::Handle,
     ) -> Self {
-        let kernel = Kernel::new(!options.cache_timeout.is_zero());
-        let (client, tables) =
-            (Mutex::new(client), Mutex::new(Tables { kernel, ..Tables::default() }));
+        let (client, tables) = (Mutex::new(client), Mutex::default());
         Self(Arc::new(Shared {
             options,
             runtime,
@@ -88,10 +86,6 @@ impl MountState {
 
     pub fn get_file_permits(&self) -> Arc<Semaphore> {
         Arc::clone(&self.0.file_permits)
-    }
-
-    pub fn is_caching(&self) -> bool {
-        !self.0.options.cache_timeout.is_zero()
     }
 
     pub fn get_operation_timeout(&self) -> Duration {

@@ -18,9 +18,8 @@ pub(crate) struct Recheck {
 }
 
 impl MountState {
-    /// With caching the kernel decides alone, because a failed lookup makes it drop a dentry that others use.
     fn is_rechecked(&self, thread: ThreadId) -> bool {
-        !self.is_caching() && self.get_purpose(thread).is_none()
+        self.get_purpose(thread).is_none()
     }
 
     /// Checks a lookup against the permissions that its `directory` had at the instant of the read. Returns

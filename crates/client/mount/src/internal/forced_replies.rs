@@ -45,12 +45,7 @@ impl MountState {
                 reply.success = Some((attributes, Instant::now()));
             }
         });
-        self.record_attributes(attributes);
-        // The kernel applies this reply, so no other has to bring the change during an unlink.
-        if self.is_caching() {
-            self.replace_needs_refresh(to_node(attributes.id), false);
-        }
-        attributes
+        self.record_attributes(attributes)
     }
 
     /// Returns once the kernel has applied the forced replies for `node` that have begun so far.

@@ -56,25 +56,21 @@ impl MountState {
         let needs_own_lookup = kind == ReplyKind::Lookup
             && attributes.kind == FileKind::Directory
             && !self.can_open_nodes();
-        if !self.is_caching() && purpose != Some(Purpose::RefreshAttributes(node)) {
+        if purpose != Some(Purpose::RefreshAttributes(node)) {
             _ = self.update_node(node, |node| node.attribute_copy.add_reader(thread));
         }
-        // With caching, the reply itself brings a change, unless the kernel must discard it.
-        let has_pending_unlink = || self.is_unlink_pending(thread, node);
         // The lock keeps `expire_attributes` from discarding the replies of a refresh.
         let guard =
-            if is_internal || needs_own_lookup || (self.is_caching() && !has_pending_unlink()) {
+            if is_internal || needs_own_lookup {
                 None
             } else {
                 self.refresh_kernel_attributes(thread, node).await
             };
-        let is_racing = has_pending_unlink() && attributes.link_count > 0;
-        let is_visible = !is_internal && (kind == ReplyKind::Getattr || self.is_caching());
+        let is_racing = self.is_unlink_pending(thread, node) && attributes.link_count > 0;
+        let is_visible = !is_internal && kind == ReplyKind::Getattr;
         let reply = self.update_node(node, |node| {
-            let copy = &mut node.attribute_copy;
-            copy.needs_refresh &= !self.is_caching() || is_racing;
             // A change that was recorded after a successful refresh is newer than `attributes`.
-            is_racing.then(|| copy.decide_racing_reply(is_visible, guard.is_some()))
+            is_racing.then(|| node.attribute_copy.decide_racing_reply(is_visible, guard.is_some()))
         });
         match reply.ok().flatten() {
             None | Some(AttributeReply::Unchanged) => attributes,
@@ -150,9 +146,6 @@ impl MountState {
 
     /// Updates the kernel's copy of `node` without a reply. `thread` must hold the inode's lock.
     pub async fn force_kernel_refresh(&self, thread: ThreadId, node: INodeNo) {
-        if self.is_caching() {
-            self.expire_attributes(node);
-        }
         _ = self.update_node(node, |node| {
             node.forced_reply = None;
             node.attribute_copy.add_reader(ThreadId::UNKNOWN);
@@ -170,7 +163,7 @@ impl MountState {
             .kernel
             .nodes
             .get_node(INodeNo::ROOT)
-            .filter(|_| node != INodeNo::ROOT && !self.is_caching())?;
+            .filter(|_| node != INodeNo::ROOT)?;
         root.attribute_copy.add_reader(thread);
         Some(root.last_attributes)
     }
@@ -198,9 +191,6 @@ impl MountState {
         let task = self.get_runtime().spawn(async move {
             state.mark_kernel_wait(thread);
             state.wait_for_forced_reply(thread, node).await;
-            if state.is_caching() {
-                state.expire_attributes(node);
-            }
             let stat_twice = |file: &File| file.metadata().and_then(|_| file.metadata()).map(drop);
             let mut wait = state.begin_lock_wait(thread, LOCK_TIMEOUT);
             if let Err(error) = state.run_on_node(node, &mut wait, LOOKUP_TIMEOUT, stat_twice).await

@@ -67,9 +67,6 @@ impl MountState {
             return Ok(true);
         };
         tracing::debug!(directory = node.0, %error, "cannot move the dentry of a directory");
-        if self.is_caching() {
-            return Ok(true);
-        }
         report_timeout(&error)?;
         let tables = &mut *self.lock_tables();
         // If the mount cannot reach the new path, a caller's own lookup of it has to suffice.

@@ -108,7 +108,7 @@ impl Kernel {
     }
 
     /// Returns the inode that the kernel has locked at `location` for the removal or the rename of `thread`.
-    /// Of a cached or anonymous lookup, only a directory is known.
+    /// Of an anonymous lookup, only a directory is known.
     pub fn take_locked_child(&mut self, thread: ThreadId, location: &Location) -> Option<Child> {
         let lookup =
             self.get_call(thread).last_lookup.take().filter(|lookup| lookup.0 == *location);

@@ -44,8 +44,6 @@ const MIN_RETAINED_THREADS: usize = 16_384;
 #[derive(Default)]
 pub(crate) struct Kernel {
     pub nodes: NodeTable,
-    /// Whether the kernel caches names and attributes, and so omits requests of a walk.
-    is_caching: bool,
     calls: RecentMap<ThreadId, Call, MIN_RETAINED_THREADS>,
     /// The latest first.
     renamers: VecDeque<Renamer>,
@@ -54,13 +52,9 @@ pub(crate) struct Kernel {
 }
 
 impl Kernel {
-    pub fn new(is_caching: bool) -> Self {
-        Self { is_caching, ..Self::default() }
-    }
-
     /// Whether the mount sees each step of the path walks of `thread`.
     pub fn can_follow_walks(&self, thread: ThreadId) -> bool {
-        thread != ThreadId::UNKNOWN && !self.is_caching
+        thread != ThreadId::UNKNOWN
     }
 
     /// For an open that has lost a race. Returns false if `thread` may have used up the kernel's single

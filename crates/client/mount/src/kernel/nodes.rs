@@ -45,7 +45,7 @@ pub(crate) struct Node {
     /// Held while the mount refreshes the kernel's copy.
     pub refresh_lock: Arc<tokio::sync::Mutex<()>>,
     pub forced_reply: Option<ForcedReply>,
-    /// Unless the mount caches, each path walk through a directory increments this.
+    /// Each path walk through a directory increments this.
     pub getattr_count: u32,
     /// The descriptors that are open for writing.
     pub writer_count: u32,

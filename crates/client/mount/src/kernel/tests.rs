@@ -76,8 +76,8 @@ struct Driver {
 
 impl Driver {
     /// The kernel has a dentry of every inode.
-    fn new(is_caching: bool) -> Self {
-        let mut kernel = Kernel::new(is_caching);
+    fn new() -> Self {
+        let mut kernel = Kernel::default();
         kernel.nodes.record_attributes(build_attributes(ROOT));
         for (parent, name, node) in [(ROOT, "a", A), (ROOT, "b", B), (A, "c", C), (A, "f", FILE)] {
             kernel.nodes.add_lookup(build_location(parent, name), build_attributes(node));
@@ -166,7 +166,7 @@ fn only_renames_are_taken_for_renames_in_any_sequence_of_three_calls() {
         (&[&WALK_TO_A, &WALK_TO_B, &MOVE_OF_C], &[RenameTarget, Conclusion::RenameSource]),
     ];
     for number in 0..calls.len().pow(3) {
-        let mut driver = Driver::new(false);
+        let mut driver = Driver::new();
         let indexes = [0, 1, 2].map(|digit| number / calls.len().pow(digit) % calls.len());
         for (requests, expected) in indexes.map(|index| calls[index]) {
             let mut conclusions = Vec::new();
@@ -181,20 +181,19 @@ fn only_renames_are_taken_for_renames_in_any_sequence_of_three_calls() {
 
 #[test]
 fn two_lookups_are_no_rename_if_the_walk_cannot_be_followed() {
-    assert_eq!(Driver::new(true).send_requests(THREAD, &[&MOVE_OF_C]), []);
-    assert_eq!(Driver::new(false).send_requests(ThreadId::UNKNOWN, &[&MOVE_OF_C]), []);
+    assert_eq!(Driver::new().send_requests(ThreadId::UNKNOWN, &[&MOVE_OF_C]), []);
 }
 
 #[test]
 fn getattr_of_a_moved_directory_relocates_it_once() {
-    let mut driver = Driver { parent_of_c: B, ..Driver::new(false) };
+    let mut driver = Driver { parent_of_c: B, ..Driver::new() };
     let conclusions = driver.send_requests(THREAD, &[&[Getattr(C), Getattr(B), Getattr(C)]]);
     assert_eq!(conclusions, [Relocate(C, B, Destination::Current)]);
 }
 
 #[test]
 fn repeated_call_relocates_at_its_start_and_lists_each_directory_once() {
-    let mut driver = Driver { parent_of_c: B, ..Driver::new(false) };
+    let mut driver = Driver { parent_of_c: B, ..Driver::new() };
     let walk: &[&[Request]] = &[&WALK_TO_B, &[Lookup(B, "c", Some(C))]];
     assert_eq!(driver.send_requests(THREAD, walk), []);
     // The kernel has refused the move, and starts again.
@@ -211,7 +210,7 @@ fn repeated_call_relocates_at_its_start_and_lists_each_directory_once() {
 
 #[test]
 fn accepted_move_starts_no_repeated_walk() {
-    let mut driver = Driver { parent_of_c: B, ..Driver::new(false) };
+    let mut driver = Driver { parent_of_c: B, ..Driver::new() };
     let conclusions = driver
         .send_requests(THREAD, &[&WALK_TO_B, &[Lookup(B, "c", Some(C)), Getattr(C)], &WALK_TO_A]);
     assert_eq!(conclusions, [Relocate(C, B, Destination::LastLookup)]);
@@ -219,7 +218,7 @@ fn accepted_move_starts_no_repeated_walk() {
 
 #[test]
 fn lookup_that_would_close_a_cycle_of_dentries_is_repeated() {
-    let mut driver = Driver::new(false);
+    let mut driver = Driver::new();
     assert_eq!(driver.send_requests(THREAD, &[&[Getattr(C), Lookup(C, "a", Some(A))]]), [Stale]);
     assert_eq!(driver.kernel.nodes.get_parent(A), Some(ROOT));
     let conclusions = driver.send_requests(THREAD, &[&[Getattr(B)]]);
@@ -229,7 +228,7 @@ fn lookup_that_would_close_a_cycle_of_dentries_is_repeated() {
 #[test]
 fn skipped_relocation_fails_the_next_getattr_unless_a_rename_follows() {
     for (is_renamed, expected) in [(true, None), (false, Some(Stale))] {
-        let mut driver = Driver { parent_of_c: ROOT, ..Driver::new(false) };
+        let mut driver = Driver { parent_of_c: ROOT, ..Driver::new() };
         assert_eq!(
             driver.send_requests(THREAD, &[&MOVE_OF_C]),
             [RenameTarget, Conclusion::RenameSource]
@@ -248,7 +247,7 @@ fn skipped_relocation_fails_the_next_getattr_unless_a_rename_follows() {
 fn repeated_rename_fails_at_its_removed_parent_after_the_check_of_the_old_one() {
     let source = RenameSource { location: build_location(ROOT, "a"), inode: to_inode(A) };
     for (is_lookup_missing, expected) in [(false, Some(Removed)), (true, None)] {
-        let mut driver = Driver::new(false);
+        let mut driver = Driver::new();
         driver.kernel.repeat_rename(THREAD, &source, C);
         assert_eq!(driver.send_requests(THREAD, &[&[Getattr(C), Getattr(ROOT)]]), []);
         let lookup = Lookup(ROOT, "a", (!is_lookup_missing).then_some(A));
@@ -259,7 +258,7 @@ fn repeated_rename_fails_at_its_removed_parent_after_the_check_of_the_old_one() 
 
 #[test]
 fn rename_moves_the_dentry_that_the_kernel_looked_up() {
-    let mut driver = Driver::new(false);
+    let mut driver = Driver::new();
     driver.send_requests(THREAD, &[&MOVE_OF_C]);
     let (from, to) = (build_location(A, "c"), build_location(B, "c"));
     assert_eq!(driver.kernel.take_locked_child(THREAD, &to), None);
@@ -271,7 +270,7 @@ fn rename_moves_the_dentry_that_the_kernel_looked_up() {
 
 #[test]
 fn removal_gets_the_inode_of_its_own_lookup() {
-    let (mut driver, location) = (Driver::new(false), build_location(A, "c"));
+    let (mut driver, location) = (Driver::new(), build_location(A, "c"));
     driver.send_requests(THREAD, &[&[Getattr(A), Lookup(A, "c", Some(C)), Getattr(A)]]);
     driver.send_requests(OTHER_THREAD, &[&[Getattr(A), Lookup(A, "c", Some(FILE))]]);
     assert_eq!(driver.kernel.take_locked_child(THREAD, &location).unwrap().id, to_inode(C));
@@ -279,7 +278,7 @@ fn removal_gets_the_inode_of_its_own_lookup() {
 
 #[test]
 fn renamer_pauses_for_a_lookup_and_helps_a_refused_move() {
-    let mut driver = Driver::new(false);
+    let mut driver = Driver::new();
     driver.send_requests(OTHER_THREAD, &[&[Getattr(B), Lookup(B, "c", Some(C))]]);
     let kernel = &mut driver.kernel;
     kernel.record_refused_move(Relocation {
@@ -299,7 +298,7 @@ fn renamer_pauses_for_a_lookup_and_helps_a_refused_move() {
 
 #[test]
 fn each_open_has_one_retry() {
-    let mut kernel = Kernel::new(false);
+    let mut kernel = Kernel::default();
     let results = [THREAD, OTHER_THREAD, THREAD].map(|thread| kernel.begin_open_retry(thread));
     assert_eq!(results, [true, true, false]);
     kernel.finish_open(THREAD);
@@ -311,7 +310,7 @@ fn change_needs_a_refresh_only_if_replies_can_race() {
     for (threads, expected) in
         [([THREAD; 2], false), ([OTHER_THREAD, THREAD], true), ([ThreadId::UNKNOWN; 2], true)]
     {
-        let mut nodes = Driver::new(false).kernel.nodes;
+        let mut nodes = Driver::new().kernel.nodes;
         nodes.get_node(FILE).unwrap().attribute_copy.add_reader(threads[0]);
         nodes.record_attributes(Attributes { mode: 0o700, ..build_attributes(FILE) });
         let copy = &mut nodes.get_node(FILE).unwrap().attribute_copy;
@@ -322,7 +321,7 @@ fn change_needs_a_refresh_only_if_replies_can_race() {
 
 #[test]
 fn unlink_is_pending_until_its_thread_continues_or_its_reply_is_old() {
-    let (mut nodes, now) = (Driver::new(false).kernel.nodes, Instant::now());
+    let (mut nodes, now) = (Driver::new().kernel.nodes, Instant::now());
     let copy = &mut nodes.get_node(FILE).unwrap().attribute_copy;
     let unlink = PendingUnlink { thread: THREAD, reply_token: Weak::new(), reply_time: Some(now) };
     for (thread, elapsed_s, expected) in

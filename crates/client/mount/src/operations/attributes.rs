@@ -106,8 +106,7 @@ impl MountState {
         let sender = truncation_client.as_ref().unwrap_or(client);
         let result = sender.execute(operation).await.map(|response| response.success);
         match result {
-            // A cached name may have been replaced long ago, so its path must be resolved again.
-            Err(Error::Errno(Errno::ENOENT)) if is_open || !self.is_caching() => {
+            Err(Error::Errno(Errno::ENOENT)) => {
                 let attributes = self.update_deleted_inode(node, |deleted| {
                     let inode = &mut deleted.inode;
                     apply_changes(client.caller(), &mut inode.attributes, changes).inspect(|_| {
@@ -256,10 +255,6 @@ impl MountState {
     ) -> Result<T, Error> {
         if let Some(value) = ignore_missing(result)? {
             return Ok(value);
-        }
-        // A cached name may have been replaced long ago, so its path must be resolved again.
-        if self.is_caching() && self.update_node(node, |node| node.deleted.is_none())? {
-            return Err(Errno::ENOENT.into());
         }
         Ok(self.update_deleted_inode(node, |deleted| operation(&mut deleted.inode)).await??)
     }

@@ -1,26 +1,22 @@
 //! Maps the kernel's numeric directory offsets to the service's paging by name.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use flushline_client::{
-    Attributes, Child, Client, DirectoryEntry, Errno, Error, FileKind, InodeId, Name,
+    Child, Client, DirectoryEntry, Errno, Error, FileKind, InodeId,
 };
 use flushline_protocol::MAX_PAGE_ENTRIES;
-use fuser::{FileHandle, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
-use futures_util::future::{OptionFuture, join, try_join_all};
+use fuser::{FileHandle, ReplyDirectory};
+use futures_util::future::{OptionFuture, join};
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
-use crate::callers::threads::ThreadId;
-use crate::convert::{GENERATION, to_file_attr, to_file_type, to_location, to_node};
+use crate::convert::{to_file_type, to_node};
 use crate::operations::name_log::NameLog;
-use crate::state::{MountState, ignore_missing};
+use crate::state::MountState;
 
-/// The size of an entry of a readdirplus reply, without its name and the padding to 8 bytes.
-const ENTRY_HEADER_BYTES: usize = 152;
 /// The size of the shortest entry of a readdir reply.
 const MIN_NAME_ENTRY_BYTES: usize = 32;
 /// Offset 0 is the start, and 1 and 2 follow `.` and `..`.
@@ -100,13 +96,6 @@ impl DirectoryStream {
     }
 }
 
-pub(crate) struct ListedEntry {
-    next_offset: u64,
-    name: OsString,
-    child: Child,
-    attributes: Option<Attributes>,
-}
-
 impl MountState {
     /// Fetches at least the entries after `offset` that fit in `capacity` bytes.
     pub async fn list_names(
@@ -115,72 +104,10 @@ impl MountState {
         offset: u64,
         capacity: usize,
     ) -> Result<OwnedMutexGuard<DirectoryStream>, Error> {
-        self.seek_directory(handle, offset, capacity / MIN_NAME_ENTRY_BYTES).await
-    }
-
-    async fn seek_directory(
-        &self,
-        handle: FileHandle,
-        offset: u64,
-        entry_count: usize,
-    ) -> Result<OwnedMutexGuard<DirectoryStream>, Error> {
         let mut stream = self.get_directory(handle)?.lock_owned().await;
+        let entry_count = capacity / MIN_NAME_ENTRY_BYTES;
         stream.seek_to_offset(&self.get_root_client(), offset, entry_count).await?;
         Ok(stream)
-    }
-
-    /// Returns the entries after `offset` that fit in `capacity` bytes. The names
-    /// are looked up in parallel. Only files on the shard of their entry get attributes, so a
-    /// listing waits for no other shard.
-    pub async fn list_with_attributes(
-        &self,
-        handle: FileHandle,
-        offset: u64,
-        mut capacity: usize,
-    ) -> Result<Vec<ListedEntry>, Error> {
-        let stream = self.seek_directory(handle, offset, capacity / ENTRY_HEADER_BYTES).await?;
-        let (client, directory) = (&self.get_root_client(), stream.directory);
-        let entries = Vec::from_iter(stream.iterate_entries(offset).map_while(
-            |(next_offset, name, child)| {
-                capacity =
-                    capacity.checked_sub((ENTRY_HEADER_BYTES + name.len()).next_multiple_of(8))?;
-                Some(ListedEntry { next_offset, name: name.to_owned(), child, attributes: None })
-            },
-        ));
-        try_join_all(entries.into_iter().map(|mut entry| async move {
-            if entry.child.kind != FileKind::Directory {
-                let lookup = client.lookup_entry(directory, Name::new(entry.name.as_bytes())?);
-                entry.attributes = ignore_missing(lookup.await)?.and_then(|found| found.1);
-            }
-            Ok(entry)
-        }))
-        .await
-    }
-
-    /// The kernel counts each entry with attributes as a lookup in `parent`, valid for `timeout`.
-    pub fn fill_reply_with_attributes(
-        &self,
-        parent: INodeNo,
-        entries: Vec<ListedEntry>,
-        timeout: Duration,
-        reply: &mut ReplyDirectoryPlus,
-    ) {
-        for ListedEntry { next_offset, name, child, attributes } in entries {
-            // The kernel would subtract the removed link a second time.
-            let attributes = attributes
-                .filter(|found| !self.is_unlink_pending(ThreadId::UNKNOWN, to_node(found.id)));
-            let is_full = match attributes.zip(to_location(parent, &name).ok()) {
-                Some((attributes, location)) => {
-                    self.add_entry(location, attributes);
-                    reply.add(next_offset, name, &timeout, &to_file_attr(&attributes), GENERATION)
-                }
-                None => {
-                    let (node, kind) = (to_node(child.id), to_file_type(child.kind));
-                    reply.add_without_attr(node, next_offset, kind, name)
-                }
-            };
-            assert!(!is_full, "the entries were chosen to fit in the reply");
-        }
     }
 }
 

@@ -66,11 +66,6 @@ impl MountState {
         location: &Location,
     ) -> Result<Option<Attributes>, Error> {
         let (thread, parent) = (caller.thread, location.parent);
-        // With caching, a repeated call may send no getattr.
-        if self.is_caching() {
-            let mut checks = self.lock_tables().kernel.take_deferred_checks(thread);
-            self.run_deferred_checks(thread, &mut checks).await;
-        }
         let source = self.lock_tables().kernel.begin_lookup(thread, location);
         if let Some(source) = &source
             && !self.verify_operands(thread, source, location).await?
@@ -112,9 +107,6 @@ impl MountState {
         {
             return Err(Errno::ENOENT.into());
         }
-        if has_moved && self.is_caching() {
-            self.expire_attributes(parent);
-        }
         self.record_attributes(attributes);
         let reply = self.prepare_reply(thread, attributes, ReplyKind::Lookup).await;
         let kernel = &mut self.lock_tables().kernel;
@@ -126,8 +118,7 @@ impl MountState {
     }
 
     /// Returns the attributes at `location`, or `None` if the kernel must check the permission again. Of a
-    /// directory that the kernel already has, only the permissions are current unless it caches the reply.
-    /// A `stat` sends a getattr next.
+    /// directory that the kernel already has, only the permissions are current. A `stat` sends a getattr next.
     async fn fetch_entry(
         &self,
         caller: RequestCaller,
@@ -135,7 +126,7 @@ impl MountState {
     ) -> Result<Option<Attributes>, Error> {
         let (client, mut missing_inode) = (self.get_root_client().with_call_scope(), None);
         let directory = self.lock_tables().kernel.nodes.find_directory(location);
-        let mut expected = directory.filter(|_| !self.is_caching()).map(to_inode);
+        let mut expected = directory.map(to_inode);
         loop {
             // The name probably still refers to the same directory, so one round trip suffices.
             let permissions =

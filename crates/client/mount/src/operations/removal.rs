@@ -16,13 +16,12 @@ use crate::kernel::Location;
 use crate::state::{MountState, ignore_missing};
 
 impl MountState {
-    /// Returns false if the kernel must resolve the path again.
     pub async fn unlink_entry(
         &self,
         client: &Client,
         thread: ThreadId,
         location: Location,
-    ) -> Result<bool, Error> {
+    ) -> Result<(), Error> {
         let expected = self.lock_tables().kernel.take_locked_child(thread, &location);
         let _guard = self.begin_unlink_of_child(thread, &location, expected).await?;
         let removed = client.unlink(to_inode(location.parent), location.name).await?.value;
@@ -32,31 +31,30 @@ impl MountState {
         }
         drop(self.begin_unlink(thread, node));
         self.prefetch_deleted_inode(node);
-        Ok(true)
+        Ok(())
     }
 
-    /// Returns false if the kernel must resolve the path again.
     pub async fn remove_directory(
         &self,
         client: &Client,
         thread: ThreadId,
         location: Location,
-    ) -> Result<bool, Error> {
+    ) -> Result<(), Error> {
         let (parent, name) = (to_inode(location.parent), location.name.clone());
         let child = self.lock_tables().kernel.take_locked_child(thread, &location);
         if let Some(Child { id: expected, .. }) = child {
             let rmdir = Operation::RmdirExpected { parent, name: name.clone(), expected };
             if ignore_missing(client.execute(rmdir).await)?.is_some() {
                 self.prefetch_deleted_inode(to_node(expected));
-                return Ok(true);
+                return Ok(());
             }
-            // Its move left the name absent at some instant of this call, unless the lookup was cached.
+            // Its move left the name absent at some instant of this call.
             if self.is_live_directory(expected).await? {
-                return if self.is_caching() { Ok(false) } else { Err(Errno::ENOENT.into()) };
+                return Err(Errno::ENOENT.into());
             }
         }
         client.rmdir(parent, name).await?;
-        Ok(true)
+        Ok(())
     }
 
     /// Returns false if the kernel must resolve the paths again.
@@ -129,7 +127,7 @@ impl MountState {
             |child: Child| (child.kind != FileKind::Directory).then(|| to_node(child.id));
         if let Some(node) = child.and_then(to_file_node) {
             return Ok(Some(self.begin_locked_unlink(thread, node).await));
-        } else if child.is_some() || !(self.is_caching() || thread == ThreadId::UNKNOWN) {
+        } else if child.is_some() || thread != ThreadId::UNKNOWN {
             return Ok(None);
         }
         // The kernel's dentry is unknown, and differs from the entry only after another client's change.
