@@ -8,6 +8,8 @@ use flushline_protocol::{
 };
 use flushline_relay::RelayConfig;
 
+use crate::LeasePolicy;
+
 /// [`ClientCore::handle_replies`](crate::ClientCore::handle_replies) and
 /// [`prefetch_sessions`](crate::ClientCore::prefetch_sessions) work best with this many inputs. Their state then fits
 /// in the CPU's first cache.
@@ -62,6 +64,7 @@ pub struct Config {
     /// The number of inode ids per grant, unless more operations wait for one. The next grant is
     /// requested when half are left.
     pub ids_per_grant: u32,
+    pub lease_policy: LeasePolicy,
     /// Whether to emit [`Output::Record`], [`Output::ErrorPosition`], [`Output::IdSent`] and [`Output::SentLate`].
     pub is_recording: bool,
 }
@@ -79,12 +82,13 @@ impl Config {
             relay: RelayConfig::default(),
             max_pending_operations: 1 << 17,
             ids_per_grant: 1 << 14,
+            lease_policy: LeasePolicy::Never,
             is_recording: false,
         }
     }
 }
 
-/// Sessions of one group share one connection per replica. The core uses the default group, 0, for
+/// Sessions of one group share one connection per replica, and one lease cache. The core uses the default group, 0, for
 /// leader discovery and id grants; sessions may use it too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionGroup(pub u32);

@@ -1,6 +1,7 @@
 //! Routes inputs and timers to the sessions.
 
 mod growth;
+mod leases;
 mod placement;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use flushline_random::derive_seed;
 use flushline_relay::{ClientRelay, ClientRelayAction, build_envelope};
 
 pub(crate) use self::growth::MapQueries;
+pub(crate) use self::leases::{FinishedOperation, Holders};
 pub(crate) use self::placement::Placements;
 use crate::leader::Confirmation;
 use crate::session::{Session, SessionTable};
@@ -103,6 +105,7 @@ impl<T> ClientCore<T> {
     pub fn abandon_session(&mut self, client: ClientId) {
         if let Some(mut session) = self.sessions.remove_session(client) {
             session.abandon_operations(&mut self.shared);
+            self.remove_cached_opens(session.group(), client);
         }
     }
 
@@ -402,6 +405,7 @@ impl<T> ClientCore<T> {
                 Timer::Probe(shard) => self.shared.handle_probe_timer(shard),
                 Timer::Backlog(shard) => self.shared.sendable_shards.push(shard),
                 Timer::Placement(query) => self.handle_placement_timer(query),
+                Timer::Leases(group) => self.handle_lease_timer(group),
                 Timer::MapQuery => self.handle_map_query_timer(),
                 Timer::Expiry(id) => {
                     if let Some(session) = self.sessions.get_mut(id.client) {
@@ -562,6 +566,7 @@ impl<T> ClientCore<T> {
         match confirmation {
             Confirmation::NewTerm => {
                 self.shared.start_term(sender.shard);
+                self.start_lease_term(sender.shard);
                 self.relay.end_shard_searches(sender.shard);
                 self.restart_requests(sender.shard, ALL_GROUPS, &deferred_sessions);
             }
@@ -579,7 +584,7 @@ impl<T> ClientCore<T> {
     /// Runs the work that one session has caused for others.
     #[inline]
     fn run_shared_work(&mut self) {
-        if !self.shared.events.is_empty() || !self.shared.sendable_shards.is_empty() {
+        while !self.shared.events.is_empty() || !self.shared.sendable_shards.is_empty() {
             self.process_shared_events();
             self.send_queued_requests();
         }
@@ -609,6 +614,7 @@ impl<T> ClientCore<T> {
                 SharedEvent::QueryCompleted(query, success) => {
                     self.handle_placement_answer(query, success.as_ref())
                 }
+                SharedEvent::LeaseTasks(group) => self.poll_lease_tasks(group),
                 SharedEvent::GrantNeeded(shard) => self.request_grant(shard),
                 SharedEvent::GrantCompleted(shard, result) => {
                     let pool = self.shared.id_pool_mut(shard);

@@ -54,7 +54,7 @@ use crate::id_pool::choose_file_shard;
 use crate::loss_detector::LatencyClass;
 use crate::shared::{Shared, Timer};
 use crate::small_deque::SmallDeque;
-use crate::{ConnectionGroup, Failure, Output, Response, is_placeholder, select_stripes};
+use crate::{ConnectionGroup, Failure, LeasePolicy, Output, Response, is_placeholder, select_stripes};
 
 /// The fields are ordered by their use. A read needs those up to `operations`, and a mutation the next few too.
 #[repr(C, align(64))]
@@ -135,6 +135,20 @@ impl<T> Session<T> {
         self.is_evicted
     }
 
+    pub(crate) fn group(&self) -> ConnectionGroup {
+        self.group
+    }
+
+    /// A failover may have undone a provisional mutation until its replay, so the cache may lack it.
+    pub(crate) fn can_read_cache(&self) -> bool {
+        !self.is_evicted
+            && (self.unsaved_ordinals.is_empty() || Mutant::CacheHidesProvisionalMutation.is_active())
+    }
+
+    fn publish_cache_access(&self, shared: &mut Shared<T>) {
+        shared.publish_cache_access(self.group, self.client, self.can_read_cache());
+    }
+
     pub(crate) fn has_waiting_caller(&self) -> bool {
         self.fsyncs.pending_count() > 0
             || self.subscriptions.has_subscription()
@@ -193,6 +207,10 @@ impl<T> Session<T> {
         self.schedule_expiry(shared, id.sequence, deadline);
         self.update_subscriptions_at_submission(shared, &call);
         let mut operation = shared.operation_pool.allocate_operation(call, parameters, state);
+        if shared.config.lease_policy != LeasePolicy::Never && self.owner.is_none() {
+            let kind = (durability, operation.state.is_internal());
+            operation.lease_action = shared.start_lease_action(self.group, id, &operation.call.operation, kind);
+        }
         // A failover gives it priority, even if it still waits for a credit.
         if needs_all_stripes(&operation.call.operation) {
             self.sent.add_operation(&mut operation);
@@ -343,7 +361,7 @@ impl<T> Session<T> {
         self.unsettled_ordinals.first().is_none_or(|ordinal| *ordinal >= ordinal_limit)
     }
 
-    fn allocate_id(&mut self) -> RequestId {
+    pub(crate) fn allocate_id(&mut self) -> RequestId {
         let id = self.get_next_id();
         self.next_sequence.0 += 1;
         id
@@ -513,6 +531,7 @@ impl<T> Session<T> {
         {
             self.add_handle(shared, (inode, handle));
         }
+        self.publish_cache_access(shared);
         let result = Ok(Response { success, position, is_saved: false });
         shared.outputs.push_back(Output::Returned { id, context, result });
     }

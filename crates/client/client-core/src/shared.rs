@@ -11,13 +11,13 @@ use flushline_protocol::{
 };
 use flushline_random::Random;
 
-use crate::client_core::{MapQueries, Placements};
+use crate::client_core::{Holders, MapQueries, Placements};
 use crate::credits::Credits;
 use crate::id_pool::IdPool;
 use crate::leader::LeaderTracker;
 use crate::outbox::Outbox;
 use crate::session::OperationPool;
-use crate::{Config, Failure, Output, PlacementQuery};
+use crate::{Config, ConnectionGroup, Failure, Output, PlacementQuery};
 
 /// How often the sessions are scanned while any operation is pending.
 pub(crate) const SCAN_INTERVAL: Duration = Duration::from_millis(200);
@@ -44,6 +44,8 @@ pub(crate) enum Timer {
     Backlog(ShardId),
     /// A placement stops waiting for the query.
     Placement(PlacementQuery),
+    /// A file that is open under a lease needs a handle.
+    Leases(ConnectionGroup),
 }
 
 /// Work that one session causes for others. The core runs it before it returns to the driver.
@@ -52,6 +54,7 @@ pub(crate) enum SharedEvent {
     GrantCompleted(ShardId, Result<(), Failure>),
     QueryNeeded(PlacementQuery),
     QueryCompleted(PlacementQuery, Option<Success>),
+    LeaseTasks(ConnectionGroup),
 }
 
 pub(crate) struct Shared<T> {
@@ -77,6 +80,7 @@ pub(crate) struct Shared<T> {
     pub(crate) random: Random,
     pub(crate) map_queries: MapQueries,
     pub(crate) placements: Placements,
+    pub(crate) leases: Holders,
     leaders: Vec<LeaderTracker>,
     id_pools: Vec<IdPool>,
 }
@@ -93,6 +97,7 @@ impl<T> Shared<T> {
             timers: BTreeSet::new(),
             map_queries: MapQueries::default(),
             placements: Placements::default(),
+            leases: Holders::default(),
             is_scan_scheduled: false,
             queries: VecDeque::new(),
             outbox: Outbox::default(),

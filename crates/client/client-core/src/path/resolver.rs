@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use flushline_faults::Mutant;
-use flushline_protocol::{Errno, InodeId, Operation, PathCall, PathTarget, Success};
+use flushline_protocol::{Errno, InodeId, LogPosition, Operation, PathCall, PathTarget, Success};
 
 use super::PathCache;
 use super::cache::get_saved_position;
@@ -94,30 +94,61 @@ impl PathResolver {
 
     /// A new round has one necessary step, and at most `max_predicted_steps` after it.
     pub fn poll_progress(&mut self, cache: &mut PathCache, max_predicted_steps: usize) -> Progress {
+        self.poll_progress_cached(cache, max_predicted_steps, |_, _| None)
+    }
+
+    /// Like [`Self::poll_progress`], but first takes each step that `read_cache` answers. A step that it does
+    /// not answer begins the next round, with the same id.
+    pub fn poll_progress_cached(
+        &mut self,
+        cache: &mut PathCache,
+        max_predicted_steps: usize,
+        mut read_cache: impl FnMut(StepId, Operation) -> Option<Result<Response, Failure>>,
+    ) -> Progress {
         if self.call.path.is_empty() {
             return finish_resolution(Err(Errno::ENOENT.into()), None);
         }
-        let Err(end) = self.apply_results(cache) else { return Progress::Pending };
-        match (self.restart_point.take(), end) {
-            (Some(walk), _) => self.walk = walk,
-            (None, RoundEnd::UnpredictedStep) => {}
-            (None, RoundEnd::Finished(result)) => return finish_resolution(result, None),
-            (None, RoundEnd::MissingName) => {
-                let component = self.walk.get_missing_component();
-                return finish_resolution(Err(Errno::ENOENT.into()), component);
+        let Err(mut end) = self.apply_results(cache) else { return Progress::Pending };
+        self.first_id.0 += self.round.drain(..).len();
+        self.next_index = 0;
+        if let Some(walk) = self.restart_point.take() {
+            (self.walk, end) = (walk, RoundEnd::UnpredictedStep);
+        }
+        loop {
+            if let Some(progress) = self.handle_round_end(end) {
+                return progress;
+            }
+            let mut walk = self.walk.clone();
+            let step = match take_step(&mut walk) {
+                Ok(step) => step,
+                Err(result) => return finish_resolution(result, None),
+            };
+            let Some(result) = read_cache(self.first_id, step.to_operation(LogPosition::default())) else {
+                return Progress::Round(self.start_round(cache, max_predicted_steps));
+            };
+            self.accepted_steps.push(self.first_id);
+            (self.walk, self.first_id) = (walk, StepId(self.first_id.0 + 1));
+            end = self.apply_result(None, step, result).err().unwrap_or(RoundEnd::UnpredictedStep);
+        }
+    }
+
+    /// Returns `None` if the walk continues.
+    fn handle_round_end(&mut self, end: RoundEnd) -> Option<Progress> {
+        match end {
+            RoundEnd::UnpredictedStep => None,
+            RoundEnd::Finished(result) => Some(finish_resolution(result, None)),
+            RoundEnd::MissingName => {
+                Some(finish_resolution(Err(Errno::ENOENT.into()), self.walk.get_missing_component()))
             }
             // A rename may have replaced the inode, so that its name never stopped existing.
-            (None, RoundEnd::DeletedInode(step)) => {
+            RoundEnd::DeletedInode(step) => {
                 if self.deleted_step.replace(step.clone()) == Some(step) {
-                    return finish_resolution(Err(Errno::ENOENT.into()), None);
+                    return Some(finish_resolution(Err(Errno::ENOENT.into()), None));
                 }
                 self.walk = Walk::new(&self.call);
                 self.accepted_steps.clear();
+                None
             }
-        }
-        match take_step(&mut self.walk.clone()) {
-            Err(result) => finish_resolution(result, None),
-            Ok(_) => Progress::Round(self.start_round(cache, max_predicted_steps)),
         }
     }
 
@@ -126,8 +157,6 @@ impl PathResolver {
         cache: &mut PathCache,
         max_predicted_steps: usize,
     ) -> Vec<(StepId, Operation)> {
-        self.first_id.0 += self.round.drain(..).len();
-        self.next_index = 0;
         let (mut walk, mut requests) = (self.walk.clone(), Vec::new());
         while requests.len() <= max_predicted_steps
             && let Ok(step) = take_step(&mut walk)
@@ -163,18 +192,23 @@ impl PathResolver {
             }
             self.next_index += 1;
             self.walk = walk;
-            self.apply_result(cache, step, result)?;
+            self.apply_result(Some(cache), step, result)?;
         }
     }
 
+    /// `cache` is `None` for a step that needed no request, and so has no later steps in flight.
     fn apply_result(
         &mut self,
-        cache: &mut PathCache,
+        cache: Option<&mut PathCache>,
         step: WalkStep,
         result: Result<Response, Failure>,
     ) -> Result<(), RoundEnd> {
         match (step, result.map(|response| (get_saved_position(&response), response.success))) {
             (WalkStep::Traverse(edge), Ok((position, Success::Traversed(traversal)))) => {
+                let Some(cache) = cache else {
+                    self.walk.enter_child(traversal.child.ok_or(RoundEnd::MissingName)?, traversal.attributes);
+                    return Ok(());
+                };
                 let trusted = Mutant::PathTrustsCache.is_active().then(|| cache.find_edge(&edge));
                 cache.update_edge(edge, traversal.child, position);
                 let child = trusted
@@ -188,7 +222,9 @@ impl PathResolver {
                 }
             }
             (WalkStep::Readlink(symlink), Ok((_, Success::Bytes(target)))) => {
-                cache.insert_symlink_target(symlink, target.clone());
+                if let Some(cache) = cache {
+ cache.insert_symlink_target(symlink, target.clone());
+}
                 self.walk.follow_symlink(target);
             }
             (WalkStep::Getattr(_), Ok((_, Success::Attributes(attributes)))) => {

@@ -3,7 +3,7 @@
 
 use flushline_protocol::cpu_cache::prefetch_bytes;
 use flushline_protocol::{
-    Call, ClientEvent, Credentials, Durability, FileTime, InodeId, LogPosition, Lsn, Operation,
+    Call, ClientEvent, Credentials, Durability, FileTime, InodeId, LeaseAction, LogPosition, Lsn, Operation,
     RequestId, Sequence, ShardId, Success, Term, Timestamp,
 };
 use smallvec::SmallVec;
@@ -26,6 +26,8 @@ pub(super) struct PendingOperation<T> {
     pub counts_as_sent: bool,
     /// In a recording core, the ids that have replaced placeholders and that no attempt has shown yet.
     pub unsent_ids: SmallVec<[InodeId; 2]>,
+    /// What each sync attempt asks for on behalf of the lease cache.
+    pub lease_action: Option<Box<LeaseAction>>,
 }
 
 /// What the submission has determined.
@@ -181,6 +183,7 @@ impl<T> PendingOperation<T> {
             has_priority: false,
             counts_as_sent: false,
             unsent_ids: SmallVec::new(),
+            lease_action: None,
         }
     }
 

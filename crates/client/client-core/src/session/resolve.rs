@@ -6,6 +6,7 @@ use flushline_protocol::{
 };
 
 use super::{CallState, PendingOperation, Resolution, Session, Stage};
+use crate::client_core::FinishedOperation;
 use crate::shared::{Shared, SharedEvent};
 use crate::{Failure, Output, PlacementQuery, Response, UnsavedOperation};
 
@@ -63,6 +64,7 @@ impl<T> Session<T> {
     ) {
         let Some(mut removed) = self.remove_operation(shared, sequence) else { return };
         let operation = &mut *removed;
+        self.finish_lease_action(shared, operation, &resolution);
         let shard = operation.parameters.shard;
         let mut pins = (operation.stage.attempts_mut())
             .map(|attempts| std::mem::take(&mut attempts.pinned_predecessors))
@@ -86,6 +88,26 @@ impl<T> Session<T> {
         }
     }
 
+    #[inline]
+    fn finish_lease_action(
+        &self,
+        shared: &mut Shared<T>,
+        pending: &mut PendingOperation<T>,
+        resolution: &Resolution,
+    ) {
+        let Some(action) = pending.lease_action.take() else { return };
+        let result = match resolution {
+            // The session closes the handle of an open that has timed out.
+            Resolution::Finished(_, Ok(_)) if pending.state.is_timed_out() => Err(Failure::Lost),
+            Resolution::Finished(_, result) => result.as_ref().map_err(|&errno| errno.into()),
+            Resolution::ProvisionalRead(_, success) => Ok(success),
+            Resolution::Failed(failure) => Err(*failure),
+        };
+        let (operation, is_sent) = (&pending.call.operation, pending.stage.is_sent());
+        let finished = FinishedOperation { client: self.client, operation, is_sent, result };
+        shared.finish_lease_action(self.group, &action, finished);
+    }
+
     /// Removes the mutation `sequence` from the replay of its shard, and cancels what is lost with it.
     fn update_window(
         &mut self,
@@ -104,6 +126,7 @@ impl<T> Session<T> {
         if let Some(provisional) = operation.state.get_provisional_reply() {
             window.replay_order.remove_sorted((provisional.position, sequence));
             self.unsaved_ordinals.remove_sorted(provisional.ordinal);
+            self.publish_cache_access(shared);
             if let Some(failure) = resolution.to_dependent_failure() {
                 self.dependent_scopes.fail_dependents(provisional.ordinal, failure);
                 // Whatever was sent and depends on a cancelled mutation was cancelled with it.
@@ -341,6 +364,7 @@ impl<T> Session<T> {
         let mut pins = Vec::new();
         for sequence in sequences {
             let mut operation = self.remove_operation(shared, sequence).expect("it was just found");
+            self.finish_lease_action(shared, &mut operation, &Resolution::Failed(failure));
             pins.push((operation.parameters.shard, sequence));
             let id = RequestId { client: self.client, sequence };
             self.report_result(shared, id, &mut operation, Resolution::Failed(failure));

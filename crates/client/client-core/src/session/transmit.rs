@@ -265,6 +265,10 @@ impl<T> Session<T> {
             shared.outputs.push_back(Output::SentLate(id));
         }
         let sent_after = attempts.sent_after;
+        let mode = match (mode, &operation.lease_action) {
+            (ReplyMode::Sync, Some(action)) => shared.build_lease_mode(self.group, (shard, term), action),
+            (mode, _) => mode,
+        };
         let mut request = build_request(id, window.as_deref(), &operation.call);
         (request.after, request.sent_after) = (after, sent_after);
         (request.mode, request.age_ms) = (mode, age_ms);
@@ -447,6 +451,7 @@ impl<T> Session<T> {
     /// Ends the session, because a shard has refused the operation `sequence`.
     fn evict_session(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
         if !std::mem::replace(&mut self.is_evicted, true) {
+            self.publish_cache_access(shared);
             self.fail_unsent_mutations(shared, 0, Failure::Evicted);
         }
         self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
