@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use flushline_client::{Client, Cluster, Config};
+use flushline_client::{Client, Cluster, Config, LeasePolicy};
 
 use crate::exit::reject_input;
 
@@ -40,9 +40,14 @@ impl ClientOptions {
         Ok((Config { operation_timeout: self.timeout, ..cluster.create_config() }, cluster))
     }
 
+    /// For a command that reads everything once, so that a lease could only delay other clients.
     pub fn connect_client(&self) -> anyhow::Result<Client> {
+        self.connect_with_leases(LeasePolicy::Never)
+    }
+
+    pub fn connect_with_leases(&self, lease_policy: LeasePolicy) -> anyhow::Result<Client> {
         let (config, cluster) = self.load_cluster()?;
-        Ok(Client::new(config, cluster)?)
+        Ok(Client::new(Config { lease_policy, ..config }, cluster)?)
     }
 }
 

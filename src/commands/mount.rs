@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use flushline_client::InodeId;
+use flushline_client::{InodeId, LeasePolicy};
 use flushline_mount::{MountOptions, mount_namespace};
 
 use super::client_options::{ClientOptions, block_on};
@@ -33,7 +33,8 @@ impl Arguments {
         if !self.mountpoint.is_dir() {
             return Err(reject_input(format!("{mountpoint}: expected an existing directory")));
         }
-        let client = self.options.connect_client()?;
+        let policy = if self.no_leases { LeasePolicy::Never } else { LeasePolicy::Always };
+        let client = self.options.connect_with_leases(policy)?;
         block_on(async {
             client.getattr(InodeId::ROOT).await.context("cannot read the root directory")
         })?;
@@ -43,13 +44,16 @@ impl Arguments {
             operation_timeout: self.options.timeout,
         };
         let path = self.mountpoint.canonicalize()?;
-        let session = mount_namespace(client, &path, options)
+        let session = mount_namespace(client.clone(), &path, options)
             .with_context(|| format!("cannot mount {mountpoint}"))?;
         serve_session(
             session,
             path,
             &format!("mounted {mountpoint} as client {session_id}"),
-            || Ok(Exit::Success),
+            move || {
+                client.return_leases();
+                Ok(Exit::Success)
+            },
         )
     }
 }

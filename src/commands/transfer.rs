@@ -4,7 +4,7 @@ use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use flushline_client::{Client, Config};
+use flushline_client::{Client, Config, LeasePolicy};
 use flushline_protocol::MAX_GRANT_IDS;
 use flushline_transfer::listing::{ListingWriter, PrintfFormat};
 use flushline_transfer::{ImportEvent, Source, TransferError, export_tree, import_tree};
@@ -61,7 +61,10 @@ impl ImportArguments {
         }
         source.format = self.format;
         let (config, cluster) = self.options.load_cluster()?;
-        let client = Client::new(Config { ids_per_grant: MAX_GRANT_IDS, ..config }, cluster)?;
+        let client = Client::new(
+            Config { ids_per_grant: MAX_GRANT_IDS, lease_policy: LeasePolicy::Never, ..config },
+            cluster,
+        )?;
         let start_time = Instant::now();
         let import = import_tree(&client, source, &self.path, |event| match event {
             ImportEvent::Progress(progress) => {

@@ -192,9 +192,7 @@ fn former_ancestor_is_found_below_the_working_directory() {
 
 #[test]
 fn open_is_refused_after_a_chmod_on_the_other_mount() {
-    let Some(mounts) =
-        Mounts::start(CLUSTER_OPTIONS, &["setpriv"])
-    else {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &["setpriv"]) else {
         return;
     };
     let output = mounts.run_script(
@@ -210,9 +208,7 @@ fn open_is_refused_after_a_chmod_on_the_other_mount() {
 #[test]
 fn open_is_refused_if_the_callers_capabilities_do_not_cover_it() {
     let programs = ["setpriv", "unshare"];
-    let Some(mounts) =
-        Mounts::start(CLUSTER_OPTIONS, &programs)
-    else {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &programs) else {
         return;
     };
     let output = mounts.run_script(

@@ -40,6 +40,9 @@ const DEFAULT_DIRECTORY_MODE: u16 = 0o755;
 pub struct Arguments {
     #[command(flatten)]
     options: ClientOptions,
+    /// Send every read to the service instead of caching under leases, so that no result depends on this machine's clock
+    #[arg(long, global = true)]
+    no_leases: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -212,7 +215,21 @@ enum Mutation {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
-        let client = &self.options.connect_client()?;
+        let path_count = match &self.command {
+            Command::Batch { .. } => usize::MAX,
+            Command::Query(query) => query.list_paths().len(),
+            Command::Mutation(mutation) => mutation.list_paths().len(),
+        };
+        // A single path is resolved once, so its leases could only delay other clients.
+        let has_leases = path_count > 1 && !self.no_leases;
+        let policy = if has_leases { LeasePolicy::OnRepeat } else { LeasePolicy::Never };
+        let client = self.options.connect_with_leases(policy)?;
+        let exit = self.run_command(&client);
+        client.return_leases();
+        exit
+    }
+
+    fn run_command(&self, client: &Client) -> anyhow::Result<Exit> {
         match &self.command {
             &Command::Batch { concurrency } => {
                 block_on(batch::run_batch(client, concurrency.into()))

@@ -162,6 +162,14 @@ pub enum Mutant {
     PathIgnoresVersion,
     /// The client continues a path in the cached directory, although its name now leads elsewhere.
     PathTrustsCache,
+    /// The client accepts a lease grant that a recall has overtaken.
+    OvertakenGrantAccepted,
+    /// The client counts the duration of a lease from the arrival of its grant.
+    LeaseCountsFromReply,
+    /// A session reads the lease cache while a failover may have undone its provisional mutation.
+    CacheHidesProvisionalMutation,
+    /// The client acknowledges the recall of an open file before its handle is saved.
+    AcknowledgementPrecedesHandle,
     /// A call gets its notices before an earlier transaction that the shard has not applied yet.
     NoticesInLogOrder,
     /// The client resolves a directory of its own provisional mkdir without asking the leader.
@@ -343,6 +351,10 @@ impl Mutant {
             | Self::ChmodKeepsPathVersion
             | Self::PathIgnoresVersion
             | Self::PathTrustsCache
+            | Self::OvertakenGrantAccepted
+            | Self::LeaseCountsFromReply
+            | Self::CacheHidesProvisionalMutation
+            | Self::AcknowledgementPrecedesHandle
             | Self::NoticesInLogOrder
             | Self::PathTrustsOwnMkdir
             | Self::MergeKeepsPredictions

@@ -293,7 +293,8 @@ impl<T> ClientCore<T> {
             ServerMessage::ClusterMap { query_number, map } => {
                 self.handle_cluster_map(query_number, &map)
             }
-            ServerMessage::LeaseGrant(_) | ServerMessage::LeaseRecall(_) => {}
+            ServerMessage::LeaseGrant(grant) => self.handle_lease_grant(sender.shard, &grant),
+            ServerMessage::LeaseRecall(recall) => self.handle_lease_recall(sender.shard, &recall),
             // No server nests envelopes, and the driver takes offers.
             ServerMessage::Relay(_) | ServerMessage::Datagrams(_) => {}
         }

@@ -54,7 +54,9 @@ use crate::id_pool::choose_file_shard;
 use crate::loss_detector::LatencyClass;
 use crate::shared::{Shared, Timer};
 use crate::small_deque::SmallDeque;
-use crate::{ConnectionGroup, Failure, LeasePolicy, Output, Response, is_placeholder, select_stripes};
+use crate::{
+    ConnectionGroup, Failure, LeasePolicy, Output, Response, is_placeholder, select_stripes,
+};
 
 /// The fields are ordered by their use. A read needs those up to `operations`, and a mutation the next few too.
 #[repr(C, align(64))]
@@ -142,7 +144,8 @@ impl<T> Session<T> {
     /// A failover may have undone a provisional mutation until its replay, so the cache may lack it.
     pub(crate) fn can_read_cache(&self) -> bool {
         !self.is_evicted
-            && (self.unsaved_ordinals.is_empty() || Mutant::CacheHidesProvisionalMutation.is_active())
+            && (self.unsaved_ordinals.is_empty()
+                || Mutant::CacheHidesProvisionalMutation.is_active())
     }
 
     fn publish_cache_access(&self, shared: &mut Shared<T>) {
@@ -209,7 +212,8 @@ impl<T> Session<T> {
         let mut operation = shared.operation_pool.allocate_operation(call, parameters, state);
         if shared.config.lease_policy != LeasePolicy::Never && self.owner.is_none() {
             let kind = (durability, operation.state.is_internal());
-            operation.lease_action = shared.start_lease_action(self.group, id, &operation.call.operation, kind);
+            operation.lease_action =
+                shared.start_lease_action(self.group, id, &operation.call.operation, kind);
         }
         // A failover gives it priority, even if it still waits for a credit.
         if needs_all_stripes(&operation.call.operation) {

@@ -2,7 +2,8 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use flushline_client_core::{Config, PathCache, Response, WatchEvent};
@@ -47,6 +48,7 @@ impl Session {
         watch: Option<WatchSession>,
     ) -> Arc<Self> {
         let id = generate_client_id();
+        io_thread.session_count.fetch_add(1, Ordering::Relaxed);
         io_thread.send_command(id, Command::OpenSession(watch));
         Arc::new(Self { id, io_thread, paths, unreported_losses: Arc::default() })
     }
@@ -54,6 +56,9 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        if self.io_thread.session_count.fetch_sub(1, Ordering::Relaxed) == 1 {
+            self.io_thread.return_leases();
+        }
         self.io_thread.send_command(self.id, Command::CloseSession);
     }
 }
@@ -135,13 +140,29 @@ impl Client {
 
     /// Executes any operation but fsync. The typed methods are built on this one.
     pub async fn execute(&self, operation: Operation) -> Result<Response> {
-        let time = to_file_time(SystemTime::now());
-        let mut call = Call { caller: self.caller.clone(), time, operation };
+        let call = self.build_call(operation);
+        // The handle of a cached open is valid only in an `OpenFile`.
+        if !call.operation.is_mutation()
+            && let Some(result) = self.read_cache(&call)
+        {
+            return Ok(result?);
+        }
+        self.submit_call(call).await
+    }
+
+    /// Its time is set when it is submitted, because a cached read needs none.
+    pub(crate) fn build_call(&self, operation: Operation) -> Call {
+        Call { caller: self.caller.clone(), time: FileTime::default(), operation }
+    }
+
+    /// Executes `call` on its shard.
+    pub(crate) async fn submit_call(&self, mut call: Call) -> Result<Response> {
+        call.time = to_file_time(SystemTime::now());
         truncate_arguments(&mut call);
         let path_mutation =
             PathCache::is_affected_by(&call.operation).then(|| Box::new(call.operation.clone()));
         let build_command = |sender| {
-            let sender = ResultSender { sender, _session: Arc::clone(&self.session) };
+            let sender = ResultSender { sender, session: Arc::clone(&self.session) };
             Command::Submit(call, self.durability, self.scope.clone(), sender)
         };
         let response = self.call_io_thread(build_command).await??;
@@ -165,7 +186,7 @@ impl Client {
     /// Returns a handle in the scope of `self`, or else in a new one.
     pub(crate) fn enter_scope(&self, timeout: ScopeTimeout) -> Self {
         let mut client = self.clone();
-        let create_scope = || Arc::new(LazyScope { timeout, scope: OnceLock::new() });
+        let create_scope = || Arc::new(LazyScope::new(timeout));
         client.scope.get_or_insert_with(create_scope);
         client
     }
@@ -193,6 +214,16 @@ impl Client {
 
     pub(crate) fn path_state(&self) -> &PathState {
         &self.session.paths
+    }
+
+    pub(crate) fn get_io_thread(&self) -> &IoThread {
+        &self.session.io_thread
+    }
+
+    pub(crate) fn record_cache_hit(&self) {
+        if let Some(scope) = &self.scope {
+            scope.has_cache_hit.store(true, Ordering::Relaxed);
+        }
     }
 
     pub(crate) fn get_config(&self) -> &Config {

@@ -22,7 +22,8 @@ pub struct OpenFile {
     /// `None` once the file is closed.
     client: Option<Client>,
     inode: InodeId,
-    handle: Sequence,
+    /// `None` if the open was answered under a lease.
+    handle: Option<Sequence>,
 }
 
 /// A subscription to the saved changes of one directory. It is renewed after a failover.
@@ -36,12 +37,29 @@ pub struct Watcher {
 impl Client {
     /// `access` is a mask of 4 (read), 2 (write) and 1 (execute).
     pub async fn open(&self, inode: InodeId, access: u8) -> Result<Mutation<OpenFile>> {
+        let (client, open) =
+            (self.with_call_scope(), self.build_call(Operation::Open { inode, access }));
+        let mut result = client.read_cache(&open);
+        // A read is cheaper than the two mutations of a handle.
+        if result.is_none() && self.can_lease_existence(inode) {
+            client.submit_call(self.build_call(Operation::GetPermissions { inode })).await?;
+            result = self.read_cache(&open);
+        }
+        if let Some(result) = result {
+            result?;
+            let file = OpenFile { client: Some(self.leave_scope()), inode, handle: None };
+            return Ok(Mutation { value: file, is_saved: true });
+        }
+        client.open_with_handle(inode, access).await
+    }
+
+    async fn open_with_handle(&self, inode: InodeId, access: u8) -> Result<Mutation<OpenFile>> {
         let client = self.clone();
         // A task of its own closes the handle if the caller drops this future.
         spawn_inline(async move {
             let operation = Operation::Open { inode, access };
             Ok(execute_typed!(client, operation, Success::Opened { handle } => {
-                OpenFile { client: Some(client.leave_scope()), inode, handle }
+                OpenFile { client: Some(client.leave_scope()), inode, handle: Some(handle) }
             }))
         })
         .await
@@ -61,13 +79,13 @@ impl Client {
             let known_id = client.call_io_thread(|sender| Command::TakeId(shard, sender)).await?;
             let (id, kind) = (known_id.unwrap_or(AUTOMATIC_ID), FileKind::File);
             let create = Operation::Create { parent, name, id, kind, mode, device: 0 };
-            let open = OptionFuture::from(known_id.map(|id| client.open(id, 0)));
+            let open = OptionFuture::from(known_id.map(|id| client.open_with_handle(id, 0)));
             let (created, opened) = join(client.execute_for_attributes(create), open).await;
             let created = created?;
             match opened {
                 // The open may have overtaken the create.
                 None | Some(Err(Error::Errno(Errno::ENOENT))) => {
-                    Ok((created, client.open(created.value.id, 0).await))
+                    Ok((created, client.open_with_handle(created.value.id, 0).await))
                 }
                 Some(opened) => Ok((created, opened)),
             }
@@ -108,18 +126,24 @@ impl OpenFile {
     /// After an error the client closes the file in the background, as soon as its shard is available.
     pub async fn close(mut self) -> Result<Mutation<()>> {
         let client = self.client.take().expect("only close and drop take the client");
-        Ok(execute_typed!(client, self.build_close(), Success::Done => ()))
+        let Some(close) = self.start_close(&client) else {
+            return Ok(Mutation { value: (), is_saved: true });
+        };
+        Ok(execute_typed!(client, close, Success::Done => ()))
     }
 
-    fn build_close(&self) -> Operation {
-        Operation::Close { inode: self.inode, handle: self.handle }
+    /// Returns the operation that closes the file's handle, unless it has none or other opens share that.
+    fn start_close(&self, client: &Client) -> Option<Operation> {
+        let handle = self.handle.or_else(|| client.close_cached_file(self.inode))?;
+        Some(Operation::Close { inode: self.inode, handle })
     }
 }
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
-        if let Some(client) = self.client.take() {
-            let operation = self.build_close();
+        if let Some(client) = self.client.take()
+            && let Some(operation) = self.start_close(&client)
+        {
             spawn_detached(async move { client.execute(operation).await });
         }
     }

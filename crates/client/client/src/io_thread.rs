@@ -3,13 +3,14 @@
 //! It ends when its last session has closed, or on a [`DriverError`].
 
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use flushline_client_core::{
-    CallScope, ClientCore, Config, ConnectionGroup, Failure, Output, Response, UnsavedOperation,
-    WatchEvent,
+    CallScope, ClientCore, Config, ConnectionGroup, Failure, Output, Response, SharedLeaseCache,
+    UnsavedOperation, WatchEvent,
 };
 use flushline_protocol::{Call, ClientId, Durability, InodeId, ShardId};
 use flushline_transport::{Waker, read_clock};
@@ -18,20 +19,29 @@ use tokio::sync::{broadcast, oneshot};
 
 use crate::client::Session;
 use crate::fsync_result::{FsyncResult, UnreportedLosses};
+use crate::leases::LeaseClock;
 use crate::{Cluster, Driver, DriverError, Error, Result, generate_client_id};
 
 pub(crate) struct ResultSender {
     pub(crate) sender: oneshot::Sender<Result<Response, Failure>>,
     /// Keeps the session open until the operation returns, even if its future and handles are dropped.
-    pub(crate) _session: Arc<Session>,
+    pub(crate) session: Arc<Session>,
 }
 
 type FsyncSender = (oneshot::Sender<FsyncResult>, UnreportedLosses);
 
 /// The scope of a compound call, which the I/O thread starts with the call's first operation.
 pub(crate) struct LazyScope {
-    pub(crate) timeout: ScopeTimeout,
-    pub(crate) scope: OnceLock<CallScope>,
+    timeout: ScopeTimeout,
+    /// If the call began with a hit, its session had no provisional mutation then.
+    pub(crate) has_cache_hit: AtomicBool,
+    scope: OnceLock<CallScope>,
+}
+
+impl LazyScope {
+    pub(crate) fn new(timeout: ScopeTimeout) -> Self {
+        Self { timeout, has_cache_hit: AtomicBool::new(false), scope: OnceLock::new() }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +63,9 @@ pub(crate) enum Command {
     /// Takes effect once the session's provisional mutations are settled.
     CloseSession,
     PrefetchIds,
+    RunLeaseTasks,
+    /// The thread drops the sender once the shards have answered.
+    ReturnLeases(mpsc::Sender<()>),
     TakeId(ShardId, oneshot::Sender<Option<InodeId>>),
     Submit(Call, Durability, Option<Arc<LazyScope>>, ResultSender),
     Fsync(FsyncSender),
@@ -72,19 +85,32 @@ pub(crate) struct IoThread {
     needs_wakeup: AtomicBool,
     shard_count: AtomicU16,
     pub(crate) config: Config,
+    pub(crate) session_count: AtomicUsize,
+    pub(crate) lease_cache: Option<SharedLeaseCache>,
+    pub(crate) lease_clock: LeaseClock,
+    thread_id: OnceLock<ThreadId>,
     /// The error that ended the thread, and what its driver knew of the cluster then.
     stop_state: OnceLock<(Arc<DriverError>, Cluster)>,
 }
 
 impl IoThread {
     pub(crate) fn spawn(config: Config, cluster: Cluster) -> io::Result<Arc<Self>> {
-        let driver = Driver::new(config.clone(), cluster)?;
+        let mut driver = Driver::new(config.clone(), cluster)?;
         let (commands, receiver) = mpsc::channel();
         let (waker, needs_wakeup) = (driver.waker(), AtomicBool::new(true));
         let shard_count = driver.core().cluster_map().open_shard_count().into();
-        let stop_state = OnceLock::new();
-        let handle =
-            Arc::new(Self { commands, shard_count, waker, needs_wakeup, config, stop_state });
+        let handle = Arc::new(Self {
+            commands,
+            shard_count,
+            waker,
+            needs_wakeup,
+            config,
+            session_count: AtomicUsize::new(0),
+            lease_cache: driver.core_mut().share_cache(ConnectionGroup::default()),
+            lease_clock: LeaseClock::new(),
+            thread_id: OnceLock::new(),
+            stop_state: OnceLock::new(),
+        });
         let thread_handle = Arc::clone(&handle);
         std::thread::Builder::new()
             .name("flushline-client".to_owned())
@@ -119,6 +145,21 @@ impl IoThread {
         }
     }
 
+    /// Blocks until the shards have answered, unless it runs on the thread itself.
+    pub(crate) fn return_leases(&self) {
+        if self.has_leases() {
+            let (sender, receiver) = mpsc::channel();
+            self.send_command(self.config.grant_client, Command::ReturnLeases(sender));
+            if self.thread_id.get() != Some(&std::thread::current().id()) {
+                _ = receiver.recv_timeout(LEASE_RETURN_TIMEOUT);
+            }
+        }
+    }
+
+    fn has_leases(&self) -> bool {
+        self.lease_cache.as_ref().is_some_and(SharedLeaseCache::has_leases)
+    }
+
     pub(crate) async fn receive_reply<T>(&self, receiver: oneshot::Receiver<T>) -> Result<T> {
         receiver.await.map_err(|_| self.get_stop_error())
     }
@@ -136,20 +177,34 @@ impl IoThread {
         mut driver: Driver<Context>,
         commands: &mpsc::Receiver<(ClientId, Command)>,
     ) {
-        let mut sessions = Sessions::default();
+        self.thread_id.get_or_init(|| std::thread::current().id());
+        let (mut sessions, mut return_waiters, mut exit_time) =
+            (Sessions::default(), Vec::new(), None);
         let mut first_command = commands.recv().ok();
         loop {
             self.needs_wakeup.swap(true, Ordering::AcqRel);
+            driver.core_mut().set_suspended_duration(self.lease_clock.measure_suspensions());
             let mut batch_size = 0;
             let batch = first_command.take().into_iter().chain(commands.try_iter());
             for (client, command) in batch.take(MAX_COMMANDS_PER_POLL) {
+                if let Command::ReturnLeases(sender) = &command {
+                    return_waiters.push(sender.clone());
+                }
                 sessions.handle_command(driver.core_mut(), client, command);
                 batch_size += 1;
             }
-            if sessions.0.is_empty() {
-                return;
+            if !return_waiters.is_empty() && !self.has_leases() {
+                return_waiters.clear();
             }
-            let timeout = (batch_size == MAX_COMMANDS_PER_POLL).then_some(Duration::ZERO);
+            let mut timeout = (batch_size == MAX_COMMANDS_PER_POLL).then_some(Duration::ZERO);
+            if sessions.0.is_empty() {
+                let now = read_clock();
+                let exit_time = *exit_time.get_or_insert(now + LEASE_RETURN_TIMEOUT);
+                if return_waiters.is_empty() || now >= exit_time {
+                    return;
+                }
+                timeout = Some(exit_time - now);
+            }
             let result = driver.poll(timeout, |core, _, output| {
                 // `poll` does not block after an output.
                 self.needs_wakeup.store(false, Ordering::Release);
@@ -164,6 +219,9 @@ impl IoThread {
         }
     }
 }
+
+/// A shard that is unavailable for longer waits for the expiry of the leases instead.
+const LEASE_RETURN_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Keeps a stream of submissions from starving the sockets.
 const MAX_COMMANDS_PER_POLL: usize = 1024;
@@ -191,17 +249,25 @@ impl Sessions {
             }
             Command::CloseSession => _ = core.submit_fsync(now, client, Context::CloseSession),
             Command::PrefetchIds => core.prefetch_ids(now),
+            Command::RunLeaseTasks => core.run_lease_tasks(now, ConnectionGroup::default()),
+            Command::ReturnLeases(_) => core.return_leases(now, ConnectionGroup::default()),
             Command::TakeId(shard, sender) => _ = sender.send(core.take_id(now, shard)),
             Command::Submit(call, durability, lazy_scope, sender) => {
-                let scope = lazy_scope.as_deref().map(|LazyScope { timeout, scope }| {
-                    scope.get_or_init(|| {
-                        let scope = core.start_scope(now, client);
-                        match *timeout {
-                            ScopeTimeout::PerOperation => scope.without_deadline(),
-                            ScopeTimeout::ShortenedBy(duration) => scope.shorten_timeout(duration),
-                        }
-                    })
-                });
+                let scope =
+                    lazy_scope.as_deref().map(|LazyScope { timeout, has_cache_hit, scope }| {
+                        scope.get_or_init(|| {
+                            let mut scope = core.start_scope(now, client);
+                            if has_cache_hit.load(Ordering::Relaxed) {
+                                scope = scope.without_dependencies();
+                            }
+                            match *timeout {
+                                ScopeTimeout::PerOperation => scope.without_deadline(),
+                                ScopeTimeout::ShortenedBy(duration) => {
+                                    scope.shorten_timeout(duration)
+                                }
+                            }
+                        })
+                    });
                 let context = Context::Operation(sender);
                 core.submit_in_scope(now, client, call, durability, scope, context);
             }
@@ -213,6 +279,8 @@ impl Sessions {
     fn handle_output(&mut self, core: &mut ClientCore<Context>, output: Output<Context>) {
         match output {
             Output::Returned { context: Context::Operation(caller), result, .. } => {
+                // The caller's handle is then the last, and its drop waits for the return of the leases.
+                drop(caller.session);
                 _ = caller.sender.send(result);
             }
             Output::Settled { .. } | Output::Resolved { .. } => {}

@@ -44,6 +44,7 @@ mod executor;
 mod fsync_result;
 mod handles;
 mod io_thread;
+mod leases;
 mod operations;
 mod paths;
 mod placement;
@@ -56,7 +57,9 @@ pub use driver::{Cluster, Driver, DriverError, generate_client_id};
 pub use error::{ConnectError, Error, Result};
 pub use executor::spawn_detached;
 pub use flushline_client_core::{ChangeKind, ChangelogRecord};
-pub use flushline_client_core::{Config, Failure, Response, UnsavedOperation, WatchEvent};
+pub use flushline_client_core::{
+    Config, Failure, LeasePolicy, Response, UnsavedOperation, WatchEvent,
+};
 pub use flushline_protocol::{
     AttributeChanges, Attributes, Child, Credentials, DirectoryEntry, Durability, Errno, FileKind,
     FileTime, InodeId, MAX_STRIPE_COUNT, Name, Notice, Operation, Permissions, ShardId, Success,

@@ -37,10 +37,12 @@ impl PathState {
         self.cache.lock().expect("no resolution panicked")
     }
 
-    fn poll_resolver(&self, resolver: &mut PathResolver) -> Progress {
+    fn poll_resolver(&self, resolver: &mut PathResolver, client: &Client) -> Progress {
         let pending_count = self.pending_step_count.load(Ordering::Relaxed);
         let available_count = self.max_predicted_steps.saturating_sub(pending_count);
-        resolver.poll_progress(&mut self.lock_cache(), available_count)
+        resolver.poll_progress_cached(&mut self.lock_cache(), available_count, |_, operation| {
+            Some(client.read_cache(&client.build_call(operation))?.map_err(Failure::from))
+        })
     }
 }
 
@@ -54,7 +56,7 @@ impl Client {
         self.run_call(|client| async move {
             let mut round = VecDeque::new();
             loop {
-                match client.path_state().poll_resolver(&mut resolver) {
+                match client.path_state().poll_resolver(&mut resolver, &client) {
                     Progress::Round(requests) => {
                         let start_step = |(id, operation)| (id, client.start_step(operation));
                         round = requests.into_iter().map(start_step).collect();
@@ -81,7 +83,8 @@ impl Client {
     }
 
     async fn execute_step(&self, operation: Operation) -> StepResult {
-        match self.execute(operation).await {
+        // A cached result could not show that a predicted step held after the earlier ones.
+        match self.submit_call(self.build_call(operation)).await {
             Err(Error::Errno(errno)) => Ok(Err(errno.into())),
             Err(Error::Failed(failure)) => Ok(Err(failure)),
             result => result.map(Ok),

@@ -14,9 +14,9 @@ use flushline_client::{Attributes, Client, Errno, Error, InodeId, Mutation, Name
 use fuser::{
     FileHandle, FileType, FopenFlags, INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner,
     LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek,
-    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr,
-    Whence, WriteFlags, XattrFlags,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence,
+    WriteFlags, XattrFlags,
 };
 use tokio::runtime::{self, Runtime};
 
@@ -295,14 +295,16 @@ impl fuser::Filesystem for Filesystem {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
-        let operation = async move { state.unlink_entry(&client?, thread, location?).await.map(|()| true) };
+        let operation =
+            async move { state.unlink_entry(&client?, thread, location?).await.map(|()| true) };
         self.spawn_removal(request, HeldLock::Inode(parent), reply, operation);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
-        let operation = async move { state.remove_directory(&client?, thread, location?).await.map(|()| true) };
+        let operation =
+            async move { state.remove_directory(&client?, thread, location?).await.map(|()| true) };
         self.spawn_removal(request, HeldLock::Inode(parent), reply, operation);
     }
 

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use flushline_client::{Errno, Error, spawn_detached};
 use fuser::{
-    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
-    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLseek,
+    ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 

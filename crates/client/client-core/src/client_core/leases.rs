@@ -108,7 +108,8 @@ impl<T> Shared<T> {
         leader: (ShardId, Term),
         action: &LeaseAction,
     ) -> ReplyMode {
-        let request = self.update_cache(group, |cache, now| cache.build_request(now, leader, action));
+        let request =
+            self.update_cache(group, |cache, now| cache.build_request(now, leader, action));
         request.flatten().map_or(ReplyMode::Sync, |request| ReplyMode::Leased(Box::new(request)))
     }
 
@@ -159,7 +160,12 @@ impl<T> ClientCore<T> {
     /// # Panics
     /// If the session `client` is not open.
     #[inline]
-    pub fn read_cache(&mut self, now: Timestamp, client: ClientId, call: &Call) -> Option<CachedResult> {
+    pub fn read_cache(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        call: &Call,
+    ) -> Option<CachedResult> {
         if self.shared.leases.holders.is_empty() {
             return None;
         }
@@ -170,7 +176,8 @@ impl<T> ClientCore<T> {
             let open = RequestId { client, sequence: handle };
             self.shared.leases.cached_opens.get(&open).filter(|opened| **opened == inode)?;
             self.shared.leases.cached_opens.remove(&open);
-            let handle = self.shared.update_cache(group, |cache, _| cache.close_file(client, inode));
+            let handle =
+                self.shared.update_cache(group, |cache, _| cache.close_file(client, inode));
             self.sessions.get_open(client).allocate_id();
             if let Some(handle) = handle.flatten() {
                 self.run_lease_task(group, LeaseTask::CloseHandle(inode, client, handle));
@@ -180,7 +187,9 @@ impl<T> ClientCore<T> {
             if !session.can_read_cache() {
                 return None;
             }
-            let hit = self.shared.update_cache(group, |cache, now| cache.execute_call(now, id, call))??;
+            let hit = self
+                .shared
+                .update_cache(group, |cache, now| cache.execute_call(now, id, call))??;
             session.allocate_id();
             if let (&Operation::Open { inode, .. }, Ok(_)) = (&call.operation, &hit.0) {
                 self.shared.leases.cached_opens.insert(id, inode);
@@ -276,7 +285,9 @@ impl<T> ClientCore<T> {
 
     fn run_lease_task(&mut self, group: ConnectionGroup, task: LeaseTask) {
         let (client, operation) = match task {
-            LeaseTask::Report(shard) => (self.open_holder_session(group), Operation::Statfs { shard }),
+            LeaseTask::Report(shard) => {
+                (self.open_holder_session(group), Operation::Statfs { shard })
+            }
             LeaseTask::OpenHandle(inode, client) => {
                 if self.sessions.get(client).is_none_or(Session::is_evicted) {
                     let result: Result<Sequence, _> = Err(false);
@@ -287,7 +298,9 @@ impl<T> ClientCore<T> {
                 }
                 (client, Operation::Open { inode, access: 0 })
             }
-            LeaseTask::CloseHandle(inode, client, handle) => (client, Operation::Close { inode, handle }),
+            LeaseTask::CloseHandle(inode, client, handle) => {
+                (client, Operation::Close { inode, handle })
+            }
         };
         if let Some(session) = self.sessions.get_mut(client) {
             session.submit_internal(&mut self.shared, Credentials::default(), operation);

@@ -166,7 +166,11 @@ impl LeaseCache {
     }
 
     /// Decides what the application's read `operation`, which has missed, asks for.
-    pub fn select_read_action(&mut self, now: Timestamp, operation: &Operation) -> Option<LeaseAction> {
+    pub fn select_read_action(
+        &mut self,
+        now: Timestamp,
+        operation: &Operation,
+    ) -> Option<LeaseAction> {
         let inode = find_read_inode(operation).filter(|_| !self.is_closed)?;
         let records = self.get_records(inode);
         let is_known = records.is_some_and(|records| records.has_inode(inode));
@@ -242,7 +246,9 @@ impl LeaseCache {
         match result {
             Ok(handle) if opens.set_handle(key, handle) => {}
             Ok(handle) => self.add_task(LeaseTask::CloseHandle(inode, client, handle)),
-            Err(true) if opens.repeat_request(key, due_time) => self.add_handle_deadline(due_time, key),
+            Err(true) if opens.repeat_request(key, due_time) => {
+                self.add_handle_deadline(due_time, key)
+            }
             Err(_) => opens.abandon_request(key),
         }
         self.update_shard(inode.shard(), Vec::new());
@@ -281,7 +287,8 @@ impl LeaseCache {
             leases.needs_acknowledgement = true;
         } else if let Some(record_count) = leases.add_grant(now, grant) {
             let byte_count = grant.records.0.len();
-            self.received_bytes += byte_count + RECORD_OVERHEAD_BYTES * record_count.max(byte_count / 16);
+            self.received_bytes +=
+                byte_count + RECORD_OVERHEAD_BYTES * record_count.max(byte_count / 16);
         }
         if self.received_bytes > MAX_CACHED_BYTES {
             self.received_bytes = 0;
@@ -383,7 +390,10 @@ impl LeaseCache {
                 objects.push(LeaseObject::Contents(parent.find_stripe(name)));
             }
             Operation::Link { parent, name, inode } => {
-                objects.extend([LeaseObject::Contents(parent.find_stripe(name)), LeaseObject::Inode(*inode)]);
+                objects.extend([
+                    LeaseObject::Contents(parent.find_stripe(name)),
+                    LeaseObject::Inode(*inode),
+                ]);
             }
             Operation::Unlink { parent, name }
             | Operation::Rmdir { parent, name }
@@ -406,7 +416,8 @@ impl LeaseCache {
             | Operation::Setxattr { inode, .. }
             | Operation::Removexattr { inode, .. } => {
                 let contents = LeaseObject::Contents(*inode);
-                let is_leased = self.get_records(*inode).is_some_and(|records| records.has_object(&contents));
+                let is_leased =
+                    self.get_records(*inode).is_some_and(|records| records.has_object(&contents));
                 objects.push(LeaseObject::Inode(*inode));
                 objects.extend(is_leased.then_some(contents));
             }

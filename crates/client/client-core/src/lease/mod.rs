@@ -93,7 +93,11 @@ impl SharedLeaseCache {
         self.lock().has_leases()
     }
 
-    fn update<T>(&self, notify_core: impl FnOnce(), change: impl FnOnce(&mut LeaseCache) -> T) -> T {
+    fn update<T>(
+        &self,
+        notify_core: impl FnOnce(),
+        change: impl FnOnce(&mut LeaseCache) -> T,
+    ) -> T {
         let mut cache = self.lock();
         let result = change(&mut cache);
         let needs_core = cache.take_notification();

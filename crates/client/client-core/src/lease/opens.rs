@@ -74,8 +74,13 @@ impl Opens {
 
     /// Returns whether the handle of `key` is due at `now`, and then counts it as requested.
     pub fn request_handle(&mut self, key: OpenKey, now: Timestamp) -> bool {
-        let is_due = |file: &&mut LeasedFile| matches!(file.handle, HandleState::Due(time) if time <= now);
-        self.files.get_mut(&key).filter(is_due).map(|file| file.handle = HandleState::Requested).is_some()
+        let is_due =
+            |file: &&mut LeasedFile| matches!(file.handle, HandleState::Due(time) if time <= now);
+        self.files
+            .get_mut(&key)
+            .filter(is_due)
+            .map(|file| file.handle = HandleState::Requested)
+            .is_some()
     }
 
     /// Returns whether the file is still open. Otherwise nobody needs `handle`.
@@ -108,7 +113,9 @@ impl Opens {
         let first = (inode.unwrap_or(InodeId(0)), ClientId(0));
         let last = (inode.unwrap_or(InodeId(u64::MAX)), ClientId(u64::MAX));
         (self.files.range(first..=last))
-            .filter(|(_, file)| file.open_count > 0 && !matches!(file.handle, HandleState::Saved(_)))
+            .filter(|(_, file)| {
+                file.open_count > 0 && !matches!(file.handle, HandleState::Saved(_))
+            })
             .map(|(key, _)| *key)
     }
 }

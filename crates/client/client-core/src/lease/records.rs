@@ -6,7 +6,8 @@ use std::ops::Bound;
 use flushline_namespace::View;
 use flushline_namespace::value::{MalformedRecord, encode_child};
 use flushline_protocol::{
-    Child, EntryRef, InodeId, LeaseObject, LeaseRecord, LockMode, Name, Object, PackedEntries, codec,
+    Child, EntryRef, InodeId, LeaseObject, LeaseRecord, LockMode, Name, Object, PackedEntries,
+    codec,
 };
 use rustc_hash::FxHashMap;
 
@@ -124,10 +125,12 @@ impl Records {
         self.get_entry(directory, name).or_else(|| self.get_contents(directory)?.find_name(name)?)
     }
 
-    /// Adds those objects of `record` for which `accept_object` returns true.
+    /// Adds those objects of `record` for which `accept_object` returns true. `leased_contents` collects the
+    /// directories whose contents the records of one grant have brought.
     pub fn add_record(
         &mut self,
         record: LeaseRecord,
+        leased_contents: &mut Vec<InodeId>,
         mut accept_object: impl FnMut(LeaseObject) -> bool,
     ) {
         match record {
@@ -144,6 +147,7 @@ impl Records {
                 }
                 if with_contents {
                     inode.directory.get_or_insert_default().contents.get_or_insert_default();
+                    leased_contents.push(id);
                 }
                 inode.has_existence |= with_existence && accept_object(LeaseObject::Existence(id));
             }
@@ -159,14 +163,14 @@ impl Records {
             }
             LeaseRecord::Name { directory, name, child } => {
                 if let Some(contents) = self.get_contents_mut(directory)
-                    && accept_object(LeaseObject::Contents(directory))
+                    && leased_contents.contains(&directory)
                 {
                     contents.set_name(name, child);
                 }
             }
             LeaseRecord::Page { directory, after, entries, is_last } => {
                 if let Some(contents) = self.get_contents_mut(directory)
-                    && accept_object(LeaseObject::Contents(directory))
+                    && leased_contents.contains(&directory)
                 {
                     contents.add_page(after.as_ref(), &entries, is_last);
                 }
@@ -190,7 +194,9 @@ impl Records {
             }
         }
         inode.directory.take_if(|directory| {
-            directory.parent.is_none() && directory.contents.is_none() && directory.entries.is_empty()
+            directory.parent.is_none()
+                && directory.contents.is_none()
+                && directory.entries.is_empty()
         });
         if inode.value.is_none() && !inode.has_existence && inode.directory.is_none() {
             self.0.remove(&object.inode());
@@ -279,7 +285,8 @@ impl View for CacheView<'_> {
         _: LockMode,
     ) -> Result<Option<&[u8]>, CacheMiss> {
         let find_entry = || {
-            let is_suspended = self.suspensions.contains(|| LeaseObject::Entry(parent, name.clone()));
+            let is_suspended =
+                self.suspensions.contains(|| LeaseObject::Entry(parent, name.clone()));
             self.records.get_entry(parent, name).filter(|_| !is_suspended).map(Some)
         };
         let listed = self.get_contents(parent).and_then(|contents| contents.find_name(name));

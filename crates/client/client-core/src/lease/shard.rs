@@ -47,7 +47,8 @@ impl ShardLeases {
         }
         let Self { records, suspensions, .. } = self;
         if let Operation::Open { inode, .. } = call.operation
-            && (!records.has_existence(inode) || suspensions.contains(|| LeaseObject::Existence(inode)))
+            && (!records.has_existence(inode)
+                || suspensions.contains(|| LeaseObject::Existence(inode)))
         {
             return None;
         }
@@ -68,7 +69,7 @@ impl ShardLeases {
         }
         self.expiry_time = self.expiry_time.max(start_time + LEASE_DURATION);
         self.position = self.position.max(grant.position);
-        let mut record_count = 0;
+        let (mut record_count, mut leased_contents) = (0, Vec::new());
         for record in grant.records.decode_records() {
             let Ok(record) = record else {
                 // The rest may have had the changed names of a directory.
@@ -76,7 +77,7 @@ impl ShardLeases {
                 break;
             };
             record_count += 1;
-            self.records.add_record(record, |object| {
+            self.records.add_record(record, &mut leased_contents, |object| {
                 self.suspensions.accept_object(grant.request, grant.sent_at, &object)
             });
         }

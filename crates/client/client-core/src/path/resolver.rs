@@ -123,7 +123,8 @@ impl PathResolver {
                 Ok(step) => step,
                 Err(result) => return finish_resolution(result, None),
             };
-            let Some(result) = read_cache(self.first_id, step.to_operation(LogPosition::default())) else {
+            let Some(result) = read_cache(self.first_id, step.to_operation(LogPosition::default()))
+            else {
                 return Progress::Round(self.start_round(cache, max_predicted_steps));
             };
             self.accepted_steps.push(self.first_id);
@@ -137,9 +138,10 @@ impl PathResolver {
         match end {
             RoundEnd::UnpredictedStep => None,
             RoundEnd::Finished(result) => Some(finish_resolution(result, None)),
-            RoundEnd::MissingName => {
-                Some(finish_resolution(Err(Errno::ENOENT.into()), self.walk.get_missing_component()))
-            }
+            RoundEnd::MissingName => Some(finish_resolution(
+                Err(Errno::ENOENT.into()),
+                self.walk.get_missing_component(),
+            )),
             // A rename may have replaced the inode, so that its name never stopped existing.
             RoundEnd::DeletedInode(step) => {
                 if self.deleted_step.replace(step.clone()) == Some(step) {
@@ -206,7 +208,10 @@ impl PathResolver {
         match (step, result.map(|response| (get_saved_position(&response), response.success))) {
             (WalkStep::Traverse(edge), Ok((position, Success::Traversed(traversal)))) => {
                 let Some(cache) = cache else {
-                    self.walk.enter_child(traversal.child.ok_or(RoundEnd::MissingName)?, traversal.attributes);
+                    self.walk.enter_child(
+                        traversal.child.ok_or(RoundEnd::MissingName)?,
+                        traversal.attributes,
+                    );
                     return Ok(());
                 };
                 let trusted = Mutant::PathTrustsCache.is_active().then(|| cache.find_edge(&edge));
@@ -223,8 +228,8 @@ impl PathResolver {
             }
             (WalkStep::Readlink(symlink), Ok((_, Success::Bytes(target)))) => {
                 if let Some(cache) = cache {
- cache.insert_symlink_target(symlink, target.clone());
-}
+                    cache.insert_symlink_target(symlink, target.clone());
+                }
                 self.walk.follow_symlink(target);
             }
             (WalkStep::Getattr(_), Ok((_, Success::Attributes(attributes)))) => {

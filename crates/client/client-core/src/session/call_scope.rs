@@ -28,6 +28,11 @@ impl CallScope {
         Self { deadline: Timestamp(u64::MAX), ..self }
     }
 
+    /// For a call that began when its session had no unsaved mutation.
+    pub fn without_dependencies(self) -> Self {
+        Self { dependency_limit: 0, dependency_failure: None, ..self }
+    }
+
     /// Moves the deadline forward, as if the timeout were shorter by `duration`.
     pub fn shorten_timeout(self, duration: Duration) -> Self {
         Self {

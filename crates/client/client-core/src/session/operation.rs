@@ -3,8 +3,8 @@
 
 use flushline_protocol::cpu_cache::prefetch_bytes;
 use flushline_protocol::{
-    Call, ClientEvent, Credentials, Durability, FileTime, InodeId, LeaseAction, LogPosition, Lsn, Operation,
-    RequestId, Sequence, ShardId, Success, Term, Timestamp,
+    Call, ClientEvent, Credentials, Durability, FileTime, InodeId, LeaseAction, LogPosition, Lsn,
+    Operation, RequestId, Sequence, ShardId, Success, Term, Timestamp,
 };
 use smallvec::SmallVec;
 

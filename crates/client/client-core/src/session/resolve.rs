@@ -81,6 +81,7 @@ impl<T> Session<T> {
         }
         shared.operation_pool.release_operation(removed);
         if was_provisional {
+            self.publish_cache_access(shared);
             self.release_stripe_readers(shared, shard);
         }
         for &pinned in &pins {
@@ -126,7 +127,6 @@ impl<T> Session<T> {
         if let Some(provisional) = operation.state.get_provisional_reply() {
             window.replay_order.remove_sorted((provisional.position, sequence));
             self.unsaved_ordinals.remove_sorted(provisional.ordinal);
-            self.publish_cache_access(shared);
             if let Some(failure) = resolution.to_dependent_failure() {
                 self.dependent_scopes.fail_dependents(provisional.ordinal, failure);
                 // Whatever was sent and depends on a cancelled mutation was cancelled with it.

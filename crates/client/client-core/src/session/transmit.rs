@@ -266,7 +266,9 @@ impl<T> Session<T> {
         }
         let sent_after = attempts.sent_after;
         let mode = match (mode, &operation.lease_action) {
-            (ReplyMode::Sync, Some(action)) => shared.build_lease_mode(self.group, (shard, term), action),
+            (ReplyMode::Sync, Some(action)) => {
+                shared.build_lease_mode(self.group, (shard, term), action)
+            }
             (mode, _) => mode,
         };
         let mut request = build_request(id, window.as_deref(), &operation.call);

@@ -3,6 +3,7 @@
 mod batches;
 mod credits;
 mod fixture;
+mod leases;
 mod losses;
 mod members;
 mod outages;

@@ -60,12 +60,11 @@ impl MountState {
             _ = self.update_node(node, |node| node.attribute_copy.add_reader(thread));
         }
         // The lock keeps `expire_attributes` from discarding the replies of a refresh.
-        let guard =
-            if is_internal || needs_own_lookup {
-                None
-            } else {
-                self.refresh_kernel_attributes(thread, node).await
-            };
+        let guard = if is_internal || needs_own_lookup {
+            None
+        } else {
+            self.refresh_kernel_attributes(thread, node).await
+        };
         let is_racing = self.is_unlink_pending(thread, node) && attributes.link_count > 0;
         let is_visible = !is_internal && kind == ReplyKind::Getattr;
         let reply = self.update_node(node, |node| {
@@ -159,11 +158,7 @@ impl MountState {
     pub fn get_root_for_refresh(&self, thread: ThreadId) -> Option<Attributes> {
         let Purpose::RefreshAttributes(node) = self.get_purpose(thread)? else { return None };
         let tables = &mut *self.lock_tables();
-        let root = tables
-            .kernel
-            .nodes
-            .get_node(INodeNo::ROOT)
-            .filter(|_| node != INodeNo::ROOT)?;
+        let root = tables.kernel.nodes.get_node(INodeNo::ROOT).filter(|_| node != INodeNo::ROOT)?;
         root.attribute_copy.add_reader(thread);
         Some(root.last_attributes)
     }

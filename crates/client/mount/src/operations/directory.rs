@@ -5,9 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
-use flushline_client::{
-    Child, Client, DirectoryEntry, Errno, Error, FileKind, InodeId,
-};
+use flushline_client::{Child, Client, DirectoryEntry, Errno, Error, FileKind, InodeId};
 use flushline_protocol::MAX_PAGE_ENTRIES;
 use fuser::{FileHandle, ReplyDirectory};
 use futures_util::future::{OptionFuture, join};
