@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use flushline_client::{
     AttributeChanges, Client, DirectoryEntry, Errno, Error, FileKind, FinalSymlink, InodeId,
-    Layout, ShardId, TimeChange, WatchEvent, XattrMode,
+    Layout, LeasePolicy, ShardId, TimeChange, WatchEvent, XattrMode,
 };
 
 use self::format::{

@@ -64,6 +64,7 @@ pub struct Config {
     /// The number of inode ids per grant, unless more operations wait for one. The next grant is
     /// requested when half are left.
     pub ids_per_grant: u32,
+    /// `Cluster::create_config` of the client library turns leases on.
     pub lease_policy: LeasePolicy,
     /// Whether to emit [`Output::Record`], [`Output::ErrorPosition`], [`Output::IdSent`] and [`Output::SentLate`].
     pub is_recording: bool,

@@ -16,7 +16,7 @@ use std::process::Command;
 use std::time::Instant;
 
 use anyhow::Context;
-use flushline_client::{Client, Cluster, Config, Durability, generate_client_id};
+use flushline_client::{Client, Cluster, Config, Durability, LeasePolicy, generate_client_id};
 use serde::Serialize;
 
 use self::by_id::{ClientWorker, DriverWorker};
@@ -117,8 +117,13 @@ impl Benchmark {
         })
     }
 
+    /// Without leases, so that each operation reaches a server.
     fn create_config(&self) -> Config {
-        Config { grant_client: generate_client_id(), ..self.config.clone() }
+        Config {
+            grant_client: generate_client_id(),
+            lease_policy: LeasePolicy::Never,
+            ..self.config.clone()
+        }
     }
 
     fn connect_client(&self) -> anyhow::Result<Client> {

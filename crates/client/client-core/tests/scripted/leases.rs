@@ -81,6 +81,7 @@ impl Fixture {
         self.submit_sync(build_read(0));
         let [read] = self.take_requests();
         self.send_success(&read);
+        self.take_observed();
         read
     }
 
@@ -95,7 +96,7 @@ impl Fixture {
     fn send_recall(&mut self, request: &Request, numbers: [u64; 2], object: LeaseObject) {
         let (holder, [previous, stamp]) =
             (get_lease_request(request).holder, numbers.map(build_stamp));
-        let recall = LeaseRecall { holder, client: CLIENT, previous, stamp, objects: vec![object] };
+        let recall = LeaseRecall { holder, previous, stamp, objects: vec![object] };
         self.send_message(SHARD, ServerMessage::LeaseRecall(Box::new(recall)));
     }
 

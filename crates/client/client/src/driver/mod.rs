@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_client_core::{
-    ClientCore, Config, ConnectionGroup, CoreHost, Output, RequestBatch, Route,
+    ClientCore, Config, ConnectionGroup, CoreHost, LeasePolicy, Output, RequestBatch, Route,
 };
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
@@ -58,11 +58,10 @@ impl Cluster {
 
     /// Returns the default configuration of a new core.
     pub fn create_config(&self) -> Config {
-        Config::new(
-            self.topology.open_shard_count(),
-            self.topology.replica_count(),
-            generate_client_id(),
-        )
+        let (shard_count, replica_count) =
+            (self.topology.open_shard_count(), self.topology.replica_count());
+        let config = Config::new(shard_count, replica_count, generate_client_id());
+        Config { lease_policy: LeasePolicy::OnRepeat, ..config }
     }
 }
 
