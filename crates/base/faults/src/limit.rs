@@ -88,6 +88,8 @@ pub enum LimitName {
     AdmissionBytes,
     /// The new requests that one iteration executes. The others enter the admission queue.
     IterationCost,
+    /// The objects on which a leader has granted leases.
+    LeasedObjects,
 }
 
 thread_local! {

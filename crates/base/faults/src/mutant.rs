@@ -238,6 +238,22 @@ pub enum Mutant {
     UnreachableLeaderStays,
     /// A leader that hears no quorum does not step down.
     IsolatedLeaderStays,
+    /// A lease is granted before the entries that wrote its values are saved.
+    EarlyLeaseGrant,
+    /// A leader grants a lease without confirming its leadership.
+    UnconfirmedLeaseGrant,
+    /// A lease is granted before its marker and its holder's record are saved.
+    GrantIgnoresMarker,
+    /// A holder whose leases have expired gets no recall, although a renewal makes them valid again.
+    LapsedHolderNotRecalled,
+    /// A transaction prepares without recalling the leases on what it locks.
+    PrepareIgnoresLeases,
+    /// A new leader does not wait for the holders of earlier terms.
+    NewLeaderIgnoresHolders,
+    /// A forward jump of the leader's clock expires its leases.
+    ClockJumpExpiresLease,
+    /// The last unlink deletes a file that a silent holder may have open.
+    UnlinkDoesNotPin,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -343,7 +359,15 @@ impl Mutant {
                 Promise::Durability
             }
             Self::NoCycleCheck | Self::RmdirIgnoresStripes => Promise::Namespace,
+            Self::EarlyLeaseGrant => Promise::Dependency,
+            Self::UnlinkDoesNotPin => Promise::Namespace,
             Self::StaleRead
+            | Self::UnconfirmedLeaseGrant
+            | Self::GrantIgnoresMarker
+            | Self::LapsedHolderNotRecalled
+            | Self::PrepareIgnoresLeases
+            | Self::NewLeaderIgnoresHolders
+            | Self::ClockJumpExpiresLease
             | Self::ReadJoinsSentRead
             | Self::SearchOutlivesCheckpoint
             | Self::SnapshotReadIgnoresUnsaved

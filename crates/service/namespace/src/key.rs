@@ -27,6 +27,7 @@ pub enum Table {
     GrantEra = 23,
     EvictionCount = 24,
     DiscardWatermark = 25,
+    LeaseMarker = 31,
     Changelog = 32,
     ChangelogConsumer = 33,
 }

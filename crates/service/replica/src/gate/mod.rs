@@ -47,6 +47,7 @@ pub enum Message {
     Replies(ReplyBuffer),
     Refusal(Requester, Refusal),
     Notices(ConnectionId, NoticeBatch),
+    LeaseGrant(ConnectionId, Box<flushline_protocol::LeaseGrant>),
     Transaction(ReplicaId, Box<TransactionMessage>),
     AdminDone(ConnectionId),
     Evictions(ConnectionId, EvictionPage),
@@ -61,6 +62,7 @@ impl Message {
             Self::Replies(buffer) => Some(buffer.connection()),
             Self::Refusal(to, _) => Some(to.connection),
             Self::Notices(connection, _)
+            | Self::LeaseGrant(connection, _)
             | Self::AdminDone(connection)
             | Self::Evictions(connection, _)
             | Self::Consumers(connection, _)
@@ -268,6 +270,9 @@ impl Gate {
             Message::Notices(connection, batch) => {
                 Output::Client { connection, message: ServerMessage::Notices(batch) }
             }
+            Message::LeaseGrant(connection, grant) => {
+                Output::Client { connection, message: ServerMessage::LeaseGrant(grant) }
+            }
             Message::Transaction(to, message) => {
                 Output::Peer { to, message: PeerMessage::Transaction(message) }
             }
@@ -338,6 +343,7 @@ impl Gate {
                 | Message::Evictions(connection, _)
                 | Message::Consumers(connection, _)
                 | Message::BackupCut(connection, _) => self.interrupt_admin_request(connection),
+                Message::LeaseGrant(..) => {}
                 // Subscribers detect the gap, and transaction messages are repeated.
                 Message::Notices(..) | Message::Transaction(..) | Message::CrashPoint(..) => {}
             }
@@ -420,6 +426,15 @@ impl Gate {
 
     pub fn send_hint_to_client(&mut self, connection: ConnectionId, hint: LeaderHint) {
         self.outbox.push(Output::Client { connection, message: ServerMessage::Leader(hint) });
+    }
+
+    pub fn send_lease_recall(
+        &mut self,
+        connection: ConnectionId,
+        recall: flushline_protocol::LeaseRecall,
+    ) {
+        let message = ServerMessage::LeaseRecall(Box::new(recall));
+        self.outbox.push(Output::Client { connection, message });
     }
 
     pub fn send_initial_credits(&mut self, connection: ConnectionId, credit_count: u32) {

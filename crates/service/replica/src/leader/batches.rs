@@ -131,6 +131,9 @@ impl Leader {
         read: Option<SnapshotRead>,
     ) {
         self.state.access_counts.record_operation(&attempt.request.call.operation);
+        if matches!(attempt.request.mode, ReplyMode::Leased(_)) {
+            self.as_lease_manager(context).handle_request(attempt);
+        }
         self.run_spawned_tasks(context);
         let task_id = self.scheduler.allocate_call_id(context.now, attempt.request.age_ms);
         let mut prediction = None;

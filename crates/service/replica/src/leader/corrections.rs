@@ -14,8 +14,10 @@ use flushline_protocol::{
 use crate::context::ReplicaContext;
 use crate::gate::Message;
 use crate::leader::executed_records::read_value;
+use crate::leader::leases::LeaseManager;
+use crate::leader::scheduler::Scheduler;
 use crate::leader::state::ExecutedState;
-use crate::leader::wait::TaskResult;
+use crate::leader::wait::{TaskId, TaskResult};
 
 impl ExecutedState {
     /// Appends one entry for each correction, and removes that from `batch`. The reply also confirms
@@ -23,6 +25,7 @@ impl ExecutedState {
     pub fn apply_corrections(
         &mut self,
         context: &mut ReplicaContext,
+        (scheduler, task_id): (&mut Scheduler, TaskId),
         connection: ConnectionId,
         batch: &mut CorrectionBatch,
     ) -> TaskResult {
@@ -35,6 +38,8 @@ impl ExecutedState {
                 context.gate.interrupt_admin_request(connection);
                 return Ok(());
             };
+            LeaseManager::new(context, self, scheduler)
+                .recall_for_effects(task_id, None, &effects)?;
             let mut draft = self.draft_entry(context, &effects)?;
             if let Correction::SetInodeCount(_, inode_count) = correction {
                 draft.put(&Key::new(Table::InodeCount), inode_count);

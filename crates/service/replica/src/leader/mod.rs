@@ -16,6 +16,7 @@
 //! | `scheduler` | Parked tasks. Every call passes `Scheduler::acquire_locks` before it takes effect. |
 //! | `stripes` | Snapshots of striped directories |
 //! | `state` | Sessions, watches and the other caches. Every entry passes `ExecutedState::draft_entry`. |
+//! | `leases` | Grants, recalls and pins |
 //! | `session` | Eviction and release |
 //! | `corrections` | The repairs of `fsck` |
 //! | `transaction` | The participants of cross-shard calls |
@@ -28,6 +29,7 @@ mod batches;
 mod corrections;
 mod exchanges;
 mod executed_records;
+mod leases;
 mod locks;
 mod peers;
 mod requests;
@@ -54,6 +56,7 @@ use flushline_protocol::{
 use flushline_store::ReadToken;
 
 use self::exchanges::{Exchange, Exchanges};
+use self::leases::LeaseManager;
 use self::requests::RequestExecutor;
 use self::rules::requests::refuse_request;
 use self::rules::route::find_deciding_shard;
@@ -111,8 +114,11 @@ impl Leader {
     pub fn new(context: &ReplicaContext) -> Self {
         let mut scheduler = Scheduler::default();
         scheduler.spawn_task(Task::LoadTransactions { cursor: Key::new(Table::Prepare) });
+        scheduler.spawn_task(Task::LoadLeases { cursor: Key::new(Table::LeaseMarker) });
+        let mut state = ExecutedState::default();
+        state.leases = flushline_lease::LeaseTable::new(context.node.term(), context.now);
         Self {
-            state: ExecutedState::default(),
+            state,
             scheduler,
             exchanges: Exchanges::default(),
             transactions: Transactions::default(),
@@ -226,6 +232,8 @@ impl Leader {
             self.exchanges.handle_tick(context);
             self.state.rollback_detector.handle_tick(context.now);
             self.scheduler.wake_waiters(Wait::Tick);
+            self.state.leases.advance_clock(context.now);
+            self.state.leases.handle_tick();
             for shard in self.exchanges.list_pinged_shards() {
                 self.scheduler.wake_waiters(Pong(shard));
             }
@@ -257,6 +265,7 @@ impl Leader {
             // Clients do not find this leader before that, so their silence means nothing.
             if self.is_loaded && context.node.is_history_current() {
                 self.scheduler.start_reclaiming();
+                self.as_lease_manager(context).run_cleanup();
                 if let Some(max_lsn) =
                     self.sweep_schedule.poll_sweep(context.now, context.node.frontier().lsn)
                 {
@@ -279,6 +288,9 @@ impl Leader {
         self.exchanges.send_queued_fetches(context);
         self.advance_stripes(context);
         self.state.watches.send_notices(&mut context.gate);
+        if self.state.leases.has_output() {
+            self.as_lease_manager(context).send_outputs();
+        }
     }
 
     pub fn update_wake_times(&mut self, now: Timestamp) -> Option<Timestamp> {
@@ -288,6 +300,7 @@ impl Leader {
     pub fn next_deadline(&self, now: Timestamp) -> Timestamp {
         let deadline = if self.scheduler.has_runnable()
             || self.has_free_read_slots
+            || self.state.leases.has_output()
             || self.exchanges.has_sendable_fetch()
         {
             now
@@ -295,6 +308,7 @@ impl Leader {
             || !self.transactions.prepared.is_empty()
             || self.is_checking_peers()
             || self.state.changelog.is_trim_due()
+            || self.state.leases.is_active()
         {
             self.tick_deadline.min(self.cleanup_deadline)
         } else {
@@ -311,7 +325,7 @@ impl Leader {
     fn must_shed_waiter(&self, task: &RequestTask, wait: Wait) -> bool {
         self.scheduler.is_congested()
             && match wait {
-                LockRelease(_) | Wait::Completion(_) => true,
+                LockRelease(_) | Wait::Completion(_) | Wait::Lease(_) => true,
                 // The fetch windows bound the transactions that have sent a message.
                 Wait::Message => {
                     task.request.call.operation.is_mutation()
@@ -339,6 +353,10 @@ impl Leader {
     fn as_peer_checker<'a>(&'a mut self, context: &'a mut ReplicaContext) -> PeerChecker<'a> {
         let Self { state, scheduler, exchanges, .. } = self;
         PeerChecker { context, state, scheduler, exchanges }
+    }
+
+    fn as_lease_manager<'a>(&'a mut self, context: &'a mut ReplicaContext) -> LeaseManager<'a> {
+        LeaseManager::new(context, &mut self.state, &mut self.scheduler)
     }
 
     fn as_executor<'a>(&'a mut self, context: &'a mut ReplicaContext) -> RequestExecutor<'a> {
@@ -377,7 +395,7 @@ impl Leader {
                 self.as_executor(context).add_consumers(*connection, names)
             }
             Task::Correct(connection, batch) => {
-                state.apply_corrections(context, *connection, batch)
+                state.apply_corrections(context, (scheduler, task_id), *connection, batch)
             }
             Task::ReclaimHandles { cursor } => {
                 Evictor { context, state, scheduler }.reclaim_handles(task_id, cursor)
@@ -391,6 +409,10 @@ impl Leader {
                 result
                     .and_then(|()| self.as_participant(context).load_transactions(cursor))
                     .map(|()| self.is_loaded = true)
+            }
+            Task::LoadLeases { cursor } => self.as_lease_manager(context).load_records(cursor),
+            Task::Lease { attempt, run_count, .. } => {
+                self.as_lease_manager(context).run_request(attempt, run_count)
             }
             Task::SkipAbandonedIds => state.skip_abandoned_ids(context),
             Task::StorePeerLsn(from) => self.as_peer_checker(context).store_peer_lsn(*from),

@@ -47,6 +47,8 @@ pub enum Wait {
     Pong(ShardId),
     /// A snapshot no longer fences the given striped directory.
     FenceRelease(InodeId),
+    /// The holders of a recalled lease have acknowledged or expired.
+    Lease(flushline_lease::WaitKey),
 }
 
 /// Why a task did not finish.

@@ -8,6 +8,7 @@ mod fixture;
 mod full_disk;
 mod imports;
 mod invalid_ids;
+mod leases;
 mod lost_inodes;
 mod malformed_records;
 mod notices;

@@ -59,6 +59,10 @@ fn a_restored_shard_stops_until_the_operator_accepts_the_loss() {
         assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");
         assert_eq!(cluster.get_status(shard).log.frontier.term.era(), Era(1));
         assert_eq!(cluster.call_admin(shard, AdminRequest::AcceptRollback), Some(AdminReply::Done));
+        // Reads are served at once. Changes wait for the leases that the lost history may have granted.
+        let statfs = build_request(2, 2, Operation::Statfs { shard: ShardId(shard) });
+        assert_succeeded(&cluster.call(statfs));
+        cluster.run_for(LEADER_LEASE_DURATION);
         assert!(create_directory(&mut cluster, 3) > lost_id);
         if shard == 1 {
             let rmdir = Operation::Rmdir { parent: InodeId::ROOT, name: build_name("1") };

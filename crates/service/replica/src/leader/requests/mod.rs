@@ -16,6 +16,7 @@ use crate::attempt::Attempt;
 use crate::context::{ReplicaContext, get_priority};
 use crate::gate::{CrashScope, Dependency, Message, Reply};
 use crate::leader::exchanges::Exchanges;
+use crate::leader::leases::LeaseManager;
 use crate::leader::locks::LockDuration::Instant;
 use crate::leader::locks::LockSet;
 use crate::leader::rules::requests::{
@@ -196,6 +197,11 @@ impl RequestExecutor<'_> {
     }
 
     #[inline]
+    fn as_lease_manager(&mut self) -> LeaseManager<'_> {
+        LeaseManager::new(self.context, self.state, self.scheduler)
+    }
+
+    #[inline]
     fn find_evicted_owner(&mut self, request: &Request) -> TaskResult<Option<ClientId>> {
         for &owner in list_owners(request) {
             let session = self.state.load_session(self.context, owner)?;
@@ -278,7 +284,10 @@ impl RequestExecutor<'_> {
         }
         self.scheduler.acquire_locks(self.context, task_id, id, LockSet::new(&locks), Instant)?;
         let is_out_of_space = self.context.lacks_space(&attempt.request.call.operation)
+            && !self.as_lease_manager().is_leased_open(&attempt.request)
             && fail_for_space(&attempt.request, &mut execution);
+        let effects = execution.as_ref().map_or(&[][..], |execution| &execution.effects);
+        self.as_lease_manager().recall_for_effects(task_id, Some(&attempt.request), effects)?;
         let provisional = match (&attempt.request.mode, &execution) {
             // No read waits for a mutation without effects, although its replay could have some.
             (ReplyMode::Provisional { .. }, Some(execution)) if !execution.effects.is_empty() => {
@@ -316,7 +325,11 @@ impl RequestExecutor<'_> {
         let position = self.state.append_entry(self.context, &label, draft);
         let scope = CrashScope::default();
         let mutant = if is_grant { Mutant::EarlyIdGrant } else { Mutant::EarlySyncReply };
-        let dependency = Dependency::from(position).drop_if_active(mutant);
+        let mut dependency = Dependency::from(position).drop_if_active(mutant);
+        if matches!(attempt.request.mode, ReplyMode::Leased(_)) {
+            dependency =
+                dependency.max(self.as_lease_manager().grant_for_change(attempt, &effects));
+        }
         if is_grant {
             self.context.reach_crash_point(position.into(), CrashPoint::GrantSaved, scope);
         }

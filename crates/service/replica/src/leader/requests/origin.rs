@@ -126,6 +126,7 @@ impl RequestExecutor<'_> {
         if is_first {
             self.scheduler.admit_proposal(self.context, proposal);
         } else {
+            self.as_lease_manager().recall_for_begin(request.id.client, &local_locks);
             let begin = TransactionMessage::Begin(proposal, position);
             self.exchanges.send_until_answered(
                 self.context,

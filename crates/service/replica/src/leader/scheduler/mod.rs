@@ -189,7 +189,9 @@ impl Scheduler {
                     && repeated_at.is_none_or(|time| context.now - *time >= BEGIN_TIMEOUT)
             }
             // An origin that still waits has repeated its fetch by then.
-            Task::Fetch { arrival_time, .. } => context.now - *arrival_time >= BEGIN_TIMEOUT,
+            Task::Fetch { arrival_time, .. } | Task::Lease { arrival_time, .. } => {
+                context.now - *arrival_time >= BEGIN_TIMEOUT
+            }
             // Its sender repeats it.
             Task::Abort(..) => true,
             Task::Stripe(task) => context.now - task.arrival_time >= BEGIN_TIMEOUT,

@@ -16,6 +16,15 @@ pub enum Task {
     LoadTransactions {
         cursor: Key,
     },
+    LoadLeases {
+        cursor: Key,
+    },
+    /// The lease part of a request, if it has to wait for a disk read.
+    Lease {
+        attempt: Box<Attempt>,
+        arrival_time: Timestamp,
+        run_count: u8,
+    },
     /// The skip of a new era, if damage has prevented it before the leader began to serve.
     SkipAbandonedIds,
     Request(RequestTask),

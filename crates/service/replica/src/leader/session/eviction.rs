@@ -6,7 +6,7 @@ use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, decode_handle};
 use flushline_protocol::{
     Call, ClientId, ConnectionId, Credentials, EntryLabel, FileTime, InodeId, Lock, LockMode,
-    Object, Operation, RequestId, SESSION_TIMEOUT,
+    Object, Operation, PIN_CLIENT, RequestId, SESSION_TIMEOUT, Sequence,
 };
 
 use crate::context::ReplicaContext;
@@ -80,6 +80,7 @@ pub struct Evictor<'a> {
 impl Evictor<'_> {
     pub fn run_eviction(&mut self, connection: ConnectionId, client: ClientId) -> TaskResult {
         self.state.evict_client(self.context, client, Cause::Operator)?;
+        self.state.leases.recall_session(client);
         self.context.send_when_all_saved(Message::AdminDone(connection));
         self.scheduler.start_reclaiming();
         Ok(())
@@ -94,14 +95,14 @@ impl Evictor<'_> {
                 Ok(ControlFlow::Break(()))
             })?;
             let Some((client, inode, sequence)) = next_handle else { return Ok(()) };
-            let session = self.state.load_session(self.context, client)?;
-            session.has_owned_handles = true;
-            if session.is_evicted || self.context.now - session.active_at >= SESSION_TIMEOUT {
-                self.state.evict_client(self.context, client, Cause::Timeout)?;
+            let is_pin = (client, sequence) == (PIN_CLIENT, Sequence(0));
+            if is_pin || self.evict_if_silent(client)? {
                 let inode_prefix = prefix.clone().with_integer(client.0).with_integer(inode.0);
                 let lock = Lock { object: Object::Inode(inode), mode: LockMode::Exclusive };
                 // The holder may wait for an outage, so the handle is left to a later sweep.
-                if self.scheduler.locks.has_overdue_holder(&lock) {
+                if self.scheduler.locks.has_overdue_holder(&lock)
+                    || is_pin && self.state.leases.needs_pin(inode)
+                {
                     *cursor = inode_prefix.with_integer(sequence.0).into_successor();
                     continue;
                 }
@@ -114,6 +115,17 @@ impl Evictor<'_> {
             }
         }
         Err(Stop::Wait(Wait::Tick))
+    }
+
+    /// Returns whether `client`, which has a handle, is evicted.
+    fn evict_if_silent(&mut self, client: ClientId) -> TaskResult<bool> {
+        let session = self.state.load_session(self.context, client)?;
+        session.has_owned_handles = true;
+        let is_due = session.is_evicted || self.context.now - session.active_at >= SESSION_TIMEOUT;
+        if is_due {
+            self.state.evict_client(self.context, client, Cause::Timeout)?;
+        }
+        Ok(is_due)
     }
 
     /// Closes the handle on `inode` that the request `opener` created.

@@ -39,6 +39,7 @@ pub struct ExecutedState {
     pub access_counts: AccessCounts,
     pub changelog: Changelog,
     pub deleted_inodes: DeletedInodes,
+    pub leases: flushline_lease::LeaseTable,
     pub unsaved_entries: UnsavedEntries,
     pub path_versions: PathVersions,
     pub sessions: Sessions,

@@ -44,6 +44,7 @@ impl Participant<'_> {
             )?;
         }
         let facts = self.state.read_facts(self.context, &reads)?;
+        self.as_lease_manager().recall_for_fetch(request.client, objects);
         let counts = &mut self.state.access_counts;
         // No request to this shard names the target of a rename.
         let entries = objects.iter().filter(|object| matches!(object, Object::Entry(..)));

@@ -29,6 +29,7 @@ use super::wounds::{begins_delayed_time_change, prioritize_time_change};
 use crate::context::{ReplicaContext, get_priority};
 use crate::gate::Dependency;
 use crate::leader::exchanges::{Exchange, Exchanges};
+use crate::leader::leases::LeaseManager;
 use crate::leader::locks::LockDuration::{Instant, UntilResolved, UntilResolvedWithPriority};
 use crate::leader::locks::{is_covered, merge_lock};
 use crate::leader::rules::prepare_size::is_vote_oversized;
@@ -142,6 +143,10 @@ impl Participant<'_> {
         }
     }
 
+    pub(super) fn as_lease_manager(&mut self) -> LeaseManager<'_> {
+        LeaseManager::new(self.context, self.state, self.scheduler)
+    }
+
     fn wait_for_peer_checks(&self, proposal: &Proposal) -> TaskResult {
         self.wait_for_checks_of(proposal.locks.iter().map(|lock| lock.object.shard()))
     }
@@ -200,6 +205,7 @@ impl Participant<'_> {
             }
         })?;
         self.wait_for_later_participants(task_id, &vote, checks)?;
+        self.as_lease_manager().recall_for_locks(&vote.request, &locks)?;
         let facts = self.state.read_facts(self.context, &locks)?;
         let priority = get_priority(&vote.request.call.operation);
         let mut draft = self.state.draft_entry_with(self.context, &[], priority)?;
@@ -295,6 +301,8 @@ impl Participant<'_> {
         let is_out_of_space = (proposal.lacks_space
             || self.context.lacks_space(&request.call.operation))
             && fail_for_space(request, &mut execution);
+        let effects = execution.as_ref().map_or(&[][..], |execution| &execution.effects);
+        self.as_lease_manager().recall_for_effects(task_id, Some(request), effects)?;
         self.append_decision(transaction, proposal, execution, is_out_of_space)
     }
 

@@ -1,0 +1,233 @@
+//! The table: its clock, its holders and their grants.
+//!
+//! Invariants:
+//! - A holder that may use a lease has a `Caching` record, and the lease's object has a marker. A grant
+//!   waits until both are saved.
+//! - A holder with a pending recall is not renewed, so it delays a change for at most one lease.
+
+mod recalls;
+mod records;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use flushline_faults::{Limit, LimitName, Mutant};
+use flushline_protocol::{
+    ClientId, ConnectionId, HolderId, LEADER_LEASE_DURATION, LeaseAction, LeaseObject,
+    LeaseRequest, LeaseStamp, Lsn, SESSION_TIMEOUT, Term, Timestamp,
+};
+use rustc_hash::FxHashMap;
+
+use self::recalls::ChangeHistory;
+pub use self::recalls::{WaitKey, Writer};
+use crate::holder::Holder;
+use crate::objects::{CachedListing, LeaseIndex, ListingKey};
+use crate::stored::Marker;
+
+/// The clock advances by at most this much in one step, so neither a jump nor a pause expires a lease.
+const MAX_CLOCK_STEP: Duration = Duration::from_millis(50);
+
+const MAX_HOLDERS: usize = 1 << 18;
+/// With this many leased objects, or [`PAIRS_PER_OBJECT`] times as many pairs, grants only renew.
+const MAX_OBJECTS: Limit<usize> = Limit::new(LimitName::LeasedObjects, 1 << 20);
+const PAIRS_PER_OBJECT: usize = 4;
+
+/// A holder's lookups get one listing at most this often, and a listing's records are reused for this long.
+const LISTING_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct LeaseTable {
+    term: Term,
+    /// The argument of the last `advance_clock`.
+    leader_time: Timestamp,
+    /// The table's clock. It starts at 0 with the term, and all other times are on it.
+    now: Timestamp,
+    is_loaded: bool,
+    /// No leader has recorded that it waited for the holders of earlier eras.
+    is_era_new: bool,
+    last_number: u64,
+    holders: FxHashMap<HolderId, Holder>,
+    /// The recorded holders that have not acknowledged this term, and those of them that were caching.
+    inherited_count: usize,
+    inherited_caching_count: usize,
+    /// Whether an inherited marker covers an `Existence`.
+    has_inherited_opens: bool,
+    index: LeaseIndex,
+    histories: FxHashMap<LeaseObject, ChangeHistory>,
+    /// What changes wait for: an object's holders, or with `None` those of earlier terms.
+    waits: FxHashMap<WaitKey, Option<LeaseObject>>,
+    /// Whether one of `waits` may have ended.
+    has_progress: bool,
+    /// The holders whose recall is due.
+    recall_queue: VecDeque<HolderId>,
+    resend_times: BinaryHeap<Reverse<(Timestamp, HolderId)>>,
+    recall_count: u64,
+}
+
+impl LeaseTable {
+    /// Until [`Self::finish_loading`], the table grants nothing and assumes that everything is leased.
+    pub fn new(term: Term, now: Timestamp) -> Self {
+        Self { term, leader_time: now, is_era_new: term.era().0 > 0, ..Self::default() }
+    }
+
+    /// Call it before the other methods, and every 20 ms while [`Self::is_active`].
+    #[inline]
+    pub fn advance_clock(&mut self, now: Timestamp) {
+        let step = now - std::mem::replace(&mut self.leader_time, now);
+        let is_unlimited = Mutant::ClockJumpExpiresLease.is_active();
+        self.now = self.now + if is_unlimited { step } else { step.min(MAX_CLOCK_STEP) };
+    }
+
+    /// While it is false, a change need not call the table.
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        !self.holders.is_empty() || !self.is_loaded || self.is_era_new || !self.waits.is_empty()
+    }
+
+    pub fn count_live_holders(&self) -> usize {
+        self.holders.values().filter(|holder| self.now < holder.expiry).count()
+    }
+
+    pub fn object_count(&self) -> usize {
+        self.index.object_count()
+    }
+
+    /// How many leases were recalled in this term.
+    pub fn recall_count(&self) -> u64 {
+        self.recall_count
+    }
+
+    /// Takes the acknowledgement or the return of `request`, and creates its holder if it asks for a grant.
+    /// Requires [`Self::is_loaded`].
+    pub fn handle_request(
+        &mut self,
+        connection: ConnectionId,
+        client: ClientId,
+        request: &LeaseRequest,
+    ) {
+        let id = request.holder;
+        if !matches!(request.action, LeaseAction::Acknowledge | LeaseAction::Return)
+            && self.holders.len() < MAX_HOLDERS
+        {
+            self.holders.entry(id).or_insert_with(|| {
+                self.last_number += 1;
+                let mut holder = Holder::default();
+                (holder.number, holder.acknowledged) = (self.last_number, Some(self.last_number));
+                holder
+            });
+        }
+        if request.action == LeaseAction::Return {
+            return self.release_holder(id);
+        }
+        let Some(holder) = self.holders.get_mut(&id) else { return };
+        holder.silence_deadline = self.now + SESSION_TIMEOUT;
+        holder.add_session(client);
+        let has_moved = holder.connection.replace(connection) != Some(connection);
+        if !holder.has_pending_recall() {
+            return;
+        }
+        let is_recall_lost = has_moved || holder.is_recall_overdue(self.now);
+        if request.acknowledged.term == self.term {
+            self.acknowledge_recalls(id, request.acknowledged.number);
+        }
+        if is_recall_lost {
+            self.queue_recall(id);
+        }
+    }
+
+    /// Ends all leases of `id`. The next cleanup deletes its record and forgets it.
+    fn release_holder(&mut self, id: HolderId) {
+        self.acknowledge_recalls(id, u64::MAX);
+        if let Some(holder) = self.holders.get_mut(&id) {
+            (holder.expiry, holder.silence_deadline) = (self.now, self.now);
+            holder.may_have_opens = false;
+            // A delayed request must not renew what the client may still have.
+            self.last_number += 1;
+            (holder.number, holder.acknowledged) = (self.last_number, Some(self.last_number));
+            self.index.remove_holder(id);
+        }
+    }
+
+    /// Whether `holder` may be renewed now. The other methods for grants require that.
+    pub fn is_renewable(&self, holder: HolderId) -> bool {
+        self.is_loaded
+            && self.holders.get(&holder).is_some_and(|holder| {
+                !holder.has_pending_recall() && self.now < holder.silence_deadline
+            })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.index.object_count() >= MAX_OBJECTS.get()
+            || self.index.pair_count >= MAX_OBJECTS.get() * PAIRS_PER_OBJECT
+    }
+
+    pub fn has_lease(&self, holder: HolderId, object: &LeaseObject) -> bool {
+        self.index.has_lease(holder, object)
+    }
+
+    /// Returns the last entry that wrote a marker of `objects`. All of them must be stored.
+    pub fn find_marker_lsn(&self, objects: &[LeaseObject]) -> Lsn {
+        let markers = &self.index.markers.states;
+        let lsns = objects.iter().map(|object| markers[&Marker::for_object(object)].lsn);
+        lsns.max().unwrap_or_default()
+    }
+
+    /// Requires that the markers of `objects` are stored.
+    pub fn add_leases(&mut self, holder: HolderId, objects: Vec<LeaseObject>) {
+        let has_existence =
+            objects.iter().any(|object| matches!(object, LeaseObject::Existence(_)));
+        self.get_holder(holder).may_have_opens |= has_existence;
+        objects.into_iter().for_each(|object| self.index.add_lease(holder, object));
+    }
+
+    /// Ends a lease that `holder` has suspended, once its mutation has executed.
+    pub fn remove_lease(&mut self, holder: HolderId, object: &LeaseObject) {
+        self.index.remove_lease(holder, object);
+    }
+
+    /// Like [`Self::add_leases`], for the objects of a listing. With `cached`, later holders can
+    /// [join](Self::join_listing) it.
+    pub fn add_listing(
+        &mut self,
+        holder: HolderId,
+        key: &ListingKey,
+        objects: Vec<LeaseObject>,
+        cached: Option<CachedListing>,
+    ) {
+        self.index.fill_listing(key, objects);
+        self.join_listing(holder, key);
+        if let Some(cached) = cached {
+            self.index.cache_listing(key, cached, self.now);
+        }
+    }
+
+    pub fn find_cached_listing(&self, key: &ListingKey) -> Option<&CachedListing> {
+        self.index.find_cached_listing(key)
+    }
+
+    /// Requires that the listing is cached.
+    pub fn join_listing(&mut self, holder: HolderId, key: &ListingKey) {
+        self.get_holder(holder).may_have_opens |= key.with_existence;
+        self.index.join_listing(holder, key, self.now);
+    }
+
+    pub fn has_recent_listing(&self, holder: HolderId, key: &ListingKey) -> bool {
+        self.index
+            .find_join_time(holder, key)
+            .is_some_and(|time| self.now - time < LISTING_INTERVAL)
+    }
+
+    /// Returns the stamp of the grant, and the entry that wrote the holder's record.
+    pub fn renew_holder(&mut self, id: HolderId) -> (LeaseStamp, Lsn) {
+        let (term, expiry) = (self.term, self.now + LEADER_LEASE_DURATION);
+        let holder = self.get_holder(id);
+        assert!(!holder.has_pending_recall(), "holder {id} has a pending recall");
+        holder.expiry = expiry;
+        (LeaseStamp { term, number: holder.number }, holder.record_lsn)
+    }
+
+    fn get_holder(&mut self, id: HolderId) -> &mut Holder {
+        self.holders.get_mut(&id).expect("a lease has a holder")
+    }
+}

@@ -1,0 +1,157 @@
+//! Loads, writes and removes the stored records.
+
+use flushline_faults::Mutant;
+use flushline_protocol::{
+    HolderId, LEADER_LEASE_DURATION, LeaseObject, Lsn, SESSION_TIMEOUT, Timestamp,
+};
+
+use super::{LISTING_INTERVAL, LeaseTable, MAX_OBJECTS};
+use crate::holder::Holder;
+use crate::stored::{HolderRecord, Marker, RecordChange};
+
+/// One cleanup forgets silent holders until it has removed this many leases.
+const MAX_FORGOTTEN_LEASES: usize = 1 << 17;
+
+impl LeaseTable {
+    /// Takes a record that an earlier leader has stored.
+    pub fn load_record(&mut self, record: RecordChange) {
+        match record {
+            RecordChange::SetHolder(..) if Mutant::NewLeaderIgnoresHolders.is_active() => {}
+            RecordChange::SetHolder(id, record) => {
+                let mut holder = Holder::default();
+                if record == Some(HolderRecord::Caching) {
+                    holder.expiry = Timestamp(0) + LEADER_LEASE_DURATION;
+                    self.inherited_caching_count += 1;
+                }
+                holder.silence_deadline = Timestamp(0) + SESSION_TIMEOUT;
+                holder.record = record;
+                self.inherited_count += 1;
+                self.holders.insert(id, holder);
+            }
+            RecordChange::AddMarker(marker) => {
+                self.apply_record_change(record, Lsn(0));
+                self.index.markers.states.entry(marker).or_default().is_inherited = true;
+                self.has_inherited_opens |= marker.covers_existence();
+            }
+            _ => self.apply_record_change(record, Lsn(0)),
+        }
+    }
+
+    /// The caller then wakes the waiters for [`WaitKey::EARLIER_TERMS`](crate::WaitKey::EARLIER_TERMS).
+    pub fn finish_loading(&mut self) {
+        self.is_loaded = true;
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.is_loaded
+    }
+
+    /// Lists what must be stored before `holder` is renewed with `objects`.
+    pub fn list_missing_records<'a>(
+        &self,
+        holder: HolderId,
+        objects: impl Iterator<Item = &'a LeaseObject>,
+    ) -> Vec<RecordChange> {
+        let stored = &self.index.markers.states;
+        let markers = objects.map(Marker::for_object).filter(|it| !stored.contains_key(it));
+        let mut markers = Vec::from_iter(markers);
+        markers.sort_unstable();
+        markers.dedup();
+        let record = Some(HolderRecord::Caching);
+        let holder_change = (self.holders[&holder].record != record)
+            .then_some(RecordChange::SetHolder(holder, record));
+        markers.into_iter().map(RecordChange::AddMarker).chain(holder_change).collect()
+    }
+
+    /// Reports that the entry at `lsn` has `change`.
+    pub fn apply_record_change(&mut self, change: RecordChange, lsn: Lsn) {
+        let markers = &mut self.index.markers;
+        match change {
+            RecordChange::SetEra(era) => self.is_era_new &= era != self.term.era(),
+            RecordChange::SetHolder(id, record) => {
+                let holder = self.holders.get_mut(&id).expect("a record has a holder");
+                if holder.acknowledged.is_none() && holder.record == Some(HolderRecord::Caching) {
+                    self.inherited_caching_count -= 1;
+                }
+                (holder.record, holder.record_lsn) = (record, lsn);
+            }
+            RecordChange::AddMarker(marker) => {
+                markers.states.entry(marker).or_default().lsn = lsn;
+                markers.unreferenced.insert(marker);
+            }
+            RecordChange::RemoveMarker(marker) => {
+                markers.states.remove(&marker);
+                markers.unreferenced.remove(&marker);
+            }
+        }
+    }
+
+    /// Frees what has expired, and lists up to `max_count` changes that the stored records are due. The
+    /// caller applies all of them or none, before it calls another method.
+    pub fn run_cleanup(&mut self, max_count: usize) -> Vec<RecordChange> {
+        if !self.is_loaded {
+            return Vec::new();
+        }
+        let now = self.now;
+        self.index.retain_cached_listings(|build_time| now - build_time < LISTING_INTERVAL);
+        self.forget_silent_holders();
+        self.recall_largest_holders();
+        self.expire_histories();
+
+        let has_earlier_leases = self.has_earlier_leases();
+        let era = (self.is_era_new && !has_earlier_leases).then(|| self.term.era());
+        let lapsed = self.holders.iter().filter(|(_, holder)| now >= holder.expiry);
+        let holders = lapsed.filter_map(|(&id, holder)| {
+            let record = self.may_have_opens(holder).then_some(HolderRecord::Lapsed);
+            (holder.record.is_some() && holder.record != record)
+                .then_some(RecordChange::SetHolder(id, record))
+        });
+        let markers = self.index.markers.unreferenced.iter().copied().filter(|marker| {
+            let has_inherited_holder = if marker.covers_existence() {
+                self.inherited_count > 0
+            } else {
+                has_earlier_leases
+            };
+            !has_inherited_holder || !self.index.markers.states[marker].is_inherited
+        });
+        let changes = era.map(RecordChange::SetEra).into_iter().chain(holders);
+        changes.chain(markers.map(RecordChange::RemoveMarker)).take(max_count).collect()
+    }
+
+    fn may_have_opens(&self, holder: &Holder) -> bool {
+        let is_inherited = holder.acknowledged.is_none();
+        self.now < holder.silence_deadline
+            && (holder.may_have_opens || is_inherited && self.has_inherited_opens)
+    }
+
+    /// A holder without a record is forgotten, if it is silent or belongs to an earlier term.
+    fn forget_silent_holders(&mut self) {
+        let silent = self.holders.iter().filter(|(_, holder)| {
+            holder.record.is_none()
+                && (self.now >= holder.silence_deadline || holder.acknowledged.is_none())
+        });
+        let min_pair_count = self.index.pair_count.saturating_sub(MAX_FORGOTTEN_LEASES);
+        for id in Vec::from_iter(silent.map(|(id, _)| *id)) {
+            if self.index.pair_count < min_pair_count {
+                break;
+            }
+            self.release_holder(id);
+            self.holders.remove(&id);
+        }
+    }
+
+    /// Recalls everything from a holder with half of the table's objects, and from the largest one of a
+    /// full table.
+    fn recall_largest_holders(&mut self) {
+        if self.index.object_count() < MAX_OBJECTS.get() / 2 && !self.is_full() {
+            return;
+        }
+        let candidates = self.holders.iter().filter(|(_, holder)| !holder.has_pending_recall());
+        let largest = candidates.map(|(&id, _)| (self.index.count_leases(id), id)).max();
+        if let Some((lease_count, id)) = largest
+            && (lease_count >= MAX_OBJECTS.get() / 2 || lease_count > 0 && self.is_full())
+        {
+            self.add_recall(id, None);
+        }
+    }
+}
