@@ -229,6 +229,8 @@ struct InodeFields<'a> {
     size: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     device: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    block_count: Option<u32>,
     atime_ns: FileTime,
     mtime_ns: FileTime,
     ctime_ns: FileTime,
@@ -258,12 +260,13 @@ impl<'a> InodeFields<'a> {
         Self {
             id,
             kind: state.kind,
-            mode: OctalMode(state.mode),
+            mode: OctalMode(state.unix_mode()),
             uid: state.uid,
             gid: state.gid,
             link_count: state.link_count,
             size: state.size,
             device: is_device.then_some(state.device),
+            block_count: Some(state.block_count()).filter(|count| *count > 0),
             atime_ns: state.atime,
             mtime_ns: state.mtime,
             ctime_ns: state.ctime,

@@ -27,7 +27,8 @@ pub fn escape_bytes(bytes: &[u8]) -> String {
 
 /// Returns the columns of `ls -l`.
 pub fn format_attributes(attributes: &Attributes) -> String {
-    let Attributes { id, kind, mode, uid, gid, link_count, size, .. } = attributes;
+    let Attributes { id, kind, uid, gid, link_count, size, .. } = attributes;
+    let (mode, acl_mark) = (attributes.unix_mode(), if attributes.has_acl() { '+' } else { ' ' });
     let kind = match kind {
         FileKind::File => '-',
         FileKind::Directory => 'd',
@@ -37,7 +38,7 @@ pub fn format_attributes(attributes: &Attributes) -> String {
         FileKind::CharacterDevice => 'c',
         FileKind::BlockDevice => 'b',
     };
-    format!("{kind}{mode:04o} {link_count:3} {uid:5} {gid:5} {size:12} s{:<3}", id.shard())
+    format!("{kind}{mode:04o}{acl_mark}{link_count:3} {uid:5} {gid:5} {size:12} s{:<3}", id.shard())
 }
 
 /// Returns a string, or an array of byte values if `bytes` is not UTF-8.
@@ -50,18 +51,24 @@ pub fn encode_attributes(attributes: &Attributes) -> Value {
         "id": attributes.id,
         "shard": attributes.id.shard(),
         "kind": attributes.kind,
-        "mode": format!("{:04o}", attributes.mode),
+        "mode": format!("{:04o}", attributes.unix_mode()),
         "uid": attributes.uid,
         "gid": attributes.gid,
         "link_count": attributes.link_count,
         "size": attributes.size,
-        "device": attributes.device,
+        "device": attributes.device_number(),
         "atime_ns": attributes.atime,
         "mtime_ns": attributes.mtime,
         "ctime_ns": attributes.ctime,
     });
     if attributes.kind == FileKind::Directory {
         value["stripes"] = attributes.id.stripe_count().into();
+    }
+    if attributes.block_count() > 0 {
+        value["block_count"] = attributes.block_count().into();
+    }
+    if attributes.has_acl() {
+        value["has_acl"] = true.into();
     }
     value
 }
@@ -110,6 +117,8 @@ fn encode_unsaved_operation(unsaved: &UnsavedOperation) -> Value {
     match &unsaved.operation {
         Operation::Create { parent, name, .. }
         | Operation::Mkdir { parent, name, .. }
+        | Operation::CreateWithXattrs { parent, name, .. }
+        | Operation::MkdirWithUmask { parent, name, .. }
         | Operation::Symlink { parent, name, .. }
         | Operation::Link { parent, name, .. }
         | Operation::Unlink { parent, name }
@@ -122,6 +131,7 @@ fn encode_unsaved_operation(unsaved: &UnsavedOperation) -> Value {
         }
         Operation::Setattr { inode, .. }
         | Operation::Ftruncate { inode, .. }
+        | Operation::ReportSize { inode, .. }
         | Operation::RemoveCapability { inode, .. }
         | Operation::Setxattr { inode, .. }
         | Operation::Removexattr { inode, .. }

@@ -48,6 +48,7 @@ impl Inode {
         let hidden_count = usize::from(self.attributes.id.stripe_count() - 1);
         self.count_xattr_bytes()
             + self.symlink_target.len()
+            + self.count_copied_acl_bytes()
             + hidden_count * BYTES_PER_HIDDEN_STRIPE
     }
 }

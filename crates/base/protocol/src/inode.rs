@@ -39,7 +39,7 @@ pub enum FileKind {
 pub struct Attributes {
     pub id: InodeId,
     pub kind: FileKind,
-    /// Permission, setuid, setgid and sticky bits.
+    /// Permission, setuid, setgid and sticky bits, and [`ACL_FLAG`](crate::ACL_FLAG).
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
@@ -47,7 +47,7 @@ pub struct Attributes {
     pub link_count: u32,
     /// For a directory, the number of entries; for a symlink, the length of its target.
     pub size: u64,
-    /// The device number of a device file; otherwise 0.
+    /// The device number of a device file, or the [block count](Self::block_count) of a regular file.
     pub device: u32,
     pub atime: FileTime,
     pub mtime: FileTime,
@@ -76,14 +76,14 @@ pub struct Inode {
 }
 
 /// JSON has no maps with bytes as keys. In postcard, a map and its pairs have the same encoding.
-fn serialize_pairs<S: Serializer>(
+pub(crate) fn serialize_pairs<S: Serializer>(
     map: &BTreeMap<Bytes, Bytes>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     serializer.collect_seq(map)
 }
 
-fn deserialize_pairs<'a, D: Deserializer<'a>>(
+pub(crate) fn deserialize_pairs<'a, D: Deserializer<'a>>(
     deserializer: D,
 ) -> Result<BTreeMap<Bytes, Bytes>, D::Error> {
     Vec::<(Bytes, Bytes)>::deserialize(deserializer).map(BTreeMap::from_iter)

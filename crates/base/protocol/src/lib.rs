@@ -2,6 +2,7 @@
 //!
 //! `docs/protocol.md` explains how the messages fit together.
 
+mod acl;
 mod admin;
 mod backup;
 mod changelog;
@@ -11,6 +12,7 @@ pub mod codec;
 mod consensus;
 pub mod cpu_cache;
 mod credit;
+mod data;
 pub mod decimal;
 mod entry_range;
 mod errno;
@@ -40,6 +42,7 @@ mod stored_proposal;
 mod stripes;
 mod time;
 
+pub use acl::*;
 pub use admin::*;
 pub use backup::*;
 pub use changelog::*;
@@ -47,6 +50,7 @@ pub use client::*;
 pub use cluster_map::*;
 pub use consensus::*;
 pub use credit::*;
+pub use data::*;
 pub use entry_range::*;
 pub use errno::*;
 pub use event::*;

@@ -1,5 +1,7 @@
 //! Operations and their results. `docs/semantics.md` specifies each one.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -232,6 +234,33 @@ pub enum Operation {
     GetChangelogStatus {
         shard: ShardId,
     },
+    /// A [`Self::Create`] whose inode has `xattrs` from the start. `umask` applies unless `parent` has a
+    /// default ACL.
+    CreateWithXattrs {
+        parent: InodeId,
+        name: Name,
+        id: InodeId,
+        kind: FileKind,
+        mode: u16,
+        device: u32,
+        umask: u16,
+        #[serde(serialize_with = "crate::inode::serialize_pairs")]
+        #[serde(deserialize_with = "crate::inode::deserialize_pairs")]
+        xattrs: BTreeMap<Bytes, Bytes>,
+    },
+    /// A [`Self::Mkdir`] to which `umask` applies unless `parent` has a default ACL.
+    MkdirWithUmask {
+        parent: InodeId,
+        name: Name,
+        id: InodeId,
+        mode: u16,
+        umask: u16,
+    },
+    /// Raises the size and the block count of a file, unless it was truncated since its writer measured them.
+    ReportSize {
+        inode: InodeId,
+        report: crate::SizeReport,
+    },
 }
 
 impl OperationKind {
@@ -247,6 +276,7 @@ impl OperationKind {
             Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
             | Removexattr | Open | Close | GrantIds | Import | RmdirExpected | ReplaceExpected
             | Ftruncate | RemoveCapability => true,
+            CreateWithXattrs | MkdirWithUmask | ReportSize => true,
         }
     }
 
@@ -270,7 +300,13 @@ impl OperationKind {
                 | ReplaceExpected
                 | Ftruncate
                 | RemoveCapability
-        )
+        ) || self.is_data_or_acl_call()
+    }
+
+    /// Whether only data clients and users of ACLs send it. A workload does only with `data_call_percent`
+    /// or `acl_call_percent`.
+    pub fn is_data_or_acl_call(self) -> bool {
+        matches!(self, Self::CreateWithXattrs | Self::MkdirWithUmask | Self::ReportSize)
     }
 
     /// Whether it is a request of a changelog's consumer, which no namespace object affects.
@@ -313,6 +349,7 @@ impl Operation {
     pub fn new_id_mut(&mut self) -> Option<&mut InodeId> {
         match self {
             Self::Create { id, .. } | Self::Mkdir { id, .. } | Self::Symlink { id, .. } => Some(id),
+            Self::CreateWithXattrs { id, .. } | Self::MkdirWithUmask { id, .. } => Some(id),
             _ => None,
         }
     }
@@ -344,7 +381,9 @@ impl Operation {
             Self::Lookup { parent, name }
             | Self::Traverse { parent, name, .. }
             | Self::Create { parent, name, .. }
+            | Self::CreateWithXattrs { parent, name, .. }
             | Self::Mkdir { parent, name, .. }
+            | Self::MkdirWithUmask { parent, name, .. }
             | Self::Symlink { parent, name, .. }
             | Self::Link { parent, name, .. }
             | Self::Unlink { parent, name }
@@ -365,6 +404,7 @@ impl Operation {
             | Self::Listxattr { inode }
             | Self::Setattr { inode, .. }
             | Self::Ftruncate { inode, .. }
+            | Self::ReportSize { inode, .. }
             | Self::RemoveCapability { inode, .. }
             | Self::Setxattr { inode, .. }
             | Self::Removexattr { inode, .. }
@@ -466,6 +506,7 @@ pub enum Success {
     Deleted(Box<DeletedInode>),
     ChangelogPage(Box<crate::ChangelogPage>),
     ChangelogStatus(Box<crate::ChangelogStatus>),
+    SizeReported(Box<crate::ReportedSize>),
 }
 
 /// An inode as its deletion left it.

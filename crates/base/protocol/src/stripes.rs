@@ -206,6 +206,8 @@ pub struct StripeContents {
     pub attributes: Option<Attributes>,
     pub pages: Vec<PackedEntries>,
     pub import_count: i64,
+    /// Of stripe 0, if the directory has one.
+    pub access_acl: Option<bytes::Bytes>,
 }
 
 #[cfg(test)]

@@ -57,8 +57,9 @@ impl IdPool {
 
 /// Replaces the placeholder `id` of a file by [`select_shard`] of the shard of its entry.
 pub(crate) fn choose_file_shard(operation: &mut Operation) {
-    if let Operation::Create { parent, name, id, .. } | Operation::Symlink { parent, name, id, .. } =
-        operation
+    if let Operation::Create { parent, name, id, .. }
+    | Operation::CreateWithXattrs { parent, name, id, .. }
+    | Operation::Symlink { parent, name, id, .. } = operation
         && is_placeholder(*id)
     {
         *id = select_shard(parent.find_stripe(name).shard());

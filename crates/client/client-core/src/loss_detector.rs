@@ -38,7 +38,9 @@ impl LatencyClass {
     pub fn from_kind(kind: OperationKind) -> Self {
         use OperationKind::*;
         match kind {
-            Rename | ReplaceExpected | Link | Mkdir | Rmdir | RmdirExpected => Self::Transaction,
+            Rename | ReplaceExpected | Link | Mkdir | MkdirWithUmask | Rmdir | RmdirExpected => {
+                Self::Transaction
+            }
             _ if kind.is_mutation() => Self::Mutation,
             _ => Self::Read,
         }

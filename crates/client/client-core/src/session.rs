@@ -407,7 +407,9 @@ impl<T> Session<T> {
         if !shared.has_shard(shard) || operation.needs_open_shard() && !shared.is_open(shard) {
             return shared.wait_for_shard(id, shard);
         }
-        if let Operation::Mkdir { parent, name, id: inode, .. } = &mut operation.call.operation
+        if let Operation::Mkdir { parent, name, id: inode, .. }
+        | Operation::MkdirWithUmask { parent, name, id: inode, .. } =
+            &mut operation.call.operation
             && Some(*inode) == select_stripes(inode.stripe_count())
         {
             let (start_time, entry) = (operation.parameters.scheduled_time, (*parent, &*name));
@@ -432,7 +434,9 @@ impl<T> Session<T> {
                 operation.unsent_ids.push(granted);
             }
         }
-        if let Operation::Mkdir { parent, id: directory, .. } = operation.call.operation {
+        if let Operation::Mkdir { parent, id: directory, .. }
+        | Operation::MkdirWithUmask { parent, id: directory, .. } = operation.call.operation
+        {
             shared.record_new_directory(parent, directory);
         }
         operation.record_invocation(shared, id);

@@ -14,6 +14,7 @@ use flushline_protocol::{
 use rustix::process::{getegid, geteuid, getgroups};
 use tokio::sync::{broadcast, oneshot};
 
+use crate::acls::add_umask;
 use crate::executor::spawn_inline;
 use crate::fsync_result::UnreportedLosses;
 use crate::io_thread::{Command, IoThread, LazyScope, ResultSender, ScopeTimeout, WatchSession};
@@ -30,6 +31,7 @@ pub struct Client {
     session: Arc<Session>,
     caller: Credentials,
     durability: Durability,
+    umask: u16,
     scope: Option<Arc<LazyScope>>,
 }
 
@@ -78,18 +80,24 @@ impl Client {
         let paths = Arc::new(PathState::new(&config));
         let io_thread = IoThread::spawn(Config { is_recording: false, ..config }, cluster)?;
         let session = Session::open(io_thread, paths, None);
-        Ok(Self { session, caller, durability: Durability::Sync, scope: None })
+        Ok(Self { session, caller, durability: Durability::Sync, umask: 0, scope: None })
     }
 
     /// Returns a handle of the same session that acts as `caller`.
     pub fn with_caller(&self, caller: Credentials) -> Self {
         let (session, scope) = (Arc::clone(&self.session), self.scope.clone());
-        Self { session, caller, durability: self.durability, scope }
+        Self { session, caller, durability: self.durability, umask: self.umask, scope }
     }
 
     /// Returns a handle of the same session whose mutations have `durability`.
     pub fn with_durability(&self, durability: Durability) -> Self {
         Self { durability, ..self.clone() }
+    }
+
+    /// Returns a handle of the same session whose new inodes lack the permissions in `umask`, unless their
+    /// directory has a default ACL.
+    pub fn with_umask(self, umask: u16) -> Self {
+        Self { umask, ..self }
     }
 
     /// Returns a handle of the same session whose operations form one call, as those of a method that
@@ -152,6 +160,7 @@ impl Client {
 
     /// Its time is set when it is submitted, because a cached read needs none.
     pub(crate) fn build_call(&self, operation: Operation) -> Call {
+        let operation = if self.umask == 0 { operation } else { add_umask(operation, self.umask) };
         Call { caller: self.caller.clone(), time: FileTime::default(), operation }
     }
 
@@ -268,6 +277,17 @@ fn truncate_arguments(call: &mut Call) {
                         inode.xattrs.clear();
                         inode.symlink_target = std::mem::take(&mut padding).into();
                     }
+                }
+            }
+        }
+        Operation::CreateWithXattrs { xattrs, .. } => {
+            let mut byte_count = 0;
+            for (mut name, mut value) in std::mem::take(xattrs) {
+                if byte_count <= MAX_XATTR_BYTES {
+                    name.truncate(MAX_XATTR_NAME_BYTES + 1);
+                    value.truncate(MAX_XATTR_BYTES + 1);
+                    byte_count += name.len() + value.len();
+                    xattrs.insert(name, value);
                 }
             }
         }

@@ -1,13 +1,17 @@
 //! Server state that is released on drop: open files and subscriptions.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use flushline_client_core::{AUTOMATIC_ID, WatchEvent};
 use flushline_protocol::{
-    Attributes, Durability, Errno, FileKind, InodeId, Name, Operation, Sequence, Success,
+    Attributes, Durability, Errno, InodeId, Name, Operation, Sequence, Success,
 };
 use futures_util::future::{OptionFuture, join};
 use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 
+use crate::data::build_create;
 use crate::executor::spawn_inline;
 use crate::io_thread::Command;
 use crate::operations::execute_typed;
@@ -73,12 +77,22 @@ impl Client {
         name: Name,
         mode: u16,
     ) -> Result<(Mutation<Attributes>, Result<Mutation<OpenFile>>)> {
+        self.create_and_open_with_xattrs(parent, name, mode, BTreeMap::new()).await
+    }
+
+    /// Like [`create_and_open`](Self::create_and_open), for a file that has `xattrs` from the start.
+    pub async fn create_and_open_with_xattrs(
+        &self,
+        parent: InodeId,
+        name: Name,
+        mode: u16,
+        xattrs: BTreeMap<Bytes, Bytes>,
+    ) -> Result<(Mutation<Attributes>, Result<Mutation<OpenFile>>)> {
         let client = self.clone();
         spawn_inline(async move {
             let shard = parent.find_stripe(&name).shard();
             let known_id = client.call_io_thread(|sender| Command::TakeId(shard, sender)).await?;
-            let (id, kind) = (known_id.unwrap_or(AUTOMATIC_ID), FileKind::File);
-            let create = Operation::Create { parent, name, id, kind, mode, device: 0 };
+            let create = build_create(parent, name, known_id.unwrap_or(AUTOMATIC_ID), mode, xattrs);
             let open = OptionFuture::from(known_id.map(|id| client.open_with_handle(id, 0)));
             let (created, opened) = join(client.execute_for_attributes(create), open).await;
             let created = created?;

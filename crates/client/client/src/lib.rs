@@ -36,8 +36,10 @@
 //!
 //! Load generators use [`Driver`] instead, which needs no second thread.
 
+mod acls;
 mod changelog;
 mod client;
+mod data;
 mod driver;
 mod error;
 mod executor;
@@ -51,6 +53,7 @@ mod placement;
 mod resolution;
 mod stripes;
 
+pub use acls::AclKind;
 pub use changelog::ChangelogReader;
 pub use client::{Client, to_file_time};
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};
@@ -60,10 +63,11 @@ pub use flushline_client_core::{ChangeKind, ChangelogRecord};
 pub use flushline_client_core::{
     Config, Failure, LeasePolicy, Response, UnsavedOperation, WatchEvent,
 };
+pub use flushline_namespace::{Acl, AclEntry, AclTag};
 pub use flushline_protocol::{
-    AttributeChanges, Attributes, Child, Credentials, DirectoryEntry, Durability, Errno, FileKind,
-    FileTime, InodeId, MAX_STRIPE_COUNT, Name, Notice, Operation, Permissions, ShardId, Success,
-    TimeChange, XattrMode,
+    AttributeChanges, Attributes, Child, Credentials, DATA_BLOCK_BYTES, DirectoryEntry, Durability,
+    Errno, FileKind, FileTime, InodeId, LAYOUT_XATTR, MAX_STRIPE_COUNT, Name, Notice, Operation,
+    Permissions, ReportedSize, ShardId, SizeReport, Success, TimeChange, XattrMode, to_block_count,
 };
 pub use flushline_protocol::{ChangelogCursor, ChangelogStatus, InodeState};
 pub use handles::{MAX_QUEUED_WATCH_EVENTS, OpenFile, Watcher};

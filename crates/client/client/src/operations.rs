@@ -193,7 +193,7 @@ impl Client {
     }
 }
 
-/// Mutations by id. No umask applies to `mode`.
+/// Mutations by id. Only the umask of [`with_umask`](Self::with_umask) applies to `mode`.
 impl Client {
     pub async fn setattr(
         &self,

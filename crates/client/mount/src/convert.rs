@@ -9,6 +9,7 @@ use flushline_client::{
     AttributeChanges, Attributes, ChangedInode, Errno, FileKind, FileTime, InodeId, Mutation, Name,
     TimeChange, to_file_time,
 };
+use flushline_protocol::DATA_BLOCK_BYTES;
 use fuser::{FileAttr, FileType, Generation, INodeNo, SetAttr, TimeOrNow};
 
 use crate::kernel::Location;
@@ -55,17 +56,17 @@ pub(crate) fn to_file_attr(attributes: &Attributes) -> FileAttr {
     FileAttr {
         ino: to_node(attributes.id),
         size: attributes.size,
-        blocks: 0,
+        blocks: u64::from(attributes.block_count()) * (DATA_BLOCK_BYTES / 512),
         atime: to_system_time(attributes.atime),
         mtime: to_system_time(attributes.mtime),
         ctime: to_system_time(attributes.ctime),
         crtime: UNIX_EPOCH,
         kind: to_file_type(attributes.kind),
-        perm: attributes.mode,
+        perm: attributes.unix_mode(),
         nlink: attributes.link_count,
         uid: attributes.uid,
         gid: attributes.gid,
-        rdev: attributes.device,
+        rdev: attributes.device_number(),
         blksize: BLOCK_BYTES,
         flags: 0,
     }

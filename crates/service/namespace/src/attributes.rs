@@ -1,11 +1,13 @@
 //! Setattr.
 
 use flushline_protocol::{
-    AttributeChanges, Attributes, CAPABILITY_XATTR, Errno, FileKind, FileTime, InodeId, LockMode,
-    MAX_FILE_BYTES, Object, Success, TimeChange,
+    AttributeChanges, Attributes, CAPABILITY_XATTR, Errno, FileKind, FileTime, Inode, InodeId,
+    LockMode, MAX_FILE_BYTES, Object, Success, TimeChange,
 };
 
+use crate::acl_changes::change_mode;
 use crate::context::{Context, StepResult, View};
+use crate::data::truncate_file;
 use crate::permissions::{Caller, GROUP_EXECUTE, MODE_MASK, SETGID, SETUID, WRITE, require};
 
 impl<V: View> Context<'_, V> {
@@ -21,8 +23,11 @@ impl<V: View> Context<'_, V> {
         } else {
             self.read_whole_inode(id, LockMode::Exclusive)?
         };
-        check_changes(self.caller, &whole.inode.attributes, changes)?;
-        apply_changes(self.caller, &mut whole.inode.attributes, changes, self.time);
+        check_changes(self.caller, &whole.inode, changes)?;
+        apply_changes(self.caller, &mut whole.inode, changes, self.time);
+        if changes.mode.is_some() && whole.inode.attributes.has_acl() {
+            self.rewrite_overflow(&whole.inode)?;
+        }
         let attributes =
             if is_time_change { self.touch_first_stripe(whole) } else { self.touch_inode(whole) };
         Ok(Success::Attributes(attributes))
@@ -32,7 +37,7 @@ impl<V: View> Context<'_, V> {
         let mut inode = self.read_inode(id, LockMode::Exclusive)?;
         check_size(&inode.attributes, size)?;
         let changes = AttributeChanges { size: Some(size), ..AttributeChanges::default() };
-        apply_changes(self.caller, &mut inode.attributes, &changes, self.time);
+        apply_changes(self.caller, &mut inode, &changes, self.time);
         Ok(Success::Attributes(self.touch_inode(inode.into())))
     }
 
@@ -44,40 +49,40 @@ impl<V: View> Context<'_, V> {
         is_chown: bool,
     ) -> StepResult<Success, V> {
         let mut inode = self.read_inode(id, LockMode::Exclusive)?;
-        let (caller, attributes) = (self.caller, &mut inode.attributes);
+        let (caller, attributes) = (self.caller, &inode.attributes);
         require(attributes.kind != FileKind::Directory, Errno::EISDIR)?;
         if let Some(size) = changes.size {
             check_size(attributes, size)?;
         } else if !caller.is_owner_or_root(attributes) {
-            require(caller.check_access(attributes, WRITE).is_ok(), Errno::EPERM)?;
+            require(caller.check_inode_access(&inode, WRITE).is_ok(), Errno::EPERM)?;
         }
         let size = changes.size.filter(|_| !is_open);
-        check_changes(caller, attributes, &AttributeChanges { size, ..*changes })?;
+        check_changes(caller, &inode, &AttributeChanges { size, ..*changes })?;
         if is_chown && clear_set_id_bits(attributes.mode) != attributes.mode {
             require(caller.is_owner_or_root(attributes), Errno::EPERM)?;
-            attributes.mode = clear_set_id_bits(attributes.mode);
+            inode.attributes.mode = clear_set_id_bits(attributes.mode);
         }
-        apply_changes(caller, attributes, changes, self.time);
+        apply_changes(caller, &mut inode, changes, self.time);
         self.change_xattr(&mut inode, CAPABILITY_XATTR, None)?;
+        if changes.mode.is_some() && inode.attributes.has_acl() {
+            self.rewrite_overflow(&inode)?;
+        }
         Ok(Success::Attributes(self.touch_inode(inode.into())))
     }
 }
 
-fn check_size(attributes: &Attributes, size: u64) -> Result<(), Errno> {
+pub fn check_size(attributes: &Attributes, size: u64) -> Result<(), Errno> {
     require(attributes.kind != FileKind::Directory, Errno::EISDIR)?;
     require(attributes.kind == FileKind::File, Errno::EINVAL)?;
     require(size <= MAX_FILE_BYTES, Errno::EFBIG)
 }
 
-fn check_changes(
-    caller: Caller,
-    attributes: &Attributes,
-    changes: &AttributeChanges,
-) -> Result<(), Errno> {
+fn check_changes(caller: Caller, inode: &Inode, changes: &AttributeChanges) -> Result<(), Errno> {
+    let attributes = &inode.attributes;
     let is_owner = caller.is_owner_or_root(attributes);
     if let Some(size) = changes.size {
         check_size(attributes, size)?;
-        caller.check_access(attributes, WRITE)?;
+        caller.check_inode_access(inode, WRITE)?;
     }
     if let Some(uid) = changes.uid {
         require(caller.is_root() || (is_owner && uid == attributes.uid), Errno::EPERM)?;
@@ -96,7 +101,7 @@ fn check_changes(
         _ if is_owner => Ok(()),
         (None, None) => Ok(()),
         (Some(TimeChange::To(_)), _) | (_, Some(TimeChange::To(_))) => Err(Errno::EPERM),
-        _ => caller.check_access(attributes, WRITE),
+        _ => caller.check_inode_access(inode, WRITE),
     }
 }
 
@@ -105,12 +110,8 @@ fn clear_set_id_bits(mode: u16) -> u16 {
     mode & !(SETUID | if mode & GROUP_EXECUTE != 0 { SETGID } else { 0 })
 }
 
-fn apply_changes(
-    caller: Caller,
-    attributes: &mut Attributes,
-    changes: &AttributeChanges,
-    now: FileTime,
-) {
+fn apply_changes(caller: Caller, inode: &mut Inode, changes: &AttributeChanges, now: FileTime) {
+    let attributes = &mut inode.attributes;
     let is_chown =
         (changes.uid.is_some() || changes.gid.is_some()) && attributes.kind != FileKind::Directory;
     if is_chown || (changes.size.is_some() && !caller.is_root()) {
@@ -119,15 +120,14 @@ fn apply_changes(
     attributes.uid = changes.uid.unwrap_or(attributes.uid);
     attributes.gid = changes.gid.unwrap_or(attributes.gid);
     if let Some(size) = changes.size {
-        attributes.size = size;
         attributes.mtime = now;
+        truncate_file(inode, size);
     }
     if let Some(mode) = changes.mode {
-        attributes.mode = mode & MODE_MASK;
-        if !caller.is_member_or_root(attributes.gid) {
-            attributes.mode &= !SETGID;
-        }
+        let is_member = caller.is_member_or_root(inode.attributes.gid);
+        change_mode(inode, mode & if is_member { MODE_MASK } else { MODE_MASK & !SETGID });
     }
+    let attributes = &mut inode.attributes;
     let resolve_time = |change| match change {
         TimeChange::Now => now,
         TimeChange::To(time) => time,

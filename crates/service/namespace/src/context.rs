@@ -2,8 +2,8 @@
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Attributes, Child, Effect, Errno, FileKind, FileTime, Inode, InodeId, LockMode, Name, Object,
-    PackedEntries, Permissions, codec,
+    ACCESS_ACL_XATTR, Attributes, Child, Effect, Errno, FileKind, FileTime, Inode, InodeId,
+    LockMode, Name, Object, PackedEntries, Permissions, codec,
 };
 
 use crate::permissions::{Caller, EXECUTE, require};
@@ -141,8 +141,27 @@ impl<V: View> Context<'_, V> {
         let value = self.read_object(Object::Inode(stripe), LockMode::Shared)?;
         let (permissions, link_count) =
             value::decode_permissions(stripe, value.ok_or(Errno::ENOENT)?)?;
-        check_directory(self.caller, permissions, link_count, bits)?;
+        check_directory(permissions, link_count)?;
+        self.check_access(&permissions, bits)?;
         Ok(permissions)
+    }
+
+    /// Fails unless the caller has the permission `bits` on a locked `inode` or stripe.
+    #[inline(always)]
+    pub fn check_access(&mut self, inode: &Permissions, bits: u16) -> StepResult<(), V> {
+        let caller = self.caller;
+        if caller.needs_acl(inode) {
+            let access_acl = self.find_system_xattr(inode.id, ACCESS_ACL_XATTR)?;
+            return Ok(caller.check_access(inode, access_acl, bits)?);
+        }
+        Ok(caller.check_access(inode, None, bits)?)
+    }
+
+    /// Returns a `system.` attribute of a locked inode or stripe.
+    #[cold]
+    pub fn find_system_xattr(&mut self, id: InodeId, name: &[u8]) -> StepResult<Option<&[u8]>, V> {
+        let value = self.read_object(Object::Inode(id), LockMode::Shared)?;
+        Ok(value::find_inline_xattr(id, value.ok_or(Errno::ENOENT)?, name)?)
     }
 
     /// Like [`Self::read_directory`] for a search, on the stripe of `name` or else on stripe 0.
@@ -254,15 +273,9 @@ impl<V: View> Context<'_, V> {
 }
 
 #[inline]
-pub fn check_directory(
-    caller: Caller,
-    directory: Permissions,
-    link_count: u32,
-    bits: u16,
-) -> Result<(), Errno> {
+pub fn check_directory(directory: Permissions, link_count: u32) -> Result<(), Errno> {
     require(directory.kind == FileKind::Directory, Errno::ENOTDIR)?;
-    require(link_count > 0, Errno::ENOENT)?;
-    caller.check_access(&directory, bits)
+    require(link_count > 0, Errno::ENOENT)
 }
 
 /// Applies an [`Effect::UpdateContents`] to the attributes of its directory.

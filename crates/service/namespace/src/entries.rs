@@ -3,12 +3,14 @@
 use bytes::Bytes;
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 use flushline_protocol::{
-    Attributes, Child, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_PAGE_ENTRIES,
+    ACL_FLAG, Attributes, Child, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_PAGE_ENTRIES,
     MAX_SYMLINK_BYTES, Name, Object, Permissions, Success,
 };
 
 use crate::context::{Context, StepResult, Stop, View};
-use crate::permissions::{EXECUTE, MODE_MASK, READ, SETGID, STICKY, WRITE, require};
+use crate::permissions::{
+    EXECUTE, MODE_MASK, PERMISSION_MASK, READ, SETGID, STICKY, WRITE, require,
+};
 use crate::value;
 
 impl<V: View> Context<'_, V> {
@@ -67,13 +69,14 @@ impl<V: View> Context<'_, V> {
         name: &Name,
         mut inode: Inode,
         device: u32,
+        umask: u16,
     ) -> StepResult<Success, V> {
         match inode.attributes.kind {
             FileKind::Directory | FileKind::Symlink => return Err(Errno::EINVAL.into()),
             FileKind::CharacterDevice | FileKind::BlockDevice => inode.attributes.device = device,
             FileKind::File | FileKind::Fifo | FileKind::Socket => {}
         }
-        self.insert_inode(parent, name, inode)
+        self.insert_inode(parent, name, inode, umask)
     }
 
     pub fn execute_symlink(
@@ -87,7 +90,7 @@ impl<V: View> Context<'_, V> {
         let mut inode = self.build_inode(id, FileKind::Symlink, 0o777);
         inode.attributes.size = target.len() as u64;
         inode.symlink_target = target.clone();
-        self.insert_inode(parent, name, inode)
+        self.insert_inode(parent, name, inode, 0)
     }
 
     pub fn insert_inode(
@@ -95,26 +98,30 @@ impl<V: View> Context<'_, V> {
         parent: InodeId,
         name: &Name,
         mut inode: Inode,
+        umask: u16,
     ) -> StepResult<Success, V> {
-        let attributes = &mut inode.attributes;
-        let child = Child { id: attributes.id, kind: attributes.kind };
+        let child = Child { id: inode.attributes.id, kind: inode.attributes.kind };
         let is_directory = child.kind == FileKind::Directory;
         let is_local = child.id.shard() == parent.find_stripe(name).shard();
         require(is_directory || is_local, Errno::EINVAL)?;
         let directory = self.check_absent(parent, name)?;
         self.check_fresh(child)?;
 
+        if directory.mode & ACL_FLAG == 0 || !self.inherit_acl(directory.id, &mut inode)? {
+            inode.attributes.mode &= !(umask & PERMISSION_MASK);
+        }
+        let attributes = &mut inode.attributes;
         if directory.mode & SETGID != 0 {
             attributes.gid = directory.gid;
         }
         if is_directory {
             attributes.mode |= directory.mode & SETGID;
             self.write_parent(child.id, Some(parent));
-            self.create_stripes(*attributes);
+            self.create_stripes(&inode);
         } else if !self.caller.is_member_or_root(attributes.gid) {
             attributes.mode &= !SETGID;
         }
-        let success = Success::Attributes(*attributes);
+        let success = Success::Attributes(inode.attributes);
         self.create_inode(inode);
         self.write_entry(parent, name, None, Some(child));
         Ok(success)
@@ -163,7 +170,7 @@ impl<V: View> Context<'_, V> {
     fn check_absent(&mut self, parent: InodeId, name: &Name) -> StepResult<Permissions, V> {
         let (directory, child) = self.search_directory(parent, name, Exclusive)?;
         require(child.is_none(), Errno::EEXIST)?;
-        self.caller.check_access(&directory, WRITE)?;
+        self.check_access(&directory, WRITE)?;
         Ok(directory)
     }
 
@@ -180,7 +187,7 @@ impl<V: View> Context<'_, V> {
     }
 
     pub fn check_removable(&mut self, directory: &Permissions, child: Child) -> StepResult<(), V> {
-        self.caller.check_access(directory, WRITE)?;
+        self.check_access(directory, WRITE)?;
         if directory.mode & STICKY != 0 && !self.caller.is_owner_or_root(directory) {
             let attributes = self.read_attributes(child.id)?;
             require(self.caller.is_owner_or_root(&attributes), Errno::EPERM)?;

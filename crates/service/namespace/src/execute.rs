@@ -31,7 +31,7 @@ impl Execution {
                 &Success::Attributes(Attributes { id, kind, .. }),
                 Setattr | Ftruncate | RemoveCapability | Link | Setxattr | Removexattr,
             ) => Success::Changed(Child { id, kind }),
-            (Success::Imported { .. }, _) => return None,
+            (Success::Imported { .. } | Success::SizeReported(_), _) => return None,
             (success, _) => success.clone(),
         })
     }
@@ -66,6 +66,7 @@ pub fn execute_call<V: View>(
 pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
     match operation {
         Operation::Create { .. }
+        | Operation::CreateWithXattrs { .. }
         | Operation::Symlink { .. }
         | Operation::Link { .. }
         | Operation::Setxattr { .. } => operation.origin_shard() == shard,
@@ -74,7 +75,9 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
             operation.origin_shard() == shard
                 || inodes.any(|inode| inode.attributes.id.has_stripe_on(shard))
         }
-        Operation::Mkdir { id, .. } => operation.origin_shard() == shard || id.has_stripe_on(shard),
+        Operation::Mkdir { id, .. } | Operation::MkdirWithUmask { id, .. } => {
+            operation.origin_shard() == shard || id.has_stripe_on(shard)
+        }
         Operation::Rename { new_parent, new_name, .. }
         | Operation::ReplaceExpected { new_parent, new_name, .. } => {
             new_parent.find_stripe(new_name).shard() == shard && operation.origin_shard() != shard
@@ -89,6 +92,7 @@ pub fn can_grow_shard(operation: &Operation, shard: ShardId) -> bool {
         Operation::Open { .. }
         | Operation::Setattr { .. }
         | Operation::Ftruncate { .. }
+        | Operation::ReportSize { .. }
         | Operation::RemoveCapability { .. } => operation.origin_shard() == shard,
         Operation::Rename { new_parent, new_name, .. }
         | Operation::ReplaceExpected { new_parent, new_name, .. } => {
@@ -103,7 +107,9 @@ pub fn can_grow_shard(operation: &Operation, shard: ShardId) -> bool {
 pub fn list_named_objects(operation: &Operation) -> Vec<Object> {
     match operation {
         Operation::Import { shard, entries } => list_remote_objects(*shard, entries),
-        Operation::Mkdir { id, .. } => vec![Object::NextNumber(id.shard()), Object::Inode(*id)],
+        Operation::Mkdir { id, .. } | Operation::MkdirWithUmask { id, .. } => {
+            vec![Object::NextNumber(id.shard()), Object::Inode(*id)]
+        }
         Operation::Rename { new_parent, new_name, .. }
         | Operation::ReplaceExpected { new_parent, new_name, .. } => {
             let stripe = new_parent.find_stripe(new_name);
@@ -157,11 +163,24 @@ impl<V: View> Context<'_, V> {
             }
             Operation::Setattr { inode, changes } => self.execute_setattr(*inode, changes),
             Operation::Create { parent, name, id, kind, mode, device } => {
-                self.execute_create(*parent, name, self.build_inode(*id, *kind, *mode), *device)
+                self.execute_create(*parent, name, self.build_inode(*id, *kind, *mode), *device, 0)
             }
-            Operation::Mkdir { parent, name, id, mode } => {
-                self.insert_inode(*parent, name, self.build_inode(*id, FileKind::Directory, *mode))
+            Operation::CreateWithXattrs { parent, name, id, kind, mode, device, umask, xattrs } => {
+                let mut inode = self.build_inode(*id, *kind, *mode);
+                self.add_initial_xattrs(&mut inode, xattrs)?;
+                self.execute_create(*parent, name, inode, *device, *umask)
             }
+            Operation::MkdirWithUmask { parent, name, id, mode, umask } => {
+                let inode = self.build_inode(*id, FileKind::Directory, *mode);
+                self.insert_inode(*parent, name, inode, *umask)
+            }
+            Operation::ReportSize { inode, report } => self.execute_report_size(*inode, report),
+            Operation::Mkdir { parent, name, id, mode } => self.insert_inode(
+                *parent,
+                name,
+                self.build_inode(*id, FileKind::Directory, *mode),
+                0,
+            ),
             Operation::Symlink { parent, name, id, target } => {
                 self.execute_symlink(*parent, name, *id, target)
             }
@@ -210,7 +229,7 @@ impl<V: View> Context<'_, V> {
     ) -> StepResult<Success, V> {
         let RequestId { client, sequence: handle } = request;
         let mut inode = self.read_inode(id, Exclusive)?;
-        self.caller.check_access(&inode.attributes, u16::from(access & 7))?;
+        self.caller.check_inode_access(&inode, u16::from(access & 7))?;
         inode.open_count += 1;
         self.write_inode(inode);
         self.view.lock_object(Object::Handle { inode: id, client, handle }, Exclusive);

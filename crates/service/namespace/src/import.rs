@@ -7,9 +7,11 @@ use flushline_faults::Mutant;
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 use flushline_protocol::{
     Attributes, Child, Effect, Errno, FileKind, FileTime, ImportedEntry, ImportedInode, Inode,
-    InodeId, MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, Object, ShardId, Success,
+    InodeId, LAYOUT_XATTR, MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, Object, ShardId,
+    Success,
 };
 
+use crate::acl_changes::check_xattr_capacity;
 use crate::context::{Context, StepResult, View, check_directory};
 use crate::entries::{add_link, check_target};
 use crate::overflow::count_stored_xattr_bytes;
@@ -42,8 +44,8 @@ impl Batch {
             self.variable_bytes += inode.count_variable_bytes();
             self.variable_bytes += count_stored_xattr_bytes(inode);
             self.variable_bytes -= inode.count_xattr_bytes();
-            if inode.attributes.kind == FileKind::Directory {
-                // This is the import count of a stripe.
+            if inode.attributes.kind != FileKind::Symlink {
+                // This is the import count of a stripe, or the truncation count of a file.
                 self.variable_bytes -= inode.symlink_target.len();
             }
         }
@@ -106,12 +108,7 @@ impl<V: View> Context<'_, V> {
         let Entry::Vacant(additions) = batch.additions.entry(stripe) else { return Ok(()) };
         additions.insert(Additions::default());
         let directory = self.read_stored_inode(stripe, Shared)?.ok_or(Errno::ENOENT)?;
-        check_directory(
-            self.caller,
-            directory.attributes.into(),
-            directory.attributes.link_count,
-            0,
-        )?;
+        check_directory(directory.attributes.into(), directory.attributes.link_count)?;
         require(self.caller.is_owner_or_root(&directory.attributes), Errno::EPERM)?;
         Ok(batch.add_variable_bytes(&directory)?)
     }
@@ -132,7 +129,7 @@ impl<V: View> Context<'_, V> {
         self.check_fresh(Child { id, kind })?;
         if kind == FileKind::Directory {
             self.write_parent(id, Some(entry.parent));
-            self.create_stripes(inode.attributes);
+            self.create_stripes(&inode);
         }
         self.create_inode(inode);
         Ok(Child { id, kind })
@@ -150,6 +147,9 @@ impl<V: View> Context<'_, V> {
             FileKind::File => {
                 require(size <= MAX_FILE_BYTES, Errno::EFBIG)?;
                 attributes.size = size;
+                if given.xattrs.contains_key(LAYOUT_XATTR) {
+                    attributes.device = device;
+                }
             }
             FileKind::Symlink => {
                 check_target(&given.symlink_target)?;
@@ -159,8 +159,11 @@ impl<V: View> Context<'_, V> {
             FileKind::CharacterDevice | FileKind::BlockDevice => attributes.device = device,
             FileKind::Directory | FileKind::Fifo | FileKind::Socket => {}
         }
-        self.check_new_xattrs(given)?;
-        Ok(Inode { xattrs: given.xattrs.clone(), ..inode })
+        for (name, value) in &given.xattrs {
+            self.add_new_xattr(&mut inode, name, value)?;
+        }
+        check_xattr_capacity(&inode)?;
+        Ok(inode)
     }
 
     fn import_link(&mut self, batch: &mut Batch, id: InodeId) -> StepResult<Child, V> {

@@ -4,8 +4,11 @@
 //! names a lock for everything that it observes or changes, so one implementation serves a
 //! single-shard operation, the prediction of a transaction's lock set, and its decision.
 
+mod acl;
+mod acl_changes;
 mod attributes;
 mod context;
+mod data;
 pub mod effects;
 mod entries;
 mod execute;
@@ -19,6 +22,8 @@ mod traversal;
 pub mod value;
 mod xattrs;
 
+pub use acl::{Acl, AclEntry, AclTag};
+pub use acl_changes::change_mode;
 pub use context::View;
 pub use execute::{Execution, can_grow_shard, execute_call, list_named_objects, needs_space};
 pub use permissions::{Caller, READ, WRITE};

@@ -29,14 +29,14 @@ impl<V: View> Context<'_, V> {
             self.check_ancestors(source.id, parent, new_parent)?;
         }
         self.check_removable(&directory, source)?;
-        self.caller.check_access(&new_directory, WRITE)?;
+        self.check_access(&new_directory, WRITE)?;
         if let Some(target) = target {
             self.check_removable(&new_directory, target)?;
             check_kind(target, is_directory)?;
         }
         if is_directory_move {
             let attributes = self.read_attributes(source.id)?;
-            self.caller.check_access(&attributes, WRITE)?;
+            self.check_access(&attributes.into(), WRITE)?;
             self.write_parent(source.id, Some(new_parent));
         }
         if let Some(target) = target {

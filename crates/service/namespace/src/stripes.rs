@@ -9,6 +9,7 @@ use flushline_protocol::{
     PackedEntries, Success,
 };
 
+use crate::acl_changes::build_hidden_stripe;
 use crate::context::{Context, StepResult, View, check_directory, compute_change_time};
 use crate::permissions::{Caller, READ};
 
@@ -64,8 +65,9 @@ impl<V: View> Context<'_, V> {
             } else {
                 inode.attributes = update_stripe(first);
                 let hidden = hidden.iter().filter(|_| !Mutant::SetattrSkipsStripes.is_active());
-                self.effects
-                    .extend(hidden.map(|stripe| Effect::UpdateInode(update_stripe(stripe).into())));
+                let hidden =
+                    hidden.map(|stripe| build_hidden_stripe(update_stripe(stripe), &inode));
+                self.effects.extend(hidden.map(Effect::UpdateInode));
             }
         }
         self.write_inode(inode);
@@ -104,9 +106,11 @@ impl<V: View> Context<'_, V> {
     }
 
     /// Creates the hidden stripes, if any, of a new `directory`.
-    pub fn create_stripes(&mut self, directory: Attributes) {
-        let create_stripe = |id| Effect::CreateInode(Attributes { id, ..directory }.into());
-        self.effects.extend(directory.id.iter_stripes().skip(1).map(create_stripe));
+    pub fn create_stripes(&mut self, directory: &Inode) {
+        let attributes = directory.attributes;
+        let build_stripe = |id| build_hidden_stripe(Attributes { id, ..attributes }, directory);
+        let stripes = attributes.id.iter_stripes().skip(1).map(build_stripe);
+        self.effects.extend(stripes.map(Effect::CreateInode));
     }
 }
 
@@ -172,9 +176,14 @@ pub fn merge_attributes(stripes: &[Attributes], import_count: i64) -> Attributes
     directory
 }
 
-/// Fails unless `caller` may list the directory whose stripe 0 has `attributes`.
-pub fn check_listable(caller: &Credentials, attributes: &Attributes) -> Result<(), Errno> {
-    check_directory(Caller(caller), (*attributes).into(), attributes.link_count, READ)
+/// Fails unless `caller` may list the directory whose stripe 0 has `attributes` and `access_acl`.
+pub fn check_listable(
+    caller: &Credentials,
+    attributes: &Attributes,
+    access_acl: Option<&[u8]>,
+) -> Result<(), Errno> {
+    check_directory((*attributes).into(), attributes.link_count)?;
+    Caller(caller).check_access(&(*attributes).into(), access_acl, READ)
 }
 
 /// Returns the page of up to `limit` entries, given the first `stripe_limit` entries of each stripe

@@ -2,7 +2,7 @@
 
 use flushline_protocol::codec::{self, DecodeError, FixedBuffer};
 use flushline_protocol::{
-    Attributes, Child, EntryRef, FileKind, FileTime, Inode, InodeId, MAX_SHARD_COUNT,
+    ACL_FLAG, Attributes, Child, EntryRef, FileKind, FileTime, Inode, InodeId, MAX_SHARD_COUNT,
     NamespaceRecord, Permissions, ShardId,
 };
 use serde::Deserialize;
@@ -45,9 +45,9 @@ const MODE_BITS: u32 = 12;
 impl InodeAccess {
     #[inline(always)]
     fn to_permissions(&self, id: InodeId) -> Result<Permissions, MalformedRecord> {
-        let kind =
-            FileKind::from_repr((self.kind_and_mode >> MODE_BITS) as u8).ok_or(MalformedRecord)?;
-        let mode = self.kind_and_mode & ((1 << MODE_BITS) - 1);
+        let kind = (self.kind_and_mode & !ACL_FLAG) >> MODE_BITS;
+        let kind = FileKind::from_repr(kind as u8).ok_or(MalformedRecord)?;
+        let mode = self.kind_and_mode & (((1 << MODE_BITS) - 1) | ACL_FLAG);
         Ok(Permissions { id, kind, mode, uid: self.uid, gid: self.gid })
     }
 }
@@ -125,6 +125,25 @@ pub fn decode_inode(id: InodeId, value: &[u8]) -> Result<Inode, MalformedRecord>
     let Some(remainder) = remainder else { return Ok(attributes.into()) };
     let (open_count, symlink_target, xattrs) = codec::decode(remainder)?;
     Ok(Inode { attributes, open_count, symlink_target, xattrs })
+}
+
+/// Returns the extended attribute `name` of the inode `value`, if it is in that record.
+pub fn find_inline_xattr<'a>(
+    id: InodeId,
+    value: &'a [u8],
+    name: &[u8],
+) -> Result<Option<&'a [u8]>, MalformedRecord> {
+    let Some(remainder) = split_inode(id, value)?.1 else { return Ok(None) };
+    let ((_, _, xattr_count), mut pairs): ((u32, &[u8], usize), _) =
+        codec::decode_prefix(remainder)?;
+    for _ in 0..xattr_count {
+        let pair: (&[u8], &[u8]);
+        (pair, pairs) = codec::decode_prefix(pairs)?;
+        if pair.0 == name {
+            return Ok(Some(pair.1));
+        }
+    }
+    Ok(None)
 }
 
 /// Appends the inode `value` to `buffer`, with the attributes that `change` leaves.

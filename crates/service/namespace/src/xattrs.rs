@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use flushline_protocol::{
-    Effect, Errno, FileKind, Inode, InodeId, LockMode, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES,
-    Object, Success, XattrMode,
+    ACL_XATTRS, Effect, Errno, FileKind, Inode, InodeId, LAYOUT_XATTR, LockMode, MAX_XATTR_BYTES,
+    MAX_XATTR_NAME_BYTES, Object, Success, XattrMode,
 };
 
 use crate::context::{Context, StepResult, View};
+use crate::data::add_layout;
 use crate::overflow::{
     XattrMap, XattrPair, build_stub, collect_pairs, count_stored_xattr_bytes, decode_pairs,
     encode_pairs, find_overflow_bytes, is_always_inline, needs_overflow,
@@ -21,7 +22,8 @@ const SECURITY_PREFIX: &[u8] = b"security.";
 fn check_name(name: &[u8]) -> Result<(), Errno> {
     require((1..=MAX_XATTR_NAME_BYTES).contains(&name.len()), Errno::ERANGE)?;
     let prefixes = [USER_PREFIX, TRUSTED_PREFIX, SECURITY_PREFIX];
-    require(prefixes.iter().any(|prefix| name.starts_with(prefix)), Errno::EOPNOTSUPP)?;
+    let has_prefix = prefixes.iter().any(|prefix| name.starts_with(prefix));
+    require(has_prefix || is_acl(name) || name == LAYOUT_XATTR, Errno::EOPNOTSUPP)?;
     require(!name.contains(&0), Errno::EINVAL)
 }
 
@@ -54,12 +56,16 @@ impl StoredXattrs {
     }
 }
 
+fn is_acl(name: &[u8]) -> bool {
+    ACL_XATTRS.contains(&name)
+}
+
 impl<V: View> Context<'_, V> {
     pub fn execute_getxattr(&mut self, id: InodeId, name: &Bytes) -> StepResult<Success, V> {
         check_name(name)?;
         let inode = self.read_inode(id, LockMode::Shared)?;
         if name.starts_with(USER_PREFIX) {
-            self.caller.check_access(&inode.attributes, READ)?;
+            self.caller.check_inode_access(&inode, READ)?;
         }
         require(self.caller.is_root() || !name.starts_with(TRUSTED_PREFIX), Errno::ENODATA)?;
         Ok(Success::Bytes(self.find_xattr(&inode, name)?.ok_or(Errno::ENODATA)?))
@@ -81,6 +87,9 @@ impl<V: View> Context<'_, V> {
         value: &Bytes,
         mode: XattrMode,
     ) -> StepResult<Success, V> {
+        if is_acl(name) {
+            return self.execute_set_acl(id, name, value);
+        }
         let mut whole = self.read_inode_to_change_xattr(id, name)?;
         require(value.len() <= MAX_XATTR_BYTES, Errno::E2BIG)?;
         match self.change_xattr(&mut whole.inode, name, Some(value))? {
@@ -92,6 +101,9 @@ impl<V: View> Context<'_, V> {
     }
 
     pub fn execute_removexattr(&mut self, id: InodeId, name: &Bytes) -> StepResult<Success, V> {
+        if is_acl(name) {
+            return self.execute_set_acl(id, name, &[]);
+        }
         let mut whole = self.read_inode_to_change_xattr(id, name)?;
         require(self.change_xattr(&mut whole.inode, name, None)?, Errno::ENODATA)?;
         Ok(Success::Attributes(self.touch_inode(whole)))
@@ -116,6 +128,9 @@ impl<V: View> Context<'_, V> {
     }
 
     pub fn find_xattr(&mut self, inode: &Inode, name: &[u8]) -> StepResult<Option<Bytes>, V> {
+        if is_always_inline(name) {
+            return Ok(inode.xattrs.get(name).cloned());
+        }
         self.visit_xattrs(inode, |pairs| {
             let index = pairs.binary_search_by_key(&name, |pair| pair.0).ok()?;
             Some(Bytes::copy_from_slice(pairs[index].1))
@@ -157,6 +172,19 @@ impl<V: View> Context<'_, V> {
         }
     }
 
+    /// Follows a change of an ACL. The changelog takes an unchanged overflow record for unchanged attributes.
+    pub(crate) fn rewrite_overflow(&mut self, inode: &Inode) -> StepResult<(), V> {
+        let id = inode.attributes.id;
+        let is_written =
+            self.effects.iter().any(|effect| matches!(effect, Effect::SetXattrs { .. }));
+        if find_overflow_bytes(inode).is_some() && !is_written {
+            let value = self.read_object(Object::Xattrs(id), LockMode::Shared)?;
+            let value = value.map(Bytes::copy_from_slice);
+            self.effects.push(Effect::SetXattrs { inode: id, value });
+        }
+        Ok(())
+    }
+
     pub(crate) fn remove_xattrs(&mut self, inode: &mut Inode) {
         self.replace_xattrs(inode, StoredXattrs::default());
     }
@@ -170,19 +198,29 @@ impl<V: View> Context<'_, V> {
         inode.xattrs = xattrs.inline;
     }
 
-    /// Checks the extended attributes of an `inode` that the caller creates with them.
-    pub fn check_new_xattrs(&self, inode: &Inode) -> Result<(), Errno> {
-        let takes_user_xattrs =
-            matches!(inode.attributes.kind, FileKind::File | FileKind::Directory);
-        for name in inode.xattrs.keys() {
-            check_name(name)?;
-            let is_user_xattr = name.starts_with(USER_PREFIX);
-            require(
-                if is_user_xattr { takes_user_xattrs } else { self.caller.is_root() },
-                Errno::EPERM,
-            )?;
+    /// Adds an extended attribute to an `inode` that the caller creates.
+    pub fn add_new_xattr(
+        &self,
+        inode: &mut Inode,
+        name: &Bytes,
+        value: &Bytes,
+    ) -> Result<(), Errno> {
+        check_name(name)?;
+        let kind = inode.attributes.kind;
+        if is_acl(name) {
+            return self.caller.set_acl(inode, name, value);
+        } else if name == LAYOUT_XATTR {
+            require(kind == FileKind::File, Errno::EPERM)?;
+            add_layout(inode, value);
+            return Ok(());
         }
-        require(inode.count_xattr_bytes() <= MAX_XATTR_BYTES, Errno::ENOSPC)
+        let is_permitted = match name.starts_with(USER_PREFIX) {
+            true => matches!(kind, FileKind::File | FileKind::Directory),
+            false => self.caller.is_root(),
+        };
+        require(is_permitted, Errno::EPERM)?;
+        inode.xattrs.insert(name.clone(), value.clone());
+        Ok(())
     }
 
     fn read_inode_to_change_xattr(
@@ -198,9 +236,10 @@ impl<V: View> Context<'_, V> {
                 matches!(inode.attributes.kind, FileKind::File | FileKind::Directory),
                 Errno::EPERM,
             )?;
-            self.caller.check_access(&inode.attributes, WRITE)?;
+            self.caller.check_inode_access(inode, WRITE)?;
         } else {
             require(self.caller.is_root(), Errno::EPERM)?;
+            require(name != LAYOUT_XATTR || inode.attributes.kind == FileKind::File, Errno::EPERM)?;
         }
         Ok(whole)
     }

@@ -71,6 +71,7 @@ impl<S: BatchLookup> Planner<'_, S> {
             | Operation::GetPermissions { inode }
             | Operation::Setattr { inode, .. }
             | Operation::Ftruncate { inode, .. }
+            | Operation::ReportSize { inode, .. }
             | Operation::Open { inode, .. }
             | Operation::Close { inode, .. }
             | Operation::Readlink { inode }
@@ -78,6 +79,8 @@ impl<S: BatchLookup> Planner<'_, S> {
             | Operation::Listxattr { inode }
             | Operation::Readdir { directory: inode, .. } => self.add_inode(index, *inode),
             Operation::Create { parent, name, id, .. }
+            | Operation::CreateWithXattrs { parent, name, id, .. }
+            | Operation::MkdirWithUmask { parent, name, id, .. }
             | Operation::Symlink { parent, name, id, .. }
             | Operation::Mkdir { parent, name, id, .. } => {
                 self.add_counter(index, Table::InodeCount);

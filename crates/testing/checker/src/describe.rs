@@ -29,6 +29,8 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Rmdir { parent, name } => describe_entry(*parent, name),
         Create { parent, name, id, .. }
         | Mkdir { parent, name, id, .. }
+        | CreateWithXattrs { parent, name, id, .. }
+        | MkdirWithUmask { parent, name, id, .. }
         | Symlink { parent, name, id, .. }
         | Link { parent, name, inode: id } => {
             format!("{} = {}", describe_entry(*parent, name), describe_inode(*id))
@@ -56,6 +58,7 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Listxattr { inode }
         | Setattr { inode, .. }
         | Ftruncate { inode, .. }
+        | ReportSize { inode, .. }
         | RemoveCapability { inode, .. }
         | Open { inode, .. }
         | Close { inode, .. } => describe_inode(*inode),

@@ -51,6 +51,10 @@ pub struct LoadConfig {
     pub random_call_percent: f64,
     /// Of random calls: an operation that only a mount sends.
     pub mount_call_percent: f64,
+    /// Of random calls: a create with a layout, a size report or a truncation.
+    pub data_call_percent: f64,
+    /// Of the other random calls: one that sets, reads or inherits an ACL.
+    pub acl_call_percent: f64,
     /// Of arrivals: an operation by path, in a tree that all clients change.
     pub path_percent: f64,
     /// Of the mkdirs of path operations: the new directory is striped.
@@ -256,6 +260,8 @@ define_overriding_sections! {
     conflict_percent: f64,
     random_call_percent: f64,
     mount_call_percent: f64,
+    data_call_percent: f64,
+    acl_call_percent: f64,
     striped_directory_percent: f64,
     striped_change_percent: f64,
     striped_mkdir_percent: f64,
@@ -353,6 +359,8 @@ impl LoadConfig {
         check_percent("conflict_percent", self.conflict_percent)?;
         check_percent("random_call_percent", self.random_call_percent)?;
         check_percent("mount_call_percent", self.mount_call_percent)?;
+        check_percent("data_call_percent", self.data_call_percent)?;
+        check_percent("acl_call_percent", self.acl_call_percent)?;
         check_percent("path_percent", self.path_percent)?;
         check_percent("striped_path_percent", self.striped_path_percent)?;
         check_percent("striped_directory_percent", self.striped_directory_percent)?;

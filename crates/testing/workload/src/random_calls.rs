@@ -4,6 +4,8 @@
 //! Nothing here predicts a result, because the checker's model judges each one. The calls use a few
 //! names and the inodes of recent results, so that they collide within and between workloads.
 
+mod data_and_acls;
+
 use std::collections::VecDeque;
 
 use bytes::Bytes;
@@ -62,7 +64,9 @@ impl RandomCalls {
         };
         Self {
             weights: OperationKind::iter()
-                .filter(|kind| !kind.is_mount_only() && !kind.is_changelog())
+                .filter(|kind| {
+                    !kind.is_mount_only() && !kind.is_changelog() && !kind.is_data_or_acl_call()
+                })
                 .map(sample_weight)
                 .collect(),
             directories: [InodeId::ROOT].into(),
@@ -130,9 +134,10 @@ impl Generator {
         let is_valid_close = kind == OperationKind::Close && random.sample_bool(0.8);
         let submission = is_valid_close.then(|| self.build_close(Owner::default())).flatten();
         let submission = submission.unwrap_or_else(|| {
-            let operation = self.sample_operation(kind);
+            let operation =
+                self.sample_data_or_acl_call().unwrap_or_else(|| self.sample_operation(kind));
             // Few callers but root own a parent and all new inodes.
-            if kind == OperationKind::Import && self.targets.random.sample_bool(0.6) {
+            if operation.kind() == OperationKind::Import && self.targets.random.sample_bool(0.6) {
                 caller.uid = 0;
             }
             let effect = match operation {
@@ -178,13 +183,13 @@ impl Generator {
             Kind::Unwatch => Unwatch { directory: parent.to_directory() },
             Kind::Fsync => Fsync { shard },
             Kind::Setattr => Setattr { inode, changes: sample_changes(random) },
-            Kind::Create => {
+            Kind::Create | Kind::CreateWithXattrs => {
                 let kind = FileKind::from_repr(random.sample_below(16) as u8);
                 let device = random.sample_choice(&[0, 9, u32::MAX]);
                 let (id, kind) = (self.sample_new_id(AUTOMATIC_ID), kind.unwrap_or(FileKind::File));
                 Create { parent, name, id, kind, mode, device }
             }
-            Kind::Mkdir => {
+            Kind::Mkdir | Kind::MkdirWithUmask => {
                 let placements = [AUTOMATIC_ID, select_shard(shard), select_shard(parent.shard())];
                 let placement = random.sample_choice(&placements);
                 let placement = self.targets.sample_striped_id(parent, &name).unwrap_or(placement);
@@ -230,7 +235,9 @@ impl Generator {
                 let (parent, name, _) = self.sample_expectation((parent, name, inode));
                 ReplaceExpected { parent, name, new_parent, new_name, expected }
             }
-            Kind::Ftruncate => Ftruncate { inode, size: random.sample_choice(&FILE_SIZES) },
+            Kind::Ftruncate | Kind::ReportSize => {
+                Ftruncate { inode, size: random.sample_choice(&FILE_SIZES) }
+            }
             Kind::RemoveCapability => {
                 let (changes, is_open) = (sample_changes(random), random.sample_bool(0.5));
                 let is_chown = is_open && changes.size.is_none();

@@ -46,7 +46,11 @@ impl<T> Shared<T> {
 
     /// After a shard has filled up, the next placement waits for its new answer.
     pub(crate) fn record_failure(&mut self, operation: &Operation, failure: Failure) {
-        if let (Operation::Mkdir { id, .. }, Failure::Errno(Errno::ENOSPC)) = (operation, failure) {
+        if let (
+            Operation::Mkdir { id, .. } | Operation::MkdirWithUmask { id, .. },
+            Failure::Errno(Errno::ENOSPC),
+        ) = (operation, failure)
+        {
             self.placements.placer.discard_answers(*id);
         }
     }

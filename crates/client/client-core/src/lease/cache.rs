@@ -385,7 +385,9 @@ impl LeaseCache {
         let mut objects = Vec::new();
         match operation {
             Operation::Create { parent, name, .. }
+            | Operation::CreateWithXattrs { parent, name, .. }
             | Operation::Mkdir { parent, name, .. }
+            | Operation::MkdirWithUmask { parent, name, .. }
             | Operation::Symlink { parent, name, .. } => {
                 objects.push(LeaseObject::Contents(parent.find_stripe(name)));
             }
@@ -412,6 +414,7 @@ impl LeaseCache {
             }
             Operation::Setattr { inode, .. }
             | Operation::Ftruncate { inode, .. }
+            | Operation::ReportSize { inode, .. }
             | Operation::RemoveCapability { inode, .. }
             | Operation::Setxattr { inode, .. }
             | Operation::Removexattr { inode, .. } => {

@@ -34,7 +34,10 @@ impl PathCache {
     pub fn is_affected_by(operation: &Operation) -> bool {
         matches!(
             operation,
-            Operation::Mkdir { .. } | Operation::Rmdir { .. } | Operation::Rename { .. }
+            Operation::Mkdir { .. }
+                | Operation::MkdirWithUmask { .. }
+                | Operation::Rmdir { .. }
+                | Operation::Rename { .. }
         )
     }
 
@@ -42,7 +45,11 @@ impl PathCache {
     pub fn apply_mutation(&mut self, operation: Operation, response: &Response) {
         let to_edge = |directory, name: Name| Edge { directory, name: Some(name) };
         match (operation, &response.success) {
-            (Operation::Mkdir { parent, name, .. }, Success::Attributes(directory)) => {
+            (
+                Operation::Mkdir { parent, name, .. }
+                | Operation::MkdirWithUmask { parent, name, .. },
+                Success::Attributes(directory),
+            ) => {
                 let child = Child { id: directory.id, kind: directory.kind };
                 self.update_edge(to_edge(parent, name), Some(child), get_saved_position(response));
             }

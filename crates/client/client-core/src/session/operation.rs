@@ -272,6 +272,7 @@ pub(super) fn needs_all_stripes(operation: &Operation) -> bool {
         | Operation::Setattr { inode, .. }
         | Operation::Setxattr { inode, .. }
         | Operation::Removexattr { inode, .. }
+        | Operation::MkdirWithUmask { id: inode, .. }
         | Operation::Mkdir { id: inode, .. } => inode.is_striped(),
         _ => false,
     }

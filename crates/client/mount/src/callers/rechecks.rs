@@ -29,7 +29,7 @@ impl MountState {
         caller: RequestCaller,
         directory: Permissions,
     ) -> Result<bool, Error> {
-        let check_access = |credentials| Caller(credentials).check_access(&directory, SEARCH);
+        let check_access = |credentials| Caller(credentials).check_access(&directory, None, SEARCH);
         // Reading `/proc` takes longer than the rest of a lookup, and one supplementary group can matter.
         let primary = caller.to_credentials();
         let member = Credentials { gid: directory.gid, ..primary.clone() };

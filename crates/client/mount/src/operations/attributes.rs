@@ -25,12 +25,12 @@ pub(crate) const SETGID: u16 = libc::S_ISGID as u16;
 /// of the permissions.
 fn check_xattr_access(
     client: &Client,
-    attributes: &Attributes,
+    inode: &Inode,
     name: &[u8],
     access: u16,
 ) -> Result<(), Errno> {
     match name.starts_with(b"user.") {
-        true => Caller(client.caller()).check_access(attributes, access),
+        true => Caller(client.caller()).check_inode_access(inode, access),
         false => Ok(()),
     }
 }
@@ -163,9 +163,9 @@ impl MountState {
         name: Bytes,
     ) -> Result<Bytes, Error> {
         let result = client.getxattr(to_inode(node), name.clone()).await;
-        self.fall_back_to_local_xattrs(result, node, |Inode { attributes, xattrs, .. }| {
-            check_xattr_access(client, attributes, &name, READ)?;
-            xattrs.get(&name).cloned().ok_or(Errno::ENODATA)
+        self.fall_back_to_local_xattrs(result, node, |inode| {
+            check_xattr_access(client, inode, &name, READ)?;
+            inode.xattrs.get(&name).cloned().ok_or(Errno::ENODATA)
         })
         .await
     }
@@ -187,19 +187,16 @@ impl MountState {
         mode: XattrMode,
     ) -> Result<(), Error> {
         let result = client.setxattr(to_inode(node), name.clone(), value.clone(), mode).await;
-        self.fall_back_to_local_xattrs(
-            result.map(drop),
-            node,
-            |Inode { attributes, xattrs, .. }| {
-                check_xattr_access(client, attributes, &name, WRITE)?;
-                match (mode, xattrs.contains_key(&name)) {
-                    (XattrMode::Create, true) => return Err(Errno::EEXIST),
-                    (XattrMode::Replace, false) => return Err(Errno::ENODATA),
-                    _ => xattrs.insert(name, value),
-                };
-                Ok(())
-            },
-        )
+        self.fall_back_to_local_xattrs(result.map(drop), node, |inode| {
+            check_xattr_access(client, inode, &name, WRITE)?;
+            let xattrs = &mut inode.xattrs;
+            match (mode, xattrs.contains_key(&name)) {
+                (XattrMode::Create, true) => return Err(Errno::EEXIST),
+                (XattrMode::Replace, false) => return Err(Errno::ENODATA),
+                _ => xattrs.insert(name, value),
+            };
+            Ok(())
+        })
         .await
     }
 
@@ -241,7 +238,7 @@ impl MountState {
                 .map(drop)
         };
         self.fall_back_to_local_xattrs(result, node, |inode| {
-            check_xattr_access(client, &inode.attributes, &name, WRITE)?;
+            check_xattr_access(client, inode, &name, WRITE)?;
             inode.xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
         })
         .await

@@ -9,8 +9,8 @@ pub(crate) type SharedAttributes = (u16, u32, u32);
 
 /// Returns `None` unless `attributes` are those of a linked directory or of one of its stripes.
 pub(crate) fn get_shared_attributes(attributes: &Attributes) -> Option<SharedAttributes> {
-    let Attributes { kind, link_count, mode, uid, gid, .. } = *attributes;
-    (kind == FileKind::Directory && link_count > 0).then_some((mode, uid, gid))
+    let Attributes { kind, link_count, uid, gid, .. } = *attributes;
+    (kind == FileKind::Directory && link_count > 0).then_some((attributes.unix_mode(), uid, gid))
 }
 
 /// Yields the hidden stripes that must exist because of `attributes`, and what each must store.

@@ -85,8 +85,11 @@ impl ExecutedState {
             (_, None) => return Ok(None),
             (&Correction::PutDirectory(_, (mode, uid, gid)), Some(inode)) => {
                 update_inode(inode, &|attributes| {
-                    (attributes.mode, attributes.uid, attributes.gid) =
-                        (mode & MODE_MASK, uid, gid);
+                    (attributes.mode, attributes.uid, attributes.gid) = (
+                        mode & MODE_MASK | attributes.mode & flushline_protocol::ACL_FLAG,
+                        uid,
+                        gid,
+                    );
                     // The change count of stripe 0 may cancel that of a stripe that is lost.
                     if id.is_striped() {
                         attributes.device = 0;

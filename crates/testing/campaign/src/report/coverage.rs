@@ -149,7 +149,9 @@ impl CoverageGroup {
         match self {
             Self::CrashPoints => list_names::<CrashPoint>(),
             Self::Operations => OperationKind::iter()
-                .filter(|kind| !kind.is_mount_only() && !kind.is_changelog())
+                .filter(|kind| {
+                    !kind.is_mount_only() && !kind.is_changelog() && !kind.is_data_or_acl_call()
+                })
                 .map(|kind| kind.to_string())
                 .collect(),
             Self::Errors => {

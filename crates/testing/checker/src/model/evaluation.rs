@@ -144,6 +144,10 @@ impl<'a> Evaluation<'a> {
                 self.read_stripe(*inode)?;
                 Err(Errno::EEXIST.into())
             }
+            // The model lacks these, so it reports every success as a violation.
+            CreateWithXattrs { .. } | MkdirWithUmask { .. } | ReportSize { .. } => {
+                Err(EOPNOTSUPP.into())
+            }
             Ftruncate { inode, size } => self.ftruncate(*inode, *size),
             RemoveCapability { inode, changes, is_open, is_chown } => {
                 self.remove_capability(*inode, changes, *is_open, *is_chown)

@@ -217,7 +217,7 @@ impl Transcriber {
                     }
                 })
             }
-            Ftruncate { inode, .. } | RemoveCapability { inode, .. } => {
+            Ftruncate { inode, .. } | ReportSize { inode, .. } | RemoveCapability { inode, .. } => {
                 self.translate_operation(Setattr { inode, changes: Default::default() })
             }
             RmdirExpected { parent, name, .. } => self.translate_operation(Rmdir { parent, name }),
@@ -231,7 +231,12 @@ impl Transcriber {
                 })
             }
             Fsync { .. } => vec![command],
-            Create { parent, name, id, .. } => vec![command, NewEntry((parent, name), id)],
+            Create { parent, name, id, .. } | CreateWithXattrs { parent, name, id, .. } => {
+                vec![to_word("create"), NewEntry((parent, name), id)]
+            }
+            MkdirWithUmask { parent, name, id, mode, .. } => {
+                self.translate_operation(Mkdir { parent, name, id, mode })
+            }
             Mkdir { parent, name, id, .. } => {
                 // A reused id must not form a cycle.
                 self.parents.entry(parent).or_insert(InodeId::ROOT);

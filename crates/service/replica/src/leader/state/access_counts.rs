@@ -29,6 +29,8 @@ impl AccessCounts {
             | Operation::Traverse { parent, ref name, .. }
             | Operation::Create { parent, ref name, .. }
             | Operation::Mkdir { parent, ref name, .. }
+            | Operation::CreateWithXattrs { parent, ref name, .. }
+            | Operation::MkdirWithUmask { parent, ref name, .. }
             | Operation::Link { parent, ref name, .. }
             | Operation::Unlink { parent, ref name }
             | Operation::Rmdir { parent, ref name }
@@ -40,6 +42,7 @@ impl AccessCounts {
             Operation::Getattr { inode }
             | Operation::Setattr { inode, .. }
             | Operation::Ftruncate { inode, .. }
+            | Operation::ReportSize { inode, .. }
             | Operation::RemoveCapability { inode, .. }
             | Operation::Readdir { directory: inode, .. } => ObjectHash::new(&Object::Inode(inode)),
             _ => return,

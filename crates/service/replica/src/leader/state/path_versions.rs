@@ -90,7 +90,9 @@ pub fn changes_version(effect: &Effect, store: &mut Store) -> TaskResult<bool> {
             let stored = read_value(store, &Key::for_inode(id))?;
             let previous = stored.map(|value| decode_attributes(id, value)).transpose()?;
             let previous = previous.map(Permissions::from);
-            previous != Some(inode.attributes.into()) && !Mutant::ChmodKeepsPathVersion.is_active()
+            // Comparing ACLs would save few round trips, since a directory's inode is rarely rewritten.
+            (previous != Some(inode.attributes.into()) || inode.attributes.has_acl())
+                && !Mutant::ChmodKeepsPathVersion.is_active()
         }
         _ => false,
     })

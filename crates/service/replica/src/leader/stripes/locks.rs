@@ -185,8 +185,11 @@ fn read_contents(
     }
     let pages = std::mem::take(pages);
     let import_count = inode.as_ref().map_or(0, flushline_namespace::get_import_count);
+    let first_stripe = inode.as_ref().filter(|inode| inode.attributes.id.stripe_index() == 0);
     Ok(StripeContents {
         position,
+        access_acl: first_stripe
+            .and_then(|inode| inode.xattrs.get(flushline_protocol::ACCESS_ACL_XATTR).cloned()),
         attributes: inode.map(|inode| inode.attributes),
         pages,
         import_count,

@@ -119,7 +119,7 @@ fn compute_outcome(
     let first = stripes[0].attributes.ok_or(Errno::ENOENT)?;
     let success = match listing {
         Some(Listing { caller, limit, query }) => {
-            check_listable(caller, &first)?;
+            check_listable(caller, &first, stripes[0].access_acl.as_deref())?;
             let index = queries.binary_search(query).expect("a batch has the query of each reader");
             let page = merged_pages.entry((index, *limit)).or_insert_with(|| {
                 let pages = stripes.iter().map(|stripe| &stripe.pages[index]);

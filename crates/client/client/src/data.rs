@@ -1,0 +1,51 @@
+//! The calls of data servers and their clients, which `docs/data.md` specifies.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use flushline_client_core::AUTOMATIC_ID;
+use flushline_protocol::{
+    Attributes, FileKind, InodeId, Name, Operation, ReportedSize, SizeReport, Success,
+};
+
+use crate::operations::execute_typed;
+use crate::{Client, Mutation, Result};
+
+/// Files whose data is elsewhere.
+impl Client {
+    /// Creates a regular file that has `xattrs` from the start, such as its
+    /// [layout](crate::LAYOUT_XATTR).
+    pub async fn create_with_xattrs(
+        &self,
+        parent: InodeId,
+        name: Name,
+        mode: u16,
+        xattrs: BTreeMap<Bytes, Bytes>,
+    ) -> Result<Mutation<Attributes>> {
+        self.execute_for_attributes(build_create(parent, name, AUTOMATIC_ID, mode, xattrs)).await
+    }
+
+    /// Raises the size and the block count of `inode`. If the result is not applied, measure the data
+    /// again, and report that with the truncation count of the result.
+    pub async fn report_size(&self, inode: InodeId, report: SizeReport) -> Result<ReportedSize> {
+        let operation = Operation::ReportSize { inode, report };
+        Ok(execute_typed!(self, operation, Success::SizeReported(reported) => *reported).value)
+    }
+}
+
+/// Returns the create of a regular file.
+pub(crate) fn build_create(
+    parent: InodeId,
+    name: Name,
+    id: InodeId,
+    mode: u16,
+    xattrs: BTreeMap<Bytes, Bytes>,
+) -> Operation {
+    let (kind, device) = (FileKind::File, 0);
+    match xattrs.is_empty() {
+        true => Operation::Create { parent, name, id, kind, mode, device },
+        false => {
+            Operation::CreateWithXattrs { parent, name, id, kind, mode, device, umask: 0, xattrs }
+        }
+    }
+}
