@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use crate::cpu_cache::prefetch_value;
 use crate::{CreditGrant, LogPosition, Outcome, ReplyClass, RequestId, Success, codec};
 
 // The indexes of the variants `ServerMessage::Reply`, `Outcome::Succeeded` and `Success::Page`.
@@ -77,6 +78,13 @@ impl EncodedOutcomes {
         outcome.append_encoding(&mut self.bytes);
         self.items.push((outcome.get_class(), start..self.bytes.len()));
         self.items.len() - 1
+    }
+
+    /// Loads the start of the outcomes into the CPU cache.
+    pub fn prefetch_contents(&self) {
+        const MAX_PREFETCHED_BYTES: usize = 2048;
+        prefetch_value(&self.items[..]);
+        prefetch_value(&self.bytes[..self.bytes.len().min(MAX_PREFETCHED_BYTES)]);
     }
 
     #[inline]

@@ -61,8 +61,6 @@ pub enum Output {
     /// The driver runs it off the core's thread, and then passes
     /// [`MergeCompleted`](crate::ServerInput::MergeCompleted). A replay need not run it.
     Merge(#[serde(skip)] flushline_store::MergeStep),
-    /// The driver may run it on another thread at once, or drop it.
-    Reads(#[serde(skip)] crate::ReadTask),
     /// See [`flushline_consensus::NodeOutput::RecordStart`].
     RecordStart(flushline_store::StartId),
 }

@@ -28,7 +28,7 @@ pub use context::ReplicaConfig;
 pub use gate::ReplyBuffer;
 pub use io::{Input, Output};
 pub use replica::Replica;
-pub use server_core::{MAX_EXTENDED_ITERATION_COST, ReadTask, ServerCore, ServerInput};
+pub use server_core::{MAX_EXTENDED_ITERATION_COST, ReadTask, ServerCore, ServerInput, TaskSink};
 
 use flushline_faults::{Limit, LimitName};
 

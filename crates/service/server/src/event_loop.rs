@@ -129,6 +129,7 @@ impl Server {
             next_log_time: Timestamp(0),
             next_record_time: Timestamp(0),
         };
+        server.core.set_task_sink(server.reader_threads.create_sink());
         server.dispatch_outputs()?;
         Ok(server)
     }
@@ -295,7 +296,6 @@ impl Server {
                 Output::Admin { connection, reply } => self.send_admin_reply(connection, reply),
                 Output::Disk(request) => self.disk_requests.push(request),
                 Output::RecordStart(id) => self.start_record_file.write_record(id)?,
-                Output::Reads(task) => self.reader_threads.offer_task(task),
                 Output::Merge(step) => self.merge_thread.submit_step(step),
                 Output::Event(event) => {
                     if let ServerEvent::Frozen { crash_point } = event {

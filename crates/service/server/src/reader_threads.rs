@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU8;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
-use flushline_replica::ReadTask;
+use flushline_replica::{ReadTask, TaskSink};
 
 /// A request of a mix with listings takes a reader about three times as long as the core thread.
 const MAX_THREAD_COUNT: usize = 4;
@@ -16,6 +16,8 @@ const MAX_THREAD_COUNT: usize = 4;
 const RESERVED_CORE_COUNT: usize = 2;
 /// Further tasks are left to the core thread.
 const MAX_QUEUED_TASKS: usize = 64;
+/// With more tasks than this, the running threads are probably busy with listings.
+const MAX_WAITING_TASKS: usize = 2;
 /// Enough to overlap CPU cache misses, and few enough that the first result is soon ready.
 const BATCH_SIZE: u8 = 32;
 /// A light load has no longer batches.
@@ -39,6 +41,9 @@ struct Queue {
     tasks: VecDeque<ReadTask>,
     /// The threads that are running a task.
     busy_count: usize,
+    sleeping_count: usize,
+    /// Whether a sleeping thread has been notified.
+    is_waking: bool,
     is_closed: bool,
     /// Whether a thread has run a task before the core thread did.
     has_served: bool,
@@ -77,20 +82,15 @@ impl ReaderThreads {
             .filter(|_| self.thread_count > 0)
     }
 
-    pub fn offer_task(&self, task: ReadTask) {
-        let mut queue = self.shared.lock_queue();
-        let needs_wakeup = queue.tasks.is_empty() && queue.busy_count == 0;
-        if queue.tasks.len() < MAX_QUEUED_TASKS {
-            queue.tasks.push_back(task);
-        }
-        drop(queue);
-        if needs_wakeup {
-            self.shared.wakeup.notify_one();
-        }
-        // On a busy machine, the core thread might otherwise run every task first.
-        while self.is_forced && self.shared.lock_queue().is_awaiting_first_result() {
-            std::thread::yield_now();
-        }
+    pub fn create_sink(&self) -> TaskSink {
+        let (shared, is_forced) = (Arc::clone(&self.shared), self.is_forced);
+        Box::new(move |task| {
+            shared.offer_task(task);
+            // On a busy machine, the core thread might otherwise run every task first.
+            while is_forced && shared.lock_queue().is_awaiting_first_result() {
+                std::thread::yield_now();
+            }
+        })
     }
 }
 
@@ -106,15 +106,34 @@ impl Shared {
         self.queue.lock().expect("no holder panics")
     }
 
+    fn offer_task(&self, task: ReadTask) {
+        let mut queue = self.lock_queue();
+        // A thread that wakes, or ends its task, wakes another if tasks remain.
+        let needs_wakeup = queue.sleeping_count > 0
+            && !queue.is_waking
+            && (queue.busy_count == 0 || queue.tasks.len() >= MAX_WAITING_TASKS);
+        queue.is_waking |= needs_wakeup;
+        if queue.tasks.len() < MAX_QUEUED_TASKS {
+            queue.tasks.push_back(task);
+        }
+        drop(queue);
+        if needs_wakeup {
+            self.wakeup.notify_one();
+        }
+    }
+
     fn serve_queue(&self) {
         let mut queue = self.lock_queue();
         while !queue.is_closed {
             let Some(task) = queue.tasks.pop_front() else {
+                queue.sleeping_count += 1;
                 queue = self.wakeup.wait(queue).expect("no holder panics");
+                (queue.sleeping_count, queue.is_waking) = (queue.sleeping_count - 1, false);
                 continue;
             };
             queue.busy_count += 1;
-            let needs_help = !queue.tasks.is_empty();
+            let needs_help = !queue.tasks.is_empty() && queue.sleeping_count > 0;
+            queue.is_waking |= needs_help;
             drop(queue);
             if needs_help {
                 self.wakeup.notify_one();

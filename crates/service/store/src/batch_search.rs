@@ -94,14 +94,15 @@ impl LookupBatch {
         'keys: for (index, slot) in slots.iter_mut().enumerate().skip(first_index) {
             let (id, lookup @ Lookup { key, hash }) =
                 (LookupId(index as u32), slot.get_lookup(keys));
+            slot.newest = newest.find_version(key, hash);
+            if let Some(version_id) = slot.newest {
+                newest.get_write(version_id).1.inspect(|value| visit(id, key, value));
+                continue;
+            }
             let mut record_value = |value: Option<&[u8]>| {
                 let value = value.inspect(|value| visit(id, key, value));
                 slot.older = OlderRecord::Known(value.map(|value| append_bytes(values, value)));
             };
-            if let Some(value) = newest.find_value(key, hash) {
-                value.inspect(|value| visit(id, key, value));
-                continue;
-            }
             for memtable in memtables.clone() {
                 if let Some(value) = memtable.get_records(Visibility::Saved).find_value(key, hash) {
                     record_value(value);

@@ -44,6 +44,8 @@ const MAX_MEMTABLES_PER_CHECKPOINT: usize = 16;
 const TABLES_PER_COMMIT: Limit<usize> = Limit::new(LimitName::TablesPerCommit, 16);
 /// Probing one run's filter takes about as long as compacting this many bytes.
 const BYTES_PER_PROBE: u64 = 16;
+/// The same for a tombstone that a scan passes, together with the record that it hides.
+const BYTES_PER_PASSED_TOMBSTONE: u64 = 16;
 /// An estimate of the size of a tombstone and of the record that it hides.
 const DELETED_RECORD_BYTES: u64 = 64;
 /// A tick with at most this many writes counts as idle.
@@ -270,7 +272,7 @@ impl Compactor {
         volume: &Volume,
     ) -> Option<usize> {
         // Inputs that a snapshot pins are not freed, so compacting them could fill the disk.
-        let searched_runs = find_searched_runs(config, tree);
+        let searched_runs = find_searched_runs(config, tree).or(find_scanned_runs(config, tree));
         self.is_compacted &= searched_runs.is_none();
         if self.is_compacted || tree.is_pinned() && self.lacks_space(volume) {
             return None;
@@ -302,6 +304,9 @@ impl Compactor {
             self.is_compacted = resumed_index.is_none();
             return resumed_index;
         };
+        if inputs.start == 0 && inputs.end + 1 >= count_cached_runs(config, &tree.runs).0 {
+            tree.passed_tombstone_count = 0;
+        }
         let output = Run { input_count: inputs.len(), ..Run::default() };
         tree.runs.insert(inputs.start, Arc::new(output));
         Some(inputs.start)
@@ -430,6 +435,7 @@ impl Job {
         for memtable in tree.immutable_memtables.drain(newer_count..) {
             tree.checkpointed_count += 1;
             tree.delete_count += memtable.delete_count;
+            tree.spare_index = Arc::into_inner(memtable).map(Memtable::into_index);
         }
         if !Mutant::SearchOutlivesCheckpoint.is_active() {
             tree.row_cache.clear();
@@ -567,15 +573,31 @@ fn find_searched_runs(config: &StoreConfig, tree: &Tree) -> Option<Range<usize>>
     if probed_bytes < config.checkpoint_bytes || tree.runs.iter().any(|run| run.input_count > 0) {
         return None;
     }
-    let totals = tree.runs.iter().scan(0, |total_bytes, run| {
+    let (run_count, total_bytes) = count_cached_runs(config, &tree.runs);
+    (probed_bytes * run_count.saturating_sub(1) as u64 > total_bytes).then_some(0..run_count)
+}
+
+/// Like [`find_searched_runs`], for the time that scans have spent on tombstones. Most of those hide a recent
+/// record, and vanish when a compaction joins the two. So it leaves out the oldest run.
+fn find_scanned_runs(config: &StoreConfig, tree: &Tree) -> Option<Range<usize>> {
+    let passed_bytes = tree.passed_tombstone_count * BYTES_PER_PASSED_TOMBSTONE;
+    if passed_bytes < config.checkpoint_bytes || tree.runs.iter().any(|run| run.input_count > 0) {
+        return None;
+    }
+    let (run_count, total_bytes) = count_cached_runs(config, tree.runs.split_last()?.1);
+    (run_count > 1 && passed_bytes > total_bytes).then_some(0..run_count)
+}
+
+/// Returns the count and the size of the newest of `runs` whose compaction stays cached.
+fn count_cached_runs(config: &StoreConfig, runs: &[Arc<Run>]) -> (usize, u64) {
+    let totals = runs.iter().scan(0, |total_bytes, run| {
         *total_bytes = (run.tables.iter()).try_fold(*total_bytes, |total_bytes, table| {
             Some(total_bytes + u64::from(table.extent.length))
                 .filter(|total_bytes| *total_bytes <= config.max_cached_output_bytes())
         })?;
         Some(*total_bytes)
     });
-    let (last_index, total_bytes) = totals.enumerate().last()?;
-    (probed_bytes * last_index as u64 > total_bytes).then_some(0..last_index + 1)
+    (1..).zip(totals).last().unwrap_or_default()
 }
 
 #[test]

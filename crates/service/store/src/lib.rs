@@ -66,7 +66,7 @@ pub use identity::{
 pub use log::{Log, MAX_SAMPLE_COUNT};
 pub use lookup_batch::{BatchLookup, LookupBatch, LookupId};
 pub use merge_step::MergeStep;
-pub use reader::{ReadJob, Reader, Undecided};
+pub use reader::{ReadCounts, ReadJob, Reader, Undecided};
 pub use series::{PaddedRecord, RecordSeries, SUFFIX_PADDING_BYTES};
 pub use start_ids::{StartId, StartRecord};
 pub use store::{

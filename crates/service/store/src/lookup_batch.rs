@@ -8,7 +8,9 @@ use std::ops::Range;
 
 use crate::CacheMiss;
 use crate::cache::BlockHandle;
+use crate::cpu_cache::prefetch_value;
 use crate::filter::KeyHash;
+use crate::memtable::VersionId;
 
 /// Ends the list of a group.
 const NO_MEMBER: u32 = u32::MAX;
@@ -37,6 +39,8 @@ pub(crate) enum OlderRecord<V> {
 pub(crate) struct Slot {
     pub hash: KeyHash,
     key: Range<u32>,
+    /// What the search has found in the newest memtable.
+    pub newest: Option<VersionId>,
     /// Refers to [`LookupBatch::values`].
     pub older: OlderRecord<Range<u32>>,
 }
@@ -141,7 +145,7 @@ impl LookupBatch {
     #[inline(always)]
     pub(crate) fn add_ungrouped_key(&mut self, key: &[u8]) -> LookupId {
         let (hash, key) = (KeyHash::new(key), append_bytes(&mut self.keys, key));
-        self.slots.push(Slot { hash, key, older: OlderRecord::Unknown });
+        self.slots.push(Slot { hash, key, newest: None, older: OlderRecord::Unknown });
         LookupId(self.slots.len() as u32 - 1)
     }
 
@@ -162,11 +166,48 @@ impl LookupBatch {
         self.slots.len()
     }
 
-    pub(crate) fn iter_hashes(&self, group_index: usize) -> impl Iterator<Item = KeyHash> + Clone {
-        let get_member = |index: u32| self.members.get(index as usize);
-        let first = get_member(self.groups[group_index]);
-        std::iter::successors(first, move |member| get_member(member.next_index))
-            .map(|member| self.get_hash(member.id))
+    /// Returns a copy in which the groups other than `group_indexes` are empty. It is dense, so that another core
+    /// loads fewer cache lines. All keys must have been searched.
+    pub(crate) fn copy_groups(&self, group_indexes: impl Iterator<Item = usize>) -> Self {
+        let mut copy = Self::with_capacity(self.slots.len() / 2);
+        copy.groups.resize(self.groups.len(), NO_MEMBER);
+        let mut new_ids = vec![None; self.slots.len()];
+        for group_index in group_indexes {
+            let get_member = |index: u32| self.members.get(index as usize);
+            let first = get_member(self.groups[group_index]);
+            for member in std::iter::successors(first, |member| get_member(member.next_index)) {
+                let id = *new_ids[member.id.0 as usize]
+                    .get_or_insert_with(|| copy.copy_slot(self, member.id));
+                copy.add_member(group_index, member.fingerprint, id);
+            }
+        }
+        copy.missing_blocks.extend(self.missing_blocks.iter().filter_map(|block| {
+            Some(MissingBlock { id: new_ids[block.id.0 as usize]?, ..*block })
+        }));
+        copy.searched_count = copy.slots.len();
+        copy
+    }
+
+    fn copy_slot(&mut self, source: &Self, id: LookupId) -> LookupId {
+        let slot = &source.slots[id.0 as usize];
+        let older = match slot.older.clone() {
+            OlderRecord::Known(Some(range)) => {
+                OlderRecord::Known(Some(append_bytes(&mut self.values, source.get_value(range))))
+            }
+            older => older,
+        };
+        let key = append_bytes(&mut self.keys, source.get_key(id));
+        self.slots.push(Slot { key, older, ..*slot });
+        LookupId(self.slots.len() as u32 - 1)
+    }
+
+    /// Another core has written them.
+    pub(crate) fn prefetch_contents(&self) {
+        prefetch_value(&self.slots[..]);
+        prefetch_value(&self.groups[..]);
+        prefetch_value(&self.members[..]);
+        prefetch_value(&self.keys[..]);
+        prefetch_value(&self.values[..]);
     }
 
     #[inline]

@@ -53,20 +53,20 @@ impl Merge<'_> {
         end: Option<&[u8]>,
         visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, CacheMiss> {
-        self.visit_layers(None, volume, next_key, end, visit)
+        self.visit_layers([None, None], volume, next_key, end, visit)
     }
 
     /// Like `visit_range`. The records of `newest`, which must be on `next_key` or above, hide all others.
     pub fn visit_layers(
         &self,
-        newest: Option<MemtableCursor>,
+        newest: [Option<MemtableCursor>; 2],
         volume: &mut impl BlockSource,
         next_key: &mut Vec<u8>,
         end: Option<&[u8]>,
         mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, CacheMiss> {
-        let mut cursors = Vec::with_capacity(1 + self.memtables.len() + self.runs.len());
-        cursors.extend(newest.map(Cursor::Memtable));
+        let mut cursors = Vec::with_capacity(2 + self.memtables.len() + self.runs.len());
+        cursors.extend(newest.into_iter().flatten().map(Cursor::Memtable));
         let memtables = self
             .memtables
             .iter()

@@ -38,7 +38,14 @@ pub struct Reader {
 pub struct ReadJob<'a> {
     reader: &'a Reader,
     lookups: LookupBatch,
-    search_count: u64,
+    counts: ReadCounts,
+}
+
+/// The work of a [`ReadJob`] that a compaction would save.
+#[derive(Clone, Copy, Default)]
+pub struct ReadCounts {
+    pub(crate) search_count: u64,
+    pub(crate) tombstone_count: u64,
 }
 
 impl Reader {
@@ -58,43 +65,13 @@ impl Reader {
         }
     }
 
-    /// Visits the records in `start..end` in key order. After an error, `visit` has seen a prefix. The scan is
-    /// undecided if a block is not cached, after too many tombstones, during a repair, and outside the keys that
-    /// [`crate::Store::create_reader`] has named.
-    pub fn scan(
-        &self,
-        start: &[u8],
-        end: &[u8],
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-    ) -> Result<(), Undecided> {
-        let newest = self.memtable.seek(start, end).filter(|_| !self.is_repairing);
-        let merge = Merge {
-            memtables: self.immutable_memtables.iter().map(Arc::as_ref).collect(),
-            visibility: Visibility::Saved,
-            runs: &self.runs,
-            skipped_blocks: &self.dropped_blocks,
-            read_ahead_count: 0,
-        };
-        let (mut remaining_count, blocks) = (MAX_SCANNED_TOMBSTONES.get(), &mut &self.blocks);
-        let visit_record = |key: &[u8], value: Option<&[u8]>| match value {
-            Some(value) => visit(key, value),
-            None => {
-                remaining_count = remaining_count.saturating_sub(1);
-                if remaining_count == 0 {
-                    ControlFlow::Break(())
-                } else {
-                    ControlFlow::Continue(())
-                }
-            }
-        };
-        let (newest, next_key) = (newest.ok_or(Undecided)?, &mut start.to_vec());
-        let result = merge.visit_layers(newest, blocks, next_key, Some(end), visit_record);
-        if result.is_ok() && remaining_count > 0 { Ok(()) } else { Err(Undecided) }
-    }
-
     /// `key_count` is an estimate of the number of keys that the job reads.
     pub fn start_job(&self, key_count: usize) -> ReadJob<'_> {
-        ReadJob { reader: self, lookups: LookupBatch::with_capacity(key_count), search_count: 0 }
+        ReadJob {
+            reader: self,
+            lookups: LookupBatch::with_capacity(key_count),
+            counts: ReadCounts::default(),
+        }
     }
 }
 
@@ -107,7 +84,7 @@ impl BatchLookup for ReadJob<'_> {
 
     fn search_keys(&mut self, visit: impl FnMut(LookupId, &[u8], &[u8])) {
         let Reader { memtable, immutable_memtables, runs, blocks, .. } = self.reader;
-        self.search_count += self.lookups.search_layers(
+        self.counts.search_count += self.lookups.search_layers(
             memtable.get_records(),
             OlderLayers { memtables: immutable_memtables.iter(), row_cache: None, runs, blocks },
             visit,
@@ -123,9 +100,8 @@ impl ReadJob<'_> {
             return Err(Undecided);
         }
         let id = self.lookups.find_key(key).unwrap_or_else(|| self.search_key(key));
-        let hash = self.lookups.get_hash(id);
-        if let Some(version) = self.reader.memtable.find_version(key, hash) {
-            return Ok(version);
+        if let Some(version_id) = self.lookups.slots[id.0 as usize].newest {
+            return Ok(self.reader.memtable.get_version(version_id));
         }
         match self.lookups.get_older_record(id) {
             OlderRecord::Known(range) => {
@@ -142,13 +118,45 @@ impl ReadJob<'_> {
         id
     }
 
-    /// The argument for [`crate::Store::record_searches`].
-    pub fn count_searches(&self) -> u64 {
-        self.search_count
+    /// Visits the records in `start..end` in key order. After an error, `visit` has seen a prefix. The scan is
+    /// undecided if a block is not cached, after too many tombstones, during a repair, and outside the keys that
+    /// [`crate::Store::create_reader`] has named.
+    pub fn scan(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), Undecided> {
+        let reader = self.reader;
+        let newest = reader.memtable.seek(start, end).filter(|_| !reader.is_repairing);
+        let merge = Merge {
+            memtables: reader.immutable_memtables.iter().map(Arc::as_ref).collect(),
+            visibility: Visibility::Saved,
+            runs: &reader.runs,
+            skipped_blocks: &reader.dropped_blocks,
+            read_ahead_count: 0,
+        };
+        let (mut remaining_count, blocks) = (MAX_SCANNED_TOMBSTONES.get(), &mut &reader.blocks);
+        let visit_record = |key: &[u8], value: Option<&[u8]>| match value {
+            Some(value) => visit(key, value),
+            None => {
+                remaining_count = remaining_count.saturating_sub(1);
+                if remaining_count == 0 {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
+            }
+        };
+        let (newest, next_key) = (newest.ok_or(Undecided)?, &mut start.to_vec());
+        let result = merge.visit_layers([newest, None], blocks, next_key, Some(end), visit_record);
+        self.counts.tombstone_count += (MAX_SCANNED_TOMBSTONES.get() - remaining_count) as u64;
+        if result.is_ok() && remaining_count > 0 { Ok(()) } else { Err(Undecided) }
     }
 
-    /// Returns the argument for [`crate::Store::adopt_lookups`].
-    pub fn into_lookups(self) -> LookupBatch {
-        self.lookups
+    /// Returns the arguments for [`crate::Store::adopt_lookups`], which has only the groups `group_indexes`, and
+    /// for [`crate::Store::record_read_counts`].
+    pub fn finish(self, group_indexes: impl Iterator<Item = usize>) -> (LookupBatch, ReadCounts) {
+        (self.lookups.copy_groups(group_indexes), self.counts)
     }
 }

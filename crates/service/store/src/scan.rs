@@ -5,7 +5,6 @@ use std::ops::ControlFlow;
 use flushline_faults::{Limit, LimitName};
 
 use crate::memtable::Visibility;
-use crate::merge::Merge;
 use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{CacheMiss, ReadToken};
@@ -27,8 +26,9 @@ impl Tree {
         visibility: Visibility,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), CacheMiss> {
-        self.memtable.sort_keys(start, end);
-        let merge = Merge { visibility, ..self.build_merge(SCAN_READ_AHEAD_COUNT) };
+        let recent_keys = self.memtable.prepare_scan(start, end);
+        let mut merge = self.build_merge(SCAN_READ_AHEAD_COUNT);
+        let memtable = merge.memtables.remove(0);
         let known_ranges = match visibility {
             Visibility::Saved => &self.saved_empty_ranges,
             Visibility::Executed => &self.executed_empty_ranges,
@@ -41,7 +41,8 @@ impl Tree {
         let result = loop {
             let (mut skip_end, mut is_yielding) = (None, false);
             let min_yield_count = TOMBSTONES_PER_ROUND.get().max(round_count + min_streak_length);
-            let result = merge.visit_range(volume, &mut next_key, end, |key, value| {
+            let newest = memtable.seek_prepared(&recent_keys, &next_key, visibility);
+            let result = merge.visit_layers(newest, volume, &mut next_key, end, |key, value| {
                 if let Some(value) = value {
                     if std::mem::take(&mut streak_length) >= min_streak_length {
                         empty_ranges.push(streak_start.clone()..key.to_vec());
@@ -68,6 +69,7 @@ impl Tree {
             }
             streak_length += min_streak_length;
         };
+        self.passed_tombstone_count += (round_count - self.scanned_tombstone_count) as u64;
         self.scanned_tombstone_count = round_count;
         self.last_read_key = last_key.unwrap_or_default();
         if result.is_err() {

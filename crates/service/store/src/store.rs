@@ -196,6 +196,7 @@ impl Store {
         self.replace_damaged_structures();
         self.tree.saved_empty_ranges.handle_tick();
         self.tree.executed_empty_ranges.handle_tick();
+        self.tree.spare_index = None;
         // Peers can repair a table but not a log frame, so an idle store moves its writes to a table.
         // The samples do not count, or the writes of a single call would stay below the threshold.
         let manifest_bytes = self.committer.superblock.manifest.as_ref().map_or(0, |extent| {

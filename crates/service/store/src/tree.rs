@@ -12,7 +12,7 @@ use crate::empty_ranges::EmptyRanges;
 use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
 use crate::lookup_batch::{Lookup, LookupBatch, LookupId, MissingBlock, OlderRecord};
-use crate::memtable::{MAX_PREFETCHED_VERSIONS, Memtable, Visibility};
+use crate::memtable::{MAX_PREFETCHED_VERSIONS, Memtable, VersionIndex, Visibility};
 use crate::merge::Merge;
 use crate::record_map::{RecordId, RecordMap};
 use crate::table::{Run, Table};
@@ -44,6 +44,10 @@ pub struct Tree {
     pub row_cache: RecordMap,
     /// The lookups that have searched `runs` since the last checkpoint or compaction step.
     pub search_count: u64,
+    /// The tombstones that scans have passed since the last compaction that they caused.
+    pub passed_tombstone_count: u64,
+    /// The index of a checkpointed memtable, whose memory the next memtable reuses.
+    pub spare_index: Option<VersionIndex>,
     /// Whether `runs` may have more resident tables than at the last check of their budget.
     pub has_new_tables: bool,
     /// `runs` hold exactly the entries up to this position.
@@ -108,7 +112,7 @@ impl Tree {
 
     /// Makes the memtable immutable, which queues it for a checkpoint.
     pub fn rotate_memtable(&mut self) {
-        let next = self.memtable.split_off_unsaved();
+        let next = self.memtable.split_off_unsaved(self.spare_index.take());
         self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, next)));
     }
 
@@ -138,20 +142,15 @@ impl Tree {
     }
 
     /// See [`crate::Store::adopt_lookups`].
-    pub fn adopt_lookups(
-        &mut self,
-        volume: &mut Volume,
-        lookups: LookupBatch,
-        group_indexes: impl Iterator<Item = usize>,
-    ) {
+    pub fn adopt_lookups(&mut self, volume: &mut Volume, lookups: LookupBatch) {
+        lookups.prefetch_contents();
         (self.lookups, self.lookup_rotation_count) = (lookups, self.count_rotations());
         self.request_missing_blocks(volume);
-        let hashes = group_indexes.flat_map(|index| self.lookups.iter_hashes(index));
-        let hashes = Vec::from_iter(hashes.inspect(|hash| self.memtable.prefetch_slot(*hash)));
-        for chunk in hashes.chunks(MAX_PREFETCHED_VERSIONS) {
-            self.memtable
-                .get_records(Visibility::Executed)
-                .prefetch_versions(chunk.iter().copied());
+        let (slots, records) =
+            (&self.lookups.slots, self.memtable.get_records(Visibility::Executed));
+        slots.iter().for_each(|slot| self.memtable.prefetch_slot(slot.hash));
+        for chunk in slots.chunks(MAX_PREFETCHED_VERSIONS) {
+            records.prefetch_versions(chunk.iter().map(|slot| slot.hash));
         }
     }
 

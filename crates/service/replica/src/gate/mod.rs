@@ -113,7 +113,9 @@ pub struct Gate {
     frontier: Lsn,
     /// The later entries belong to the current batch.
     submitted_lsn: Lsn,
-    /// They follow all other waiters, so they are closed before another one is added or released.
+    /// The first entry of each submitted batch, from the oldest one that is not saved.
+    batch_starts: VecDeque<Lsn>,
+    /// They follow the other waiters of clients, so they are closed before one of those is added or released.
     open_buffers: Vec<OpenBuffer>,
     /// By dependency, then by arrival.
     awaiting_frontier: BTreeMap<(Lsn, u64), Waiter>,
@@ -174,12 +176,18 @@ impl Gate {
     /// The entries up to `executed_lsn` are submitted, and may be saved before any later one.
     pub fn finish_batch(&mut self, executed_lsn: Lsn) {
         self.close_buffers();
-        self.submitted_lsn = executed_lsn;
+        let previous_lsn = std::mem::replace(&mut self.submitted_lsn, executed_lsn);
+        if previous_lsn < executed_lsn {
+            self.batch_starts.push_back(Lsn(previous_lsn.0 + 1));
+        }
     }
 
     pub fn advance_frontier(&mut self, frontier: SavedPosition) {
         self.close_buffers();
         self.frontier = frontier.lsn;
+        while self.batch_starts.get(1).is_some_and(|start| *start <= self.frontier) {
+            self.batch_starts.pop_front();
+        }
         while let Some(entry) = self.awaiting_frontier.first_entry()
             && entry.key().0 <= self.frontier
         {
@@ -198,7 +206,15 @@ impl Gate {
     }
 
     fn add_waiter(&mut self, round: Option<ReadRound>, dependency: Dependency, message: Message) {
-        self.close_buffers();
+        // Only a client and a freeze can observe the order of a message and a reply.
+        let is_unordered = match message {
+            Message::Transaction(..) => true,
+            Message::CrashPoint(..) => !self.outbox.has_armed_crash_point(),
+            _ => false,
+        };
+        if !is_unordered {
+            self.close_buffers();
+        }
         self.waiter_count += message.count_waiters();
         self.admit_waiter(round, Waiter { message, dependency, deadline: None });
     }
@@ -213,10 +229,9 @@ impl Gate {
         let shared_dependency = match dependency.get_lsn_above(self.frontier) {
             None if round.is_none() => return self.outbox.push_reply(reply, self.grant),
             None => Dependency::None,
-            Some(lsn) if lsn <= self.submitted_lsn => dependency,
-            Some(Lsn(lsn)) => {
-                Dependency::Entry(Lsn((lsn - lsn % BUFFER_LSN_COUNT).max(self.submitted_lsn.0 + 1)))
-            }
+            Some(lsn) => Dependency::Entry(
+                self.find_batch_start(lsn).max(Lsn(lsn.0 - lsn.0 % BUFFER_LSN_COUNT)),
+            ),
         };
         let key =
             BufferKey { connection: reply.to.connection, round, dependency: shared_dependency };
@@ -226,6 +241,16 @@ impl Gate {
         open.dependency = open.dependency.max(dependency);
         open.replies.push_reply(reply, self.grant);
         self.waiter_count += 1;
+    }
+
+    /// Returns the first entry of the batch of the unsaved entry `lsn`.
+    #[inline]
+    fn find_batch_start(&self, lsn: Lsn) -> Lsn {
+        if lsn > self.submitted_lsn {
+            return Lsn(self.submitted_lsn.0 + 1);
+        }
+        let index = self.batch_starts.partition_point(|start| *start <= lsn);
+        index.checked_sub(1).map_or(lsn, |index| self.batch_starts[index])
     }
 
     /// Returns the index of the new buffer.
@@ -296,6 +321,7 @@ impl Gate {
     /// Unwinds every waiter, because its entry may now be replaced by another leader's.
     pub fn unwind_all(&mut self) {
         self.unwind_if(|_| true);
+        self.batch_starts.clear();
     }
 
     /// Unwinds the waiters whose connection has closed or whose time has run out.

@@ -97,6 +97,10 @@ impl Outbox {
         self.armed_crash_points = crash_points;
     }
 
+    pub(super) fn has_armed_crash_point(&self) -> bool {
+        !self.armed_crash_points.is_empty()
+    }
+
     pub fn get_crash_scope(&self, proposal: &Proposal) -> CrashScope {
         let is_involved =
             |shard: &ShardId| proposal.locks.iter().any(|lock| lock.object.shard() == *shard);

@@ -10,7 +10,8 @@ use flushline_protocol::{
 use crate::attempt::{Attempt, Requester};
 
 /// Enough for a few replies. Most buffers of a sparse load have one.
-const INITIAL_CAPACITY_BYTES: usize = 256;
+const INITIAL_CAPACITY_BYTES: usize = 4 * TYPICAL_REPLY_BYTES;
+const TYPICAL_REPLY_BYTES: usize = 80;
 
 /// The parts of a reply. `outcome` is an [`EncodeOutcome`].
 pub struct Reply<'a, O> {
@@ -82,6 +83,11 @@ impl ReplyBuffer {
         let Reply { to: Attempt { request, arrival_time, .. }, position, outcome } = reply;
         let start = self.bytes.len();
         encode_reply(request.id, position, outcome, grant, &mut self.bytes);
+        // A buffer with several replies will probably get many, and each growth copies it.
+        if self.summaries.len() == self.summaries.capacity() && !self.is_empty() {
+            self.bytes.reserve(3 * self.summaries.len() * TYPICAL_REPLY_BYTES);
+            self.summaries.reserve(3 * self.summaries.len());
+        }
         self.summaries.push(ReplySummary {
             id: request.id,
             position,

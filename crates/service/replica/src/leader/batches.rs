@@ -63,10 +63,12 @@ impl Leader {
     ) -> usize {
         self.run_read_slot_waiters(context);
         let (store, has_lookups) = (context.node.store_mut(), results.lookups.is_some());
-        store.record_searches(results.search_count);
+        results.prefetch_reads();
         match results.lookups.take() {
-            Some(lookups) => store
-                .adopt_lookups(lookups, (0..attempts.len()).filter(|it| !results.has_read(*it))),
+            Some((lookups, counts)) => {
+                store.record_read_counts(counts);
+                store.adopt_lookups(lookups);
+            }
             None => store.lookups_mut().reset(attempts.len()),
         }
         let parked_requests = &self.scheduler.parked_requests;
@@ -130,7 +132,7 @@ impl Leader {
         attempt: &mut Attempt,
         read: Option<SnapshotRead>,
     ) {
-        self.state.access_counts.record_operation(&attempt.request.call.operation);
+        self.state.access_counts.record_operation(&attempt.request.call.operation, read.is_some());
         if matches!(attempt.request.mode, ReplyMode::Leased(_)) {
             self.as_lease_manager(context).handle_request(attempt);
         }

@@ -11,11 +11,12 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::MalformedRecord;
 use flushline_namespace::{View, execute_call};
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
     EncodedOutcome, EncodedOutcomes, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object,
     PackedEntries, Request, ShardId,
 };
-use flushline_store::{BatchLookup, LookupBatch, ReadJob, Reader, Undecided};
+use flushline_store::{BatchLookup, LookupBatch, ReadCounts, ReadJob, Reader, Undecided};
 
 use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
@@ -52,10 +53,8 @@ pub struct SnapshotResults {
     items: Vec<Option<ResultItem>>,
     outcomes: EncodedOutcomes,
     locks: Vec<Lock>,
-    /// The argument of [`flushline_store::Store::record_searches`].
-    pub search_count: u64,
-    /// Has the keys of all requests, so that the leader need not search for those of the mutations.
-    pub lookups: Option<LookupBatch>,
+    /// Has the keys of the requests without a result, so that the leader need not search for them.
+    pub lookups: Option<(LookupBatch, ReadCounts)>,
 }
 
 struct ResultItem {
@@ -78,6 +77,12 @@ impl SnapshotResults {
     #[inline]
     pub fn get_read(&self, index: usize) -> Option<SnapshotRead<'_>> {
         Some(SnapshotRead { results: self, item: self.items.get(index)?.as_ref()? })
+    }
+
+    /// Another core has written them.
+    pub fn prefetch_reads(&self) {
+        prefetch_value(&self.items[..]);
+        self.outcomes.prefetch_contents();
     }
 
     pub fn has_read(&self, index: usize) -> bool {
@@ -174,14 +179,10 @@ impl Snapshot {
                 name_range,
             })
         };
-        SnapshotResults {
-            origin: self.origin,
-            items: requests.map(execute_read).collect(),
-            outcomes,
-            search_count: view.job.count_searches(),
-            locks: view.locks,
-            lookups: Some(view.job.into_lookups()),
-        }
+        let items = Vec::from_iter(requests.map(execute_read));
+        let lookups = view.job.finish((0..items.len()).filter(|index| items[*index].is_none()));
+        let (origin, locks) = (self.origin, view.locks);
+        SnapshotResults { origin, items, outcomes, locks, lookups: Some(lookups) }
     }
 }
 
@@ -267,7 +268,7 @@ impl View for SnapshotView<'_> {
     ) -> Result<(PackedEntries, bool), Declined> {
         let ((start, end), mut page) =
             (find_page_bounds(directory, after), PageBuilder::new(limit));
-        self.snapshot.reader.scan(&start, &end, |key, value| page.add_record(key, value))?;
+        self.job.scan(&start, &end, |key, value| page.add_record(key, value))?;
         let (entries, last) = page.finish()?;
         let is_last = last.is_none();
         self.name_range = Some(Box::new(NameRange { directory, after: after.cloned(), last }));

@@ -31,7 +31,7 @@ use self::held_requests::HeldRequests;
 pub use self::iteration_budget::MAX_EXTENDED_ITERATION_COST;
 use self::iteration_budget::{IterationBudget, estimate_cost};
 use self::read_tasks::ReadQueue;
-pub use self::read_tasks::ReadTask;
+pub use self::read_tasks::{ReadTask, TaskSink};
 use self::recorder::Recorder;
 use crate::leader::SnapshotResults;
 use crate::lookup_plan::MAX_BATCH_REQUESTS;
@@ -61,7 +61,7 @@ pub enum ServerInput {
     Advance,
     /// The step of the last [`Output::Merge`] has run.
     MergeCompleted,
-    /// Asks for an [`Output::Reads`] for every `batch_size` consecutive requests, or for none.
+    /// Asks for a [`ReadTask`] for every `batch_size` consecutive requests, or for none.
     OffloadReads {
         batch_size: Option<NonZeroU8>,
     },
@@ -175,7 +175,10 @@ impl ServerCore {
                 self.execute_batch(now);
                 self.replica.context.node.store_mut().handle_merge_completion()
             }
-            ServerInput::OffloadReads { batch_size } => self.reads.batch_size = batch_size,
+            ServerInput::OffloadReads { batch_size } => {
+                self.execute_batch(now);
+                self.reads.batch_size = batch_size;
+            }
             ServerInput::SetDirectLinkLimit(limit) => self.relay.set_direct_link_limit(limit),
             ServerInput::SetBatching(is_batching) => {
                 self.is_batching = is_batching;
@@ -205,6 +208,11 @@ impl ServerCore {
                 self.route_outputs(now);
             }
         }
+    }
+
+    /// Without a sink, the core runs each task itself. Its outputs are the same.
+    pub fn set_task_sink(&mut self, sink: TaskSink) {
+        self.reads.sink = Some(sink);
     }
 
     /// The history event of a message precedes the message.
@@ -382,10 +390,9 @@ impl ServerCore {
 
     /// Leaves the lookups of the full `batch` to other threads if possible, and otherwise executes it.
     fn offload_batch(&mut self, now: Timestamp) {
-        let Some(task) = self.reads.offer_batch(&mut self.replica, &mut self.batch) else {
+        if !self.reads.offer_batch(&mut self.replica, &mut self.batch) {
             return self.execute_batch(now);
-        };
-        self.recorder.push_output(Output::Reads(task));
+        }
         self.update_grant();
         self.reads.execute_excess_batches(&mut self.replica, now);
     }
@@ -393,6 +400,9 @@ impl ServerCore {
     /// Executes all admitted requests. That ends their snapshot, so it precedes every other change.
     fn execute_batch(&mut self, now: Timestamp) {
         self.update_grant();
+        if self.reads.has_snapshot() {
+            self.reads.offer_batch(&mut self.replica, &mut self.batch);
+        }
         self.reads.execute_all_batches(&mut self.replica, now);
         if !self.batch.is_empty() {
             self.replica.handle_requests(now, &mut self.batch, &mut SnapshotResults::default());

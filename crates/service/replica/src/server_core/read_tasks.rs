@@ -9,12 +9,19 @@ use std::sync::{Arc, Mutex};
 
 use flushline_protocol::{OperationKind, Timestamp};
 
-use super::iteration_budget::estimate_cost;
 use crate::leader::{Snapshot, SnapshotResults};
 use crate::{Attempt, Replica};
 
 /// Bounds the work that a driver does not see when it limits the time of an iteration.
-const MAX_QUEUED_COST: usize = 1024;
+const MAX_QUEUED_REQUESTS: usize = 512;
+
+/// A task of listings has this fraction of the requests of another task.
+const LISTING_TASK_DIVISOR: usize = 4;
+/// A task ends sooner than a thread would wake from a sleep. These attempts to take its lock last about 30 µs.
+const MAX_SPIN_COUNT: usize = 1000;
+
+/// Gets each new task at once. It may run the task on another thread, or drop it.
+pub type TaskSink = Box<dyn Fn(ReadTask) + Send>;
 
 /// The reads of one batch of requests.
 #[derive(Clone, Debug)]
@@ -31,6 +38,26 @@ impl ReadTask {
     /// Returns false, and does nothing, if another thread has begun the task.
     pub fn run(&self) -> bool {
         self.0.try_lock().is_ok_and(|mut batch| batch.execute_reads())
+    }
+
+    /// The readers take the tasks from the front. Running one of `last_tasks` is better than a long wait.
+    fn execute_requests<'a>(
+        &self,
+        replica: &mut Replica,
+        now: Timestamp,
+        mut last_tasks: impl Iterator<Item = &'a Self>,
+    ) {
+        let mut guard = loop {
+            let try_lock = |_| self.0.try_lock().inspect_err(|_| std::hint::spin_loop()).ok();
+            if let Some(guard) = (0..MAX_SPIN_COUNT).find_map(try_lock) {
+                break guard;
+            } else if !last_tasks.any(Self::run) {
+                break self.0.lock().expect("a reader thread has panicked");
+            }
+        };
+        let batch = &mut *guard;
+        batch.execute_reads();
+        replica.handle_requests(now, &mut batch.attempts, &mut batch.results);
     }
 }
 
@@ -53,42 +80,73 @@ impl std::fmt::Debug for Batch {
 pub(super) struct ReadQueue {
     /// Present while the driver has reader threads.
     pub batch_size: Option<NonZeroU8>,
-    /// Each with the cost of its requests.
+    pub sink: Option<TaskSink>,
+    /// Each with the number of its requests.
     tasks: VecDeque<(ReadTask, usize)>,
-    total_cost: usize,
-    /// That of the last of `tasks`.
+    request_count: usize,
+    /// A listing takes as long as a batch of other reads, and the first of a snapshot far longer. So listings have
+    /// their own tasks, whose results are needed last.
+    listing_tasks: VecDeque<ReadTask>,
+    /// Those that have no task yet.
+    listings: Vec<Attempt>,
+    /// That of the last task.
     snapshot: Option<Arc<Snapshot>>,
 }
 
 impl ReadQueue {
     /// Takes `attempts`, unless `replica` does not serve.
-    pub fn offer_batch(
-        &mut self,
-        replica: &mut Replica,
-        attempts: &mut Vec<Attempt>,
-    ) -> Option<ReadTask> {
-        let has_listing =
-            attempts.iter().any(|it| it.request.call.operation.kind() == OperationKind::Readdir);
-        if self.snapshot.as_ref().is_none_or(|snapshot| has_listing && !snapshot.can_list) {
-            self.snapshot = Some(Arc::new(replica.create_snapshot(has_listing)?));
+    pub fn offer_batch(&mut self, replica: &mut Replica, attempts: &mut Vec<Attempt>) -> bool {
+        if self.snapshot.is_none() {
+            self.snapshot = replica.create_snapshot(false).map(Arc::new);
         }
-        let cost = attempts.iter().map(|it| estimate_cost(&it.request.call.operation)).sum();
-        self.total_cost += cost;
-        let task = ReadTask(Arc::new(Mutex::new(Batch {
-            attempts: std::mem::replace(attempts, Vec::with_capacity(attempts.len())),
-            snapshot: self.snapshot.clone(),
-            results: SnapshotResults::default(),
-        })));
-        self.tasks.push_back((task.clone(), cost));
-        Some(task)
+        let (Some(batch_size), Some(_)) = (self.batch_size, &self.snapshot) else { return false };
+        let is_listing =
+            |it: &mut Attempt| it.request.call.operation.kind() == OperationKind::Readdir;
+        self.listings.extend(attempts.extract_if(.., is_listing));
+        if !attempts.is_empty() {
+            let attempts = std::mem::replace(attempts, Vec::with_capacity(batch_size.get().into()));
+            self.request_count += attempts.len();
+            let (request_count, task) = (attempts.len(), self.start_task(attempts));
+            self.tasks.push_back((task, request_count));
+        }
+        self.offer_listings(replica, usize::from(batch_size.get()).div_ceil(LISTING_TASK_DIVISOR));
+        true
+    }
+
+    /// Starts a task for every `task_size` listings.
+    fn offer_listings(&mut self, replica: &mut Replica, task_size: usize) {
+        while self.listings.len() >= task_size {
+            if self.snapshot.as_ref().is_some_and(|snapshot| !snapshot.can_list)
+                && let Some(snapshot) = replica.create_snapshot(true)
+            {
+                self.snapshot = Some(Arc::new(snapshot));
+            }
+            let attempts = Vec::from_iter(self.listings.drain(..task_size));
+            self.listing_tasks.push_back(self.start_task(attempts));
+        }
+    }
+
+    fn start_task(&self, attempts: Vec<Attempt>) -> ReadTask {
+        let (snapshot, results) = (self.snapshot.clone(), SnapshotResults::default());
+        let task = ReadTask(Arc::new(Mutex::new(Batch { attempts, snapshot, results })));
+        self.sink.iter().for_each(|sink| sink(task.clone()));
+        task
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        self.snapshot.is_some()
     }
 
     pub fn execute_excess_batches(&mut self, replica: &mut Replica, now: Timestamp) {
-        self.execute_batches(replica, now, MAX_QUEUED_COST);
+        self.execute_batches(replica, now, MAX_QUEUED_REQUESTS);
     }
 
     pub fn execute_all_batches(&mut self, replica: &mut Replica, now: Timestamp) {
+        self.offer_listings(replica, self.listings.len().max(1));
         self.execute_batches(replica, now, 0);
+        while let Some(task) = self.listing_tasks.pop_front() {
+            task.execute_requests(replica, now, self.listing_tasks.iter().rev());
+        }
         self.snapshot = None;
     }
 
@@ -96,24 +154,13 @@ impl ReadQueue {
         &mut self,
         replica: &mut Replica,
         now: Timestamp,
-        max_remaining_cost: usize,
+        max_remaining_count: usize,
     ) {
-        while let Some((ReadTask(batch), cost)) =
-            self.tasks.pop_front_if(|_| self.total_cost > max_remaining_cost)
+        while let Some((task, request_count)) =
+            self.tasks.pop_front_if(|_| self.request_count > max_remaining_count)
         {
-            self.total_cost -= cost;
-            // The readers take the tasks from the front. Running one from the back is better than waiting.
-            let mut later_tasks = self.tasks.iter().rev();
-            let mut guard = loop {
-                if let Ok(guard) = batch.try_lock() {
-                    break guard;
-                } else if !later_tasks.any(|(task, _)| task.run()) {
-                    break batch.lock().expect("a reader thread has panicked");
-                }
-            };
-            let batch = &mut *guard;
-            batch.execute_reads();
-            replica.handle_requests(now, &mut batch.attempts, &mut batch.results);
+            self.request_count -= request_count;
+            task.execute_requests(replica, now, self.tasks.iter().rev().map(|(task, _)| task));
         }
     }
 }

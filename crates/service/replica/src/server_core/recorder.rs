@@ -93,8 +93,7 @@ impl Recorder {
             | Output::InvalidRequest { .. }
             | Output::Fatal(_)
             | Output::Merge(_)
-            | Output::RecordStart(_)
-            | Output::Reads(_) => {}
+            | Output::RecordStart(_) => {}
         }
     }
 

@@ -296,7 +296,7 @@ impl Cluster {
                     self.shards[usize::from(shard)].config.node.start_record =
                         StartRecord::Valid(id)
                 }
-                Output::Event(_) | Output::Merge(_) | Output::Reads(_) => {}
+                Output::Event(_) | Output::Merge(_) => {}
             }
         }
         output_count

@@ -24,9 +24,8 @@ use flushline_protocol::{EntryRange, KeyRange, LogPosition, Lsn};
 use self::key_order::KeyOrder;
 pub use self::sorted_keys::MemtableCursor;
 use self::sorted_keys::{SortKey, SortedKeys};
-use self::versions::VersionId;
-use self::versions::{Insertion, KeyId, Location, VersionIndex};
-pub use self::versions::{MAX_PREFETCHED_VERSIONS, Records};
+use self::versions::{Insertion, KeyId, Location};
+pub use self::versions::{MAX_PREFETCHED_VERSIONS, Records, VersionId, VersionIndex};
 use crate::batch::{Write, read_write};
 use crate::filter::KeyHash;
 use crate::key::KeyPrefix;
@@ -38,6 +37,9 @@ const LAST_KEY_GROUP: u8 = 15;
 const RECORD_OVERHEAD_BYTES: u32 = 12;
 /// The slots of this many writes are prefetched together.
 const MAX_QUEUED_WRITES: usize = 48;
+
+/// While readers keep the order, this many scans of the store sort a copy of the newer keys instead of inserting them.
+const MAX_COPYING_SCANS: u32 = 4;
 
 /// The state that a read sees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,6 +123,8 @@ pub struct Memtable {
     sorted_keys: SortedKeys,
     /// Replaces `sorted_keys`, from a snapshot that can scan until this memtable sorts further keys.
     lent_keys: Option<Arc<KeyOrder>>,
+    /// How many further scans leave `lent_keys` to the readers.
+    copying_scan_count: u32,
     /// The keys that `sorted_keys` lacks, by their group.
     unsorted_keys: [Vec<SortKey>; LAST_KEY_GROUP as usize + 1],
     /// Whether `sort_keys` has covered each group.
@@ -155,12 +159,9 @@ impl MemtableSnapshot {
         Records { index: &self.index, open_buffer: &self.open_buffer, horizon: self.index.end_id() }
     }
 
-    /// Returns `None` if the result is in an older memtable or a run.
     #[inline(always)]
-    pub fn find_version(&self, key: &[u8], hash: KeyHash) -> Option<Version<'_>> {
-        let records = self.get_records();
-        let id = records.find_version(key, hash)?;
-        Some(records.get_version(id, self.saved_end_id, self.saved_lsn))
+    pub fn get_version(&self, id: VersionId) -> Version<'_> {
+        self.get_records().get_version(id, self.saved_end_id, self.saved_lsn)
     }
 
     /// Like [`Memtable::seek`]. The outer `None` means that the snapshot cannot scan `start..end`.
@@ -195,7 +196,7 @@ impl Memtable {
             (group, self.lend_keys(group))
         });
         MemtableSnapshot {
-            index: self.index.clone(),
+            index: self.index.create_snapshot(),
             open_buffer: self.open_buffer.clone(),
             saved_end_id: self.saved_end_id(),
             saved_lsn: self.position.lsn,
@@ -205,7 +206,7 @@ impl Memtable {
 
     /// Returns an order that has all keys of `group`.
     fn lend_keys(&mut self, group: usize) -> Arc<KeyOrder> {
-        self.scanned_groups[group] = true;
+        (self.scanned_groups[group], self.copying_scan_count) = (true, MAX_COPYING_SCANS);
         if let Some(order) =
             self.lent_keys.as_ref().filter(|_| self.unsorted_keys[group].is_empty())
         {
@@ -470,13 +471,17 @@ impl Memtable {
         hidden
     }
 
+    pub fn into_index(self) -> VersionIndex {
+        self.index.drop_buffers()
+    }
+
     /// Returns the next memtable, which takes over the unsaved versions and the open buffer.
-    pub fn split_off_unsaved(&mut self) -> Self {
+    pub fn split_off_unsaved(&mut self, spare_index: Option<VersionIndex>) -> Self {
         self.reclaim_keys();
         let hidden = self.hide_unsaved_versions();
         let (mut next, has_hidden_keys) = (Self::new(self.position), !hidden.is_empty());
         (next.index, next.unsaved) =
-            (self.index.create_successor(), std::mem::take(&mut self.unsaved));
+            (self.index.create_successor(spare_index), std::mem::take(&mut self.unsaved));
         next.open_buffer.clone_from(&self.open_buffer);
         next.open_buffer_index = self.open_buffer_index.map(|_| next.index.reserve_buffer());
         // The indexes in both memtables of the last version's buffer.
@@ -553,6 +558,32 @@ impl Memtable {
                 .get_or_init(|| self.get_sorted_keys().merge_keys(records, &self.unsorted_keys))
         };
         sorted.seek(records, start)
+    }
+
+    /// Returns the argument of [`Self::seek_prepared`] for the keys in `start..end`.
+    pub fn prepare_scan(&mut self, start: &[u8], end: Option<&[u8]>) -> SortedKeys {
+        let groups = find_key_groups(start, end);
+        if self.lent_keys.is_none() || self.copying_scan_count == 0 || groups.len() > 1 {
+            self.sort_keys(start, end);
+            return SortedKeys::default();
+        }
+        self.copying_scan_count -= 1;
+        let (prefixes, mut sorted) = (bound_prefixes(start, end), SortedKeys::default());
+        let keys = self.unsorted_keys[groups.start].iter().copied();
+        let keys = Vec::from_iter(keys.filter(|(prefix, _)| prefixes.contains(prefix)));
+        sorted.add_keys(self.get_records(Visibility::Executed), &keys);
+        sorted
+    }
+
+    /// Like [`Self::seek`], with two cursors that have no key in common.
+    pub fn seek_prepared<'a>(
+        &'a self,
+        recent_keys: &'a SortedKeys,
+        start: &[u8],
+        visibility: Visibility,
+    ) -> [Option<MemtableCursor<'a>>; 2] {
+        let records = self.get_records(visibility);
+        [recent_keys, self.get_sorted_keys()].map(|keys| keys.seek(records, start))
     }
 
     /// Sorts the groups of the keys in `start..end`, so that the next scans of those find few unsorted keys.

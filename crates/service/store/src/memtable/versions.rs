@@ -50,6 +50,9 @@ struct Node {
     previous: AtomicU32,
     /// In a key's first version, its newest one.
     newest: AtomicU32,
+    /// In a key's first version, its newest one before the last snapshot that a later version has followed. A
+    /// snapshot's reader starts there, so that it need not pass the many new versions of a busy key.
+    stable: AtomicU32,
 }
 
 #[derive(Clone)]
@@ -63,6 +66,8 @@ pub struct VersionIndex {
     key_count: usize,
     end_id: VersionId,
     buffer_count: usize,
+    /// The `end_id` of the last snapshot. In a snapshot it is `NONE`.
+    snapshot_end_id: VersionId,
 }
 
 /// What [`VersionIndex::add_version`] has done.
@@ -79,7 +84,11 @@ fn allocate_array<T: Default>(items: impl Iterator<Item = T>, length: usize) -> 
 }
 
 fn allocate_slots(key_count: usize) -> Arc<[AtomicU64]> {
-    allocate_array(std::iter::empty(), (2 * key_count).next_power_of_two().max(MIN_CAPACITY))
+    allocate_array(std::iter::empty(), count_slots(key_count))
+}
+
+fn count_slots(key_count: usize) -> usize {
+    (2 * key_count).next_power_of_two().max(MIN_CAPACITY)
 }
 
 impl Default for VersionIndex {
@@ -97,14 +106,41 @@ impl VersionIndex {
             key_count: 0,
             end_id: VersionId(1),
             buffer_count: 0,
+            snapshot_end_id: VersionId(1),
         }
     }
 
-    /// Returns an empty index that holds a little more than this one without growing.
-    pub fn create_successor(&self) -> Self {
+    /// Returns an empty index that holds a little more than this one without growing. It reuses the memory of
+    /// `spare`, because fresh pages cost more than their keys.
+    pub fn create_successor(&self, spare: Option<Self>) -> Self {
         let add_margin = |count: usize| count + count / 8;
-        let version_count = add_margin(self.end_id.0 as usize);
-        Self::with_capacity(self.key_count, version_count, add_margin(self.buffer_count))
+        let (version_count, slot_count) = (self.end_id.0 as usize, count_slots(self.key_count));
+        let mut next = Self::with_capacity(0, 0, add_margin(self.buffer_count));
+        let (mut slots, mut nodes) = spare.map(|spare| (spare.slots, spare.nodes)).unzip();
+        slots.take_if(|slots| {
+            let fitting = Arc::get_mut(slots).filter(|slots| slots.len() == slot_count);
+            fitting.map(|slots| slots.fill_with(AtomicU64::default)).is_none()
+        });
+        nodes.take_if(|nodes| {
+            let fitting_counts = version_count + version_count / 32..2 * version_count;
+            Arc::get_mut(nodes).is_none_or(|nodes| !fitting_counts.contains(&nodes.len()))
+        });
+        next.slots = slots.unwrap_or_else(|| allocate_slots(self.key_count));
+        next.nodes = nodes.unwrap_or_else(|| {
+            allocate_array(std::iter::empty(), add_margin(version_count).max(MIN_CAPACITY))
+        });
+        next
+    }
+
+    /// The result is only a spare for [`Self::create_successor`].
+    pub fn drop_buffers(self) -> Self {
+        Self { buffers: Arc::default(), ..self }
+    }
+
+    /// The result may only be read with its `end_id` as the horizon.
+    pub fn create_snapshot(&mut self) -> Self {
+        self.snapshot_end_id = self.end_id;
+        Self { snapshot_end_id: VersionId::NONE, ..self.clone() }
     }
 
     /// The id of the next version.
@@ -213,11 +249,14 @@ impl VersionIndex {
             is_match
         });
         let (id, key_id) = (self.end_id.0, found.unwrap_or(KeyId(self.end_id.0)));
-        let (node, newest) = (&self.nodes[id as usize], &self.nodes[key_id.0 as usize].newest);
+        let (node, first) = (&self.nodes[id as usize], &self.nodes[key_id.0 as usize]);
         node.buffer_index.store(location.buffer_index, Relaxed);
         node.offset.store(location.offset, Relaxed);
         node.previous.store(previous.0, Relaxed);
-        newest.store(id, Release);
+        if previous < self.snapshot_end_id {
+            first.stable.store(previous.0, Release);
+        }
+        first.newest.store(id, Release);
         if found.is_none() {
             self.slots[slot_index].store(u64::from(hash.to_u32()) << 32 | u64::from(id), Release);
             self.key_count += 1;
@@ -242,6 +281,7 @@ impl VersionIndex {
                 lsn: node.lsn.load(Relaxed).into(),
                 previous: node.previous.load(Relaxed).into(),
                 newest: node.newest.load(Relaxed).into(),
+                stable: node.stable.load(Relaxed).into(),
             });
             self.nodes = allocate_array(copies, 2 * self.nodes.len());
         }
@@ -288,7 +328,11 @@ impl<'a> Records<'a> {
     /// Returns the visible version of a key.
     #[inline]
     pub fn resolve_key(self, key_id: KeyId) -> Option<VersionId> {
-        let mut id = VersionId(self.index.nodes[key_id.0 as usize].newest.load(Acquire));
+        let first = &self.index.nodes[key_id.0 as usize];
+        let mut id = VersionId(first.newest.load(Acquire));
+        if id >= self.horizon && self.index.snapshot_end_id == VersionId::NONE {
+            id = VersionId(first.stable.load(Acquire));
+        }
         while id >= self.horizon {
             id = self.index.get_previous(id);
         }

@@ -9,7 +9,9 @@ use super::Store;
 use crate::filter::KeyHash;
 use crate::lookup_batch::Lookup;
 use crate::memtable::Visibility;
-use crate::{BatchLookup, CacheMiss, LookupBatch, LookupId, ReadToken, Reader, Version};
+use crate::{
+    BatchLookup, CacheMiss, LookupBatch, LookupId, ReadCounts, ReadToken, Reader, Version,
+};
 
 /// `advance` empties a full row cache. A lookup, which would discard the rows of waiting requests, does
 /// so only at this multiple of the size.
@@ -94,19 +96,16 @@ impl Store {
         Reader::new(&mut self.tree, &self.volume.cache, is_repairing, scanned_byte)
     }
 
-    /// Replaces the store's batch by that of a [`crate::ReadJob`], of which the groups `group_indexes` will
-    /// be read. It starts the disk reads that the keys need. The store must still be in a state that the job's [`Reader`] allows.
-    pub fn adopt_lookups(
-        &mut self,
-        lookups: LookupBatch,
-        group_indexes: impl Iterator<Item = usize>,
-    ) {
-        self.tree.adopt_lookups(&mut self.volume, lookups, group_indexes);
+    /// Replaces the store's batch by that of a [`crate::ReadJob`], and starts the disk reads that its keys need.
+    /// The store must still be in a state that the job's [`Reader`] allows.
+    pub fn adopt_lookups(&mut self, lookups: LookupBatch) {
+        self.tree.adopt_lookups(&mut self.volume, lookups);
     }
 
-    /// Counts the searches of a [`crate::ReadJob`], enough of which cause a compaction.
-    pub fn record_searches(&mut self, search_count: u64) {
-        self.tree.search_count += search_count;
+    /// Enough of the work of [`crate::ReadJob`]s causes a compaction.
+    pub fn record_read_counts(&mut self, counts: ReadCounts) {
+        self.tree.search_count += counts.search_count;
+        self.tree.passed_tombstone_count += counts.tombstone_count;
     }
 
     #[inline]

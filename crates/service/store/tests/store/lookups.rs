@@ -208,7 +208,7 @@ fn a_reader_keeps_its_state_while_another_thread_proposes_entries() {
         }
         let mut expected =
             (0..300u64).filter_map(|key| Some((key.to_be_bytes(), find_value(key)?)));
-        let result = reader.scan(&[0], &[1], |key, value| {
+        let result = job.scan(&[0], &[1], |key, value| {
             assert_eq!(Some((key.try_into().unwrap(), value)), expected.next());
             ControlFlow::Continue(())
         });
@@ -245,7 +245,7 @@ fn merges_keep_only_the_tombstones_that_hide_a_record() {
     }
     // A reader gives up after half as many tombstones as the steps have written.
     let mut keys = Vec::new();
-    let result = store.store.create_reader(Some(0)).scan(&[0], &[1], |key, _| {
+    let result = store.store.create_reader(Some(0)).start_job(0).scan(&[0], &[1], |key, _| {
         keys.push(u64::from_be_bytes(key.try_into().unwrap()));
         ControlFlow::Continue(())
     });

@@ -257,7 +257,6 @@ impl<T> Cluster<T> {
                 Some(Output::RecordStart(id)) => {
                     self.get_machine_mut(replica).config.node.start_record = StartRecord::Valid(id)
                 }
-                Some(Output::Reads(_)) => {}
                 Some(Output::Merge(_)) => self.schedule_merge_completion(replica),
                 Some(Output::Event(event)) => {
                     self.abort_counter.check_event(replica.shard, &event);

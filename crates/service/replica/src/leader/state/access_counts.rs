@@ -5,15 +5,17 @@ use flushline_protocol::{Object, Operation};
 use crate::leader::unsaved_entries::ObjectHash;
 
 const COUNTER_COUNT: usize = 4096;
+const SAMPLE_INTERVAL: u32 = 7;
 
 pub struct AccessCounts {
     counters: Box<[u32; COUNTER_COUNT]>,
     total: u32,
+    sampled_count: u32,
 }
 
 impl Default for AccessCounts {
     fn default() -> Self {
-        Self { counters: Box::new([0; COUNTER_COUNT]), total: 0 }
+        Self { counters: Box::new([0; COUNTER_COUNT]), total: 0, sampled_count: 0 }
     }
 }
 
@@ -22,9 +24,20 @@ fn get_counter_index(hash: ObjectHash) -> usize {
 }
 
 impl AccessCounts {
+    /// With `is_sampled`, it reads only one of every few operations, and counts that for all of them.
+    #[inline]
+    pub fn record_operation(&mut self, operation: &Operation, is_sampled: bool) {
+        self.sampled_count = (self.sampled_count + u32::from(is_sampled)) % SAMPLE_INTERVAL;
+        match is_sampled {
+            false => self.count_operation(operation, 1),
+            true if self.sampled_count == 0 => self.count_operation(operation, SAMPLE_INTERVAL),
+            true => {}
+        }
+    }
+
     /// Covers the frequent operations that a transaction on their entry or inode would block.
-    pub fn record_operation(&mut self, operation: &Operation) {
-        self.record_hash(match *operation {
+    fn count_operation(&mut self, operation: &Operation, weight: u32) {
+        let hash = match *operation {
             Operation::Lookup { parent, ref name }
             | Operation::Traverse { parent, ref name, .. }
             | Operation::Create { parent, ref name, .. }
@@ -46,16 +59,17 @@ impl AccessCounts {
             | Operation::RemoveCapability { inode, .. }
             | Operation::Readdir { directory: inode, .. } => ObjectHash::new(&Object::Inode(inode)),
             _ => return,
-        });
+        };
+        self.record_hash(hash, weight);
     }
 
     pub fn record_access(&mut self, object: &Object) {
-        self.record_hash(ObjectHash::new(object));
+        self.record_hash(ObjectHash::new(object), 1);
     }
 
-    fn record_hash(&mut self, hash: ObjectHash) {
-        self.counters[get_counter_index(hash)] += 1;
-        self.total += 1;
+    fn record_hash(&mut self, hash: ObjectHash, weight: u32) {
+        self.counters[get_counter_index(hash)] += weight;
+        self.total += weight;
     }
 
     pub fn halve_counts(&mut self) {

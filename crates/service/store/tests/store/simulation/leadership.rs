@@ -197,7 +197,7 @@ fn check_reader(
         let end = [first_byte + 1];
         let mut expected = (records.iter().map(|(key, value)| (&key[..], &value[..])))
             .filter(|(other, _)| (key..&end[..]).contains(other));
-        let result = reader.scan(key, &end, |key, value| {
+        let result = job.scan(key, &end, |key, value| {
             is_correct &= expected.next() == Some((key, value));
             ControlFlow::Continue(())
         });
