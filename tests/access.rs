@@ -38,6 +38,7 @@ fn connect_as(cluster: &TestCluster, identity: Identity) -> BlockingConnection {
 fn build_request(client: u64, operation: Operation) -> ClientMessage {
     ClientMessage::Request(Request {
         id: RequestId { client: ClientId(client), sequence: Sequence(1) },
+        job: Default::default(),
         acknowledged_below: Sequence(1),
         selective_acknowledgement: None,
         after: None,

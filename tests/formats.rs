@@ -38,6 +38,7 @@ impl std::fmt::Debug for PrepareRecord {
         let route = format!(", route: {:?}", self.0.0.route);
         formatter.write_str(
             &format!("{:?}", self.0.0)
+                .replace("job: \"\", ", "")
                 .replace("sent_after: None, ", "")
                 .replace("selective_acknowledgement: None, ", "")
                 .replace(&route, ""),

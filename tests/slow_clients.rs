@@ -31,6 +31,7 @@ fn subscriber_that_never_reads_is_disconnected_and_blocks_nobody() {
         let call = Call { caller: Credentials::default(), time: FileTime(1), operation };
         let request = Request {
             id,
+            job: Default::default(),
             acknowledged_below: id.sequence,
             selective_acknowledgement: None,
             after: None,

@@ -204,6 +204,10 @@ pub enum Mutant {
     SentRequestRefused,
     /// The client keeps refusing operations after its backlog has drained.
     RefusalOutlastsBacklog,
+    /// A leader divides its capacity among connections, whatever their jobs.
+    ShareIgnoresJobs,
+    /// A job's share of a leader counts its requests, whatever they cost.
+    ShareCountsRequests,
     /// A leader never sends a fetch that it has queued for a full window.
     QueuedFetchNotSent,
     /// A candidate takes a rejection as final, although it may answer an earlier request.
@@ -295,7 +299,13 @@ impl Mutant {
 
     /// Whether only the simulation of a component executes it, which leaves no history.
     pub fn is_in_component(self) -> bool {
-        matches!(self, Self::AcceptedValueIgnored | Self::BlankAcceptorCounts)
+        matches!(
+            self,
+            Self::AcceptedValueIgnored
+                | Self::BlankAcceptorCounts
+                | Self::ShareIgnoresJobs
+                | Self::ShareCountsRequests
+        )
     }
 
     /// The promise that the checker must report as violated.
@@ -400,6 +410,8 @@ impl Mutant {
             | Self::ParkedRequestNotRepeated
             | Self::EarlyCopyEndsRetransmission
             | Self::RefusalOutlastsBacklog
+            | Self::ShareIgnoresJobs
+            | Self::ShareCountsRequests
             | Self::QueuedFetchNotSent
             | Self::TimeoutCountsPause
             | Self::LeaderIgnoresReadStall

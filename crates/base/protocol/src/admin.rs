@@ -69,6 +69,11 @@ pub enum AdminRequest {
     },
     /// For the serving leader. Registers these consumers of the changelog, and lists all that the shard has.
     AddConsumers(Vec<crate::Name>),
+    /// Returns the load since this connection's previous such request. The first one starts the sampling,
+    /// which lasts until the connection closes.
+    SampleLoad,
+    /// Replaces the limits of this process.
+    SetJobLimits(Vec<crate::JobLimit>),
 }
 
 /// The parameters that all replicas of one resumption share.
@@ -120,6 +125,7 @@ pub enum AdminReply {
     Salvage(crate::SalvageReply),
     Evictions(EvictionPage),
     Consumers(Vec<crate::Name>),
+    Load(Box<crate::LoadSample>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,6 +50,8 @@ pub enum ClientMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<C = Call> {
     pub id: RequestId,
+    /// The request counts toward this job's share of the leader.
+    pub job: crate::JobTag,
     /// The client will never again send this shard, or name in `after`, a mutation with a smaller
     /// sequence number. The shard releases their reply records and rejects late copies.
     pub acknowledged_below: Sequence,

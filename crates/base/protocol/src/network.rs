@@ -396,6 +396,7 @@ mod tests {
             let id = RequestId { client: ClientId(1), sequence: Sequence(sequence) };
             let request = ClientMessage::Request(Request {
                 id,
+                job: Default::default(),
                 acknowledged_below: Sequence(0),
                 selective_acknowledgement: None,
                 after: None,

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
-use crate::{ClientId, Request};
+use crate::{ClientId, JobTag, ReplyMode, Request, RequestId};
 
 /// The first byte of an encoded [`ClientMessage::Request`](crate::ClientMessage::Request).
 const REQUEST_TAG: u8 = 0;
@@ -30,6 +30,12 @@ impl RequestBatch {
     #[inline]
     pub fn push_payload(&mut self, payload: &[u8]) {
         let [REQUEST_TAG, request @ ..] = payload else { panic!("payload is not a request") };
+        self.push_encoded(request);
+    }
+
+    /// Adds a result of [`Self::read_encoded`].
+    #[inline]
+    pub fn push_encoded(&mut self, request: &[u8]) {
         self.bytes.reserve(size_of::<u32>() + request.len());
         self.bytes.extend_from_slice(&(request.len() as u32).to_le_bytes());
         self.bytes.extend_from_slice(request);
@@ -58,6 +64,22 @@ impl RequestBatch {
         Some(request)
     }
 
+    /// Returns the id of the request `encoded`, unless that is invalid.
+    #[inline]
+    pub fn read_id(encoded: &[u8]) -> Option<RequestId> {
+        Some(codec::decode_prefix(encoded).ok()?.0)
+    }
+
+    /// Returns the job of the request `encoded`, and decodes no operation. A replay, which was already
+    /// executed once, has none, and neither has an invalid request.
+    pub fn read_job(encoded: &[u8]) -> Option<JobTag> {
+        let (request, _) = codec::decode_prefix::<Request<u32>>(encoded).ok()?;
+        // A call starts with the uid of its caller.
+        let Request { job, mode, call: uid, .. } = request;
+        let job = if job.is_empty() { JobTag::from_uid(uid) } else { job };
+        (!matches!(mode, ReplyMode::Replay { .. })).then_some(job)
+    }
+
     fn iter_encoded(&self) -> impl Iterator<Item = &[u8]> {
         let mut offset = 0;
         std::iter::from_fn(move || self.read_encoded(&mut offset))
@@ -81,9 +103,10 @@ impl fmt::Debug for RequestBatch {
 
 #[test]
 fn batch_returns_the_requests_that_were_encoded_as_messages() {
-    use crate::{Call, ClientMessage, InodeId, Operation, ReplyMode, RequestId, Sequence};
+    use crate::{Call, ClientMessage, InodeId, Operation, Sequence};
     let requests = [7, u64::MAX].map(|client| Request {
         id: RequestId { client: ClientId(client), sequence: Sequence(1) },
+        job: Default::default(),
         acknowledged_below: Sequence(1),
         selective_acknowledgement: None,
         after: None,

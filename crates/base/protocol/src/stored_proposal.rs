@@ -12,6 +12,8 @@ use crate::{
 #[serde(remote = "Request", rename = "Request")]
 struct RequestLayout {
     id: RequestId,
+    #[serde(skip)]
+    job: crate::JobTag,
     acknowledged_below: Sequence,
     #[serde(skip)]
     selective_acknowledgement: Option<Box<SelectiveAcknowledgement>>,
@@ -37,7 +39,7 @@ struct ProposalLayout {
     route: Route,
 }
 
-/// A [`Proposal`] without `sent_after`, `selective_acknowledgement` and `route`.
+/// A [`Proposal`] without `job`, `sent_after`, `selective_acknowledgement` and `route`.
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct StoredProposal(#[serde(with = "ProposalLayout")] pub Proposal);
@@ -74,6 +76,7 @@ mod tests {
         let operation = Operation::Getattr { inode: InodeId::ROOT };
         let request = Request {
             id: RequestId::default(),
+            job: Default::default(),
             acknowledged_below: Sequence(1),
             selective_acknowledgement: None,
             after: None,

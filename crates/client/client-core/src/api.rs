@@ -68,6 +68,8 @@ pub struct Config {
     pub lease_policy: LeasePolicy,
     /// Whether to emit [`Output::Record`], [`Output::ErrorPosition`], [`Output::IdSent`] and [`Output::SentLate`].
     pub is_recording: bool,
+    /// The job of the calls, until [`set_job`](crate::ClientCore::set_job) changes it. If it is empty, each uid is a job.
+    pub job: flushline_protocol::JobTag,
 }
 
 impl Config {
@@ -85,6 +87,7 @@ impl Config {
             ids_per_grant: 1 << 14,
             lease_policy: LeasePolicy::Never,
             is_recording: false,
+            job: Default::default(),
         }
     }
 }

@@ -138,6 +138,12 @@ impl<T> ClientCore<T> {
         self.shared.schedule_delay = schedule_delay;
     }
 
+    /// Sets the job of the following submissions.
+    #[inline]
+    pub fn set_job(&mut self, job: flushline_protocol::JobTag) {
+        self.shared.config.job = job;
+    }
+
     /// Loads the state that the next submissions need into the CPU cache, which pays with thousands of sessions.
     /// Each of `calls` is the client and the operation of one.
     pub fn prefetch_sessions<'a>(

@@ -215,6 +215,11 @@ impl<T> Session<T> {
             operation.lease_action =
                 shared.start_lease_action(self.group, id, &operation.call.operation, kind);
         }
+        // Other jobs depend on the internal calls, so those must not wait in the queue of a busy one.
+        operation.job = match operation.state.is_internal() {
+            true => flushline_protocol::JobTag::for_internal_calls(),
+            false => shared.config.job.clone(),
+        };
         // A failover gives it priority, even if it still waits for a credit.
         if needs_all_stripes(&operation.call.operation) {
             self.sent.add_operation(&mut operation);

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use flushline_client_core::{Config, PathCache, Response, WatchEvent};
 use flushline_protocol::{
-    Call, ClientId, Credentials, Durability, FileTime, MAX_GROUP_COUNT, MAX_IMPORT_BYTES,
+    Call, ClientId, Credentials, Durability, FileTime, JobTag, MAX_GROUP_COUNT, MAX_IMPORT_BYTES,
     MAX_IMPORT_ENTRIES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Operation,
 };
 use rustix::process::{getegid, geteuid, getgroups};
@@ -30,6 +30,7 @@ use crate::{Cluster, ConnectError, Error, Result, generate_client_id};
 pub struct Client {
     session: Arc<Session>,
     caller: Credentials,
+    job: JobTag,
     durability: Durability,
     umask: u16,
     scope: Option<Arc<LazyScope>>,
@@ -77,16 +78,33 @@ impl Client {
     pub fn new(config: Config, cluster: Cluster) -> io::Result<Self> {
         let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
         let caller = Credentials { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups };
-        let paths = Arc::new(PathState::new(&config));
+        let (paths, job) = (Arc::new(PathState::new(&config)), config.job.clone());
         let io_thread = IoThread::spawn(Config { is_recording: false, ..config }, cluster)?;
         let session = Session::open(io_thread, paths, None);
-        Ok(Self { session, caller, durability: Durability::Sync, umask: 0, scope: None })
+        Ok(Self { session, caller, job, durability: Durability::Sync, umask: 0, scope: None })
     }
 
     /// Returns a handle of the same session that acts as `caller`.
     pub fn with_caller(&self, caller: Credentials) -> Self {
         let (session, scope) = (Arc::clone(&self.session), self.scope.clone());
-        Self { session, caller, durability: self.durability, umask: self.umask, scope }
+        Self {
+            session,
+            caller,
+            job: self.job.clone(),
+            durability: self.durability,
+            umask: self.umask,
+            scope,
+        }
+    }
+
+    /// Returns a handle of the same session whose operations count toward the share of `job`, or with an
+    /// empty tag toward that of the caller's uid. The default is [`read_job_tag`](crate::read_job_tag).
+    pub fn with_job(self, job: JobTag) -> Self {
+        Self { job, ..self }
+    }
+
+    pub fn job(&self) -> &JobTag {
+        &self.job
     }
 
     /// Returns a handle of the same session whose mutations have `durability`.
@@ -172,7 +190,7 @@ impl Client {
             PathCache::is_affected_by(&call.operation).then(|| Box::new(call.operation.clone()));
         let build_command = |sender| {
             let sender = ResultSender { sender, session: Arc::clone(&self.session) };
-            Command::Submit(call, self.durability, self.scope.clone(), sender)
+            Command::Submit(call, self.job.clone(), self.durability, self.scope.clone(), sender)
         };
         let response = self.call_io_thread(build_command).await??;
         if let Some(operation) = path_mutation {

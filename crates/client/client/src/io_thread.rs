@@ -67,7 +67,7 @@ pub(crate) enum Command {
     /// The thread drops the sender once the shards have answered.
     ReturnLeases(mpsc::Sender<()>),
     TakeId(ShardId, oneshot::Sender<Option<InodeId>>),
-    Submit(Call, Durability, Option<Arc<LazyScope>>, ResultSender),
+    Submit(Call, flushline_protocol::JobTag, Durability, Option<Arc<LazyScope>>, ResultSender),
     Fsync(FsyncSender),
 }
 
@@ -252,7 +252,8 @@ impl Sessions {
             Command::RunLeaseTasks => core.run_lease_tasks(now, ConnectionGroup::default()),
             Command::ReturnLeases(_) => core.return_leases(now, ConnectionGroup::default()),
             Command::TakeId(shard, sender) => _ = sender.send(core.take_id(now, shard)),
-            Command::Submit(call, durability, lazy_scope, sender) => {
+            Command::Submit(call, job, durability, lazy_scope, sender) => {
+                core.set_job(job);
                 let scope =
                     lazy_scope.as_deref().map(|LazyScope { timeout, has_cache_hit, scope }| {
                         scope.get_or_init(|| {

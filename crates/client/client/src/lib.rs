@@ -46,6 +46,7 @@ mod executor;
 mod fsync_result;
 mod handles;
 mod io_thread;
+mod job;
 mod leases;
 mod operations;
 mod paths;
@@ -66,11 +67,13 @@ pub use flushline_client_core::{
 pub use flushline_namespace::{Acl, AclEntry, AclTag};
 pub use flushline_protocol::{
     AttributeChanges, Attributes, Child, Credentials, DATA_BLOCK_BYTES, DirectoryEntry, Durability,
-    Errno, FileKind, FileTime, InodeId, LAYOUT_XATTR, MAX_STRIPE_COUNT, Name, Notice, Operation,
-    Permissions, ReportedSize, ShardId, SizeReport, Success, TimeChange, XattrMode, to_block_count,
+    Errno, FileKind, FileTime, InodeId, JobTag, LAYOUT_XATTR, MAX_STRIPE_COUNT, Name, Notice,
+    Operation, Permissions, ReportedSize, ShardId, SizeReport, Success, TimeChange, XattrMode,
+    to_block_count,
 };
 pub use flushline_protocol::{ChangelogCursor, ChangelogStatus, InodeState};
 pub use handles::{MAX_QUEUED_WATCH_EVENTS, OpenFile, Watcher};
+pub use job::{get_job_variable, read_job_tag};
 pub use operations::{ChangedInode, Listing, Mutation, Page, Usage};
 pub use paths::FinalSymlink;
 pub use stripes::Layout;

@@ -232,6 +232,7 @@ mod tests {
         let operation = Operation::Getattr { inode: InodeId::ROOT };
         Request {
             id: RequestId { client: ClientId(client), sequence: Sequence(1) },
+            job: Default::default(),
             acknowledged_below: Sequence(1),
             selective_acknowledgement: None,
             after: None,

@@ -24,6 +24,8 @@ impl Replica {
             AdminRequest::InjectFault(fault) => self.inject_fault(fault),
             AdminRequest::GetCounters
             | AdminRequest::GetClusterMap
+            | AdminRequest::SampleLoad
+            | AdminRequest::SetJobLimits(_)
             | AdminRequest::MergeClusterMap(_) => {
                 refuse("only a `ServerCore` answers this request")
             }

@@ -1,6 +1,6 @@
 //! A request on its way through a replica.
 
-use flushline_protocol::{ConnectionId, Request, RequestId, Timestamp};
+use flushline_protocol::{ConnectionId, CreditGrant, Request, RequestId, Timestamp};
 
 /// One copy of a request. It stays in its batch, unless it must wait.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -8,6 +8,8 @@ pub struct Attempt {
     pub connection: ConnectionId,
     /// When the first copy that is still unanswered reached the socket, on the driver's clock.
     pub arrival_time: Timestamp,
+    /// Follows from its time in the admission queue.
+    pub grant: CreditGrant,
     pub request: Request,
 }
 

@@ -11,6 +11,7 @@ mod announcer;
 mod attempt;
 mod backup;
 mod context;
+mod credit_grant;
 mod deferred;
 mod gate;
 mod io;

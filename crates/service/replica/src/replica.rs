@@ -298,7 +298,9 @@ impl Replica {
             }
             Input::Client { connection, message: ClientMessage::Request(request) } => {
                 let arrival_time = self.clock.driver_time();
-                self.dispatch_input(Input::Request(Attempt { connection, arrival_time, request }))
+                let attempt =
+                    Attempt { connection, arrival_time, grant: Default::default(), request };
+                self.dispatch_input(Input::Request(attempt))
             }
             _ if state == ServingState::Frozen => {
                 if let Some(attempt) = as_fsync(&input) {

@@ -70,6 +70,7 @@ mod tests {
         let operation = Operation::Getattr { inode: InodeId::ROOT };
         ClientMessage::Request(Request {
             id: RequestId { client: Default::default(), sequence: Sequence(1) },
+            job: Default::default(),
             acknowledged_below: Sequence(1),
             selective_acknowledgement: None,
             after: None,

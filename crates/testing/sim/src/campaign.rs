@@ -86,7 +86,10 @@ fn simulate_campaign(
         results.schedule.violations.push(violation);
         Ok(results)
     };
-    let find_violation = || crate::find_component_violation(campaign.seed);
+    let find_violation = || {
+        crate::find_component_violation(campaign.seed)
+            .or_else(|| crate::components::limits::find_violation(campaign.seed))
+    };
     let component_violation = match options.mutant.filter(|mutant| mutant.is_in_component()) {
         Some(mutant) => {
             mutant.activate_during(find_violation).map_err(|error| error.to_string())?
@@ -94,9 +97,6 @@ fn simulate_campaign(
         None => find_violation(),
     };
     if let Some(violation) = component_violation {
-        return report_violation(violation);
-    }
-    if let Some(violation) = crate::components::limits::find_violation(campaign.seed) {
         return report_violation(violation);
     }
     let simulate = || {

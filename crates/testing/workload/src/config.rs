@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_dataset::{ConfigError, check_percent_sum, check_range};
+use flushline_protocol::JobTag;
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 
@@ -88,6 +89,9 @@ pub struct LoadConfig {
     pub fsync_burst: Option<FsyncBurst>,
     /// The number of workers of each job.
     pub jobs: BTreeMap<Job, u32>,
+    /// The job whose share of a leader the operations use. If it is empty, each uid is a job.
+    #[default(JobTag::new("load").expect("it is short"))]
+    pub job_tag: JobTag,
     pub groups: Vec<GroupConfig>,
 }
 
@@ -275,6 +279,7 @@ define_overriding_sections! {
     hot_directories: HotSets,
     fsync_burst: FsyncBurst,
     jobs: BTreeMap<Job, u32>,
+    job_tag: JobTag,
 }
 
 fn build_default_mix() -> BTreeMap<MixOperation, f64> {

@@ -556,6 +556,7 @@ impl Workload {
         }
         self.counts.offered += 1;
         core.set_schedule_delay(now - due);
+        core.set_job(self.groups[submitter.group_index].schedule.config().job_tag.clone());
         if let Effect::Path(operation) = context.effect {
             let context =
                 (operation.action, submitter, Context { effect: Effect::None, ..context });

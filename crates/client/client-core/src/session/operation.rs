@@ -15,6 +15,7 @@ use crate::shared::Shared;
 
 pub(super) struct PendingOperation<T> {
     pub call: Call,
+    pub job: flushline_protocol::JobTag,
     pub parameters: CallParameters,
     pub state: CallState<T>,
     pub stage: Stage,
@@ -176,6 +177,7 @@ impl<T> PendingOperation<T> {
     pub fn new(call: Call, parameters: CallParameters, state: CallState<T>) -> Self {
         Self {
             call,
+            job: Default::default(),
             parameters,
             state,
             stage: Stage::Incomplete,

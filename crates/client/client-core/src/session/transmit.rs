@@ -158,6 +158,7 @@ fn build_request<'a>(
     let first_pinned = window.and_then(MutationWindow::first_sequence);
     Request {
         id,
+        job: flushline_protocol::JobTag::default(),
         acknowledged_below: first_pinned.map_or(id.sequence, |first| first.min(id.sequence)),
         selective_acknowledgement: window.and_then(MutationWindow::build_selective_acknowledgement),
         after: None,
@@ -273,7 +274,7 @@ impl<T> Session<T> {
         };
         let mut request = build_request(id, window.as_deref(), &operation.call);
         (request.after, request.sent_after) = (after, sent_after);
-        (request.mode, request.age_ms) = (mode, age_ms);
+        (request.mode, request.age_ms, request.job) = (mode, age_ms, operation.job.clone());
         let route = Route { group: self.group, replica: ReplicaId { shard, index } };
         shared.outbox.append_request(route, request);
     }
@@ -290,7 +291,9 @@ impl<T> Session<T> {
             let call = build_fsync_call(shard);
             let request = build_request(id, Some(window), &call);
             let route = Route { group: self.group, replica: ReplicaId { shard, index } };
-            shared.outbox.append_request(route, Request { after: Some(after), ..request });
+            let job = self.operations.get(after).map(|it| it.job.resolve(it.call.caller.uid));
+            let job = job.unwrap_or_default();
+            shared.outbox.append_request(route, Request { after: Some(after), job, ..request });
         }
     }
 

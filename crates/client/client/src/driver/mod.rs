@@ -61,7 +61,7 @@ impl Cluster {
         let (shard_count, replica_count) =
             (self.topology.open_shard_count(), self.topology.replica_count());
         let config = Config::new(shard_count, replica_count, generate_client_id());
-        Config { lease_policy: LeasePolicy::OnRepeat, ..config }
+        Config { lease_policy: LeasePolicy::OnRepeat, job: crate::read_job_tag(), ..config }
     }
 }
 

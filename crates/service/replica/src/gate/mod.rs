@@ -21,10 +21,10 @@ use flushline_consensus::{NodeError, SavedPosition};
 use flushline_device::IoRequest;
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{
-    AdminReply, BackupReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, CreditGrant,
-    EncodeOutcome, EvictionPage, LeaderHint, LogPosition, Lsn, NoticeBatch, Outcome, PeerMessage,
-    ProcessList, ReadRound, Refusal, ReplicaId, ServerEvent, ServerMessage, ShardId, Success,
-    Timestamp, TransactionMessage,
+    AdminReply, BackupReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, EncodeOutcome,
+    EvictionPage, LeaderHint, LogPosition, Lsn, NoticeBatch, Outcome, PeerMessage, ProcessList,
+    ReadRound, Refusal, ReplicaId, ServerEvent, ServerMessage, ShardId, Success, Timestamp,
+    TransactionMessage,
 };
 use rustc_hash::FxHashSet;
 
@@ -33,6 +33,7 @@ pub use self::outbox::CrashScope;
 use self::outbox::Outbox;
 pub use self::reply_buffer::{Reply, ReplyBuffer};
 use crate::attempt::{Attempt, Requester};
+use crate::credit_grant::GrantState;
 use crate::leader::IndependenceProof;
 use crate::{Output, WAITER_TIMEOUT};
 
@@ -108,8 +109,7 @@ struct OpenBuffer {
 #[derive(Default)]
 pub struct Gate {
     pub outbox: Outbox,
-    /// What each answer grants. The server core keeps it current.
-    pub grant: CreditGrant,
+    pub grants: GrantState,
     frontier: Lsn,
     /// The later entries belong to the current batch.
     submitted_lsn: Lsn,
@@ -227,7 +227,7 @@ impl Gate {
         reply: Reply<impl EncodeOutcome>,
     ) {
         let shared_dependency = match dependency.get_lsn_above(self.frontier) {
-            None if round.is_none() => return self.outbox.push_reply(reply, self.grant),
+            None if round.is_none() => return self.outbox.push_reply(reply, self.grants),
             None => Dependency::None,
             Some(lsn) => Dependency::Entry(
                 self.find_batch_start(lsn).max(Lsn(lsn.0 - lsn.0 % BUFFER_LSN_COUNT)),
@@ -239,7 +239,7 @@ impl Gate {
         let index = index.unwrap_or_else(|| self.open_buffer(key));
         let open = &mut self.open_buffers[index];
         open.dependency = open.dependency.max(dependency);
-        open.replies.push_reply(reply, self.grant);
+        open.replies.push_reply(reply, self.grants);
         self.waiter_count += 1;
     }
 
@@ -422,7 +422,7 @@ impl Gate {
         success: Success,
     ) {
         let reply = Reply { to, position, outcome: &Outcome::Provisional(success) };
-        self.outbox.push_reply(reply, self.grant);
+        self.outbox.push_reply(reply, self.grants);
     }
 
     /// For a read, which no replay validates.
@@ -446,7 +446,8 @@ impl Gate {
     }
 
     fn build_refusal(&self, to: Requester, reason: Refusal) -> Output {
-        let message = ServerMessage::Refusal { id: to.id, reason, grant: self.grant };
+        let grant = self.grants.limit_grant(self.grants.latest_grant);
+        let message = ServerMessage::Refusal { id: to.id, reason, grant };
         Output::Client { connection: to.connection, message }
     }
 
@@ -542,7 +543,7 @@ impl Gate {
         if Mutant::SuccessWhileFrozen.is_active() {
             let (mut buffer, outcome) =
                 (ReplyBuffer::new(to.connection), &Outcome::Succeeded(Success::Done));
-            buffer.push_reply(Reply { to, position, outcome }, self.grant);
+            buffer.push_reply(Reply { to, position, outcome }, self.grants);
             self.outbox.push_even_if_frozen(Output::Replies(buffer));
         }
     }

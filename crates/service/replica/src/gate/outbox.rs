@@ -5,10 +5,11 @@
 use std::collections::BTreeMap;
 
 use flushline_faults::CrashPoint;
-use flushline_protocol::{CreditGrant, EncodeOutcome, OutputQueue, Proposal, ServerEvent, ShardId};
+use flushline_protocol::{EncodeOutcome, OutputQueue, Proposal, ServerEvent, ShardId};
 
 use super::reply_buffer::{Reply, ReplyBuffer};
 use crate::Output;
+use crate::credit_grant::GrantState;
 
 /// Which transactions a crash point belongs to, as far as the armed fault distinguishes them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,18 +36,18 @@ impl Outbox {
     }
 
     /// Consecutive replies to one connection share a buffer.
-    pub(super) fn push_reply(&mut self, reply: Reply<impl EncodeOutcome>, grant: CreditGrant) {
+    pub(super) fn push_reply(&mut self, reply: Reply<impl EncodeOutcome>, grants: GrantState) {
         let last_output = match &mut self.withheld {
             Some(withheld) => withheld.last_mut(),
             None => self.ready.back_mut(),
         };
         match last_output {
             Some(Output::Replies(buffer)) if buffer.connection() == reply.to.connection => {
-                buffer.push_reply(reply, grant)
+                buffer.push_reply(reply, grants)
             }
             _ => {
                 let mut buffer = ReplyBuffer::new(reply.to.connection);
-                buffer.push_reply(reply, grant);
+                buffer.push_reply(reply, grants);
                 self.push(Output::Replies(buffer));
             }
         }

@@ -3,11 +3,12 @@
 use std::fmt;
 
 use flushline_protocol::{
-    ConnectionId, CreditGrant, EncodeOutcome, LogPosition, Operation, ReplyClass, RequestId,
-    ServerMessage, Timestamp, codec, encode_reply,
+    ConnectionId, EncodeOutcome, LogPosition, Operation, ReplyClass, RequestId, ServerMessage,
+    Timestamp, codec, encode_reply,
 };
 
 use crate::attempt::{Attempt, Requester};
+use crate::credit_grant::GrantState;
 
 /// Enough for a few replies. Most buffers of a sparse load have one.
 const INITIAL_CAPACITY_BYTES: usize = 4 * TYPICAL_REPLY_BYTES;
@@ -54,6 +55,10 @@ impl ReplyBuffer {
         self.summaries.is_empty()
     }
 
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn connection(&self) -> ConnectionId {
         self.connection
     }
@@ -79,10 +84,10 @@ impl ReplyBuffer {
     }
 
     #[inline]
-    pub(super) fn push_reply(&mut self, reply: Reply<impl EncodeOutcome>, grant: CreditGrant) {
-        let Reply { to: Attempt { request, arrival_time, .. }, position, outcome } = reply;
+    pub(super) fn push_reply(&mut self, reply: Reply<impl EncodeOutcome>, grants: GrantState) {
+        let Reply { to: Attempt { request, arrival_time, grant, .. }, position, outcome } = reply;
         let start = self.bytes.len();
-        encode_reply(request.id, position, outcome, grant, &mut self.bytes);
+        encode_reply(request.id, position, outcome, grants.limit_grant(*grant), &mut self.bytes);
         // A buffer with several replies will probably get many, and each growth copies it.
         if self.summaries.len() == self.summaries.capacity() && !self.is_empty() {
             self.bytes.reserve(3 * self.summaries.len() * TYPICAL_REPLY_BYTES);

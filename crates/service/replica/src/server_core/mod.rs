@@ -4,10 +4,11 @@
 //! schedule alike. Its outputs are a function of its configuration, its start time and its inputs.
 
 mod admission;
-mod backlog;
 mod delivery;
 mod held_requests;
+mod intake;
 mod iteration_budget;
+mod load_sampler;
 mod read_tasks;
 mod recorder;
 mod routing;
@@ -18,21 +19,21 @@ use std::sync::Arc;
 use flushline_faults::Mutant;
 use flushline_protocol::{
     AdminReply, AdminRequest, ClientMessage, ClusterMap, ConnectionId, InputDelay, PeerMessage,
-    Received, Refusal, ReplicaId, ReplicaStatus, Request, RequestBatch, ServerEvent, ServerFault,
-    Timestamp, codec,
+    Received, Refusal, ReplicaId, ReplicaStatus, RequestBatch, ServerEvent, ServerFault, Timestamp,
 };
 use flushline_relay::{RelayConfig, ServerRelay};
 use serde::{Deserialize, Serialize};
 
 use self::admission::AdmissionQueue;
-use self::backlog::{Backlog, ReceivedBatch};
 use self::delivery::DeliveryMonitor;
 use self::held_requests::HeldRequests;
 pub use self::iteration_budget::MAX_EXTENDED_ITERATION_COST;
 use self::iteration_budget::{IterationBudget, estimate_cost};
+use self::load_sampler::LoadSamplers;
 use self::read_tasks::ReadQueue;
 pub use self::read_tasks::{ReadTask, TaskSink};
 use self::recorder::Recorder;
+use crate::credit_grant::{TARGET_DELAY, compute_max_change_percent};
 use crate::leader::SnapshotResults;
 use crate::lookup_plan::MAX_BATCH_REQUESTS;
 use crate::{Attempt, Input, Output, Replica, ReplicaConfig};
@@ -96,8 +97,10 @@ pub struct ServerCore {
     replica: Replica,
     relay: ServerRelay,
     delivery: DeliveryMonitor,
-    backlog: Backlog,
     admission: AdmissionQueue,
+    /// The cost of all admitted requests and their replies.
+    load_cost: u64,
+    load_samplers: LoadSamplers,
     iteration_budget: IterationBudget,
     held_requests: HeldRequests,
     recorder: Recorder,
@@ -125,8 +128,9 @@ impl ServerCore {
             delivery: DeliveryMonitor::default(),
             recorder: Recorder::new(&config),
             replica,
-            backlog: Backlog::default(),
             admission: AdmissionQueue::default(),
+            load_cost: 0,
+            load_samplers: LoadSamplers::default(),
             iteration_budget: IterationBudget::default(),
             held_requests: HeldRequests::default(),
             reads: ReadQueue::default(),
@@ -141,15 +145,7 @@ impl ServerCore {
         self.iteration_budget.handle_input(now);
         match input {
             ServerInput::Requests { connection, requests, delay } => {
-                let arrival_time = compute_arrival_time(now, delay);
-                self.backlog.push_back(ReceivedBatch {
-                    connection,
-                    requests,
-                    offset: 0,
-                    arrival_time,
-                    queue_time: now,
-                });
-                self.decode_backlog(now);
+                self.receive_requests(now, connection, requests, delay)
             }
             ServerInput::Client { connection, message, delay } => {
                 self.receive_client_message(now, connection, message, delay)
@@ -158,7 +154,7 @@ impl ServerCore {
                 self.receive_peer_message(now, from, message, delay)
             }
             ServerInput::Local(Input::Admin { connection, request }) => {
-                match self.answer_admin_request(&request) {
+                match self.answer_admin_request(now, connection, &request) {
                     Some(reply) => self.recorder.push_output(Output::Admin { connection, reply }),
                     None => self.deliver_input(now, Input::Admin { connection, request }),
                 }
@@ -190,13 +186,7 @@ impl ServerCore {
             ServerInput::Advance => {
                 self.relay.advance(now);
                 self.run_relay_actions(now, InputDelay::default());
-                while self.has_iteration_budget()
-                    && let Some(attempt) = self.admission.pop_request(now)
-                {
-                    self.batch.push(attempt);
-                    self.admit_last_request(now);
-                }
-                self.decode_backlog(now);
+                self.run_turns(now);
                 self.iteration_budget.end_iteration();
                 self.submit_batch(now);
                 self.admission.oldest_wake_time = self.replica.update_wake_times(now);
@@ -223,11 +213,12 @@ impl ServerCore {
 
     /// On the driver's clock. It may already have passed.
     pub fn next_deadline(&self) -> Timestamp {
-        if !self.admission.is_empty() || !self.backlog.is_empty() {
+        if self.admission.has_ready_request() {
             return self.replica.clock.driver_time();
         }
         let deadline = self.replica.next_deadline().min(self.relay.next_deadline());
-        self.held_requests.next_scan_time.into_iter().fold(deadline, Ord::min)
+        let other_times = [self.held_requests.next_scan_time, self.admission.get_resume_time()];
+        other_times.into_iter().flatten().fold(deadline, Ord::min)
     }
 
     pub fn get_status(&self, with_details: bool) -> ReplicaStatus {
@@ -246,68 +237,6 @@ impl ServerCore {
         self.replica.context.gate.outbox.is_frozen()
     }
 
-    fn admit_client_message(
-        &mut self,
-        now: Timestamp,
-        connection: ConnectionId,
-        message: ClientMessage,
-        delay: InputDelay,
-    ) {
-        let ClientMessage::Request(request) = message else {
-            return self.deliver_input(now, Input::Client { connection, message });
-        };
-        let (arrival_time, size_bytes) =
-            (compute_arrival_time(now, delay), codec::compute_size(&request));
-        self.batch.push(Attempt { connection, arrival_time, request });
-        self.offer_last_request(now, size_bytes);
-    }
-
-    /// Decodes the backlog as far as it can execute now, and all of it if it needs ranking.
-    fn decode_backlog(&mut self, now: Timestamp) {
-        loop {
-            let needs_ranking = !self.admission.is_empty() || self.backlog.is_overdue(now);
-            let Some(mut batch) = self.backlog.pop_front() else { return };
-            let ReceivedBatch { connection, arrival_time, .. } = batch;
-            while batch.offset < batch.requests.size_bytes() {
-                if !needs_ranking && !self.can_admit_request(now) {
-                    return self.backlog.push_front(batch);
-                }
-                let Some(encoded) = batch.requests.read_encoded(&mut batch.offset) else { break };
-                match codec::decode::<Request>(encoded) {
-                    Ok(request) => self.batch.push(Attempt { connection, arrival_time, request }),
-                    Err(error) => {
-                        let reason = error.to_string();
-                        self.recorder.push_output(Output::InvalidRequest { connection, reason });
-                        break;
-                    }
-                }
-                self.offer_last_request(now, encoded.len());
-            }
-        }
-    }
-
-    #[inline]
-    fn can_admit_request(&self, now: Timestamp) -> bool {
-        self.admission.is_empty() && self.has_iteration_budget() && self.admission.is_due(now)
-    }
-
-    /// Admits the request that has just been added to `batch`, or moves it to the admission queue.
-    #[inline]
-    fn offer_last_request(&mut self, now: Timestamp, size_bytes: usize) {
-        let attempt = self.batch.last().expect("the caller has added a request");
-        let (requester, is_mutation) =
-            (attempt.requester(), attempt.request.call.operation.is_mutation());
-        self.recorder.counters.mutation_request_count += u64::from(is_mutation);
-        self.recorder.counters.read_request_count += u64::from(!is_mutation);
-        if self.can_admit_request(now) {
-            self.admit_last_request(now);
-        } else if let Some(attempt) = self.batch.pop()
-            && !self.admission.push_request(now, attempt, size_bytes)
-        {
-            self.replica.refuse_request(requester, Refusal::Overloaded);
-        }
-    }
-
     fn has_iteration_budget(&self) -> bool {
         self.iteration_budget.can_admit_request(self.is_batching || self.reads.batch_size.is_some())
     }
@@ -317,14 +246,15 @@ impl ServerCore {
     fn admit_last_request(&mut self, now: Timestamp) {
         let attempt @ Attempt { request, .. } =
             self.batch.last().expect("the caller has added a request");
-        if self.admission.record_delay(now, attempt.arrival_time) {
-            self.replica.context.node.report_saturation();
-        }
+        let is_mutation = request.call.operation.is_mutation();
+        self.recorder.counters.mutation_request_count += u64::from(is_mutation);
+        self.recorder.counters.read_request_count += u64::from(!is_mutation);
+        self.load_samplers.record_request(attempt);
         self.iteration_budget.add_cost(estimate_cost(&request.call.operation));
-        self.batch_mutation_count += u32::from(request.call.operation.is_mutation());
+        self.batch_mutation_count += u32::from(is_mutation);
         // A retransmission that has waited here may have been sent before the reply.
-        let is_unreachable =
-            !self.admission.is_congested() && self.delivery.handle_request(now, request);
+        let is_congested = u128::from(attempt.grant.queue_delay_ms) > TARGET_DELAY.as_millis();
+        let is_unreachable = !is_congested && self.delivery.handle_request(now, request);
         if self.held_requests.handle_request(now, request.id) {
             self.replica.refuse_request(attempt.requester(), Refusal::Parked);
         }
@@ -347,7 +277,12 @@ impl ServerCore {
     }
 
     /// Returns `None` for a request that the replica answers or refuses.
-    fn answer_admin_request(&mut self, request: &AdminRequest) -> Option<AdminReply> {
+    fn answer_admin_request(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        request: &AdminRequest,
+    ) -> Option<AdminReply> {
         self.recorder.record_input(|| Received::from_admin_request(request));
         match request {
             AdminRequest::MergeClusterMap(other) => {
@@ -362,6 +297,13 @@ impl ServerCore {
             AdminRequest::GetClusterMap => Some(AdminReply::ClusterMap(
                 ClusterMap::clone(&self.replica.context.cluster_map).into(),
             )),
+            AdminRequest::SampleLoad => {
+                Some(AdminReply::Load(self.load_samplers.restart_sampler(now, connection).into()))
+            }
+            AdminRequest::SetJobLimits(limits) => {
+                self.admission.set_rate_limits(limits);
+                Some(AdminReply::Done)
+            }
             AdminRequest::GetCounters => {
                 Some(AdminReply::Counters(Box::new(self.recorder.counters.clone())))
             }
@@ -382,7 +324,7 @@ impl ServerCore {
     fn deliver_input(&mut self, now: Timestamp, input: Input) {
         if let Input::ConnectionClosed(connection) = input {
             self.admission.handle_connection_closed(connection);
-            self.backlog.handle_connection_closed(connection);
+            self.load_samplers.handle_connection_closed(connection);
         }
         self.execute_batch(now);
         self.replica.handle_input(now, input);
@@ -415,8 +357,8 @@ impl ServerCore {
     }
 
     fn update_grant(&mut self) {
-        self.replica.context.gate.grant =
-            self.admission.compute_grant(self.replica.count_waiters());
+        self.replica.context.gate.grants.max_change_percent =
+            compute_max_change_percent(self.replica.count_waiters());
     }
 
     fn route_outputs(&mut self, now: Timestamp) {

@@ -106,6 +106,9 @@ impl ServerCore {
     }
 
     fn route_replies(&mut self, now: Timestamp, replies: ReplyBuffer) {
+        let (reply_count, size_bytes) = (replies.summaries().len(), replies.size_bytes());
+        self.load_cost +=
+            self.admission.charge_replies(replies.connection(), reply_count, size_bytes);
         let counters = &mut self.recorder.counters;
         for reply in replies.summaries().iter().filter(|it| it.class != ReplyClass::Provisional) {
             let histogram = match reply.is_mutation {

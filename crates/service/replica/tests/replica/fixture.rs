@@ -46,6 +46,7 @@ pub struct Cluster {
 pub fn build_request(client: u64, sequence: u64, operation: Operation) -> Request {
     Request {
         id: RequestId { client: ClientId(client), sequence: Sequence(sequence) },
+        job: Default::default(),
         acknowledged_below: Sequence(1),
         selective_acknowledgement: None,
         after: None,

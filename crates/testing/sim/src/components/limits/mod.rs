@@ -3,6 +3,7 @@
 //! In a campaign, retransmissions hide a lost answer, and faults excuse delays and refusals.
 
 mod client_flow;
+mod fairness;
 mod latencies;
 mod leaks;
 mod script;
@@ -13,7 +14,7 @@ use flushline_random::{Random, derive_seed};
 
 const SEED_LABEL: u64 = u64::from_le_bytes(*b"limitsim");
 
-const SIMULATIONS: [(&str, super::Simulate); 9] = [
+const SIMULATIONS: [(&str, super::Simulate); 10] = [
     ("round trips", latencies::simulate_round_trips),
     ("a stripe's outage", latencies::simulate_stripe_outage),
     ("the admission queue", server_flow::simulate_admission),
@@ -23,6 +24,7 @@ const SIMULATIONS: [(&str, super::Simulate); 9] = [
     ("a client's backlog", client_flow::simulate_backlog),
     ("unused ids", leaks::simulate_unused_ids),
     ("silent clients", leaks::simulate_silent_clients),
+    ("fair shares", fairness::simulate_shares),
 ];
 
 pub fn find_violation(seed: u64) -> Option<Violation> {

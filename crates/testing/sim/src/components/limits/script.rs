@@ -49,12 +49,23 @@ pub struct Script {
 
 impl Script {
     pub fn start_cluster(topology: Topology, random: &mut Random) -> Result<Self> {
+        Self::start_slow_cluster(topology, None, random)
+    }
+
+    /// With `cpu_slowdown`, work takes simulated time.
+    pub fn start_slow_cluster(
+        topology: Topology,
+        cpu_slowdown: Option<u32>,
+        random: &mut Random,
+    ) -> Result<Self> {
+        let cpu = cpu_slowdown.map_or(String::new(), |factor| format!("cpu.slowdown = {factor}"));
         let Topology { shard_count, replica_count, round_trip, is_relayed } = topology;
         let latency_ms = round_trip.as_secs_f64() * 1e3 / 2.0;
         let max_direct_shards = if is_relayed { 1 } else { shard_count };
         let text = format!(
             "cluster = {{ shards = {shard_count}, replicas = {replica_count} }}
             namespace.files = 0
+            {cpu}
             disk.flush_latency_ms = {{ median = 0.1, p99 = 0.1 }}
             network.latency_ms = {{ median = {latency_ms}, p99 = {latency_ms} }}
             network.max_direct_shards = {max_direct_shards}"

@@ -105,11 +105,16 @@ fn run_with_limits(
     random: &mut Random,
     simulate: impl FnOnce(&mut Script) -> Result<()>,
 ) -> Result<()> {
+    shrink_limits(limits, || simulate(&mut Script::start_cluster(Topology::ONE_SERVER, random)?))
+}
+
+pub fn shrink_limits(
+    limits: &[(LimitName, u64)],
+    simulate: impl FnOnce() -> Result<()>,
+) -> Result<()> {
     let to_nonzero = |value| NonZeroU16::new(value as u16).expect("a limit is positive");
     let limits = limits.iter().map(|&(name, value)| (name, to_nonzero(value))).collect();
-    LimitName::shrink_during(&limits, || {
-        simulate(&mut Script::start_cluster(Topology::ONE_SERVER, random)?)
-    })
+    LimitName::shrink_during(&limits, simulate)
 }
 
 /// Acknowledges all earlier bursts, and returns the number of replies. Every other request must be
@@ -117,6 +122,7 @@ fn run_with_limits(
 fn send_burst(script: &mut Script, operation: &Operation, sequences: Range<u64>) -> Result<u64> {
     let requests = Vec::from_iter(sequences.clone().map(|sequence| Request {
         id: RequestId { client: UNTHROTTLED_CLIENT, sequence: Sequence(sequence) },
+        job: Default::default(),
         acknowledged_below: Sequence(sequences.start),
         selective_acknowledgement: None,
         after: None,
