@@ -140,12 +140,16 @@ impl LeaseTable {
         Some(Recall { previous: holder.acknowledged, stamp: holder.stamp, objects })
     }
 
-    /// Whether a client may still answer a read of `object` from its cache.
-    pub fn is_blocking(&self, object: Object) -> bool {
-        (self.is_era_new && self.grace_ticks > 0)
-            || self
-                .iterate_holders()
-                .any(|holder| holder.remaining_ticks > 0 && holder.may_hold(object))
+    /// Whether a client may still answer a read of `object` from its cache. The first
+    /// `suspended_count` clients have suspended their present leases on it.
+    pub fn is_blocking(&self, object: Object, suspended_count: usize) -> bool {
+        let is_blocker = |(client, holder): (usize, &Option<Holder>)| {
+            holder.is_some_and(|holder| {
+                let objects = if client < suspended_count { 0 } else { holder.objects };
+                holder.remaining_ticks > 0 && Holder { objects, ..holder }.may_hold(object)
+            })
+        };
+        (self.is_era_new && self.grace_ticks > 0) || self.holders.iter().enumerate().any(is_blocker)
     }
 
     pub fn needs_marker(&self, variant: Variant, object: Object) -> bool {

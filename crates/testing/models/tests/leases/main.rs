@@ -80,8 +80,26 @@ const OPENS: Bounds = Bounds {
     budget: Budget { failovers: 1, ..NO_FAULTS },
     ..ONE_OBJECT
 };
-const ALL_BOUNDS: [Bounds; 8] =
-    [FAILOVERS, ERA, CLOCKS, TWO_CLIENTS, TWO_OBJECTS, FREQUENT_CHANGES, PROVISIONAL, OPENS];
+const OWN_CHANGES: Bounds = Bounds {
+    reads: &[LOOKUP],
+    changes: &[Change::OwnLocal, Change::OwnPrepared, Change::Local(DIRECTORY)],
+    budget: Budget { reads: 1, changes: 2, failovers: 1, ..NO_FAULTS },
+    ..ONE_OBJECT
+};
+const OWN_CHANGE_OF_SHARED_OBJECT: Bounds =
+    Bounds { client_count: 2, reads: &[LOOKUP], changes: &[Change::OwnLocal], ..ONE_OBJECT };
+const ALL_BOUNDS: [Bounds; 10] = [
+    FAILOVERS,
+    ERA,
+    CLOCKS,
+    TWO_CLIENTS,
+    TWO_OBJECTS,
+    FREQUENT_CHANGES,
+    PROVISIONAL,
+    OPENS,
+    OWN_CHANGES,
+    OWN_CHANGE_OF_SHARED_OBJECT,
+];
 
 fn is_fresh(shard: &Shard, state: &State) -> bool {
     state.clients.iter().all(|client| {
@@ -97,10 +115,13 @@ fn is_fresh(shard: &Shard, state: &State) -> bool {
 }
 
 /// Returns the object and the age of a change that the leases keep from executing.
-fn find_blocked_change(state: &State) -> Option<(usize, u8)> {
+fn find_blocked_change(shard: &Shard, state: &State) -> Option<(usize, u8)> {
     let waiting = state.waiting_change?;
     let object = waiting.change.get_object();
-    state.table.is_blocking(object).then_some((object, waiting.age_ticks))
+    state
+        .table
+        .is_blocking(object, shard.count_suspended_clients(waiting.change))
+        .then_some((object, waiting.age_ticks))
 }
 
 impl Model for Shard {
@@ -129,15 +150,16 @@ impl Model for Shard {
                     || state.stores.iter().all(|store| store.has_file())
             }),
             Property::always(BOUNDED_WAIT, |shard: &Shard, state: &State| {
-                find_blocked_change(state).is_none_or(|(_, age)| age < shard.get_leader_ticks())
+                find_blocked_change(shard, state)
+                    .is_none_or(|(_, age)| age < shard.get_leader_ticks())
             }),
-            Property::always(UNLEASED_WAIT, |_, state: &State| {
-                find_blocked_change(state).is_none_or(|(object, _)| {
+            Property::always(UNLEASED_WAIT, |shard: &Shard, state: &State| {
+                find_blocked_change(shard, state).is_none_or(|(object, _)| {
                     state.table.is_era_new || state.leased_objects & to_set(object) != 0
                 })
             }),
-            Property::always(BACKOFF_WAIT, |_, state: &State| {
-                let objects = find_blocked_change(state).zip(state.backoff);
+            Property::always(BACKOFF_WAIT, |shard: &Shard, state: &State| {
+                let objects = find_blocked_change(shard, state).zip(state.backoff);
                 objects.is_none_or(|(blocked, backoff)| blocked.0 != backoff.0)
             }),
         ];
@@ -155,14 +177,21 @@ impl Model for Shard {
                 })
             }
         });
+        if self.bounds.changes == OWN_CHANGES.changes {
+            let name = "a holder has the result of its change cached without a read";
+            properties.push(Property::sometimes(name, |shard: &Shard, state: &State| {
+                state.budget.reads == shard.bounds.budget.reads
+                    && state.clients[0].read_cache(shard.variant)[DIRECTORY] == Some(2)
+            }));
+        }
         if self.bounds.budget.failovers > 0 {
             let name = "a new leader may change a marked object before a lease has passed";
-            properties.push(Property::sometimes(name, |_, state: &State| {
+            properties.push(Property::sometimes(name, |shard: &Shard, state: &State| {
                 state.table.grace_ticks > 0
                     && state.table.iterate_holders().any(|holder| holder.stamp.number == 0)
                     && state.stores[0].markers != 0
                     && state.waiting_change.is_some()
-                    && find_blocked_change(state).is_none()
+                    && find_blocked_change(shard, state).is_none()
             }));
         }
         properties
@@ -208,6 +237,12 @@ fn each_condition_is_necessary() {
         (ClosedConnectionEndsLeases, ONE_OBJECT, FRESHNESS),
         (PrepareIgnoresLeases, TWO_OBJECTS, FRESHNESS),
         (CacheHidesProvisionalMutation, PROVISIONAL, FRESHNESS),
+        (SuspendedObjectRead, OWN_CHANGES, FRESHNESS),
+        (GrantAcceptedDuringSuspension, OWN_CHANGES, FRESHNESS),
+        (GrantFromBeforeResultAccepted, OWN_CHANGES, FRESHNESS),
+        (SuspensionEndsWithoutGrant, OWN_CHANGES, FRESHNESS),
+        (OverlappingChangesKeepLease, OWN_CHANGES, FRESHNESS),
+        (OwnChangeSparesOtherHolders, OWN_CHANGE_OF_SHARED_OBJECT, FRESHNESS),
         (DurationCountsFromReply, ONE_OBJECT, FRESHNESS),
         (ClientClockStopsInPause, CLOCKS, FRESHNESS),
         (NoMarginForDrift, CLOCKS, FRESHNESS),

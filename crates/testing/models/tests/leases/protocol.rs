@@ -35,6 +35,16 @@ pub struct Grant {
     pub stamp: Stamp,
     /// The version of each object that the client may cache.
     pub versions: [Option<u8>; OBJECT_COUNT],
+    /// Present in the grant for the holder's own change, which has only the changed part of the directory.
+    pub delta: Option<Delta>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Delta {
+    /// Names the change.
+    pub change_number: u8,
+    /// The version of the directory before it.
+    pub base_version: u8,
 }
 
 /// Names every object that was recalled after `previous`, up to `stamp`.
@@ -110,6 +120,16 @@ pub enum Variant {
     PrepareIgnoresLeases,
     /// A session reads the cache while a provisional mutation of its own is not known to be saved.
     CacheHidesProvisionalMutation,
+
+    SuspendedObjectRead,
+    /// A suspended object takes its value from the grant for a read.
+    GrantAcceptedDuringSuspension,
+    /// So does an object whose suspension has ended, from a read that was sent before that end.
+    GrantFromBeforeResultAccepted,
+    /// A suspended object stays cached although the grant for its change has not arrived.
+    SuspensionEndsWithoutGrant,
+    OverlappingChangesKeepLease,
+    OwnChangeSparesOtherHolders,
 
     DurationCountsFromReply,
     ClientClockStopsInPause,

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use crate::client::{Client, Descriptor, LEASE_TICKS};
 use crate::leader::LeaseTable;
 use crate::protocol::{
-    CLIENT_COUNT, DIRECTORY, EXISTENCE, FILE, Grant, HolderRecord, Object, ObjectSet, Recall,
-    Stamp, Store, Variant, iterate_objects, to_set,
+    CLIENT_COUNT, DIRECTORY, Delta, EXISTENCE, FILE, Grant, HolderRecord, Object, ObjectSet,
+    Recall, Stamp, Store, Variant, iterate_objects, to_set,
 };
 
 /// For how long an object gets no lease after a change that had to recall one.
@@ -20,12 +20,21 @@ pub enum Change {
     Provisional(Object),
     /// A transaction that another shard decides, such as a rename or a link.
     Prepared(Object),
+    /// Like `Local` and `Prepared`, from the first client, which has suspended the directory.
+    OwnLocal,
+    OwnPrepared,
 }
 
 impl Change {
     pub fn get_object(self) -> Object {
-        let (Self::Local(object) | Self::Provisional(object) | Self::Prepared(object)) = self;
-        object
+        match self {
+            Self::Local(object) | Self::Provisional(object) | Self::Prepared(object) => object,
+            Self::OwnLocal | Self::OwnPrepared => DIRECTORY,
+        }
+    }
+
+    pub fn is_own(self) -> bool {
+        matches!(self, Self::OwnLocal | Self::OwnPrepared)
     }
 }
 
@@ -60,6 +69,12 @@ pub enum ReadStage {
     Sent(ObjectSet),
     /// The reply waits at the gate for this many entries, and is in the network at 0.
     Answered(Grant, usize),
+    /// An own change that has not executed.
+    Changing,
+    /// The result of the own change with this number. It waits like `Answered`.
+    Changed(u8, usize),
+    /// The result of an own transaction, which follows its decision.
+    Prepared,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,6 +83,8 @@ pub struct Read {
     stage: ReadStage,
     /// What is left of a lease that began when the client sent the read.
     remaining_ticks: u8,
+    /// Whether the client has since got the result of an own change.
+    precedes_result: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -98,7 +115,7 @@ pub struct State {
     /// These messages stay deliverable, which covers their loss, repetition and reordering.
     recalls: BTreeSet<(usize, Recall)>,
     acknowledgements: BTreeSet<(usize, Stamp)>,
-    budget: Budget,
+    pub budget: Budget,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -107,6 +124,7 @@ pub enum Action {
     ExecuteRead(Read),
     ExecuteReadOnDeposedLeader(Read),
     DeliverGrant(Read),
+    DeliverResult(Read),
     DeliverRecall(usize, Recall),
     DeliverAcknowledgement(usize, Stamp),
     BeginChange(Change),
@@ -165,6 +183,15 @@ impl State {
         last.map_or(0, |index| index + 1)
     }
 
+    fn send_request(&mut self, client: usize, stage: ReadStage) {
+        self.reads.insert(Read {
+            client,
+            stage,
+            remaining_ticks: LEASE_TICKS,
+            precedes_result: false,
+        });
+    }
+
     fn update_reads(&mut self, update: impl FnMut(Read) -> Option<Read>) {
         self.reads = std::mem::take(&mut self.reads).into_iter().filter_map(update).collect();
     }
@@ -210,6 +237,7 @@ impl Shard {
                 ExecuteRead(read),
                 ExecuteReadOnDeposedLeader(read),
                 DeliverGrant(read),
+                DeliverResult(read),
             ]);
         }
         actions.extend(state.recalls.iter().map(|&(client, recall)| DeliverRecall(client, recall)));
@@ -230,14 +258,13 @@ impl Shard {
         match action {
             Action::SendRead(client, objects) => {
                 spend_budget(&mut state.budget.reads)?;
-                let stage = ReadStage::Sent(objects);
-                state.reads.insert(Read { client, stage, remaining_ticks: LEASE_TICKS });
+                state.send_request(client, ReadStage::Sent(objects));
             }
-            Action::ExecuteRead(read) => self.execute_read(state, read)?,
+            Action::ExecuteRead(read) => self.execute_read(state, read, None)?,
             Action::ExecuteReadOnDeposedLeader(read) => {
                 let (table, store) = state.deposed_leader?;
                 let mut deposed = State { table, stores: vec![store], ..state.clone() };
-                self.execute_read(&mut deposed, read)?;
+                self.execute_read(&mut deposed, read, None)?;
                 // It can save no entry.
                 require(deposed.stores.len() == 1)?;
                 state.reads = deposed.reads;
@@ -245,23 +272,23 @@ impl Shard {
             Action::DeliverGrant(read) => {
                 let ReadStage::Answered(grant, 0) = read.stage else { return None };
                 state.reads.remove(&read);
-                state.clients[read.client].handle_grant(self.variant, grant, read.remaining_ticks);
+                state.clients[read.client].handle_grant(
+                    self.variant,
+                    grant,
+                    read.remaining_ticks,
+                    read.precedes_result,
+                );
             }
+            Action::DeliverResult(read) => self.deliver_result(state, read)?,
             Action::DeliverRecall(client, recall) => {
                 state.clients[client].handle_recall(self.variant, recall);
             }
             Action::DeliverAcknowledgement(client, stamp) => {
                 state.table.holders[client].as_mut()?.handle_acknowledgement(self.variant, stamp);
             }
-            Action::BeginChange(change) => {
-                spend_budget(&mut state.budget.changes)?;
-                let waiting = WaitingChange { change, age_ticks: 0, has_recalled: false };
-                require(state.waiting_change.replace(waiting).is_none())?;
-                require(state.stores.iter().all(|store| store.prepared.is_none()))?;
-                self.run_change(state)?;
-            }
+            Action::BeginChange(change) => self.begin_change(state, change)?,
             Action::RunChange => self.run_change(state)?,
-            Action::Decide => state.is_decided = state.stores[0].prepared.map(|_| true)?,
+            Action::Decide => self.decide_transaction(state)?,
             Action::Resolve => self.resolve_transaction(state)?,
             Action::Recall(client, object) => {
                 let recall = state.table.recall_lease(self.variant, client, object)?;
@@ -315,7 +342,7 @@ impl Shard {
     }
 
     /// The current leader's read round is confirmed at once, because the network can delay the reply.
-    fn execute_read(&self, state: &mut State, read: Read) -> Option<()> {
+    fn execute_read(&self, state: &mut State, read: Read, delta: Option<Delta>) -> Option<()> {
         let (ReadStage::Sent(objects), variant) = (read.stage, self.variant) else { return None };
         let executed = state.get_executed();
         let is_leasable = |&object: &Object| {
@@ -366,16 +393,79 @@ impl Shard {
         ];
         let dependencies = dependencies.into_iter().filter(|dependency| dependency.0 != variant);
         let entry_count = dependencies.map(|dependency| dependency.1).max()?;
-        let grant = Grant { stamp, versions: read_versions(&executed) };
+        let grant = Grant { stamp, versions: read_versions(&executed), delta };
         state.reads.remove(&read);
         state.reads.insert(Read { stage: ReadStage::Answered(grant, entry_count), ..read });
         Some(())
     }
 
-    /// Recalls the leases on `object`, and returns whether there was one.
-    fn recall_leases(&self, state: &mut State, object: Object) -> bool {
+    /// The leader takes the first so many clients to have suspended the object of `change`.
+    pub fn count_suspended_clients(&self, change: Change) -> usize {
+        match self.variant {
+            _ if !change.is_own() => 0,
+            Variant::OwnChangeSparesOtherHolders => CLIENT_COUNT,
+            _ => 1,
+        }
+    }
+
+    fn begin_change(&self, state: &mut State, change: Change) -> Option<()> {
+        spend_budget(&mut state.budget.changes)?;
+        let waiting = WaitingChange { change, age_ticks: 0, has_recalled: false };
+        require(state.waiting_change.replace(waiting).is_none())?;
+        require(state.stores.iter().all(|store| store.prepared.is_none()))?;
+        if change.is_own() {
+            let change_number = self.get_next_version(state);
+            state.clients[0].suspend_directory(self.variant, change_number);
+            state.send_request(0, ReadStage::Changing);
+        }
+        self.run_change(state)
+    }
+
+    /// Sends the result of an own change that has just executed, and beside it a grant if it may.
+    fn answer_own_change(&self, state: &mut State, change: Change, delta: Delta) {
+        let request = *state.reads.iter().find(|read| read.stage == ReadStage::Changing).unwrap();
+        state.reads.remove(&request);
+        let stage = match change {
+            Change::OwnPrepared => ReadStage::Prepared,
+            _ => ReadStage::Changed(delta.change_number, state.stores.len() - 1),
+        };
+        state.reads.insert(Read { client: 0, stage, remaining_ticks: 0, precedes_result: false });
+        if change == Change::OwnLocal {
+            if let Some(holder) = &mut state.table.holders[0] {
+                holder.objects &= !to_set(DIRECTORY);
+            }
+            let read = Read { stage: ReadStage::Sent(to_set(DIRECTORY)), ..request };
+            _ = self.execute_read(state, read, Some(delta));
+        }
+    }
+
+    fn decide_transaction(&self, state: &mut State) -> Option<()> {
+        state.is_decided = state.stores[0].prepared.map(|_| true)?;
+        let change_number = self.get_next_version(state);
+        state.update_reads(|read| match read.stage {
+            ReadStage::Prepared => {
+                Some(Read { stage: ReadStage::Changed(change_number, 0), ..read })
+            }
+            _ => Some(read),
+        });
+        Some(())
+    }
+
+    fn deliver_result(&self, state: &mut State, result: Read) -> Option<()> {
+        require(matches!(result.stage, ReadStage::Changed(_, 0)))?;
+        state.reads.remove(&result);
+        state.clients[0].resume_directory(self.variant);
+        state.update_reads(|read| {
+            let may_get_grant = !matches!(read.stage, ReadStage::Changed(..) | ReadStage::Prepared);
+            Some(Read { precedes_result: read.client == 0 && may_get_grant, ..read })
+        });
+        Some(())
+    }
+
+    /// Recalls the leases on `object` from `first_client` on, and returns whether there was one.
+    fn recall_leases(&self, state: &mut State, object: Object, first_client: usize) -> bool {
         let recall_count = state.recalls.len();
-        for client in 0..CLIENT_COUNT {
+        for client in first_client..CLIENT_COUNT {
             let recall = state.table.recall_lease(self.variant, client, object);
             state.recalls.extend(recall.map(|recall| (client, recall)));
         }
@@ -386,10 +476,12 @@ impl Shard {
         let (mut waiting, executed) = (state.waiting_change.take()?, state.get_executed());
         let object = waiting.change.get_object();
         require(executed.prepared.is_none() && (object != EXISTENCE || executed.is_linked()))?;
-        let is_prepare = waiting.change == Change::Prepared(object);
+        let is_prepare = matches!(waiting.change, Change::Prepared(_) | Change::OwnPrepared);
+        let suspended_count = self.count_suspended_clients(waiting.change);
         if !is_prepare || self.variant != Variant::PrepareIgnoresLeases {
-            waiting.has_recalled |= self.recall_leases(state, object) && self.bounds.has_backoff;
-            if state.table.is_blocking(object) {
+            waiting.has_recalled |=
+                self.recall_leases(state, object, suspended_count) && self.bounds.has_backoff;
+            if state.table.is_blocking(object, suspended_count) {
                 state.waiting_change = Some(waiting);
                 return Some(());
             }
@@ -408,6 +500,9 @@ impl Shard {
         });
         if waiting.change == Change::Provisional(object) {
             state.clients[0].provisional_version = Some(version);
+        } else if waiting.change.is_own() {
+            let delta = Delta { change_number: version, base_version: executed.versions[object] };
+            self.answer_own_change(state, waiting.change, delta);
         }
         Some(())
     }
@@ -422,8 +517,8 @@ impl Shard {
             state.is_decided && state.stores.iter().all(|store| store.prepared.is_some())
         })?;
         if self.variant == Variant::PrepareIgnoresLeases {
-            self.recall_leases(state, object);
-            if state.table.is_blocking(object) {
+            self.recall_leases(state, object, 0);
+            if state.table.is_blocking(object, 0) {
                 return Some(());
             }
         }
@@ -512,7 +607,12 @@ impl Shard {
         state.waiting_change =
             state.waiting_change.map(|waiting| WaitingChange { age_ticks: 0, ..waiting });
         state.update_reads(|read| {
-            (!matches!(read.stage, ReadStage::Answered(_, 1..))).then_some(read)
+            let is_lost = match read.stage {
+                ReadStage::Answered(_, count) | ReadStage::Changed(_, count) => count > 0,
+                ReadStage::Prepared => store.prepared.is_none(),
+                ReadStage::Sent(_) | ReadStage::Changing => false,
+            };
+            (!is_lost).then_some(read)
         });
         // The announcement of a term recalls every lease of the earlier ones.
         let stamp = Stamp { term, number: 0 };
@@ -549,7 +649,10 @@ fn save_entry(state: &mut State) -> Option<()> {
         ReadStage::Answered(grant, count) => {
             Some(Read { stage: ReadStage::Answered(grant, count.saturating_sub(1)), ..read })
         }
-        ReadStage::Sent(_) => Some(read),
+        ReadStage::Changed(number, count) => {
+            Some(Read { stage: ReadStage::Changed(number, count.saturating_sub(1)), ..read })
+        }
+        ReadStage::Sent(_) | ReadStage::Changing | ReadStage::Prepared => Some(read),
     });
     Some(())
 }
