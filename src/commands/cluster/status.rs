@@ -224,6 +224,12 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
     let lock_waits = lock_waits
         .map(|wait| format!("{} waits for {} on {}", wait.waiter, wait.blocker, wait.object));
     append_truncated(&mut details, lock_waits);
+    let flushline_protocol::LeaseCounts { holder_count, waiter_count, .. } = replica.leases;
+    if waiter_count > 0 {
+        details.push(format!(
+            "{waiter_count} changes wait for recalls; {holder_count} clients hold leases"
+        ));
+    }
     append_truncated(&mut details, replica.bad_links.iter().map(format_bad_link));
     details
 }

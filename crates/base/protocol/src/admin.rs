@@ -289,6 +289,7 @@ pub struct ReplicaStatus {
     /// How often this process has reached each crash point.
     pub crash_point_counts: Vec<(CrashPoint, u64)>,
     pub bad_links: Vec<BadLink>,
+    pub leases: crate::LeaseCounts,
 }
 
 impl std::fmt::Display for ReplicaStatus {

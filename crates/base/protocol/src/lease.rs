@@ -151,6 +151,18 @@ pub struct LeaseRecall {
     pub objects: Vec<LeaseObject>,
 }
 
+/// The state of a leader's lease table, for its status.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseCounts {
+    /// The holders whose leases have not expired.
+    pub holder_count: u64,
+    pub object_count: u64,
+    /// The changes that wait for a holder.
+    pub waiter_count: u64,
+    /// The leases that this leader has recalled.
+    pub recall_count: u64,
+}
+
 /// The value of one or more leased objects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LeaseRecord {

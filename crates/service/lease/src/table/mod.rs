@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{
-    ClientId, ConnectionId, HolderId, LEADER_LEASE_DURATION, LeaseAction, LeaseObject,
+    ClientId, ConnectionId, HolderId, LEADER_LEASE_DURATION, LeaseAction, LeaseCounts, LeaseObject,
     LeaseRequest, LeaseStamp, Lsn, SESSION_TIMEOUT, Term, Timestamp,
 };
 use rustc_hash::FxHashMap;
@@ -85,17 +85,19 @@ impl LeaseTable {
         !self.holders.is_empty() || !self.is_loaded || self.is_era_new || !self.waits.is_empty()
     }
 
-    pub fn count_live_holders(&self) -> usize {
-        self.holders.values().filter(|holder| self.now < holder.expiry).count()
+    /// The table does not know the `waiter_count`.
+    pub fn get_counts(&self) -> LeaseCounts {
+        let live_holders = self.holders.values().filter(|holder| self.now < holder.expiry);
+        LeaseCounts {
+            holder_count: live_holders.count() as u64,
+            object_count: self.index.object_count() as u64,
+            waiter_count: 0,
+            recall_count: self.recall_count,
+        }
     }
 
-    pub fn object_count(&self) -> usize {
-        self.index.object_count()
-    }
-
-    /// How many leases were recalled in this term.
-    pub fn recall_count(&self) -> u64 {
-        self.recall_count
+    pub fn iter_wait_keys(&self) -> impl Iterator<Item = WaitKey> {
+        self.waits.keys().copied()
     }
 
     /// Takes the acknowledgement or the return of `request`, and creates its holder if it asks for a grant.

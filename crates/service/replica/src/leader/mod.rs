@@ -538,6 +538,10 @@ impl Leader {
         status.decision_count = self.transactions.decided.len() as u64;
         status.session_count = self.state.sessions.cached_count() as u64;
         status.subscription_count = self.state.watches.subscription_count() as u64;
+        status.leases = self.state.leases.get_counts();
+        let lease_waits = self.state.leases.iter_wait_keys().map(Wait::Lease);
+        status.leases.waiter_count =
+            lease_waits.flat_map(|wait| self.scheduler.iter_waiters(wait)).count() as u64;
         status.rollback = self.state.rollback_detector.saved_rollback;
         status.awaited_shards = self.state.rollback_detector.iter_awaited_shards().collect();
         status.is_serving &= self.state.rollback_detector.find_rollback().is_none();

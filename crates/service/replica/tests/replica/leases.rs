@@ -187,6 +187,9 @@ fn a_change_waits_for_every_holder_and_then_its_objects_get_no_lease() {
     let mut fixture = Fixture::start(1);
     let stamps = [1, 2].map(|holder| fixture.acquire_root(holder).stamp);
     assert_eq!(fixture.call(build_create(ROOT, "new", 101)), []);
+    let expected =
+        LeaseCounts { holder_count: 2, object_count: 5, waiter_count: 1, recall_count: 2 };
+    assert_eq!(fixture.cluster.get_status(0).leases, expected);
     let recall = fixture.find_recall(1).unwrap();
     assert_eq!((recall.previous, &recall.objects[..]), (stamps[0], &[Contents(ROOT)][..]));
     // An earlier stamp acknowledges nothing, and renews nothing.

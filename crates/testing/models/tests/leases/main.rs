@@ -86,8 +86,13 @@ const OWN_CHANGES: Bounds = Bounds {
     budget: Budget { reads: 1, changes: 2, failovers: 1, ..NO_FAULTS },
     ..ONE_OBJECT
 };
-const OWN_CHANGE_OF_SHARED_OBJECT: Bounds =
-    Bounds { client_count: 2, reads: &[LOOKUP], changes: &[Change::OwnLocal], ..ONE_OBJECT };
+const OWN_CHANGE_OF_SHARED_OBJECT: Bounds = Bounds {
+    client_count: 2,
+    reads: &[LOOKUP],
+    changes: &[Change::OwnLocal],
+    budget: Budget { reads: 1, ..NO_FAULTS },
+    ..ONE_OBJECT
+};
 const ALL_BOUNDS: [Bounds; 10] = [
     FAILOVERS,
     ERA,
