@@ -7,6 +7,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +31,7 @@ use crate::convert::{
 use crate::internal::aliases::PROBE_FILE;
 use crate::internal::move_locks::HeldLock;
 use crate::operations::open::to_access_mask;
+use crate::receivers::Receivers;
 use crate::requests::Target;
 use crate::state::{MountState, ignore_missing};
 
@@ -42,6 +44,7 @@ const ESTIMATED_BYTES_PER_INODE: u64 = 128;
 
 pub struct Filesystem {
     pub(crate) state: MountState,
+    pub(crate) receivers: Arc<Receivers>,
     options: MountOptions,
     /// Sends replies under load, and runs the timers.
     runtime: Runtime,
@@ -60,7 +63,7 @@ impl Filesystem {
             .build()?;
         let state = MountState::new(client, mountpoint, options, runtime.handle().clone());
         runtime.spawn(state.clone().keep_files_open());
-        Ok(Self { state, options, runtime })
+        Ok(Self { state, receivers: Arc::default(), options, runtime })
     }
 
     fn get_client(&self, request: &Request) -> Result<Client, Error> {
@@ -184,12 +187,14 @@ impl fuser::Filesystem for Filesystem {
             reply,
             async move { state.lookup_entry(caller, location?).await },
         );
+        self.receivers.wait_for_turn();
     }
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let (state, thread) = (self.state.clone(), request.into());
         let operation = async move { state.get_attributes(thread, node).await };
         self.spawn_attributes(request, reply, operation);
+        self.receivers.wait_for_turn();
     }
 
     fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
@@ -244,6 +249,7 @@ impl fuser::Filesystem for Filesystem {
         self.state.spawn_request(request, Target::Inode, reply, operation, |reply, target| {
             reply.data(&target)
         });
+        self.receivers.wait_for_turn();
     }
 
     fn mknod(
@@ -415,6 +421,7 @@ impl fuser::Filesystem for Filesystem {
             state.add_to_writer_count(node, flags, 1);
             reply.opened(handle, OPEN_FLAGS);
         });
+        self.receivers.wait_for_turn();
     }
 
     /// Every file is one hole.
@@ -513,6 +520,7 @@ impl fuser::Filesystem for Filesystem {
         // The kernel ignores the result, so the close continues in the background.
         drop(self.state.remove_handle(handle));
         reply.ok();
+        self.receivers.wait_for_turn();
     }
 
     /// Every mutation was saved before it returned.
@@ -531,6 +539,7 @@ impl fuser::Filesystem for Filesystem {
         self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
             reply.opened(handle, FopenFlags::empty());
         });
+        self.receivers.wait_for_turn();
     }
 
     fn readdir(
@@ -553,6 +562,7 @@ impl fuser::Filesystem for Filesystem {
                 reply.ok();
             },
         );
+        self.receivers.wait_for_turn();
     }
 
     fn releasedir(
@@ -638,6 +648,7 @@ impl fuser::Filesystem for Filesystem {
             }
         };
         self.spawn_xattr(request, reply, capacity, operation);
+        self.receivers.wait_for_turn();
     }
 
     fn listxattr(&self, request: &Request, node: INodeNo, capacity: u32, reply: ReplyXattr) {
@@ -653,6 +664,7 @@ impl fuser::Filesystem for Filesystem {
             }
             Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
         });
+        self.receivers.wait_for_turn();
     }
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {

@@ -1,7 +1,8 @@
 //! The namespace as a FUSE filesystem.
 //!
-//! A few threads read requests from the kernel and start a task for each. A task continues and
-//! replies on the client's I/O thread, so a request that waits for a failover holds no thread.
+//! A few threads read requests from the kernel and start a task for each. A task that the lease cache
+//! answers replies on that thread. Any other continues on the client's I/O thread, so a request that
+//! waits for a failover holds no thread.
 
 mod callers;
 mod convert;
@@ -10,6 +11,7 @@ mod internal;
 mod kernel;
 mod mountpoint;
 mod operations;
+mod receivers;
 mod requests;
 mod state;
 
@@ -64,7 +66,9 @@ pub fn mount_namespace(
     let mountpoint = mountpoint.canonicalize()?;
     let filesystem = Filesystem::new(client, &mountpoint, options, thread_count)?;
     let state = filesystem.state.clone();
+    let receivers = filesystem.receivers.clone();
     let session = Session::new(filesystem, &mountpoint, &config)?;
+    receivers.attach_device(session.as_fd().try_clone_to_owned()?);
     state.attach_session(
         session.notifier(),
         Mountpoint::read_current(mountpoint)?,
