@@ -4,6 +4,8 @@
 mod common;
 #[path = "mount/deleted_inodes.rs"]
 mod deleted_inodes;
+#[path = "mount/leases.rs"]
+mod leases;
 #[path = "mount/model.rs"]
 mod model;
 #[path = "mount/moved_directories.rs"]
@@ -24,7 +26,7 @@ mod two_mounts;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use common::{TestCluster, report_skipped_test, run_command, send_signal, wait_until};
@@ -61,16 +63,21 @@ impl Mounts {
         let (directory, cluster) = (TempDir::new().unwrap(), TestCluster::start(cluster_options));
         fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
         let mut mounts = Self { processes: Vec::new(), directory, cluster };
-        for mountpoint in ["a", "b"].map(|name| mounts.path().join(name)) {
-            fs::create_dir(&mountpoint).unwrap();
-            let mut command = mounts.cluster.build_command(&format!("mount {mount_options}"));
-            mounts.processes.push(command.arg(&mountpoint).spawn().unwrap());
-            let get_device = |path: &Path| path.metadata().unwrap().dev();
-            wait_until("the mount is ready", || {
-                get_device(&mountpoint) != get_device(mounts.path())
-            });
+        for name in ["a", "b"] {
+            mounts.add_mount(name, mount_options);
         }
         Some(mounts)
+    }
+
+    /// Returns the mountpoint.
+    fn add_mount(&mut self, name: &str, options: &str) -> PathBuf {
+        let mountpoint = self.path().join(name);
+        fs::create_dir(&mountpoint).unwrap();
+        let mut command = self.cluster.build_command(&format!("mount {options}"));
+        self.processes.push(command.arg(&mountpoint).spawn().unwrap());
+        let get_device = |path: &Path| path.metadata().unwrap().dev();
+        wait_until("the mount is ready", || get_device(&mountpoint) != get_device(self.path()));
+        mountpoint
     }
 
     fn path(&self) -> &Path {
@@ -275,7 +282,8 @@ fn stat_waits_for_a_directory_whose_attributes_are_in_doubt() {
 
 #[test]
 fn create_and_its_open_wait_for_the_same_flush() {
-    let Some(mounts) = Mounts::start("--shards 1 --replicas 1 --disk simulated", &[]) else {
+    let cluster_options = "--shards 1 --replicas 1 --disk simulated";
+    let Some(mounts) = Mounts::start_with_options(cluster_options, "--no-leases", &[]) else {
         return;
     };
     // Afterwards both mounts have their ids, and no close is pending.

@@ -33,7 +33,9 @@ impl Mounts {
 /// Each of a component's two round trips has two concurrent reads.
 #[test]
 fn path_walk_takes_four_reads_per_component() {
-    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    let Some(mounts) = Mounts::start_with_options(CLUSTER_OPTIONS, "--no-leases", &[]) else {
+        return;
+    };
     let directory = ["d"; 11].join("/");
     mounts.cluster.run(&format!("fs mkdir -p {directory}"));
     mounts.cluster.run(&format!("fs create {directory}/f"));

@@ -41,20 +41,25 @@ pub struct Watcher {
 impl Client {
     /// `access` is a mask of 4 (read), 2 (write) and 1 (execute).
     pub async fn open(&self, inode: InodeId, access: u8) -> Result<Mutation<OpenFile>> {
-        let (client, open) =
-            (self.with_call_scope(), self.build_call(Operation::Open { inode, access }));
-        let mut result = client.read_cache(&open);
+        let client = self.with_call_scope();
+        let mut result = client.open_cached_file(inode, access);
         // A read is cheaper than the two mutations of a handle.
         if result.is_none() && self.can_lease_existence(inode) {
             client.submit_call(self.build_call(Operation::GetPermissions { inode })).await?;
-            result = self.read_cache(&open);
+            result = self.open_cached_file(inode, access);
         }
-        if let Some(result) = result {
-            result?;
+        match result {
+            Some(result) => result,
+            None => client.open_with_handle(inode, access).await,
+        }
+    }
+
+    fn open_cached_file(&self, inode: InodeId, access: u8) -> Option<Result<Mutation<OpenFile>>> {
+        let result = self.read_cache(&self.build_call(Operation::Open { inode, access }))?;
+        Some(result.map_err(Error::from).map(|_| {
             let file = OpenFile { client: Some(self.leave_scope()), inode, handle: None };
-            return Ok(Mutation { value: file, is_saved: true });
-        }
-        client.open_with_handle(inode, access).await
+            Mutation { value: file, is_saved: true }
+        }))
     }
 
     async fn open_with_handle(&self, inode: InodeId, access: u8) -> Result<Mutation<OpenFile>> {
@@ -91,7 +96,10 @@ impl Client {
         let client = self.clone();
         spawn_inline(async move {
             let shard = parent.find_stripe(&name).shard();
-            let known_id = client.call_io_thread(|sender| Command::TakeId(shard, sender)).await?;
+            let known_id = match client.leases_new_files() {
+                true => None,
+                false => client.call_io_thread(|sender| Command::TakeId(shard, sender)).await?,
+            };
             let create = build_create(parent, name, known_id.unwrap_or(AUTOMATIC_ID), mode, xattrs);
             let open = OptionFuture::from(known_id.map(|id| client.open_with_handle(id, 0)));
             let (created, opened) = join(client.execute_for_attributes(create), open).await;
@@ -99,7 +107,7 @@ impl Client {
             match opened {
                 // The open may have overtaken the create.
                 None | Some(Err(Error::Errno(Errno::ENOENT))) => {
-                    Ok((created, client.open_with_handle(created.value.id, 0).await))
+                    Ok((created, client.open(created.value.id, 0).await))
                 }
                 Some(opened) => Ok((created, opened)),
             }

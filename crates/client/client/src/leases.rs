@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use flushline_client_core::{Response, SharedLeaseCache};
-use flushline_protocol::{Call, Errno, InodeId, Sequence, Timestamp};
+use flushline_client_core::{LeasePolicy, Response, SharedLeaseCache};
+use flushline_protocol::{Call, Durability, Errno, InodeId, Sequence, Timestamp};
 use flushline_transport::read_clock;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -55,6 +55,12 @@ impl Client {
             cache.execute_call(now, self.session_id(), call, || self.notify_core())?;
         self.record_cache_hit();
         Some(result.map(|success| Response { success, position, is_saved: true }))
+    }
+
+    /// Whether the reply to a create usually brings the lease under which its file opens without a request.
+    pub(crate) fn leases_new_files(&self) -> bool {
+        self.get_config().lease_policy == LeasePolicy::Always
+            && self.durability() == Durability::Sync
     }
 
     pub(crate) fn can_lease_existence(&self, inode: InodeId) -> bool {

@@ -178,6 +178,7 @@ impl LeaseCache {
         let is_eager = self.policy == LeasePolicy::Always;
         let with_listing = match operation {
             Operation::Lookup { .. } | Operation::Traverse { .. } if is_eager => !is_listed,
+            Operation::Readdir { .. } if is_eager => true,
             Operation::Traverse { .. } => !is_listed && self.add_recent_read(now, inode),
             Operation::TraverseParent { .. } | Operation::Readlink { .. } => false,
             Operation::GetPermissions { .. } | Operation::Getattr { .. } if is_known => false,

@@ -40,12 +40,16 @@ impl MountState {
 
     /// Records `attributes` as the reply to the latest setattr or link of their inode.
     pub fn finish_forced_reply(&self, attributes: Attributes) -> Attributes {
-        _ = self.update_node(to_node(attributes.id), |node| {
-            if let Some(reply) = &mut node.forced_reply {
-                reply.success = Some((attributes, Instant::now()));
-            }
-        });
-        self.record_attributes(attributes)
+        let nodes = &mut self.lock_tables().kernel.nodes;
+        nodes.record_attributes(attributes);
+        if let Some(node) = nodes.get_node(to_node(attributes.id))
+            && let Some(reply) = &mut node.forced_reply
+        {
+            reply.success = Some((attributes, Instant::now()));
+            // As after its getattr, a sole reader has applied every reply that lacks this change.
+            node.attribute_copy.add_reader(reply.thread);
+        }
+        attributes
     }
 
     /// Returns once the kernel has applied the forced replies for `node` that have begun so far.
