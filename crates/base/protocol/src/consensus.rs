@@ -161,7 +161,7 @@ pub struct CpuPressure {
     /// The CPU time of all threads of the process, as a share of one core.
     pub used_percent: u16,
     /// The idle time of all cores that the thread may use, as a share of one core. It is measured only
-    /// while a peer is short of CPU time.
+    /// while the thread or a peer is short of CPU time.
     pub idle_percent: Option<u16>,
 }
 

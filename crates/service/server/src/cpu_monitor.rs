@@ -11,6 +11,8 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
+/// A thread that waits this much may soon count as starved, which depends on its own idle time.
+const MIN_WAIT_PERCENT: u8 = 15;
 
 #[derive(Default)]
 pub(crate) struct CpuMonitor {
@@ -36,18 +38,20 @@ impl CpuMonitor {
         self.sample_time = now;
         let to_percent = |time: Duration| (100.0 * time.div_duration_f64(interval)) as u16;
         let cores = sched_getaffinity(None).ok()?;
-        let idle_time = is_idle_time_needed().then(|| read_idle_time(&cores)).flatten();
-        let previous = std::mem::replace(&mut self.idle_time, idle_time.map(|time| (cores, time)));
-        let idle_times =
-            previous.filter(|(previous_cores, _)| *previous_cores == cores).zip(idle_time);
         let statistics = Schedstat::from_file("/proc/thread-self/schedstat").ok();
         let wait_time = statistics.map(|statistics| Duration::from_nanos(statistics.run_delay));
         let used_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok()?;
         let previous_used_time = std::mem::replace(&mut self.used_time, used_time);
-        let previous_wait_time = std::mem::replace(&mut self.wait_time, wait_time)?;
+        let wait_times = std::mem::replace(&mut self.wait_time, wait_time).zip(wait_time);
+        let wait_percent = wait_times.map(|(start, end)| to_percent(end.saturating_sub(start)).min(100) as u8);
+        let is_waiting = wait_percent >= Some(MIN_WAIT_PERCENT);
+        let idle_time = (is_waiting || is_idle_time_needed()).then(|| read_idle_time(&cores)).flatten();
+        let previous = std::mem::replace(&mut self.idle_time, idle_time.map(|time| (cores, time)));
+        let idle_times =
+            previous.filter(|(previous_cores, _)| *previous_cores == cores).zip(idle_time);
         Some(CpuPressure {
             domain: compute_hash((*self.quota_hash.get_or_insert_with(read_quota_hash), cores)),
-            wait_percent: to_percent(wait_time?.saturating_sub(previous_wait_time)).min(100) as u8,
+            wait_percent: wait_percent?,
             used_percent: to_percent(used_time.saturating_sub(previous_used_time)),
             idle_percent: idle_times.map(|((_, start), end)| to_percent(end.saturating_sub(start))),
         })

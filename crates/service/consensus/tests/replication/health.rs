@@ -214,12 +214,17 @@ fn leader_whose_reads_stall_hands_over_unless_those_of_its_peers_do() {
 
 #[test]
 fn saturated_leader_hands_over_at_once_only_if_it_waits_for_cores_and_a_peer_has_idle_ones() {
-    for (wait_percent, used_percent, peer_domain, peer_idle_percent, expected_count) in [
-        (60, 33, 1, 100, 1),
-        (5, 33, 1, 100, 0),
-        (60, 33, 0, 100, 0),
-        (60, 5, 1, 20, 0),
-        (60, 300, 1, 380, 0),
+    for (wait_percent, used_percent, idle_percent, peer_domain, peer_idle_percent, expected_count) in [
+        (60, 33, None, 1, 100, 1),
+        (5, 33, None, 1, 100, 0),
+        (60, 33, None, 0, 100, 0),
+        (60, 5, None, 1, 20, 0),
+        (60, 300, None, 1, 380, 0),
+        (60, 33, Some(0), 1, 100, 1),
+        // Two cores, on which the network stack competes with the leader in bursts.
+        (40, 60, Some(60), 1, 160, 0),
+        // A quota.
+        (60, 20, Some(700), 1, 700, 1),
     ] {
         let mut cluster = Cluster::start_serving(1, 3);
         let count = run_steps(&mut cluster, 2, |cluster| {
@@ -229,7 +234,7 @@ fn saturated_leader_hands_over_at_once_only_if_it_waits_for_cores_and_a_peer_has
                 domain: 0,
                 wait_percent,
                 used_percent,
-                idle_percent: None,
+                idle_percent,
             });
             for index in [1, 2] {
                 let node = cluster.get_node(index);
