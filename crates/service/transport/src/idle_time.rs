@@ -8,6 +8,9 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::read_clock;
 
+/// The kernel counts in ticks of 10 ms.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
+
 /// Returns the sum over `cores` since the machine started, or `None` if the system does not report it.
 pub fn read_idle_time(cores: &CpuSet) -> Option<Duration> {
     let times = KernelStats::current().ok()?.cpu_time.into_iter().take(CpuSet::MAX_CPU).enumerate();
@@ -23,18 +26,20 @@ pub fn read_idle_time(cores: &CpuSet) -> Option<Duration> {
 pub(crate) struct IdleMonitor {
     /// The time and the total of the previous measurement.
     previous: Option<(Timestamp, Duration)>,
+    idle_fraction: f64,
 }
 
 impl IdleMonitor {
-    /// Returns the idle share of the cores since the previous call, or 0 if that is unknown.
+    /// Returns the idle share of the cores between the last two measurements, or 0 if that is unknown.
     pub fn measure_idle_fraction(&mut self) -> f64 {
-        let cores = sched_getaffinity(None).unwrap_or_default();
-        let current = read_idle_time(&cores).map(|idle_time| (read_clock(), idle_time));
-        let samples = std::mem::replace(&mut self.previous, current).zip(current);
-        samples.map_or(0.0, |((start, start_idle_time), (end, idle_time))| {
-            idle_time
-                .saturating_sub(start_idle_time)
-                .div_duration_f64((end - start) * cores.count())
-        })
+        let now = read_clock();
+        if self.previous.is_none_or(|(time, _)| now - time >= MIN_SAMPLE_INTERVAL) {
+            let cores = sched_getaffinity(None).unwrap_or_default();
+            let total = read_idle_time(&cores).unwrap_or_default();
+            if let Some((start, start_total)) = self.previous.replace((now, total)) {
+                self.idle_fraction = total.saturating_sub(start_total).div_duration_f64((now - start) * cores.count());
+            }
+        }
+        self.idle_fraction
     }
 }

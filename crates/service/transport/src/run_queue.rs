@@ -12,6 +12,9 @@ pub(crate) const MAX_INTERVAL: Duration = Duration::from_millis(100);
 /// of these at an interval of zero to the second at `LONG_INTERVAL`, since short batches save the most per delay.
 const TARGET_RUN_QUEUE_FRACTIONS: [f64; 2] = [0.03, 0.2];
 pub(crate) const LONG_INTERVAL: Duration = Duration::from_millis(9);
+/// With this share of the cores idle, the interval stays at `LONG_INTERVAL`. On a machine with few cores, a
+/// thread also waits for the work that its own batch has started on others, and longer batches do not shorten that.
+const SPARE_IDLE_FRACTION: f64 = 0.2;
 /// Work alone causes an interval just below `LONG_INTERVAL` at most, because longer batches would not reduce it.
 const MAX_WEIGHTED_BUSY_FRACTION: f64 = 0.195;
 /// The bounds of the factor by which a sample changes the interval.
@@ -87,6 +90,13 @@ impl BatchInterval {
         self.interval = if interval < MIN_INTERVAL { Duration::ZERO } else { interval };
     }
 
+    /// Call it after [`Self::finish_sample`].
+    pub(crate) fn limit_interval(&mut self, measure_idle_fraction: impl FnOnce() -> f64) {
+        if self.interval > LONG_INTERVAL && measure_idle_fraction() >= SPARE_IDLE_FRACTION {
+            self.interval = LONG_INTERVAL;
+        }
+    }
+
     fn get_target_fraction(&self) -> f64 {
         let [min, max] = TARGET_RUN_QUEUE_FRACTIONS;
         min + (max - min) * self.interval.div_duration_f64(LONG_INTERVAL).min(1.0)
@@ -116,6 +126,16 @@ mod tests {
         {
             run_samples(&mut batches, |_| fraction);
             assert_eq!(batches.get_server_interval(), expected, "fraction {fraction}");
+        }
+    }
+
+    #[test]
+    fn batches_are_long_only_if_the_cores_are_nearly_full() {
+        for (idle_fraction, expected) in [(0.05, MAX_INTERVAL), (0.3, LONG_INTERVAL)] {
+            let mut batches = BatchInterval::default();
+            run_samples(&mut batches, |_| 0.4);
+            batches.limit_interval(|| idle_fraction);
+            assert_eq!(batches.get_server_interval(), expected);
         }
     }
 

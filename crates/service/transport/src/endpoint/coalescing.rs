@@ -65,6 +65,11 @@ impl Coalescer {
         self.batches.finish_sample(now, self.is_sparse.then(read_run_queue_time));
     }
 
+    /// Call it after [`Self::start_iteration`].
+    pub fn limit_interval(&mut self, measure_idle_fraction: impl FnOnce() -> f64) {
+        self.batches.limit_interval(measure_idle_fraction);
+    }
+
     /// Returns whether this iteration reads clients. `has_backlog` says that the last one read only
     /// some of them.
     pub fn admit_clients(&mut self, has_backlog: bool) -> bool {
