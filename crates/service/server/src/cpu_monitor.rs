@@ -43,9 +43,11 @@ impl CpuMonitor {
         let used_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok()?;
         let previous_used_time = std::mem::replace(&mut self.used_time, used_time);
         let wait_times = std::mem::replace(&mut self.wait_time, wait_time).zip(wait_time);
-        let wait_percent = wait_times.map(|(start, end)| to_percent(end.saturating_sub(start)).min(100) as u8);
+        let wait_percent =
+            wait_times.map(|(start, end)| to_percent(end.saturating_sub(start)).min(100) as u8);
         let is_waiting = wait_percent >= Some(MIN_WAIT_PERCENT);
-        let idle_time = (is_waiting || is_idle_time_needed()).then(|| read_idle_time(&cores)).flatten();
+        let idle_time =
+            (is_waiting || is_idle_time_needed()).then(|| read_idle_time(&cores)).flatten();
         let previous = std::mem::replace(&mut self.idle_time, idle_time.map(|time| (cores, time)));
         let idle_times =
             previous.filter(|(previous_cores, _)| *previous_cores == cores).zip(idle_time);

@@ -37,7 +37,9 @@ impl IdleMonitor {
             let cores = sched_getaffinity(None).unwrap_or_default();
             let total = read_idle_time(&cores).unwrap_or_default();
             if let Some((start, start_total)) = self.previous.replace((now, total)) {
-                self.idle_fraction = total.saturating_sub(start_total).div_duration_f64((now - start) * cores.count());
+                self.idle_fraction = total
+                    .saturating_sub(start_total)
+                    .div_duration_f64((now - start) * cores.count());
             }
         }
         self.idle_fraction

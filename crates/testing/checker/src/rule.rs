@@ -102,6 +102,8 @@ pub enum Rule {
     StaleCachedRead,
     EarlyLeaseGrant,
     OpenFileDeleted,
+    UnsavedChangelog,
+    WrongChangelog,
 }
 
 impl Rule {
@@ -131,6 +133,7 @@ impl Rule {
             | EarlyNotice
             | EarlyTransactionMessage
             | UnsavedPosition
+            | UnsavedChangelog
             | EarlyLeaseGrant
             | ClientOrder => Promise::Dependency,
             InconsistentOutcome | ForgottenPrepare | InDoubtConflict | MissingParticipant
@@ -139,7 +142,9 @@ impl Rule {
             OutputWhileFrozen | IgnoredFreeze => Promise::Barrier,
             WrongResult | StaleRead | StaleCachedRead | RealTimeOrder | WrongNotice
             | SkippedNotice | NoticeOrder | HiddenGap | UnconfirmedRead | WrongPath
-            | InconsistentSnapshot | InconsistentBackup => Promise::Linearizability,
+            | InconsistentSnapshot | InconsistentBackup | WrongChangelog => {
+                Promise::Linearizability
+            }
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
             EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
             TreeShape | LinkCount | OpenFileDeleted => Promise::Namespace,

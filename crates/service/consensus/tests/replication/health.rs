@@ -214,7 +214,14 @@ fn leader_whose_reads_stall_hands_over_unless_those_of_its_peers_do() {
 
 #[test]
 fn saturated_leader_hands_over_at_once_only_if_it_waits_for_cores_and_a_peer_has_idle_ones() {
-    for (wait_percent, used_percent, idle_percent, peer_domain, peer_idle_percent, expected_count) in [
+    for (
+        wait_percent,
+        used_percent,
+        idle_percent,
+        peer_domain,
+        peer_idle_percent,
+        expected_count,
+    ) in [
         (60, 33, None, 1, 100, 1),
         (5, 33, None, 1, 100, 0),
         (60, 33, None, 0, 100, 0),

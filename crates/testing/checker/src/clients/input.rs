@@ -59,7 +59,9 @@ impl Invocation {
     ) -> Self {
         let shard = operation.origin_shard();
         let other_shard = match operation {
-            Operation::Mkdir { id: inode, .. } | Operation::Link { inode, .. } => inode.shard(),
+            Operation::Mkdir { id: inode, .. }
+            | Operation::MkdirWithUmask { id: inode, .. }
+            | Operation::Link { inode, .. } => inode.shard(),
             Operation::Rename { new_parent, new_name, .. }
             | Operation::ReplaceExpected { new_parent, new_name, .. } => {
                 new_parent.find_stripe(new_name).shard()

@@ -16,6 +16,7 @@ pub(super) fn find_striped_directory(operation: &Operation) -> InodeId {
         | Operation::Watch { directory: inode }
         | Operation::Unwatch { directory: inode }
         | Operation::Mkdir { id: inode, .. }
+        | Operation::MkdirWithUmask { id: inode, .. }
         | Operation::Setattr { inode, .. }
         | Operation::Setxattr { inode, .. }
         | Operation::Removexattr { inode, .. }

@@ -404,6 +404,9 @@ impl Executor {
         self.verdicts.check_real_time(&request, self.log.latest_invocation);
         self.log.order_after((request.invoked, id));
         self.mutations.defer_if_pending(&request, &expected);
+        if let Completion::Finished { result: Ok(_), .. } = expected {
+            self.model.changelog.add_consumer_call(&entry, &request.call.operation);
+        }
         self.apply_footprint(entry, None, request, footprint);
     }
 
@@ -472,6 +475,16 @@ impl Executor {
         let Entry { position: position @ LogPosition { lsn, .. }, time, .. } = entry;
         let (prepare_lsn, mut writes) =
             (prepare.as_ref().map(|it| it.position.lsn), SmallVec::new());
+        if model.changelog.has_consumers()
+            && !matches!(entry.label, EntryLabel::Decided { .. } | EntryLabel::Resolved { .. })
+        {
+            model.changelog.add_entry(
+                &entry,
+                &request,
+                (&footprint.effects, &model.state),
+                Default::default(),
+            );
+        }
         model.deleted_inodes.add_deletions(&footprint.effects, &model.state);
         self.open_files.add_effects(&entry, &footprint.effects);
         for effect in &footprint.effects {

@@ -11,6 +11,7 @@
 //! After a mutation that the model cannot reproduce, its state is no longer that of the servers.
 //! Re-execution then stops, because every later mismatch could be a false one.
 
+mod changelog;
 mod cuts;
 mod entry_queue;
 mod executions;

@@ -158,11 +158,14 @@ fn is_valid_deleted_inode(request: &Request, expected: &Completion) -> bool {
 
 pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
     use OperationKind::{
-        Create, Ftruncate, Link, Open, RemoveCapability, Setattr, Setxattr, Symlink,
+        Create, CreateWithXattrs, Ftruncate, Link, Open, RemoveCapability, ReportSize, Setattr,
+        Setxattr, Symlink,
     };
     let is_origin = operation.origin_shard() == shard;
     match operation {
-        Operation::Mkdir { id, .. } => is_origin || id.has_stripe_on(shard),
+        Operation::Mkdir { id, .. } | Operation::MkdirWithUmask { id, .. } => {
+            is_origin || id.has_stripe_on(shard)
+        }
         Operation::Import { entries, .. } => {
             is_origin
                 || entries
@@ -179,6 +182,8 @@ pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
                 && matches!(
                     operation.kind(),
                     Create
+                        | CreateWithXattrs
+                        | ReportSize
                         | Symlink
                         | Link
                         | Setxattr
@@ -204,6 +209,8 @@ fn is_expected(result: &OperationResult, expected: &Completion, is_provisional: 
             Ok(Usage { inode_count: expected, .. }),
         ) => inode_count == expected && used_bytes <= capacity_bytes,
         (Ok(Watching { .. }), Ok(Watching { .. })) => true,
+        // `ChangelogAudit` checks a page.
+        (Ok(Success::ChangelogPage(_) | Success::ChangelogStatus(_)), Ok(Success::Done)) => true,
         (Ok(Success::Traversed(actual)), Ok(Success::Traversed(expected))) => {
             let is_unchanged = actual.is_unchanged && expected.is_unchanged;
             **actual == Traversal { is_unchanged, ..**expected }

@@ -2,6 +2,7 @@
 
 use flushline_protocol::Lsn;
 
+use super::changelog::ChangelogAudit;
 use super::executions::Executions;
 use super::reads::deleted_inodes::DeletedInodes;
 use super::reads::path_changes::PathChanges;
@@ -17,6 +18,7 @@ pub(crate) struct ShardModel {
     pub may_be_full: bool,
     pub(super) path_changes: PathChanges,
     pub(super) deleted_inodes: DeletedInodes,
+    pub(super) changelog: ChangelogAudit,
     pub(super) versions: Versions,
     pub executions: Executions,
 }
@@ -32,6 +34,7 @@ impl ShardModel {
             may_be_full,
             path_changes,
             deleted_inodes,
+            changelog: ChangelogAudit::default(),
             executions,
         }
     }
@@ -39,6 +42,7 @@ impl ShardModel {
     /// Drops what only the checked reads needed. No further read precedes `lsn`.
     pub(super) fn discard_past(&mut self, lsn: Lsn, workers: &Workers) {
         self.versions.discard_through(lsn, workers);
+        self.changelog.discard_through(lsn);
         self.deleted_inodes.discard_oldest();
         self.executions.end_window(workers);
     }

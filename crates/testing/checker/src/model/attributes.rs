@@ -3,10 +3,12 @@
 use bytes::Bytes;
 use flushline_protocol::Errno::*;
 use flushline_protocol::{
-    AttributeChanges, Attributes, CAPABILITY_XATTR, FileKind, Inode, InodeId, MAX_FILE_BYTES,
-    MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success, TimeChange, XattrMode,
+    AttributeChanges, Attributes, CAPABILITY_XATTR, FileKind, Inode, InodeId, LAYOUT_XATTR,
+    MAX_FILE_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success, TimeChange, XattrMode,
 };
 
+use super::acls::{is_acl_name, update_class_entries};
+use super::data::count_truncation;
 use super::evaluation::{Checked, Evaluation, READ, SETGID, SETUID, WRITE, require_condition};
 
 const GROUP_EXECUTE: u16 = 0o010;
@@ -17,7 +19,11 @@ const SECURITY_PREFIX: &[u8] = b"security.";
 pub(super) fn check_xattr_name(name: &[u8]) -> Checked<()> {
     require_condition((1..=MAX_XATTR_NAME_BYTES).contains(&name.len()), ERANGE)?;
     let prefixes = [USER_PREFIX, TRUSTED_PREFIX, SECURITY_PREFIX];
-    require_condition(prefixes.iter().any(|prefix| name.starts_with(prefix)), EOPNOTSUPP)?;
+    let is_system_name = name == LAYOUT_XATTR || is_acl_name(name);
+    require_condition(
+        is_system_name || prefixes.iter().any(|prefix| name.starts_with(prefix)),
+        EOPNOTSUPP,
+    )?;
     require_condition(!name.contains(&0), EINVAL)
 }
 
@@ -92,6 +98,12 @@ impl Evaluation<'_> {
         };
         attributes.atime = changes.atime.map_or(attributes.atime, resolve_time);
         attributes.mtime = changes.mtime.map_or(attributes.mtime, resolve_time);
+        if let Some(size) = changes.size {
+            count_truncation(&mut inode, size);
+        }
+        if changes.mode.is_some() {
+            update_class_entries(&mut inode);
+        }
         if changes.sets_only_times() { self.touch_times(inode) } else { self.touch_inode(inode) }
     }
 
@@ -137,6 +149,9 @@ impl Evaluation<'_> {
         value: &Bytes,
         mode: XattrMode,
     ) -> Checked {
+        if is_acl_name(name) {
+            return self.set_acl(id, name, value);
+        }
         let mut inode = self.read_writable_xattr_inode(id, name)?;
         require_condition(value.len() <= MAX_XATTR_BYTES, E2BIG)?;
         let previous = inode.xattrs.insert(name.clone(), value.clone());
@@ -148,6 +163,9 @@ impl Evaluation<'_> {
     }
 
     pub fn removexattr(&mut self, id: InodeId, name: &Bytes) -> Checked {
+        if is_acl_name(name) {
+            return self.set_acl(id, name, &[]);
+        }
         let mut inode = self.read_writable_xattr_inode(id, name)?;
         inode.xattrs.remove(name).ok_or(ENODATA)?;
         self.merge_stripes(&mut inode.attributes)?;
@@ -171,6 +189,7 @@ impl Evaluation<'_> {
     /// Checks that the caller may change attributes with the prefix of `name` on inodes of `kind`.
     pub fn check_xattr_namespace(&self, kind: FileKind, name: &[u8]) -> Checked<()> {
         let has_user_xattrs = matches!(kind, FileKind::File | FileKind::Directory);
+        require_condition(name != LAYOUT_XATTR || kind == FileKind::File, EPERM)?;
         require_condition(
             if name.starts_with(USER_PREFIX) { has_user_xattrs } else { self.is_root() },
             EPERM,
@@ -185,7 +204,7 @@ fn clear_set_id_bits(attributes: &mut Attributes) {
     }
 }
 
-fn check_size(attributes: &Attributes, size: u64) -> Checked<()> {
+pub(super) fn check_size(attributes: &Attributes, size: u64) -> Checked<()> {
     require_condition(attributes.kind != FileKind::Directory, EISDIR)?;
     require_condition(attributes.kind == FileKind::File, EINVAL)?;
     require_condition(size <= MAX_FILE_BYTES, EFBIG)

@@ -1,5 +1,7 @@
 //! The operations that add, remove or move directory entries.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use flushline_protocol::Errno::*;
 use flushline_protocol::{
@@ -8,6 +10,8 @@ use flushline_protocol::{
 };
 
 use super::Effect;
+use super::acls::{check_xattr_size, inherit_permissions};
+use super::data::start_truncation_count;
 use super::evaluation::{Checked, Evaluation, SETGID, STICKY, WRITE, require_condition};
 
 fn is_directory(child: Child) -> bool {
@@ -31,15 +35,18 @@ pub(super) fn add_link(attributes: &mut Attributes) -> Checked<()> {
 impl Evaluation<'_> {
     pub fn create(
         &mut self,
-        parent: InodeId,
-        name: &Name,
+        (parent, name): (InodeId, &Name),
         child: Child,
-        mode: u16,
+        mode_and_umask: (u16, u16),
         device: u32,
+        xattrs: BTreeMap<Bytes, Bytes>,
     ) -> Checked {
         require_condition(!matches!(child.kind, FileKind::Directory | FileKind::Symlink), EINVAL)?;
         require_condition(child.id.shard() == parent.find_stripe(name).shard(), EINVAL)?;
-        let mut inode = self.add_child(parent, name, child, mode)?;
+        let mut inode = self.add_child(parent, name, child, mode_and_umask)?;
+        inode.xattrs.extend(xattrs);
+        check_xattr_size(&inode)?;
+        start_truncation_count(&mut inode);
         if matches!(child.kind, FileKind::CharacterDevice | FileKind::BlockDevice) {
             inode.attributes.device = device;
         }
@@ -56,14 +63,22 @@ impl Evaluation<'_> {
         check_symlink_target(target)?;
         require_condition(id.shard() == parent.find_stripe(name).shard(), EINVAL)?;
         let mut inode =
-            self.add_child(parent, name, Child { id, kind: FileKind::Symlink }, 0o777)?;
+            self.add_child(parent, name, Child { id, kind: FileKind::Symlink }, (0o777, 0))?;
         inode.attributes.size = target.len() as u64;
         inode.symlink_target = target.clone();
         self.return_inode(inode)
     }
 
-    pub fn mkdir(&mut self, parent: InodeId, name: &Name, id: InodeId, mode: u16) -> Checked {
-        let inode = self.add_child(parent, name, Child { id, kind: FileKind::Directory }, mode)?;
+    pub fn mkdir(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        id: InodeId,
+        mode_and_umask: (u16, u16),
+    ) -> Checked {
+        let inode =
+            self.add_child(parent, name, Child { id, kind: FileKind::Directory }, mode_and_umask)?;
+        check_xattr_size(&inode)?;
         self.footprint.effects.push(Effect::SetParent { directory: id, parent: Some(parent) });
         self.return_inode(inode)
     }
@@ -185,7 +200,7 @@ impl Evaluation<'_> {
         parent: InodeId,
         name: &Name,
         child: Child,
-        mode: u16,
+        (mode, umask): (u16, u16),
     ) -> Checked<Inode> {
         let directory = self.check_absent(parent, name)?;
         self.check_fresh(child)?;
@@ -197,7 +212,7 @@ impl Evaluation<'_> {
         } else if !self.is_root_or_member(gid) {
             mode &= !SETGID;
         }
-        Ok(Inode::from(Attributes {
+        let mut inode = Inode::from(Attributes {
             id: child.id,
             kind: child.kind,
             mode,
@@ -209,7 +224,11 @@ impl Evaluation<'_> {
             atime: self.time,
             mtime: self.time,
             ctime: self.time,
-        }))
+        });
+        if child.kind != FileKind::Symlink {
+            inherit_permissions(self.find_acl_inode(&directory).as_ref(), &mut inode, umask);
+        }
+        Ok(inode)
     }
 
     fn remove_child(&mut self, parent: InodeId, name: &Name, child: Child) -> Checked {

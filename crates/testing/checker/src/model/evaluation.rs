@@ -121,10 +121,14 @@ impl<'a> Evaluation<'a> {
             }
             Unwatch { .. } | Fsync { .. } => Ok(Success::Done),
             Setattr { inode, changes } => self.setattr(*inode, changes),
-            Create { parent, name, id, kind, mode, device } => {
-                self.create(*parent, name, Child { id: *id, kind: *kind }, *mode, *device)
-            }
-            Mkdir { parent, name, id, mode } => self.mkdir(*parent, name, *id, *mode),
+            Create { parent, name, id, kind, mode, device } => self.create(
+                (*parent, name),
+                Child { id: *id, kind: *kind },
+                (*mode, 0),
+                *device,
+                Default::default(),
+            ),
+            Mkdir { parent, name, id, mode } => self.mkdir(*parent, name, *id, (*mode, 0)),
             Symlink { parent, name, id, target } => self.symlink(*parent, name, *id, target),
             Link { parent, name, inode } => self.link(*parent, name, *inode),
             Unlink { parent, name } => self.unlink(*parent, name),
@@ -144,10 +148,15 @@ impl<'a> Evaluation<'a> {
                 self.read_stripe(*inode)?;
                 Err(Errno::EEXIST.into())
             }
-            // The model lacks these, so it reports every success as a violation.
-            CreateWithXattrs { .. } | MkdirWithUmask { .. } | ReportSize { .. } => {
-                Err(EOPNOTSUPP.into())
+            CreateWithXattrs { parent, name, id, kind, mode, device, umask, xattrs } => {
+                self.check_initial_xattrs(*kind, xattrs)?;
+                let child = Child { id: *id, kind: *kind };
+                self.create((*parent, name), child, (*mode, *umask), *device, xattrs.clone())
             }
+            MkdirWithUmask { parent, name, id, mode, umask } => {
+                self.mkdir(*parent, name, *id, (*mode, *umask))
+            }
+            ReportSize { inode, report } => self.report_size(*inode, report),
             Ftruncate { inode, size } => self.ftruncate(*inode, *size),
             RemoveCapability { inode, changes, is_open, is_chown } => {
                 self.remove_capability(*inode, changes, *is_open, *is_chown)
@@ -264,8 +273,10 @@ impl<'a> Evaluation<'a> {
     }
 
     pub fn check_access(&self, attributes: &Attributes, bits: u16) -> Checked<()> {
-        let class_shift = if self.caller.uid == attributes.uid {
+        let class_shift = if self.is_root() || self.caller.uid == attributes.uid {
             6
+        } else if let Some(is_granted) = self.check_access_acl(attributes, bits) {
+            return require_condition(is_granted, EACCES);
         } else if self.is_root_or_member(attributes.gid) {
             3
         } else {

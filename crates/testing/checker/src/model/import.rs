@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use flushline_protocol::Errno::*;
 use flushline_protocol::{
-    Attributes, Child, FileKind, ImportedEntry, ImportedInode, Inode, InodeId, MAX_FILE_BYTES,
-    MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, MAX_XATTR_BYTES, ShardId, Success,
+    Attributes, Child, FileKind, ImportedEntry, ImportedInode, Inode, InodeId, LAYOUT_XATTR,
+    MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, ShardId, Success,
 };
 use rustc_hash::FxHashSet;
 
+use super::acls::{apply_acl_value, check_xattr_size, count_copied_acl_bytes, is_acl_name};
 use super::attributes::{check_xattr_name, count_xattr_bytes};
+use super::data::start_truncation_count;
 use super::entries::{add_link, check_symlink_target};
 use super::evaluation::{Checked, Evaluation, reject_hidden_stripe, require_condition};
 use super::{CallTime, Effect};
@@ -18,7 +20,10 @@ const BYTES_PER_HIDDEN_STRIPE: usize = 128;
 
 fn count_variable_bytes(inode: &Inode) -> usize {
     let hidden_count = usize::from(inode.attributes.id.stripe_count()) - 1;
-    count_xattr_bytes(inode) + inode.symlink_target.len() + hidden_count * BYTES_PER_HIDDEN_STRIPE
+    count_xattr_bytes(inode)
+        + count_copied_acl_bytes(inode)
+        + inode.symlink_target.len()
+        + hidden_count * BYTES_PER_HIDDEN_STRIPE
 }
 
 /// What the entries so far have read and changed.
@@ -147,11 +152,23 @@ impl Evaluation<'_> {
             FileKind::Fifo | FileKind::Socket => {}
         }
         require_condition(attributes.size <= MAX_FILE_BYTES, EFBIG)?;
-        for name in given.xattrs.keys() {
+        for (name, value) in &given.xattrs {
             check_xattr_name(name)?;
-            self.check_xattr_namespace(kind, name)?;
+            if is_acl_name(name) {
+                require_condition(kind != FileKind::Symlink, EOPNOTSUPP)?;
+                apply_acl_value(&mut inode, name, value)?;
+                continue;
+            } else if name == LAYOUT_XATTR {
+                require_condition(kind == FileKind::File, EPERM)?;
+            } else {
+                self.check_xattr_namespace(kind, name)?;
+            }
+            inode.xattrs.insert(name.clone(), value.clone());
         }
-        require_condition(count_xattr_bytes(given) <= MAX_XATTR_BYTES, ENOSPC)?;
-        Ok(Inode { xattrs: given.xattrs.clone(), ..inode })
+        check_xattr_size(&inode)?;
+        if start_truncation_count(&mut inode) {
+            inode.attributes.device = device;
+        }
+        Ok(inode)
     }
 }

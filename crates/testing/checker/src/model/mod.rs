@@ -4,9 +4,11 @@
 //! checker derives dependencies and conflicts. An evaluation reads an object only if the result
 //! depends on it, so a correct server observes at least the same objects.
 
+mod acls;
 mod attributes;
 mod cold_records;
 mod compact_inode;
+mod data;
 mod digest;
 mod entries;
 mod evaluation;
@@ -26,6 +28,7 @@ use flushline_protocol::{Attributes, Child, InodeId, Name, RecordKey, RequestId,
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::acls::iterate_acls;
 pub(crate) use self::compact_inode::CompactInode;
 pub(crate) use self::digest::{StateDigest, count_contents, count_names};
 pub(crate) use self::evaluation::{ForeignShard, SETGID, evaluate_call};

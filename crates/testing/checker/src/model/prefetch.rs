@@ -22,7 +22,9 @@ fn visit_targets<'a>(operation: &'a Operation, mut visit: impl FnMut(InodeId, Op
         | Unlink { parent, name }
         | Rmdir { parent, name } => visit(*parent, Some(name)),
         Create { parent, name, id, .. }
+        | CreateWithXattrs { parent, name, id, .. }
         | Mkdir { parent, name, id, .. }
+        | MkdirWithUmask { parent, name, id, .. }
         | Link { parent, name, inode: id } => {
             visit(*parent, Some(name));
             visit(*id, None);

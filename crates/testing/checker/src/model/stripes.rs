@@ -152,15 +152,19 @@ impl Evaluation<'_> {
         let merged = directory.attributes;
         let previous = self.get_state(merged.id.shard())?.get_attributes(merged.id);
         let was_removed = previous.is_some_and(|attributes| !has_hidden_stripes(&attributes));
+        let acls =
+            super::iterate_acls(&directory).map(|(name, value)| (name.clone(), value.clone()));
+        let hidden = Inode { xattrs: acls.collect(), ..merged.into() };
         let mut directory = Some(Inode { symlink_target: Default::default(), ..directory });
         for id in merged.id.iter_stripes().take(if was_removed { 1 } else { usize::MAX }) {
             let own = self.get_state(id.shard())?.get_attributes(id).unwrap_or(merged);
             let link_count = own.link_count.min(merged.link_count);
             let attributes = Attributes { id, size: own.size, link_count, ..merged };
             self.read_contents(&attributes);
-            self.write_inode(
-                directory.take().map_or(attributes.into(), |inode| Inode { attributes, ..inode }),
-            );
+            self.write_inode(Inode {
+                attributes,
+                ..directory.take().unwrap_or_else(|| hidden.clone())
+            });
         }
         Ok(())
     }

@@ -145,6 +145,7 @@ pub(super) fn check_result(
     let (expected, model) = (to_completion(request, result), state.model);
     compare_replies(request, &expected)
         .and_then(|()| model.deleted_inodes.check_reply(request))
+        .and_then(|()| model.changelog.check_reply(request, state.lsn))
         .map_err(|it| {
             it.with_steps(model.executions.explain_writers_through(state.lsn, &footprint.reads))
         })?;

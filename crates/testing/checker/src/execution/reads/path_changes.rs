@@ -3,7 +3,7 @@
 use flushline_protocol::{Child, FileKind, Lsn, Operation, Permissions, Traversal};
 use rustc_hash::FxHashMap;
 
-use crate::model::{Effect, Object, ShardState};
+use crate::model::{CompactInode, Effect, Object, ShardState, iterate_acls};
 
 /// Twice the number of changes that a leader remembers.
 const GENERATION_SIZE: usize = 1 << 17;
@@ -14,6 +14,12 @@ pub(crate) struct PathChanges([FxHashMap<Object, Lsn>; 2]);
 
 fn is_cacheable(child: Option<Child>) -> bool {
     child.is_some_and(|child| matches!(child.kind, FileKind::Directory | FileKind::Symlink))
+}
+
+fn has_other_permissions(old: &CompactInode, new: &CompactInode) -> bool {
+    let attributes = *old.get_attributes();
+    Permissions::from(attributes) != (*new.get_attributes()).into()
+        || attributes.has_acl() && !iterate_acls(&old.to_inode()).eq(iterate_acls(&new.to_inode()))
 }
 
 impl PathChanges {
@@ -27,8 +33,8 @@ impl PathChanges {
             Effect::SetInode { id, inode: Some(new) } => {
                 new.get_attributes().kind == FileKind::Directory
                     && state
-                        .get_attributes(*id)
-                        .is_some_and(|old| Permissions::from(old) != (*new.get_attributes()).into())
+                        .get_compact_inode(*id)
+                        .is_some_and(|old| has_other_permissions(&old, new))
             }
             _ => false,
         };

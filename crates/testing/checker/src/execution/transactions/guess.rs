@@ -33,7 +33,11 @@ impl StateView for Guess<'_> {
     fn get_inode(&self, id: InodeId) -> Option<CompactInode> {
         let call = &self.request.call;
         let kind = match call.operation {
-            Operation::Mkdir { id: new, .. } if new == id.to_directory() => return None,
+            Operation::Mkdir { id: new, .. } | Operation::MkdirWithUmask { id: new, .. }
+                if new == id.to_directory() =>
+            {
+                return None;
+            }
             Operation::Link { inode, .. } if inode == id => FileKind::File,
             _ => FileKind::Directory,
         };

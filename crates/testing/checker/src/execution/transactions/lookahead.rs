@@ -376,7 +376,7 @@ fn read_named_records(operation: &Operation, local: &Excerpt) {
             read_entry(parent, name);
             read_entry(new_parent, new_name).into_iter().for_each(|target| read_inode(target.id));
         }
-        Operation::Mkdir { id, .. } => {
+        Operation::Mkdir { id, .. } | Operation::MkdirWithUmask { id, .. } => {
             id.iter_stripes().for_each(read_inode);
             is_local(id).then(|| local.get_next_number());
         }

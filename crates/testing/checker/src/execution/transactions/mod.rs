@@ -17,12 +17,13 @@ use flushline_protocol::{Lsn, RequestId, ShardId, TransactionId};
 use self::conflicts::Conflict;
 use self::votes::{Transaction, Vote};
 use super::Executor;
+use super::changelog::ForeignPart;
 use super::mutations::{check_mutation, check_position};
 use super::results::{Mismatch, evaluate_request};
 use super::shard_model::ShardModel;
 use super::verdicts::LatestInvocation;
 use crate::audit::Entry;
-use crate::model::{Footprint, StateView};
+use crate::model::{Effect, Footprint, StateView};
 use crate::request::Request;
 use crate::workers::Workers;
 use crate::{Actor, Rule, Step};
@@ -35,6 +36,8 @@ pub(super) struct Commit {
     /// This shard's part.
     pub footprint: Footprint,
     pub latest_invocation: LatestInvocation,
+    /// Whether it changes any shard.
+    has_effects: bool,
 }
 
 pub(super) struct OpenPrepare {
@@ -62,6 +65,9 @@ struct Evaluation {
     result: Result<(Box<Request>, Completion), Option<Mismatch>>,
     /// This shard's part.
     footprint: Footprint,
+    has_effects: bool,
+    /// Those on the other shards. Only a shard with a changelog keeps them.
+    foreign_effects: Vec<Effect>,
 }
 
 impl Executor {
@@ -110,6 +116,28 @@ impl Executor {
         prepares.for_each(|&prepare| self.cuts.require_entry(prepare));
         let is_cross_shard = members.len() > 1;
         let evaluation = self.evaluate_transaction(&entry);
+        if let Some(Evaluation {
+            transaction,
+            result: Ok((request, _)),
+            footprint,
+            has_effects: true,
+            foreign_effects,
+            ..
+        }) = &evaluation
+            && self.model.changelog.has_consumers()
+        {
+            let prepares =
+                transaction.members.iter().filter(|member| member.0 != entry.replica.shard);
+            let (predecessors, votes) = (prepares.copied().collect(), &transaction.votes[..]);
+            let foreign =
+                ForeignPart { predecessors, effects: foreign_effects, votes, is_resolution: false };
+            self.model.changelog.add_entry(
+                &entry,
+                request,
+                (&footprint.effects, &self.model.state),
+                foreign,
+            );
+        }
         let Some(commit) = evaluation.and_then(|it| self.judge_transaction(&entry, it)) else {
             return;
         };
@@ -161,13 +189,29 @@ impl Executor {
                 result.map(|expected| (request, expected)).map_err(|_| None)
             })
         };
+        let (has_effects, mut foreign_effects) = (!footprint.effects.is_empty(), Vec::new());
+        if self.model.changelog.has_consumers() {
+            foreign_effects.extend(
+                footprint.effects.extract_if(.., |effect| effect.shard() != own_vote.shard),
+            );
+        }
         let footprint = footprint.into_part(own_vote.shard);
-        Some(Evaluation { transaction, own_vote, is_origin, result, footprint })
+        Some(Evaluation {
+            transaction,
+            own_vote,
+            is_origin,
+            result,
+            footprint,
+            has_effects,
+            foreign_effects,
+        })
     }
 
     /// Stops re-execution and returns `None` if the model cannot reproduce the transaction.
     fn judge_transaction(&mut self, entry: &Entry, evaluation: Evaluation) -> Option<Commit> {
-        let Evaluation { transaction, own_vote, is_origin, mut result, footprint } = evaluation;
+        let Evaluation {
+            transaction, own_vote, is_origin, mut result, footprint, has_effects, ..
+        } = evaluation;
         let Transaction { request_id: id, ref decision, ref votes, .. } = *transaction;
         // A write since the prepare makes the model evaluate other values than the servers did.
         if let Some(conflict) =
@@ -195,6 +239,7 @@ impl Executor {
             footprint,
             latest_invocation: latest_invocation.max((request.invoked, request.id)),
             request,
+            has_effects,
         })
     }
 
@@ -219,7 +264,20 @@ impl Executor {
         let Some(OpenPrepare { entry: prepare, commit: Some(commit), .. }) = prepare else {
             return;
         };
-        let Commit { request, footprint, latest_invocation, .. } = commit;
+        let Commit { decision, request, footprint, latest_invocation, has_effects } = commit;
+        if has_effects && self.model.changelog.has_consumers() {
+            let foreign = ForeignPart {
+                predecessors: vec![decision],
+                is_resolution: true,
+                ..Default::default()
+            };
+            self.model.changelog.add_entry(
+                &entry,
+                &request,
+                (&footprint.effects, &self.model.state),
+                foreign,
+            );
+        }
         if let Some(conflict) = conflict {
             self.verdicts.is_stopped |= conflict.is_write;
             let mismatch = explain_conflict(&self.model, request.id, [&prepare, &entry], &conflict);

@@ -1,6 +1,7 @@
 //! Every rule has a history that breaks it, and a nearly equal one that breaks nothing.
 
 mod backups;
+mod changelog;
 mod client_order;
 mod consensus;
 mod deferred;
@@ -74,6 +75,7 @@ fn every_rule_has_a_scenario() {
         // The simulations of components report these.
         &[Rule::WrongRepair, Rule::WrongControl, Rule::WrongStoreSize, Rule::BrokenLimit][..],
         backups::RULES,
+        changelog::RULES,
         client_order::RULES,
         consensus::RULES,
         deferred::RULES,
