@@ -9,7 +9,10 @@ use crate::table::Table;
 pub struct BatchDigest {
     /// Of what the manifest says about the tables, so that other tables need not be read.
     pub(crate) layout: u64,
-    content: u128,
+    pub(crate) content: u128,
+    /// Of the tables' offsets, if the load has recorded them.
+    #[serde(default)]
+    pub(crate) location: Option<u64>,
 }
 
 impl BatchDigest {
@@ -20,7 +23,13 @@ impl BatchDigest {
             let fields = (extent.id, extent.length, last_key, index, filter);
             layout.update(&flushline_protocol::codec::encode(&fields));
         }
-        Self { layout: layout.digest(), content: 0 }
+        Self { layout: layout.digest(), content: 0, location: None }
+    }
+
+    pub(crate) fn set_location(&mut self, tables: &[Table]) {
+        let mut location = Xxh3Default::new();
+        tables.iter().for_each(|table| location.update(&table.extent.offset.to_le_bytes()));
+        self.location = Some(location.digest());
     }
 
     pub(crate) fn add_content(&mut self, table: &Table, data: &[u8]) {

@@ -123,6 +123,18 @@ impl<'a> BulkLoader<'a> {
         self.write_tables(batch.tables)
     }
 
+    /// Like [`Self::write_batch`], and records in the batch's `digest` where its tables are.
+    pub fn write_located_batch(
+        &mut self,
+        batch: TableBatch,
+        digest: &mut BatchDigest,
+    ) -> Result<(), StoreError> {
+        let first_index = self.run.tables.len();
+        self.write_batch(batch)?;
+        digest.set_location(&self.run.tables[first_index..]);
+        Ok(())
+    }
+
     fn write_tables(&mut self, tables: Vec<BuiltTable>) -> Result<(), StoreError> {
         for BuiltTable { mut table, data, .. } in tables {
             let Extent { id, length, .. } = *table.extent;

@@ -18,8 +18,12 @@ use crate::table::Run;
 use crate::volume::Volume;
 use crate::{BatchDigest, StoreError, StoreOutput};
 
+/// Says whether the range with an offset and a length has had no write since the bulk load.
+type UnchangedTest = Box<dyn Fn(u64, u32) -> bool + Send + Sync>;
+
 pub struct CheckpointReader<F> {
     execute_read: F,
+    is_unchanged: Option<UnchangedTest>,
     sector_bytes: u32,
     manifest: Manifest,
 }
@@ -36,7 +40,12 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
         if !manifest.suspect_ranges.is_empty() {
             return Err(StoreError::Corrupt { structure: "record", offset: 0 });
         }
-        Ok(Self { execute_read, sector_bytes, manifest })
+        Ok(Self { execute_read, is_unchanged: None, sector_bytes, manifest })
+    }
+
+    /// Lets [`Self::verify_batch`] omit the tables that are where the load wrote them, on unchanged sectors.
+    pub fn with_unchanged_test(self, is_unchanged: UnchangedTest) -> Self {
+        Self { is_unchanged: Some(is_unchanged), ..self }
     }
 
     /// The last entry that the records include.
@@ -56,7 +65,7 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
     }
 
     /// Whether the oldest run holds exactly the batch with the digest `expected` in `keys`. If so,
-    /// every byte of those tables has been read.
+    /// every byte of those tables has been read, or is known to be unchanged.
     pub fn verify_batch(
         &self,
         keys: Range<&[u8]>,
@@ -73,13 +82,20 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
         if digest.layout != expected.layout || is_fragmented || !dropped_blocks.is_empty() {
             return Ok(false);
         }
-        for table in tables {
-            let (offset, length) = (table.extent.offset, table.extent.length);
-            let command =
-                IoCommand::Read { offset, length: length.next_multiple_of(self.sector_bytes) };
-            digest.add_content(table, &(self.execute_read)(command)?);
+        let ranges = tables.iter().map(|table| {
+            (table.extent.offset, table.extent.length.next_multiple_of(self.sector_bytes))
+        });
+        digest.set_location(tables);
+        if let Some(is_unchanged) = &self.is_unchanged
+            && digest.location == expected.location
+            && ranges.clone().all(|(offset, length)| is_unchanged(offset, length))
+        {
+            return Ok(true);
         }
-        Ok(digest == expected)
+        for (table, (offset, length)) in tables.iter().zip(ranges) {
+            digest.add_content(table, &(self.execute_read)(IoCommand::Read { offset, length })?);
+        }
+        Ok(digest.content == expected.content)
     }
 
     /// Visits in order what the newer runs change in `keys`. A value of `None` deletes the record.

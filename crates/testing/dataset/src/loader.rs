@@ -44,9 +44,8 @@ pub fn load_shard(
     let mut digests = Vec::new();
     let sections = (0..).zip(dataset.list_sections(shard, SECTION_RECORD_COUNT));
     map_in_order(sections, build_tables, |result| {
-        let (digest, batch) = result?;
-        digests.push(digest);
-        loader.write_batch(batch)
+        let (mut digest, batch) = result?;
+        loader.write_located_batch(batch, &mut digest).map(|()| digests.push(digest))
     })?;
     Ok(LoadedShard { written_bytes: loader.finish()?, digests })
 }

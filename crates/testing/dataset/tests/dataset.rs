@@ -305,8 +305,20 @@ fn digests_give_the_differences_of_a_decoding_scan() {
     assert!(expected.0.len() > 400);
     assert!(compare_section(&image, Some(digest)) == Ok((Some(true), expected)));
 
-    image.write_at(config.log_bytes + (1 << 20), &[1; 512]);
+    let damaged_offset = config.log_bytes + (1 << 20);
+    image.write_at(damaged_offset, &[1; 512]);
     assert!(matches!(compare_section(&image, Some(digest)), Err(StoreError::Corrupt { .. })));
+
+    // Only a write that the reader is told of makes it read the tables.
+    for (written_offset, is_verified) in [(u64::MAX, true), (damaged_offset, false)] {
+        let is_unchanged =
+            move |offset, length| !(offset..offset + u64::from(length)).contains(&written_offset);
+        let reader =
+            CheckpointReader::open(|command| image.clone().execute_command(command), 512).unwrap();
+        let (reader, keys) =
+            (reader.with_unchanged_test(Box::new(is_unchanged)), section.get_key_range());
+        assert_eq!(reader.verify_batch(&keys.start..&keys.end, digest), Ok(is_verified));
+    }
 }
 
 #[test]

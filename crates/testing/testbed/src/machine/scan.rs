@@ -102,16 +102,26 @@ impl TestExtension {
     ) -> anyhow::Result<Option<CheckpointReader<DiskReader>>> {
         let deadline = read_clock() + CHECKPOINT_TIMEOUT;
         while read_clock() < deadline {
-            let disk_reader: DiskReader = if let Ok(drive) = self.get_drive(server.replica) {
-                let image = drive.clone_model()?.durable_image().clone();
-                create_image_reader(image, self.config.has_cold_cache)?
+            let model =
+                self.get_drive(server.replica).ok().map(|drive| drive.clone_model()).transpose()?;
+            let image = model.map(|model| model.durable_image().clone());
+            let disk_reader: DiskReader = if let Some(image) = &image {
+                create_image_reader(image.clone(), self.config.has_cold_cache)?
             } else {
                 let file = FileDevice::open_read_only(&server.disk_path())?;
                 Box::new(move |command| file.execute_shared(command))
             };
             match CheckpointReader::open(disk_reader, server.context.config.store.sector_bytes) {
                 Ok(checkpoint) if checkpoint.position().lsn >= applied => {
-                    return Ok(Some(checkpoint));
+                    // A replaced disk has another base, or none.
+                    let base_path = self.directory.base_image_path(server.replica.shard);
+                    let image = image.filter(|image| image.base_path() == Some(&base_path));
+                    let is_unchanged = move |offset, length: u32| {
+                        image
+                            .as_ref()
+                            .is_some_and(|image| image.is_unchanged(offset, length as usize))
+                    };
+                    return Ok(Some(checkpoint.with_unchanged_test(Box::new(is_unchanged))));
                 }
                 _ => std::thread::sleep(CHECKPOINT_POLL_INTERVAL),
             }
