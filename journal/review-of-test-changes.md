@@ -196,10 +196,11 @@ These changes came with the [leader's lookup batches](leader-batches.md).
 | The simulator's CPU costs are lower, so `cpu.slowdown` rose in three campaigns of `sim/tests/overload.rs`, three reproducers and `long-rename-storm.toml`. Each new value gives its mix the old [saturated rate](leader-batches.md#the-simulator) within 3%. | A second reader accepted this. The slow shard of `overload.rs` completes 69,860 operations of an overload before and 70,392 after (ran). Nobody has rerun the reproducers without their fixes. |
 | The test of killed commands accepts that a repeated `add-shards` reports that another command opened the shards. It now requires more shards than before, all open. | It failed once that way, with the shard open. A killed command's accepted proposal cannot be told from that of a running one, and two commands must not both report the same shards. A second reader found it weaker in one case, and stricter in the count. A script that repeats `add-shards` can get exit code 4 although its shards are open, and a third attempt then adds more. |
 | HANG-92's script treats a missing `rotation.toml` as a missed race. | It once killed its machine before the rotation had begun, and ended with an exception. Its other precondition is unchanged. A second reader accepted this: it changes only a precondition. |
+| `file_locks_are_refused_unless_they_are_declared_local` is replaced by `tests/mount/file_locks.rs`. | **The promise has changed:** [locks](file-locks.md) now work across mounts, and `--local-locks` is gone. The new tests compare 1,500 random lock calls with a local filesystem. |
 | The tests and the simulator profile of large prepares set the limit `overflow_xattr_bytes`, and the backup tests expect version 2. | Large extended attributes have left the inode's record, so only that limit still gives these workloads their large prepares. No assertion on prepares changed. |
 
 This change came with [leases](leases.md).
 
 | Change | Finding |
 |---|---|
-| A shard that begins an era delays changes for 2.2 s, because the abandoned history may have granted leases. `a_restored_shard_stops_until_the_operator_accepts_the_loss` now waits that long before its mkdir, and newly requires a read at once. `a_new_era_delays_every_change_for_one_lease` bounds the delay. | A changed promise: the first change after a restore used to succeed at once. |
+| A shard that begins an era delays changes for 2.2 s, because the abandoned history may have granted leases. `a_restored_shard_stops_until_the_operator_accepts_the_loss` now waits that long before its mkdir, and newly requires a read at once. `a_new_era_delays_every_change_for_one_lease` bounds the delay. | A changed promise: the first change after a restore used to succeed at once. A second reader accepted this: the assertions on the ids and the removal are unchanged, and the wait is exactly one lease. |

@@ -4,6 +4,8 @@
 mod common;
 #[path = "mount/deleted_inodes.rs"]
 mod deleted_inodes;
+#[path = "mount/file_locks.rs"]
+mod file_locks;
 #[path = "mount/leases.rs"]
 mod leases;
 #[path = "mount/model.rs"]

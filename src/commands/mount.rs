@@ -20,11 +20,6 @@ pub struct Arguments {
     /// Send every read to the service instead of caching under leases, so that no result depends on this machine's clock
     #[arg(long)]
     no_leases: bool,
-    // It lets programs that need file locks run (journal/mount-races.md). It is off because two
-    // mounts can then hold one exclusive lock; turn it on where all lock users share one mount.
-    /// Grant file locks that exclude only the users of this mount, instead of failing with ENOLCK
-    #[arg(long)]
-    local_locks: bool,
 }
 
 impl Arguments {
@@ -39,10 +34,7 @@ impl Arguments {
             client.getattr(InodeId::ROOT).await.context("cannot read the root directory")
         })?;
         let session_id = client.session_id();
-        let options = MountOptions {
-            has_local_locks: self.local_locks,
-            operation_timeout: self.options.timeout,
-        };
+        let options = MountOptions { operation_timeout: self.options.timeout };
         let path = self.mountpoint.canonicalize()?;
         let session = mount_namespace(client.clone(), &path, options)
             .with_context(|| format!("cannot mount {mountpoint}"))?;

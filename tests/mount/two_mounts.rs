@@ -7,8 +7,7 @@ use std::mem::MaybeUninit;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use rustix::fs::{self as system, FlockOperation, RawDir, RenameFlags, SeekFrom, XattrFlags};
-use rustix::io::Errno;
+use rustix::fs::{self as system, RawDir, RenameFlags, SeekFrom, XattrFlags};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use serde_json::json;
 
@@ -293,18 +292,4 @@ fn directory_offset_keeps_its_position_when_earlier_names_change() {
     mounts.run_script("touch b/large/+first");
     assert_eq!(list_from_offset(&directory, 0)[2].0, "+first");
     assert_eq!(list_from_offset(&directory, entries[2400].1), entries[2401..2501]);
-}
-
-#[test]
-fn file_locks_are_refused_unless_they_are_declared_local() {
-    for (options, expected) in [("", Err(Errno::NOLCK)), ("--local-locks", Ok(()))] {
-        let Some(mounts) = Mounts::start_with_options(CLUSTER_OPTIONS, options, &[]) else {
-            return;
-        };
-        let file = File::create(mounts.path().join("a/file")).unwrap();
-        for lock_file in [system::flock, system::fcntl_lock] {
-            assert_eq!(lock_file(&file, FlockOperation::LockExclusive), expected);
-            assert_eq!(lock_file(&file, FlockOperation::Unlock), Ok(()));
-        }
-    }
 }

@@ -5,8 +5,8 @@ use std::io::{self, BufRead, Read, stdin};
 use std::time::Duration;
 
 use flushline_client::{
-    Attributes, Client, Errno, Error, FinalSymlink, Layout, MAX_QUEUED_WATCH_EVENTS, Mutation,
-    OpenFile, Watcher, XattrMode,
+    Attributes, Client, Errno, Error, FinalSymlink, Layout, LockHandle, MAX_QUEUED_WATCH_EVENTS,
+    Mutation, OpenFile, Watcher, XattrMode,
 };
 use futures_util::FutureExt;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
@@ -16,7 +16,8 @@ use super::batch_output::ReplyWriter;
 use super::batch_request::{Line, Mode, Request, parse_line};
 use super::batch_window::{Footprint, Window};
 use super::format::{
-    encode_attributes, encode_bytes, encode_error, encode_usage, encode_watch_event,
+    encode_attributes, encode_bytes, encode_error, encode_file_lock, encode_usage,
+    encode_watch_event,
 };
 use super::{DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, call_on_inode};
 use crate::exit::Exit;
@@ -144,6 +145,7 @@ fn read_lines() -> impl Iterator<Item = InputLine> {
 struct Handles {
     last_handle: u64,
     files: BTreeMap<u64, OpenFile>,
+    locks: BTreeMap<u64, LockHandle>,
     watchers: BTreeMap<u64, Watcher>,
 }
 
@@ -157,6 +159,30 @@ impl Handles {
                 self.last_handle += 1;
                 self.files.insert(self.last_handle, file.value);
                 json!({"handle": self.last_handle, "saved": file.is_saved})
+            }
+            Request::Lock(request) => {
+                let open = async |client: &Client, inode| client.open_lock_handle(inode).await;
+                let (lock, waits) = (request.to_lock(), request.wait);
+                let mut file = call_on_inode(client, request.path, open).await?;
+                if waits {
+                    file.lock(lock).await?
+                } else {
+                    file.try_lock(lock).await?
+                }
+                self.last_handle += 1;
+                self.locks.insert(self.last_handle, file);
+                json!({"handle": self.last_handle, "saved": true})
+            }
+            Request::TestLock(request) => {
+                let (lock, waits) = (request.to_lock(), request.wait);
+                let find_conflict = async |client: &Client, inode| {
+                    client.create_lock_tester(inode).find_conflict(lock, waits).await
+                };
+                let conflict = call_on_inode(client, request.path, find_conflict).await?;
+                json!({"conflict": conflict.map(encode_file_lock)})
+            }
+            Request::Close { handle } if let Some(file) = self.locks.remove(&handle) => {
+                file.close().await.map(|()| json!({"saved": true}))?
             }
             Request::Fstat { handle } => {
                 let inode = self.files.get(&handle).ok_or(Errno::EBADF)?.inode();
@@ -187,6 +213,7 @@ impl Handles {
 
     async fn finish_session(self, client: &Client) -> Result<(), Error> {
         futures_util::future::join_all(self.files.into_values().map(OpenFile::close)).await;
+        futures_util::future::join_all(self.locks.into_values().map(LockHandle::close)).await;
         client.fsync().await
     }
 }

@@ -6,7 +6,8 @@ use std::path::Path;
 
 use bytes::Bytes;
 use flushline_client::{
-    AttributeChanges, Credentials, Durability, FileKind, FileTime, ShardId, TimeChange,
+    AttributeChanges, Credentials, Durability, FileKind, FileLock, FileTime, LockFamily, LockRange,
+    ShardId, TimeChange,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -22,6 +23,7 @@ pub const HELP: &str = r#"Requests ("op", then required and [optional] fields):
   setattr path [mode uid gid size atime_ns mtime_ns]
   getxattr path name           listxattr path         setxattr path name value    removexattr path name
   open path                    fstat handle           close handle
+  lock path [shared wait flock first last]            test_lock, with the same fields
   watch path                   events handle [timeout_ms]
 
 Any request may have "durability" ("sync" or "async") and "caller" ({"uid","gid","groups"}).
@@ -114,6 +116,9 @@ pub enum Request {
     Open {
         path: BytePath,
     },
+    Lock(LockRequest),
+    #[serde(rename = "test_lock")]
+    TestLock(LockRequest),
     Fstat {
         handle: u64,
     },
@@ -146,6 +151,30 @@ impl SetattrRequest {
         let Self { uid, gid, size, .. } = *self;
         let (atime, mtime) = (self.atime_ns.map(TimeChange::To), self.mtime_ns.map(TimeChange::To));
         AttributeChanges { mode: self.mode.map(|mode| mode.0), uid, gid, size, atime, mtime }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LockRequest {
+    pub path: BytePath,
+    #[serde(default)]
+    pub wait: bool,
+    #[serde(default)]
+    shared: bool,
+    #[serde(default)]
+    flock: bool,
+    #[serde(default)]
+    first: u64,
+    last: Option<u64>,
+}
+
+impl LockRequest {
+    pub fn to_lock(&self) -> FileLock {
+        let family = if self.flock { LockFamily::Flock } else { LockFamily::Record };
+        let last = self.last.unwrap_or(flushline_protocol::MAX_FILE_BYTES);
+        let range = LockRange { family, first: self.first, last };
+        FileLock { range, is_exclusive: !self.shared, pid: std::process::id() }
     }
 }
 

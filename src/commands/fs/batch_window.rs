@@ -42,6 +42,8 @@ impl Footprint {
             | Open { .. }
             | Fstat { .. }
             | Watch { .. }
+            | Lock(_)
+            | TestLock(_)
             | Events { .. }
             | Close { .. } => return None,
         };

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use flushline_client::{
-    Attributes, Error, FileKind, Operation, UnsavedOperation, Usage, WatchEvent,
+    Attributes, Error, FileKind, HeldFileLock, Operation, UnsavedOperation, Usage, WatchEvent,
 };
 pub use flushline_protocol::parse_mode;
 use serde_json::{Value, json};
@@ -71,6 +71,16 @@ pub fn encode_attributes(attributes: &Attributes) -> Value {
         value["has_acl"] = true.into();
     }
     value
+}
+
+pub fn encode_file_lock(HeldFileLock { client, lock, .. }: HeldFileLock) -> Value {
+    json!({
+        "client": client,
+        "pid": lock.pid,
+        "shared": !lock.is_exclusive,
+        "first": lock.range.first,
+        "last": lock.range.last,
+    })
 }
 
 pub fn encode_usage(usage: &Usage) -> Value {

@@ -90,6 +90,8 @@ pub enum LimitName {
     IterationCost,
     /// The objects on which a leader has granted leases.
     LeasedObjects,
+    /// The bytes that the changelog of a shard retains.
+    ChangelogBytes,
 }
 
 thread_local! {

@@ -36,4 +36,6 @@ pub enum Errno {
     ELOOP = 40,
     ENODATA = 61,
     EOPNOTSUPP = 95,
+    EAGAIN = 11,
+    ENOLCK = 37,
 }

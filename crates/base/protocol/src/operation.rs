@@ -261,6 +261,25 @@ pub enum Operation {
         inode: InodeId,
         report: crate::SizeReport,
     },
+    /// Replaces the locks of `handle` in the range of `lock` by that.
+    LockFile {
+        inode: InodeId,
+        handle: Sequence,
+        lock: crate::FileLock,
+    },
+    UnlockFile {
+        inode: InodeId,
+        handle: Sequence,
+        range: crate::LockRange,
+    },
+    /// Finds a lock that would keep `handle` from taking `lock`. With `waits`, it first waits for at
+    /// least [`MAX_LOCK_WAIT`](crate::MAX_LOCK_WAIT) or until there is none.
+    TestLock {
+        inode: InodeId,
+        handle: Sequence,
+        lock: crate::FileLock,
+        waits: bool,
+    },
 }
 
 impl OperationKind {
@@ -268,7 +287,8 @@ impl OperationKind {
     pub fn is_mutation(self) -> bool {
         use OperationKind::*;
         match self {
-            ReadChangelog | GetChangelogStatus => false,
+            ReadChangelog | GetChangelogStatus | TestLock => false,
+            LockFile | UnlockFile => true,
             RegisterConsumer | UnregisterConsumer | AcknowledgeChangelog => true,
             Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
             | Statfs | Watch | Unwatch | Fsync | GetPermissions | Traverse | TraverseParent
@@ -321,6 +341,16 @@ impl OperationKind {
                 | ReadChangelog
                 | GetChangelogStatus
         )
+    }
+
+    #[inline]
+    pub fn is_file_lock(self) -> bool {
+        matches!(self, Self::LockFile | Self::UnlockFile | Self::TestLock)
+    }
+
+    /// Whether a workload sends it only in a job.
+    pub fn is_job_only(self) -> bool {
+        self.is_changelog() || self.is_file_lock()
     }
 
     /// Whether only a mount sends it. A workload does only with `mount_call_percent`.
@@ -408,6 +438,9 @@ impl Operation {
             | Self::RemoveCapability { inode, .. }
             | Self::Setxattr { inode, .. }
             | Self::Removexattr { inode, .. }
+            | Self::LockFile { inode, .. }
+            | Self::UnlockFile { inode, .. }
+            | Self::TestLock { inode, .. }
             | Self::Open { inode, .. }
             | Self::Close { inode, .. } => inode.shard(),
         }
@@ -507,6 +540,7 @@ pub enum Success {
     ChangelogPage(Box<crate::ChangelogPage>),
     ChangelogStatus(Box<crate::ChangelogStatus>),
     SizeReported(Box<crate::ReportedSize>),
+    LockConflict(Option<crate::HeldFileLock>),
 }
 
 /// An inode as its deletion left it.

@@ -62,7 +62,11 @@ impl Client {
         }))
     }
 
-    async fn open_with_handle(&self, inode: InodeId, access: u8) -> Result<Mutation<OpenFile>> {
+    pub(crate) async fn open_with_handle(
+        &self,
+        inode: InodeId,
+        access: u8,
+    ) -> Result<Mutation<OpenFile>> {
         let client = self.clone();
         // A task of its own closes the handle if the caller drops this future.
         spawn_inline(async move {
@@ -132,6 +136,10 @@ impl Client {
 impl OpenFile {
     pub fn inode(&self) -> InodeId {
         self.inode
+    }
+
+    pub(crate) fn get_handle(&self) -> Option<Sequence> {
+        self.handle
     }
 
     /// Whether the file's session has stopped, so that nothing renews its handle.

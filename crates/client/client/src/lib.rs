@@ -43,6 +43,7 @@ mod data;
 mod driver;
 mod error;
 mod executor;
+mod file_locks;
 mod fsync_result;
 mod handles;
 mod io_thread;
@@ -60,6 +61,7 @@ pub use client::{Client, to_file_time};
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};
 pub use error::{ConnectError, Error, Result};
 pub use executor::spawn_detached;
+pub use file_locks::{LockHandle, LockTester};
 pub use flushline_client_core::{ChangeKind, ChangelogRecord};
 pub use flushline_client_core::{
     Config, Failure, LeasePolicy, Response, UnsavedOperation, WatchEvent,
@@ -72,6 +74,7 @@ pub use flushline_protocol::{
     to_block_count,
 };
 pub use flushline_protocol::{ChangelogCursor, ChangelogStatus, InodeState};
+pub use flushline_protocol::{FileLock, HeldFileLock, LockFamily, LockRange};
 pub use handles::{MAX_QUEUED_WATCH_EVENTS, OpenFile, Watcher};
 pub use job::{get_job_variable, read_job_tag};
 pub use operations::{ChangedInode, Listing, Mutation, Page, Usage};

@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_client::{Attributes, Client, Errno, Error, InodeId, Mutation, Name, XattrMode};
+use flushline_client::{
+    Attributes, Client, Errno, Error, InodeId, LockFamily, LockRange, Mutation, Name, XattrMode,
+};
 use fuser::{
     FileHandle, FileType, FopenFlags, INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner,
     LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
@@ -28,6 +30,7 @@ use crate::convert::{
     BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
     to_location, to_node, to_saved_attributes,
 };
+use crate::file_locks::LockRequest;
 use crate::internal::aliases::PROBE_FILE;
 use crate::internal::move_locks::HeldLock;
 use crate::operations::open::to_access_mask;
@@ -36,7 +39,7 @@ use crate::requests::Target;
 use crate::state::{MountState, ignore_missing};
 
 /// Direct I/O makes a write or a shared mapping fail at once, instead of in a later writeback.
-const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_NOFLUSH);
+const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 /// The kernel counts a timeout from the arrival of a reply, which may be after the end of the mount's lease.
 const KERNEL_CACHE_TIMEOUT: Duration = Duration::ZERO;
 /// Only for the free inode count of statfs.
@@ -45,7 +48,6 @@ const ESTIMATED_BYTES_PER_INODE: u64 = 128;
 pub struct Filesystem {
     pub(crate) state: MountState,
     pub(crate) receivers: Arc<Receivers>,
-    options: MountOptions,
     /// Sends replies under load, and runs the timers.
     runtime: Runtime,
 }
@@ -63,7 +65,7 @@ impl Filesystem {
             .build()?;
         let state = MountState::new(client, mountpoint, options, runtime.handle().clone());
         runtime.spawn(state.clone().keep_files_open());
-        Ok(Self { state, receivers: Arc::default(), options, runtime })
+        Ok(Self { state, receivers: Arc::default(), runtime })
     }
 
     fn get_client(&self, request: &Request) -> Result<Client, Error> {
@@ -164,9 +166,7 @@ impl Filesystem {
 impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let mut flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_HANDLE_KILLPRIV;
-        if !self.options.has_local_locks {
-            flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
-        }
+        flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
         // Since Linux 5.11, a truncation then says whether its caller lacks `CAP_FSETID`.
         _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
         config
@@ -175,6 +175,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), fuser::Errno> {
+        self.state.interrupt_lock_request(id);
         self.runtime.spawn(self.state.clone().abort_on_fatal_signal(id));
         Ok(())
     }
@@ -410,7 +411,8 @@ impl fuser::Filesystem for Filesystem {
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         if node == PROBE_FILE {
-            return reply.opened(FileHandle(0), OPEN_FLAGS);
+            // A flush of its own descriptor would keep this process from exiting.
+            return reply.opened(FileHandle(0), OPEN_FLAGS | FopenFlags::FOPEN_NOFLUSH);
         }
         let (state, thread) = (self.state.clone(), request.into());
         let client = self.get_open_client(request, to_access_mask(flags));
@@ -506,6 +508,17 @@ impl fuser::Filesystem for Filesystem {
         reply.error(fuser::Errno::ENOSYS);
     }
 
+    fn flush(
+        &self,
+        _: &Request,
+        node: INodeNo,
+        _: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        self.state.spawn_flush(node, owner, reply);
+    }
+
     fn release(
         &self,
         _: &Request,
@@ -517,6 +530,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         self.state.add_to_writer_count(node, flags, -1);
+        self.state.release_file_locks(node, handle);
         // The kernel ignores the result, so the close continues in the background.
         drop(self.state.remove_handle(handle));
         reply.ok();
@@ -693,34 +707,50 @@ impl fuser::Filesystem for Filesystem {
     fn getlk(
         &self,
         _: &Request,
-        _: INodeNo,
-        _: FileHandle,
-        _: LockOwner,
-        _: u64,
-        _: u64,
-        _: LockType,
+        node: INodeNo,
+        file: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        lock_type: LockType,
         reply: ReplyLock,
     ) {
-        reply.error(fuser::Errno::ENOLCK);
+        let range = LockRange { family: LockFamily::Record, first, last };
+        let request = LockRequest { node, file, owner, range, lock_type, pid: 0, may_wait: false };
+        self.state.spawn_lock_test(request, reply);
     }
 
-    /// Also receives `flock`. The service has no file locks, so none could exclude other mounts.
     fn setlk(
         &self,
-        _: &Request,
-        _: INodeNo,
-        _: FileHandle,
-        _: LockOwner,
-        _: u64,
-        _: u64,
+        request: &Request,
+        node: INodeNo,
+        file: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
         lock_type: LockType,
-        _: u32,
-        _: bool,
+        pid: u32,
+        may_wait: bool,
         reply: ReplyEmpty,
     ) {
-        match lock_type {
-            LockType::Unlock => reply.ok(),
-            _ => reply.error(fuser::Errno::ENOLCK),
-        }
+        let range = LockRange { family: LockFamily::Record, first, last };
+        let lock = LockRequest { node, file, owner, range, lock_type, pid, may_wait };
+        self.state.spawn_lock_request(request.request_id(), lock, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        file: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        pid: u32,
+        may_wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let range = LockRange::for_whole_file(LockFamily::Flock);
+        let lock = LockRequest { node, file, owner, range, lock_type, pid, may_wait };
+        self.state.spawn_lock_request(request.request_id(), lock, reply);
     }
 }

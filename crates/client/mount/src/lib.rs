@@ -6,6 +6,7 @@
 
 mod callers;
 mod convert;
+mod file_locks;
 mod filesystem;
 mod internal;
 mod kernel;
@@ -31,8 +32,6 @@ const MAX_THREAD_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MountOptions {
-    /// Grants file locks that exclude only the users of this mount, instead of `ENOLCK`.
-    pub has_local_locks: bool,
     /// That of the client. It also limits a wait behind another call that holds a lock of the kernel.
     pub operation_timeout: Duration,
 }

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 
 use crate::MountOptions;
 use crate::callers::threads::{ThreadId, ThreadStatus};
+use crate::file_locks::FileLocks;
 use crate::internal::InternalThread;
 use crate::internal::data_calls::DataCalls;
 use crate::kernel::{Kernel, Location, Node};
@@ -41,6 +42,7 @@ struct Shared {
     file_permits: Arc<Semaphore>,
     can_open_nodes: bool,
     data_calls: DataCalls,
+    file_locks: FileLocks,
     client: Mutex<Client>,
     tables: Mutex<Tables>,
 }
@@ -73,6 +75,7 @@ impl MountState {
             file_permits: create_file_permits(mountpoint),
             can_open_nodes: ThreadStatus::read_own().can_open_by_handle(),
             data_calls: DataCalls::default(),
+            file_locks: FileLocks::default(),
             client,
             tables,
         }))
@@ -98,6 +101,10 @@ impl MountState {
 
     pub fn get_data_calls(&self) -> &DataCalls {
         &self.0.data_calls
+    }
+
+    pub fn get_file_locks(&self) -> &FileLocks {
+        &self.0.file_locks
     }
 
     pub fn can_open_nodes(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 use flushline_protocol::{
-    Attributes, Call, Child, ClientId, Effect, Errno, FileKind, InodeId, MAX_GRANT_IDS,
+    Attributes, Call, Child, ClientId, Effect, Errno, FileKind, FileLock, InodeId, MAX_GRANT_IDS,
     MAX_GROUP_COUNT, Object, Operation, OperationKind, OperationResult, Permissions, RequestId,
     Sequence, ShardId, Success,
 };
@@ -90,6 +90,7 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
 pub fn can_grow_shard(operation: &Operation, shard: ShardId) -> bool {
     match operation {
         Operation::Open { .. }
+        | Operation::LockFile { .. }
         | Operation::Setattr { .. }
         | Operation::Ftruncate { .. }
         | Operation::ReportSize { .. }
@@ -160,6 +161,11 @@ impl<V: View> Context<'_, V> {
             | Operation::ReadChangelog { .. }
             | Operation::GetChangelogStatus { .. } => {
                 Ok(require(self.caller.is_root(), Errno::EPERM).map(|()| Success::Done)?)
+            }
+            Operation::LockFile { lock: FileLock { range, .. }, .. }
+            | Operation::TestLock { lock: FileLock { range, .. }, .. }
+            | Operation::UnlockFile { range, .. } => {
+                Ok(require(range.is_valid(), Errno::EINVAL).map(|()| Success::Done)?)
             }
             Operation::Setattr { inode, changes } => self.execute_setattr(*inode, changes),
             Operation::Create { parent, name, id, kind, mode, device } => {

@@ -30,6 +30,7 @@ pub enum Table {
     LeaseMarker = 31,
     Changelog = 32,
     ChangelogConsumer = 33,
+    FileLock = 34,
 }
 
 /// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in

@@ -63,6 +63,12 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Open { inode, .. }
         | Close { inode, .. } => describe_inode(*inode),
         Import { shard, entries } => format!("of {} entries on s{shard}", entries.len()),
+        LockFile { inode, handle, lock } | TestLock { inode, handle, lock, .. } => {
+            format!("{} handle={handle} {lock:?}", describe_inode(*inode))
+        }
+        UnlockFile { inode, handle, range } => {
+            format!("{} handle={handle} {range:?}", describe_inode(*inode))
+        }
         RegisterConsumer { shard, consumer, .. }
         | UnregisterConsumer { shard, consumer }
         | AcknowledgeChangelog { shard, consumer, .. }

@@ -32,7 +32,7 @@ fn servers_and_model_agree_on_random_calls() {
     ";
     let reports: Vec<_> = (0..20).into_par_iter().map(|seed| run_campaign(text, seed)).collect();
     for kind in OperationKind::iter()
-        .filter(|kind| !kind.is_mount_only() && !kind.is_changelog() && !kind.is_data_or_acl_call())
+        .filter(|kind| !kind.is_mount_only() && !kind.is_job_only() && !kind.is_data_or_acl_call())
     {
         let success_count: u64 = reports.iter().map(|report| count_successes(report, kind)).sum();
         assert!(success_count >= 20, "only {success_count} of {kind} succeeded");

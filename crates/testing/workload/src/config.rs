@@ -191,6 +191,10 @@ pub enum Job {
     Link,
     /// Nests directories until a move into the last one is too deep.
     Nest,
+    /// Reads and acknowledges the changelog, as one consumer for each worker.
+    Consume,
+    /// Takes and releases file locks.
+    Lock,
 }
 
 /// Every `interval_s`, `clients` clients each make a provisional mutation, and call fsync
@@ -382,7 +386,11 @@ impl LoadConfig {
         check_percent("rename_pattern_percent", self.rename_pattern_percent.values().sum())?;
 
         for (job, &worker_count) in &self.jobs {
-            check_range(qualify_key(&format!("jobs.{job}")), worker_count, 0..=MAX_WORKER_COUNT)?;
+            let max_count = match job {
+                Job::Consume => flushline_protocol::MAX_CONSUMER_COUNT as u32,
+                _ => MAX_WORKER_COUNT,
+            };
+            check_range(qualify_key(&format!("jobs.{job}")), worker_count, 0..=max_count)?;
         }
         let hot_sets = &self.hot_directories.0;
         check_percent("hot_directories.percent", hot_sets.iter().map(|hot| hot.percent).sum())?;

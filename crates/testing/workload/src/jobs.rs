@@ -1,5 +1,7 @@
 //! Closed-loop work: the result of each operation of a worker determines its next one.
 
+use std::time::Duration;
+
 use flushline_client_core::{Failure, select_shard};
 use flushline_dataset::Owner;
 use flushline_protocol::{
@@ -8,7 +10,9 @@ use flushline_protocol::{
 };
 
 use crate::Job;
+use crate::consumer_job::ConsumerJob;
 use crate::generator::Submission;
+use crate::locker_job::{CALL_INTERVAL, LockerJob};
 use crate::targets::{OwnedInode, Targets};
 
 /// A nested directory is on the next shard after this many levels.
@@ -19,6 +23,8 @@ pub(crate) enum JobState {
     Traversal(Traversal),
     Nesting(Nesting),
     Linking,
+    Consumer(Box<ConsumerJob>),
+    Locker(Box<LockerJob>),
     Finished,
 }
 
@@ -61,6 +67,8 @@ impl JobState {
                 Self::Nesting(Nesting { directories: Vec::new(), step: NestingStep::Descend })
             }
             Job::Link => Self::Linking,
+            Job::Consume => Self::Consumer(ConsumerJob::new(worker_index).into()),
+            Job::Lock => Self::Locker(Box::default()),
         }
     }
 
@@ -75,9 +83,20 @@ impl JobState {
                     (directory.get_first_file()?, targets.create_unique_key(directory));
                 Operation::Link { parent: key.parent.id, name: key.name, inode }
             }
+            Self::Consumer(job) => job.build_operation(targets),
+            Self::Locker(job) => job.build_operation(targets)?,
             Self::Finished => return None,
         };
         Some(Submission::new(Owner::default(), operation))
+    }
+
+    /// The time from the last result to the next operation.
+    pub fn get_delay(&self) -> Duration {
+        match self {
+            Self::Consumer(job) => job.get_delay(),
+            Self::Locker(_) => CALL_INTERVAL,
+            _ => Duration::ZERO,
+        }
     }
 
     /// After a failure other than an errno, the worker repeats its step.
@@ -95,6 +114,8 @@ impl JobState {
                 nesting.directories.pop();
                 nesting.step = NestingStep::Descend;
             }
+            (Self::Consumer(job), result) => job.apply_result(result),
+            (Self::Locker(job), result) => job.apply_result(result),
             (Self::Linking, Ok(_)) => {}
             _ => *self = Self::Finished,
         }

@@ -5,11 +5,13 @@
 //! measures only what the history lacks: the offered load, and the results by phase and group.
 
 mod config;
+mod consumer_job;
 mod control;
 mod generator;
 mod group;
 mod hot_sets;
 mod jobs;
+mod locker_job;
 mod paths;
 mod patterns;
 mod poll_interval;

@@ -65,7 +65,7 @@ impl RandomCalls {
         Self {
             weights: OperationKind::iter()
                 .filter(|kind| {
-                    !kind.is_mount_only() && !kind.is_changelog() && !kind.is_data_or_acl_call()
+                    !kind.is_mount_only() && !kind.is_job_only() && !kind.is_data_or_acl_call()
                 })
                 .map(sample_weight)
                 .collect(),
@@ -247,6 +247,9 @@ impl Generator {
             | Kind::UnregisterConsumer
             | Kind::AcknowledgeChangelog
             | Kind::ReadChangelog
+            | Kind::LockFile
+            | Kind::UnlockFile
+            | Kind::TestLock
             | Kind::GetChangelogStatus => unreachable!("{kind} has no weight"),
             Kind::GrantIds => {
                 GrantIds { shard, count: sample_count(random, MAX_GRANT_IDS as usize) as u32 }

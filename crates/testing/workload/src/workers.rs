@@ -64,8 +64,9 @@ impl Workers {
             && std::mem::take(&mut worker.has_pending_operation)
         {
             let has_executed = matches!(result, Ok(_) | Err(Failure::Errno(_)));
-            self.ready.insert((if has_executed { now } else { now + RETRY_DELAY }, id));
             worker.state.apply_result(result);
+            let delay = if has_executed { worker.state.get_delay() } else { RETRY_DELAY };
+            self.ready.insert((now + delay, id));
         }
     }
 

@@ -257,6 +257,7 @@ impl Leader {
                 self.as_participant(context).retire_decisions();
                 self.state.sessions.drop_idle(context.now);
                 self.state.changelog.request_trim();
+                self.state.file_lock_waits.expire_waits();
                 self.scheduler.wake_waiters(Wait::PeerCheck);
                 if self.state.rollback_detector.is_rollback_accepted(context) {
                     self.accept_rollback(context, None);
@@ -282,6 +283,9 @@ impl Leader {
         self.run_woken_tasks(context, max_task_count);
         self.run_read_slot_waiters(context);
         self.state.trim_changelog(context);
+        while let Some(inode) = self.state.file_lock_waits.changed.pop() {
+            self.scheduler.wake_waiters(Wait::FileLockChange(inode));
+        }
         let ExecutedState { rollback_detector, first_mutation, .. } = &mut self.state;
         rollback_detector.report_first_mutation(context, &mut self.exchanges, *first_mutation);
         rollback_detector.send_final_answers(context);

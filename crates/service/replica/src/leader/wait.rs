@@ -49,6 +49,8 @@ pub enum Wait {
     FenceRelease(InodeId),
     /// The holders of a recalled lease have acknowledged or expired.
     Lease(flushline_lease::WaitKey),
+    /// The file locks on the given inode change, or a cleanup begins.
+    FileLockChange(InodeId),
 }
 
 /// Why a task did not finish.

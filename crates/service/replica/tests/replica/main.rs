@@ -2,8 +2,10 @@
 
 mod admission;
 mod announcements;
+mod changelog;
 mod contention;
 mod entry_sizes;
+mod file_locks;
 mod fixture;
 mod full_disk;
 mod imports;

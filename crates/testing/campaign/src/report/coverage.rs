@@ -150,12 +150,18 @@ impl CoverageGroup {
             Self::CrashPoints => list_names::<CrashPoint>(),
             Self::Operations => OperationKind::iter()
                 .filter(|kind| {
-                    !kind.is_mount_only() && !kind.is_changelog() && !kind.is_data_or_acl_call()
+                    !kind.is_mount_only() && !kind.is_job_only() && !kind.is_data_or_acl_call()
                 })
                 .map(|kind| kind.to_string())
                 .collect(),
             Self::Errors => {
-                [list_names::<Errno>(), CLIENT_FAILURES.map(String::from).into()].concat()
+                // Only the job `lock` gets these.
+                let errnos =
+                    Errno::iter().filter(|errno| !matches!(errno, Errno::EAGAIN | Errno::ENOLCK));
+                errnos
+                    .map(|errno| errno.to_string())
+                    .chain(CLIENT_FAILURES.map(String::from))
+                    .collect()
             }
             Self::RecoveryPaths => list_names::<RecoveryPath>(),
         }

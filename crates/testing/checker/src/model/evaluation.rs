@@ -119,6 +119,7 @@ impl<'a> Evaluation<'a> {
             | GetChangelogStatus { .. } => {
                 require_condition(self.is_root(), EPERM).map(|()| Success::Done)
             }
+            LockFile { .. } | UnlockFile { .. } | TestLock { .. } => Ok(Success::Done),
             Unwatch { .. } | Fsync { .. } => Ok(Success::Done),
             Setattr { inode, changes } => self.setattr(*inode, changes),
             Create { parent, name, id, kind, mode, device } => self.create(

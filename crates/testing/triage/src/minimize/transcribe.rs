@@ -178,6 +178,9 @@ impl Transcriber {
             LookupParent { directory }
             | GetPermissions { inode: directory }
             | GetDeleted { inode: directory }
+            | LockFile { inode: directory, .. }
+            | UnlockFile { inode: directory, .. }
+            | TestLock { inode: directory, .. }
             | TraverseParent { directory, .. }
             | Unwatch { directory } => {
                 vec![to_word("getattr"), Inode(directory)]

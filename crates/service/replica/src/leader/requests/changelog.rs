@@ -21,7 +21,6 @@ use crate::leader::executed_records::read_record;
 use crate::leader::state::changelog::{
     Retention, build_entry_key, compute_max_bytes, decode_entry_key, list_consumers, read_retention,
 };
-use crate::leader::state::evaluation::evaluate_call;
 use crate::leader::wait::TaskResult;
 
 /// The key of a consumer and its new record, or `None` to delete it.
@@ -29,20 +28,22 @@ type ConsumerWrite = (Key, Option<Consumer>);
 
 impl RequestExecutor<'_> {
     /// Requires an operation of which [`flushline_protocol::OperationKind::is_changelog`] holds.
-    pub(super) fn run_changelog_request(&mut self, attempt: &Attempt) -> TaskResult {
-        let (id, call) = (attempt.request.id, &attempt.request.call);
-        let execution = evaluate_call(self.context, id, call, &[])?.execution;
-        let permission = execution.expect("the call names no object").result;
+    pub(super) fn run_changelog_request(
+        &mut self,
+        attempt: &Attempt,
+        validity: Result<(), Errno>,
+    ) -> TaskResult {
+        let call = &attempt.request.call;
         if call.operation.is_mutation() {
-            let write = match permission {
-                Ok(_) => plan_consumer_write(self.context, &call.operation)?,
+            let write = match validity {
+                Ok(()) => plan_consumer_write(self.context, &call.operation)?,
                 Err(errno) => Err(errno),
             };
             return self.log_consumer_write(attempt, write);
         }
         let frontier = *self.context.node.frontier();
         let (position, result) = match &call.operation {
-            _ if permission.is_err() => (frontier, permission),
+            _ if let Err(errno) = validity => (frontier, Err(errno)),
             Operation::ReadChangelog { consumer, after, max_bytes, .. } => {
                 (frontier, read_page(self.context, consumer, *after, *max_bytes)?)
             }
@@ -65,14 +66,8 @@ impl RequestExecutor<'_> {
             Ok((key, None)) => draft.delete(key),
             Err(_) => {}
         }
-        let (id, outcome) = (attempt.request.id, Outcome::from(write.map(|_| Success::Done)));
-        let mut buffer = Vec::new();
-        let outcome =
-            self.state.sessions.record_reply(self.context, &mut draft, id, outcome, &mut buffer);
-        let position = self.state.append_entry(self.context, &EntryLabel::Executed(id), draft);
+        self.append_result(attempt, draft, write.map(drop));
         self.state.changelog.invalidate_consumers();
-        let reply = Reply { to: attempt, position: *position, outcome: &outcome };
-        self.context.gate.reply_when_saved(position.into(), reply);
         Ok(())
     }
 

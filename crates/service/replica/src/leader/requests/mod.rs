@@ -1,6 +1,8 @@
 //! Client requests, from admission to the reply.
 
 mod changelog;
+mod direct;
+mod file_locks;
 mod origin;
 mod reads;
 
@@ -177,10 +179,10 @@ impl RequestExecutor<'_> {
                 Ok(())
             }
             (operation, _)
-                if operation.kind().is_changelog()
+                if (operation.kind().is_changelog() || operation.kind().is_file_lock())
                     && !(is_mutation && attempt.request.mode == ReplyMode::Cancel) =>
             {
-                self.run_changelog_request(attempt)
+                self.run_direct_request(task_id, attempt)
             }
             _ if !is_mutation => {
                 run_read(self.context, self.state, self.scheduler, task_id, attempt)

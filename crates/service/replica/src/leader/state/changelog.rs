@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::ops::ControlFlow;
 
 use flushline_consensus::ProposalPriority;
+use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, decode_consumer, decode_integer};
 use flushline_namespace::overflow::{attach_overflow, find_overflow_bytes};
 use flushline_namespace::value::decode_inode;
@@ -26,7 +27,7 @@ use crate::leader::wait::{Stop, TaskResult};
 
 /// The changelog may take this fraction of a disk, or of its reserve while it is low on space.
 const SPACE_DIVISOR: u64 = 16;
-const MAX_RETAINED_BYTES: u64 = 16 << 30;
+const MAX_RETAINED_BYTES: Limit<u64> = Limit::new(LimitName::ChangelogBytes, 16 << 30);
 /// An excess of this fraction of the limit starts the trimming before the next cleanup.
 const EXCESS_DIVISOR: u64 = 16;
 /// A delete takes 19 bytes, so over half of the log entry remains for the LSNs of peers.
@@ -81,7 +82,7 @@ pub fn compute_max_bytes(context: &ReplicaContext) -> u64 {
 }
 
 fn compute_normal_max_bytes(context: &ReplicaContext) -> u64 {
-    (context.config.node.store.capacity_bytes / SPACE_DIVISOR).min(MAX_RETAINED_BYTES)
+    (context.config.node.store.capacity_bytes / SPACE_DIVISOR).min(MAX_RETAINED_BYTES.get())
 }
 
 pub fn read_retention(store: &mut Store) -> TaskResult<Retention> {

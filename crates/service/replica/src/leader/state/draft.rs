@@ -24,6 +24,8 @@ pub struct DraftEntry {
     pub(super) created_directories: Vec<InodeId>,
     pub(super) versioned_objects: Vec<ObjectHash>,
     pub(super) watched_changes: Vec<(InodeId, EntryChange)>,
+    /// A file whose locks the entry changes.
+    pub(super) unlocked_inode: Option<InodeId>,
     pub(super) deleted_records: Vec<DeletedRecord>,
 }
 

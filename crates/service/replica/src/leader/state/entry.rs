@@ -75,6 +75,9 @@ impl ExecutedState {
             if let Effect::DeleteInode(id) = *effect {
                 draft.deleted_records.extend(DeletedRecord::read_before(id, effects, store));
             }
+            if let Effect::SetHandle { inode, client, handle, is_open: false } = *effect {
+                draft.release_file_locks(store, inode, client, handle)?;
+            }
             draft.write_effect(store, effect)?;
             inode_count_change += count_created_inodes(effect);
             if changes_version(effect, store)? {
@@ -125,6 +128,9 @@ impl ExecutedState {
         }
         for record in draft.deleted_records.drain(..) {
             self.deleted_inodes.insert_record(record);
+        }
+        if let Some(inode) = draft.unlocked_inode.take() {
+            self.file_lock_waits.record_change(inode);
         }
         self.path_versions.record_changes(position.lsn, draft.versioned_objects.drain(..));
         for directory in draft.created_directories.drain(..) {

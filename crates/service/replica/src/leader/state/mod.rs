@@ -6,6 +6,7 @@ mod deleted_inodes;
 pub mod draft;
 mod entry;
 pub mod evaluation;
+pub mod file_locks;
 mod indexed_queue;
 mod path_versions;
 pub mod rollback;
@@ -23,6 +24,7 @@ use self::access_counts::AccessCounts;
 use self::changelog::Changelog;
 use self::deleted_inodes::DeletedInodes;
 use self::draft::DraftEntry;
+use self::file_locks::FileLockWaits;
 use self::path_versions::PathVersions;
 use self::rollback::RollbackDetector;
 use self::sessions::{Session, Sessions};
@@ -40,6 +42,7 @@ pub struct ExecutedState {
     pub changelog: Changelog,
     pub deleted_inodes: DeletedInodes,
     pub leases: flushline_lease::LeaseTable,
+    pub file_lock_waits: FileLockWaits,
     pub unsaved_entries: UnsavedEntries,
     pub path_versions: PathVersions,
     pub sessions: Sessions,

@@ -1,0 +1,115 @@
+//! Advisory locks on files. `docs/file-locks.md` specifies them.
+
+use flushline_protocol::{
+    Durability, Errno, FileLock, HeldFileLock, InodeId, LockRange, Operation, Sequence, Success,
+};
+
+use crate::operations::execute_typed;
+use crate::{Client, Error, Failure, OpenFile, Result};
+
+/// No request has this sequence number, so it names no handle.
+const NO_HANDLE: Sequence = Sequence(0);
+
+/// An open file that owns locks. They conflict with those of every other handle, also of the same
+/// client. Dropping it releases them in the background.
+pub struct LockHandle {
+    file: OpenFile,
+    tester: LockTester,
+    /// An earlier call may still execute, and release a lock that is taken after it.
+    has_unknown_outcome: bool,
+}
+
+/// Finds the locks that conflict with those that one handle asks for, without borrowing that handle.
+#[derive(Clone)]
+pub struct LockTester {
+    client: Client,
+    inode: InodeId,
+    handle: Sequence,
+}
+
+/// File locks.
+impl Client {
+    /// Opens `inode`, which needs no permission, for one owner of locks.
+    pub async fn open_lock_handle(&self, inode: InodeId) -> Result<LockHandle> {
+        let client = self.with_durability(Durability::Sync);
+        let file = client.open_with_handle(inode, 0).await?.value;
+        let handle = file.get_handle().expect("the open was logged");
+        let tester = LockTester { handle, ..client.create_lock_tester(inode) };
+        Ok(LockHandle { file, tester, has_unknown_outcome: false })
+    }
+
+    /// Returns a tester for an owner that has no locks on `inode`.
+    pub fn create_lock_tester(&self, inode: InodeId) -> LockTester {
+        LockTester { client: self.leave_scope(), inode, handle: NO_HANDLE }
+    }
+}
+
+impl LockTester {
+    /// Returns a lock of another handle that conflicts with `lock`. With `waits`, it first waits for about a
+    /// second until there is none.
+    pub async fn find_conflict(&self, lock: FileLock, waits: bool) -> Result<Option<HeldFileLock>> {
+        let operation = Operation::TestLock { inode: self.inode, handle: self.handle, lock, waits };
+        Ok(execute_typed!(self.client, operation, Success::LockConflict(conflict) => conflict)
+            .value)
+    }
+}
+
+impl LockHandle {
+    pub fn tester(&self) -> &LockTester {
+        &self.tester
+    }
+
+    /// Whether [`Self::try_lock`] fails with `ENOLCK` because of an earlier call.
+    pub fn has_unknown_outcome(&self) -> bool {
+        self.has_unknown_outcome
+    }
+
+    /// Replaces this handle's locks in the range of `lock` by it.
+    ///
+    /// # Errors
+    /// `EAGAIN` if another handle has a conflicting lock. `ENOLCK` if the file has too many, or if an earlier
+    /// call of this handle had an unknown outcome or was dropped; open another handle then.
+    pub async fn try_lock(&mut self, lock: FileLock) -> Result<()> {
+        if self.has_unknown_outcome {
+            return Err(Errno::ENOLCK.into());
+        }
+        let LockTester { inode, handle, .. } = self.tester;
+        self.execute_mutation(Operation::LockFile { inode, handle, lock }).await
+    }
+
+    /// Like [`Self::try_lock`], but waits without a limit while another lock conflicts.
+    pub async fn lock(&mut self, lock: FileLock) -> Result<()> {
+        loop {
+            match self.try_lock(lock).await {
+                Err(Error::Errno(Errno::EAGAIN)) => {}
+                result => return result,
+            }
+            while self.tester.find_conflict(lock, true).await?.is_some() {}
+        }
+    }
+
+    /// Releases `range` once the session's provisional mutations are saved. If one of them is lost, it fails
+    /// with [`Failure::Lost`] and keeps the locks.
+    pub async fn unlock(&mut self, range: LockRange) -> Result<()> {
+        let LockTester { inode, handle, .. } = self.tester;
+        self.execute_mutation(Operation::UnlockFile { inode, handle, range }).await
+    }
+
+    /// Releases all locks. After an error the client does that in the background.
+    pub async fn close(self) -> Result<()> {
+        self.file.close().await.map(drop)
+    }
+
+    async fn execute_mutation(&mut self, operation: Operation) -> Result<()> {
+        use Failure::{Lost, NoSuchShard, QueueFull, Unavailable};
+        let had_unknown_outcome = std::mem::replace(&mut self.has_unknown_outcome, true);
+        let result = self.tester.client.execute(operation).await;
+        if let Ok(_)
+        | Err(Error::Errno(_) | Error::Failed(Lost | QueueFull | Unavailable | NoSuchShard)) =
+            result
+        {
+            self.has_unknown_outcome = had_unknown_outcome;
+        }
+        result.map(drop)
+    }
+}
