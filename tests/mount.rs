@@ -1,7 +1,11 @@
 //! `flushline mount` under standard tools. The tests need root and FUSE, and otherwise report that
 //! they were skipped.
 
+#[path = "mount/acls.rs"]
+mod acls;
 mod common;
+#[path = "mount/data.rs"]
+mod data;
 #[path = "mount/deleted_inodes.rs"]
 mod deleted_inodes;
 #[path = "mount/file_locks.rs"]

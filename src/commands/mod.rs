@@ -11,6 +11,7 @@ mod cluster;
 mod compare;
 mod completions;
 mod crash_test;
+mod data;
 mod disk;
 mod examples;
 mod explain;
@@ -58,6 +59,7 @@ pub enum Command {
     Replay(replay::Arguments),
     Disk(disk::Arguments),
     Mount(mount::Arguments),
+    Data(data::Arguments),
     Bench(bench::Arguments),
     Explore(explore::Arguments),
     Compare(compare::Arguments),
@@ -94,6 +96,7 @@ impl Command {
             Self::Replay(arguments) => arguments.run(),
             Self::Disk(arguments) => arguments.run(),
             Self::Mount(arguments) => arguments.run(),
+            Self::Data(arguments) => arguments.run(),
             Self::Bench(arguments) => arguments.run(),
             Self::Compare(arguments) => arguments.run(),
             Self::CrashTest(arguments) => arguments.run(),

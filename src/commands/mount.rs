@@ -1,28 +1,54 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
-use flushline_client::{InodeId, LeasePolicy};
-use flushline_mount::{MountOptions, mount_namespace};
+use flushline_client::{Client, InodeId, LeasePolicy};
+use flushline_mount::{DataDirectory, MountOptions, mount_namespace};
 
 use super::client_options::{ClientOptions, block_on};
+use super::data::describe_directory_error;
 use super::fuse_session::serve_session;
 use crate::exit::{Exit, reject_input};
 
 /// Serve the namespace as a FUSE filesystem, until it is unmounted or interrupted
 ///
-/// Files hold no data: a write fails with EOPNOTSUPP. Every mutation returns once it is saved.
+/// Without --data-directory, files hold no data, and a write fails with EOPNOTSUPP. Every mutation returns once it is saved.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  flushline mount --cluster my-cluster /mnt/flushline")]
 pub struct Arguments {
     mountpoint: PathBuf,
     #[command(flatten)]
     options: ClientOptions,
+    /// Keep file contents in this directory, which all mounts of the cluster must share
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+    // It saves a third of the requests in the path walks of users who do not own the directories
+    // (journal/acls.md). It is off because the mount then denies what an ACL grants; turn it on where none is used.
+    /// Let the kernel ignore ACLs, which speeds up paths. The service still enforces them
+    #[arg(long)]
+    no_acls: bool,
     /// Send every read to the service instead of caching under leases, so that no result depends on this machine's clock
     #[arg(long)]
     no_leases: bool,
 }
 
 impl Arguments {
+    fn open_data_directory(&self, path: &Path, client: &Client) -> anyhow::Result<DataDirectory> {
+        let reject = |expected| {
+            reject_input(format!("--data-directory {}: expected {expected}", path.display()))
+        };
+        if !path.is_dir() {
+            return Err(reject("an existing directory"));
+        } else if path.canonicalize()?.starts_with(self.mountpoint.canonicalize()?) {
+            return Err(reject("a directory outside the mountpoint"));
+        }
+        let cluster_id = self.options.load_cluster()?.1.topology.cluster_id;
+        block_on(async {
+            let directory = DataDirectory::open_or_create(path, client, cluster_id).await;
+            directory.map_err(|error| describe_directory_error(path, error))
+        })
+    }
+
     pub fn run(self) -> anyhow::Result<Exit> {
         let mountpoint = self.mountpoint.display();
         if !self.mountpoint.is_dir() {
@@ -34,7 +60,12 @@ impl Arguments {
             client.getattr(InodeId::ROOT).await.context("cannot read the root directory")
         })?;
         let session_id = client.session_id();
-        let options = MountOptions { operation_timeout: self.options.timeout };
+        let open_directory = |path| self.open_data_directory(path, &client).map(Arc::new);
+        let options = MountOptions {
+            data_directory: self.data_directory.as_deref().map(open_directory).transpose()?,
+            has_acls: !self.no_acls,
+            operation_timeout: self.options.timeout,
+        };
         let path = self.mountpoint.canonicalize()?;
         let session = mount_namespace(client.clone(), &path, options)
             .with_context(|| format!("cannot mount {mountpoint}"))?;

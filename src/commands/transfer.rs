@@ -37,7 +37,7 @@ pub struct ImportArguments {
     /// The format of `find -printf` or `lfs find --printf` that wrote the listing
     #[arg(long)]
     format: Option<PrintfFormat>,
-    /// Import entries without their ACLs and other extended attributes outside user, trusted and security
+    /// Import entries without the extended attributes that the cluster cannot store, such as NFSv4 ACLs
     #[arg(long)]
     skip_unsupported_xattrs: bool,
 }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, Read, stdin};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use flushline_client::{
     Attributes, Client, Errno, Error, FinalSymlink, Layout, LockHandle, MAX_QUEUED_WATCH_EVENTS,
-    Mutation, OpenFile, Watcher, XattrMode,
+    Mutation, OpenFile, ReportedSize, SizeReport, Watcher, XattrMode, to_file_time,
 };
 use futures_util::FutureExt;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
@@ -19,7 +19,9 @@ use super::format::{
     encode_attributes, encode_bytes, encode_error, encode_file_lock, encode_usage,
     encode_watch_event,
 };
-use super::{DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, call_on_inode};
+use super::{
+    DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, UMASK, call_on_inode, change_attributes, create_file,
+};
 use crate::exit::Exit;
 
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -88,7 +90,7 @@ async fn execute_lines(
         {
             print_reply(reply)?;
         }
-        let Line { request, durability, caller } = match line.transpose()? {
+        let Line { request, durability, caller, umask } = match line.transpose()? {
             Some(Ok(line)) => line,
             Some(Err(message)) => {
                 let fields = json!({"error": "EINVAL", "message": message});
@@ -98,7 +100,11 @@ async fn execute_lines(
             None => return Ok(()),
         };
         let caller = caller.unwrap_or_else(|| client.caller().clone());
-        let client = client.with_caller(caller).with_durability(durability).with_call_scope();
+        let client = client
+            .with_caller(caller)
+            .with_durability(durability)
+            .with_call_scope()
+            .with_umask(umask);
         match footprint {
             Some(footprint) => window.push_request(footprint, async move {
                 execute_path_request(&client, request).await.into()
@@ -261,7 +267,7 @@ async fn execute_path_request(client: &Client, request: Request) -> Result<Value
             let changes = request.to_changes();
             encode_mutation(
                 call_on_inode(client, request.path, async |client, inode| {
-                    client.setattr(inode, changes).await
+                    change_attributes(client, inode, changes).await
                 })
                 .await?,
             )
@@ -280,20 +286,30 @@ async fn execute_path_request(client: &Client, request: Request) -> Result<Value
             })
             .await?,
         ),
+        Request::ReportSize { path, size, block_count, truncation_count, mtime_ns } => {
+            let mtime = mtime_ns.unwrap_or_else(|| to_file_time(SystemTime::now()));
+            let truncation_count = truncation_count.unwrap_or(0);
+            let report = SizeReport { truncation_count, size, block_count, mtime };
+            let send_report =
+                async |client: &Client, inode| client.report_size(inode, report).await;
+            let ReportedSize { attributes, truncation_count, is_applied } =
+                call_on_inode(client, path, send_report).await?;
+            json!({"applied": is_applied, "truncation_count": truncation_count, "size": attributes.size})
+        }
         Request::Fsync {} => client.fsync().await.map(|()| json!({}))?,
         request => execute_entry_mutation(client, request).await?,
     })
 }
 
 async fn execute_entry_mutation(client: &Client, request: Request) -> Result<Value, Error> {
-    let get_file_mode = |mode: Option<Mode>| mode.map_or(DEFAULT_FILE_MODE, |mode| mode.0);
+    let get_file_mode = |mode: Option<Mode>| mode.map_or(DEFAULT_FILE_MODE & !UMASK, |mode| mode.0);
     Ok(match request {
-        Request::Create { path, mode } => {
-            encode_creation(client.create_file(path, get_file_mode(mode)).await?)
+        Request::Create { path, mode, xattrs } => {
+            encode_creation(create_file(client, path, get_file_mode(mode), &xattrs).await?)
         }
         Request::Mkdir { path, mode, shard, stripes } => {
             let layout = Layout { stripe_count: stripes.unwrap_or(1), first_shard: shard };
-            let mode = mode.map_or(DEFAULT_DIRECTORY_MODE, |mode| mode.0);
+            let mode = mode.map_or(DEFAULT_DIRECTORY_MODE & !UMASK, |mode| mode.0);
             encode_creation(client.create_directory_with_layout(path, mode, layout).await?)
         }
         Request::Mknod { path, kind, mode, device } => {

@@ -17,16 +17,19 @@ use super::parse_mode;
 
 pub const HELP: &str = r#"Requests ("op", then required and [optional] fields):
   stat path [follow]           readdir path           readlink path        statfs
-  create path [mode]           mkdir path [mode shard stripes]             mknod path kind [mode device]
+  create path [mode xattrs]    mkdir path [mode shard stripes]             mknod path kind [mode device]
   symlink path target          link path to           rename path to [no_replace]
   unlink path                  rmdir path             fsync
   setattr path [mode uid gid size atime_ns mtime_ns]
+  report_size path size block_count [truncation_count mtime_ns]
   getxattr path name           listxattr path         setxattr path name value    removexattr path name
   open path                    fstat handle           close handle
   lock path [shared wait flock first last]            test_lock, with the same fields
   watch path                   events handle [timeout_ms]
 
 Any request may have "durability" ("sync" or "async") and "caller" ({"uid","gid","groups"}).
+"xattrs" is a list of pairs of name and value. Without "mode", a file gets 644 and a directory 755.
+A "umask" applies unless the directory has a default ACL.
 A mode is an octal string, such as "644". Bytes that are not UTF-8 are an array of numbers.
 Inode ids are decimal strings. A time may be a decimal string or a number.
 
@@ -39,6 +42,7 @@ pub struct Line {
     pub request: Request,
     pub durability: Durability,
     pub caller: Option<Credentials>,
+    pub umask: u16,
 }
 
 #[derive(Deserialize)]
@@ -64,9 +68,19 @@ pub enum Request {
     Listxattr {
         path: BytePath,
     },
+    #[serde(rename = "report_size")]
+    ReportSize {
+        path: BytePath,
+        size: u64,
+        block_count: u32,
+        truncation_count: Option<u64>,
+        mtime_ns: Option<FileTime>,
+    },
     Create {
         path: BytePath,
         mode: Option<Mode>,
+        #[serde(default)]
+        xattrs: Vec<(Bytes, Bytes)>,
     },
     Mkdir {
         path: BytePath,
@@ -225,9 +239,10 @@ pub fn parse_line(text: &[u8]) -> Result<Line, String> {
     let operation: String = take_field(&mut fields, "op")?.ok_or("missing field `op`")?;
     let durability = take_field(&mut fields, "durability")?.unwrap_or_default();
     let caller = take_field(&mut fields, "caller")?;
+    let umask = take_field(&mut fields, "umask")?.map_or(0, |Mode(umask)| umask);
     // With the tag outside the fields, an error can name its field.
     let request = serde_path_to_error::deserialize(Value::from_iter([(operation, fields)]));
-    Ok(Line { request: request.map_err(|error| error.to_string())?, durability, caller })
+    Ok(Line { request: request.map_err(|error| error.to_string())?, durability, caller, umask })
 }
 
 fn take_field<T: DeserializeOwned>(

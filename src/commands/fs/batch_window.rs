@@ -34,6 +34,7 @@ impl Footprint {
             | Unlink { path }
             | Rmdir { path }
             | Setattr(SetattrRequest { path, .. })
+            | ReportSize { path, .. }
             | Setxattr { path, .. }
             | Removexattr { path, .. } => (vec![path], true),
             Link { path, to } | Rename { path, to, .. } => (vec![path, to], true),

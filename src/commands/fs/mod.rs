@@ -1,3 +1,4 @@
+mod acls;
 mod batch;
 mod batch_output;
 mod batch_request;
@@ -10,11 +11,14 @@ use std::io::{BufWriter, Write, stdout};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use flushline_client::{
-    AttributeChanges, Client, DirectoryEntry, Errno, Error, FileKind, FinalSymlink, InodeId,
-    Layout, LeasePolicy, ShardId, TimeChange, WatchEvent, XattrMode,
+    AttributeChanges, Attributes, ChangedInode, Client, DirectoryEntry, Errno, Error, FileKind,
+    FinalSymlink, InodeId, Layout, LeasePolicy, ShardId, TimeChange, WatchEvent, XattrMode,
 };
+use flushline_mount::has_data_directory_layout;
 
+use self::acls::{AclChange, print_acls, read_acls};
 use self::format::{
     encode_attributes, encode_usage, encode_watch_event, escape_bytes, format_attributes,
     parse_mode,
@@ -24,8 +28,10 @@ use self::stripes::create_striped_directory;
 use super::client_options::{ClientOptions, block_on};
 use crate::exit::{Exit, reject_input};
 
-const DEFAULT_FILE_MODE: u16 = 0o644;
-const DEFAULT_DIRECTORY_MODE: u16 = 0o755;
+const DEFAULT_FILE_MODE: u16 = 0o666;
+const DEFAULT_DIRECTORY_MODE: u16 = 0o777;
+/// Applies to the default modes, unless a default ACL does.
+const UMASK: u16 = 0o022;
 
 /// Read and change the namespace of a cluster
 ///
@@ -101,6 +107,8 @@ enum Query {
     },
     /// List the names of extended attributes
     Listxattr(Paths),
+    /// Print the access ACL and the default ACL
+    Getfacl(Paths),
     /// Print the inode count and the disk usage as JSON
     Statfs,
     /// Print one line of JSON for each saved change of a directory
@@ -126,7 +134,7 @@ enum Mutation {
         /// --parents creates are not striped
         #[arg(long, value_name = "N")]
         stripes: Option<u16>,
-        /// In octal [default: 755]
+        /// In octal [default: 755, or what a default ACL gives]
         #[arg(short, long, value_parser = parse_mode)]
         mode: Option<u16>,
         #[command(flatten)]
@@ -134,9 +142,12 @@ enum Mutation {
     },
     /// Create empty files that do not exist yet
     Create {
-        /// In octal [default: 644]
+        /// In octal [default: 644, or what a default ACL gives]
         #[arg(short, long, value_parser = parse_mode)]
         mode: Option<u16>,
+        /// An extended attribute that each file has from the start, such as its system.layout
+        #[arg(long = "xattr", value_name = "NAME=VALUE", value_parser = parse_xattr)]
+        xattrs: Vec<(Bytes, Bytes)>,
         #[command(flatten)]
         paths: Paths,
     },
@@ -202,6 +213,13 @@ enum Mutation {
     Setxattr {
         name: OsString,
         value: OsString,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// Change the access ACL or the default ACL
+    Setfacl {
+        #[command(flatten)]
+        change: AclChange,
         #[command(flatten)]
         paths: Paths,
     },
@@ -287,7 +305,7 @@ async fn call_on_inode<T>(
 /// Gives the parents of `path` the default mode, whatever that of `path` is, as mkdir(1) does.
 async fn create_parents(client: &Client, path: &Path, shard: Option<ShardId>) -> Result<(), Error> {
     match path.parent().filter(|parent| *parent != Path::new("")) {
-        Some(parent) => client
+        Some(parent) => (client.clone().with_umask(UMASK))
             .create_directories(parent, DEFAULT_DIRECTORY_MODE, shard)
             .await
             .map(drop)
@@ -297,6 +315,34 @@ async fn create_parents(client: &Client, path: &Path, shard: Option<ShardId>) ->
             }),
         None => Ok(()),
     }
+}
+
+async fn create_file(
+    client: &Client,
+    path: impl AsRef<Path>,
+    mode: u16,
+    xattrs: &[(Bytes, Bytes)],
+) -> Result<flushline_client::Mutation<Attributes>, Error> {
+    if xattrs.is_empty() {
+        return client.create_file(path, mode).await;
+    }
+    let (parent, name) = client.resolve_file_parent(path).await?;
+    client.create_with_xattrs(parent, name, mode, xattrs.iter().cloned().collect()).await
+}
+
+/// Refuses to truncate a file whose contents would stay in a data directory.
+async fn change_attributes(
+    client: &Client,
+    inode: InodeId,
+    changes: AttributeChanges,
+) -> Result<flushline_client::Mutation<ChangedInode>, Error> {
+    if changes.size.is_some() && has_data_directory_layout(client, inode).await? {
+        eprintln!(
+            "the contents of inode {inode} are in a data directory; truncate it on a mount with that"
+        );
+        return Err(Errno::EOPNOTSUPP.into());
+    }
+    client.setattr(inode, changes).await
 }
 
 async fn touch_file(client: &Client, path: &Path) -> Result<(), Error> {
@@ -332,6 +378,7 @@ impl Query {
             Self::Stat { paths, .. }
             | Self::Readlink(paths)
             | Self::Getxattr { paths, .. }
+            | Self::Getfacl(paths)
             | Self::Listxattr(paths) => paths.paths.clone(),
             Self::Ls { paths, .. } => paths.clone(),
             Self::Watch { path, .. } => vec![path.clone()],
@@ -371,6 +418,9 @@ impl Query {
                 {
                     writeln!(output, "{}", escape_bytes(&name))?;
                 }
+            }
+            Self::Getfacl(_) => {
+                print_acls(call_on_inode(client, path, read_acls).await?, &mut output)?
             }
             Self::Statfs => writeln!(output, "{}", encode_usage(&client.statfs().await?))?,
             Self::Watch { count, .. } => {
@@ -459,17 +509,23 @@ impl Mutation {
             | Self::Truncate { paths, .. }
             | Self::Touch(paths)
             | Self::Setxattr { paths, .. }
+            | Self::Setfacl { paths, .. }
             | Self::Removexattr { paths, .. } => paths.paths.clone(),
         }
     }
 
     async fn apply_to_path(&self, client: &Client, path: &Path) -> anyhow::Result<()> {
         let is_tree_removal = matches!(self, Self::Rm { recursive: true, .. });
-        let client = &if is_tree_removal { client.clone() } else { client.with_call_scope() };
+        let client = if is_tree_removal { client.clone() } else { client.with_call_scope() };
+        let has_mode =
+            matches!(self, Self::Mkdir { mode: Some(_), .. } | Self::Create { mode: Some(_), .. });
+        let client = &client.with_umask(if has_mode { 0 } else { UMASK });
         let unchanged = AttributeChanges::default();
         let set_attributes = async |changes| {
-            call_on_inode(client, path, async |client, inode| client.setattr(inode, changes).await)
-                .await
+            call_on_inode(client, path, async |client, inode| {
+                change_attributes(client, inode, changes).await
+            })
+            .await
         };
         if let Self::Mkdir { shard, stripes, .. } = *self
             && shard.unwrap_or(0).saturating_add(stripes.unwrap_or(1)) > client.shard_count()
@@ -495,8 +551,14 @@ impl Mutation {
                     None => _ = client.create_directory(path, mode, shard).await?,
                 }
             }
-            Self::Create { mode, .. } => {
-                _ = client.create_file(path, mode.unwrap_or(DEFAULT_FILE_MODE)).await?
+            Self::Create { mode, ref xattrs, .. } => {
+                _ = create_file(client, path, mode.unwrap_or(DEFAULT_FILE_MODE), xattrs).await?
+            }
+            Self::Setfacl { ref change, .. } => {
+                call_on_inode(client, path, async |client, inode| {
+                    change.apply_to_inode(client, inode).await
+                })
+                .await?
             }
             Self::Mknod { ref kind, device, .. } => {
                 let (parent, name) = client.resolve_file_parent(path).await?;
@@ -542,6 +604,11 @@ impl Mutation {
 
 fn to_vec(argument: &OsString) -> Vec<u8> {
     argument.as_bytes().to_vec()
+}
+
+fn parse_xattr(text: &str) -> Result<(Bytes, Bytes), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
+    Ok((name.to_owned().into(), value.to_owned().into()))
 }
 
 fn parse_owner(text: &str) -> Result<AttributeChanges, &'static str> {

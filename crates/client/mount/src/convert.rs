@@ -15,6 +15,8 @@ use fuser::{FileAttr, FileType, Generation, INodeNo, SetAttr, TimeOrNow};
 use crate::kernel::Location;
 
 pub(crate) const BLOCK_BYTES: u32 = 4096;
+/// Each write is a request, so programs should buffer this much.
+pub(crate) const PREFERRED_IO_BYTES: u32 = 128 << 10;
 /// Inode ids are never reused.
 pub(crate) const GENERATION: Generation = Generation(0);
 

@@ -79,7 +79,7 @@ impl Default for FileLocks {
     }
 }
 
-fn send_result(reply: ReplyEmpty, result: LockResult) {
+pub(crate) fn send_result(reply: ReplyEmpty, result: LockResult) {
     match result {
         Ok(()) => reply.ok(),
         Err(errno) => reply.error(errno),

@@ -8,11 +8,12 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flushline_client::{
-    Attributes, Client, Errno, Error, InodeId, LockFamily, LockRange, Mutation, Name, XattrMode,
+    Attributes, Client, Errno, Error, InodeId, LAYOUT_XATTR, LockFamily, LockRange, Mutation, Name,
+    XattrMode,
 };
 use fuser::{
     FileHandle, FileType, FopenFlags, INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner,
@@ -27,11 +28,12 @@ use crate::MountOptions;
 use crate::callers::threads::CAP_SYS_ADMIN;
 use crate::callers::{read_credentials, read_open_credentials, read_status};
 use crate::convert::{
-    BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_attr, to_file_kind, to_inode,
-    to_location, to_node, to_saved_attributes,
+    BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_kind, to_inode, to_location, to_node,
+    to_saved_attributes,
 };
+use crate::data::split_io_error;
 use crate::file_locks::LockRequest;
-use crate::internal::aliases::PROBE_FILE;
+use crate::internal::aliases::{PROBE_FILE, get_internal_attributes};
 use crate::internal::move_locks::HeldLock;
 use crate::operations::open::to_access_mask;
 use crate::receivers::Receivers;
@@ -65,6 +67,9 @@ impl Filesystem {
             .build()?;
         let state = MountState::new(client, mountpoint, options, runtime.handle().clone());
         runtime.spawn(state.clone().keep_files_open());
+        if let Some(directory) = state.get_data_directory().cloned() {
+            runtime.spawn(state.clone().collect_freed_objects(directory));
+        }
         Ok(Self { state, receivers: Arc::default(), runtime })
     }
 
@@ -91,9 +96,14 @@ impl Filesystem {
         reply: ReplyEntry,
         operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
+        let (state, request_time) = (self.state.clone(), Instant::now());
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, entry| {
             let Some(attributes) = entry else { return reply.error(fuser::Errno::ESTALE) };
-            reply.entry(&KERNEL_CACHE_TIMEOUT, &to_file_attr(&attributes), GENERATION);
+            reply.entry(
+                &KERNEL_CACHE_TIMEOUT,
+                &state.to_reply_attributes(attributes, request_time),
+                GENERATION,
+            );
         });
     }
 
@@ -139,10 +149,19 @@ impl Filesystem {
         reply: ReplyAttr,
         operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
-        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, value| {
-            let Some(value) = value else { return reply.error(fuser::Errno::ESTALE) };
-            reply.attr(&KERNEL_CACHE_TIMEOUT, &to_file_attr(&value));
-        });
+        self.state.spawn_request(request, Target::Name, reply, operation, self.send_attributes());
+    }
+
+    fn send_attributes(&self) -> impl FnOnce(ReplyAttr, Option<Attributes>) + use<> {
+        let (state, request_time) = (self.state.clone(), Instant::now());
+        move |reply, attributes| {
+            let Some(attributes) = attributes else { return reply.error(fuser::Errno::ESTALE) };
+            reply.attr(&KERNEL_CACHE_TIMEOUT, &state.to_reply_attributes(attributes, request_time));
+        }
+    }
+
+    fn has_data(&self) -> bool {
+        self.state.get_data_directory().is_some()
     }
 
     /// A `capacity` of 0 asks for the length of the value.
@@ -167,6 +186,15 @@ impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let mut flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_HANDLE_KILLPRIV;
         flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
+        if self.state.has_acls() {
+            flags |= InitFlags::FUSE_POSIX_ACL;
+        }
+        // A default ACL replaces the umask.
+        flags |= InitFlags::FUSE_DONT_MASK;
+        if self.has_data() {
+            // Since Linux 6.6, a descriptor that appends can then have a shared mapping.
+            _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        }
         // Since Linux 5.11, a truncation then says whether its caller lacks `CAP_FSETID`.
         _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
         config
@@ -225,20 +253,27 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (id, changes) = (request.request_id(), to_changes(&changes));
-        self.spawn_attributes(request, reply, async move {
+        // The contents are truncated first, so the service must not refuse what the kernel has permitted.
+        let is_open = handle.is_some() || self.has_data();
+        let setattr = async move {
             ignore_missing(
-                state
-                    .set_attributes(
-                        &client?,
-                        id,
-                        node,
-                        changes,
-                        handle.is_some(),
-                        must_clear_set_id,
-                    )
-                    .await,
+                state.set_attributes(&client?, id, node, changes, is_open, must_clear_set_id).await,
             )
+        };
+        if !self.has_data() || changes.size.is_none() && changes.mtime.is_none() {
+            return self.spawn_attributes(request, reply, setattr);
+        }
+        let state = self.state.clone();
+        let operation = split_io_error(async move {
+            if let Some(size) = changes.size {
+                return state.truncate_data(node, size, setattr).await;
+            }
+            // A later report would replace the new mtime.
+            state.report_size(node).await?;
+            Ok(setattr.await?)
         });
+        let send_result = self.state.send_unless_failed(self.send_attributes());
+        self.state.spawn_request(request, Target::Name, reply, operation, send_result);
     }
 
     fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
@@ -260,19 +295,21 @@ impl fuser::Filesystem for Filesystem {
         name: &OsStr,
         kind: FileType,
         mode: Mode,
-        _: Mode,
+        umask: Mode,
         device: u32,
         _: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
+        let state = self.state.clone();
         self.spawn_new_entry(
             request,
             parent,
             name,
             reply,
             move |client, parent, name| async move {
-                client.mknod(parent, name, to_file_kind(kind), mode.bits(), device).await
+                let (client, mode) = state.apply_umask(client, to_node(parent), mode, umask);
+                client.mknod(parent, name, to_file_kind(kind), mode, device).await
             },
         );
     }
@@ -283,18 +320,20 @@ impl fuser::Filesystem for Filesystem {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _: Mode,
+        umask: Mode,
         _: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
+        let state = self.state.clone();
         self.spawn_new_entry(
             request,
             parent,
             name,
             reply,
             move |client, parent, name| async move {
-                client.mkdir(parent, name, mode.bits(), None).await
+                let (client, mode) = state.apply_umask(client, to_node(parent), mode, umask);
+                client.mkdir(parent, name, mode, None).await
             },
         );
     }
@@ -388,7 +427,7 @@ impl fuser::Filesystem for Filesystem {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _: Mode,
+        umask: Mode,
         flags: OpenFlags,
         _: bool,
         _: Owner,
@@ -397,15 +436,21 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
-        let operation =
-            async move { state.create_file(&client?, thread, location?, mode.bits(), flags).await };
-        let state = self.state.clone();
-        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, file| {
+        let operation = split_io_error(async move {
+            let (client, mode) = state.apply_umask(client?, parent, mode, umask);
+            state.create_file(&client, thread, location.map_err(Error::from)?, mode, flags).await
+        });
+        let (state, request_time) = (self.state.clone(), Instant::now());
+        let send_file = move |reply: ReplyCreate, file: Option<(Attributes, FileHandle)>| {
             let Some((attributes, handle)) = file else { return reply.error(fuser::Errno::ESTALE) };
             state.add_to_writer_count(to_node(attributes.id), flags, 1);
-            let attributes = to_file_attr(&attributes);
-            reply.created(&KERNEL_CACHE_TIMEOUT, &attributes, GENERATION, handle, OPEN_FLAGS);
-        });
+            let flags =
+                state.attach_data(to_node(attributes.id), handle, flags).unwrap_or(OPEN_FLAGS);
+            let attributes = state.to_reply_attributes(attributes, request_time);
+            reply.created(&KERNEL_CACHE_TIMEOUT, &attributes, GENERATION, handle, flags);
+        };
+        let send_result = self.state.send_unless_failed(send_file);
+        self.state.spawn_request(request, Target::Name, reply, operation, send_result);
         self.state.record_held_lock(request.request_id(), HeldLock::Inode(parent));
     }
 
@@ -414,6 +459,10 @@ impl fuser::Filesystem for Filesystem {
             // A flush of its own descriptor would keep this process from exiting.
             return reply.opened(FileHandle(0), OPEN_FLAGS | FopenFlags::FOPEN_NOFLUSH);
         }
+        let data_user = match self.state.open_data(node) {
+            Ok(data_user) => data_user,
+            Err(errno) => return reply.error(errno),
+        };
         let (state, thread) = (self.state.clone(), request.into());
         let client = self.get_open_client(request, to_access_mask(flags));
         let operation = async move { state.open_file(&client?, thread, node, flags).await };
@@ -421,12 +470,14 @@ impl fuser::Filesystem for Filesystem {
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, handle| {
             let Some(handle) = handle else { return reply.error(fuser::Errno::ESTALE) };
             state.add_to_writer_count(node, flags, 1);
-            reply.opened(handle, OPEN_FLAGS);
+            let flags = state.attach_data(node, handle, flags).unwrap_or(OPEN_FLAGS);
+            drop(data_user);
+            reply.opened(handle, flags);
         });
         self.receivers.wait_for_turn();
     }
 
-    /// Every file is one hole.
+    /// Without a data directory, every file is one hole.
     fn read(
         &self,
         request: &Request,
@@ -438,6 +489,9 @@ impl fuser::Filesystem for Filesystem {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        if self.has_data() {
+            return self.state.serve_read(request, node, offset, length as usize, reply);
+        }
         let operation = self.state.clone().fetch_size(node);
         self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, size| {
             reply.data(&vec![0; size.saturating_sub(offset).min(length.into()) as usize]);
@@ -453,6 +507,7 @@ impl fuser::Filesystem for Filesystem {
         whence: Whence,
         reply: ReplyLseek,
     ) {
+        let Some(reply) = self.state.serve_lseek(node, offset, whence, reply) else { return };
         let operation = self.state.clone().fetch_size(node);
         self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, size| {
             match whence {
@@ -464,30 +519,36 @@ impl fuser::Filesystem for Filesystem {
 
     fn write(
         &self,
-        _: &Request,
-        _: INodeNo,
+        request: &Request,
+        node: INodeNo,
         _: FileHandle,
-        _: u64,
-        _: &[u8],
-        _: WriteFlags,
-        _: OpenFlags,
+        offset: u64,
+        data: &[u8],
+        write_flags: WriteFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        if self.has_data() {
+            return self.state.serve_write(request, node, offset, data, write_flags, flags, reply);
+        }
         reply.error(fuser::Errno::EOPNOTSUPP);
     }
 
     /// After `ENOSYS` the kernel fails each such call with `EOPNOTSUPP`. The default implementation logs it.
     fn fallocate(
         &self,
-        _: &Request,
-        _: INodeNo,
+        request: &Request,
+        node: INodeNo,
         _: FileHandle,
-        _: u64,
-        _: u64,
-        _: fuser::FallocateFlags,
+        offset: u64,
+        length: u64,
+        mode: fuser::FallocateFlags,
         reply: ReplyEmpty,
     ) {
+        if self.has_data() {
+            return self.state.serve_fallocate(request, node, offset, length, mode, reply);
+        }
         reply.error(fuser::Errno::ENOSYS);
     }
 
@@ -510,18 +571,28 @@ impl fuser::Filesystem for Filesystem {
 
     fn flush(
         &self,
-        _: &Request,
+        request: &Request,
         node: INodeNo,
         _: FileHandle,
         owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        self.state.spawn_flush(node, owner, reply);
+        if !self.state.has_unreported_writes(node) {
+            return self.state.spawn_flush(node, owner, reply);
+        }
+        let state = self.state.clone();
+        let task = async move {
+            // A close releases its locks even if it fails.
+            let result = state.report_size(node).await;
+            let release_result = state.release_process_locks(node, owner).await;
+            result.map(|()| release_result)
+        };
+        self.state.spawn_data_request(request, reply, task, crate::file_locks::send_result);
     }
 
     fn release(
         &self,
-        _: &Request,
+        request: &Request,
         node: INodeNo,
         handle: FileHandle,
         flags: OpenFlags,
@@ -531,15 +602,21 @@ impl fuser::Filesystem for Filesystem {
     ) {
         self.state.add_to_writer_count(node, flags, -1);
         self.state.release_file_locks(node, handle);
-        // The kernel ignores the result, so the close continues in the background.
-        drop(self.state.remove_handle(handle));
-        reply.ok();
+        // The kernel ignores the result, so the close continues in the background. A shared mapping can have
+        // written after the last flush.
+        let data_user = self.state.lock_tables().data_users.remove(&handle);
+        self.state.serve_release(
+            request,
+            node,
+            (self.state.remove_handle(handle), data_user),
+            reply,
+        );
         self.receivers.wait_for_turn();
     }
 
     /// Every mutation was saved before it returned.
-    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        reply.ok();
+    fn fsync(&self, request: &Request, node: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.state.serve_fsync(request, node, reply);
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -592,11 +669,13 @@ impl fuser::Filesystem for Filesystem {
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
         let client = self.state.get_root_client();
+        let data_usage = self.state.get_data_directory().and_then(|data| data.read_usage().ok());
         let operation = async move { client.statfs().await };
-        self.state.spawn_request(request, Target::Name, reply, operation, |reply, usage| {
+        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, usage| {
             let free_bytes = usage.capacity_bytes.saturating_sub(usage.used_bytes);
-            let [blocks, free] =
-                [usage.capacity_bytes, free_bytes].map(|bytes| bytes / u64::from(BLOCK_BYTES));
+            let [blocks, free] = data_usage
+                .unwrap_or([usage.capacity_bytes, free_bytes])
+                .map(|bytes| bytes / u64::from(BLOCK_BYTES));
             let free_inodes = free_bytes / ESTIMATED_BYTES_PER_INODE;
             let (inodes, name_bytes) =
                 (usage.inode_count + free_inodes, flushline_protocol::MAX_NAME_BYTES as u32);
@@ -645,12 +724,15 @@ impl fuser::Filesystem for Filesystem {
         capacity: u32,
         reply: ReplyXattr,
     ) {
-        if node == PROBE_FILE {
+        if get_internal_attributes(node).is_some() {
             return reply.error(fuser::Errno::ENODATA);
+        } else if let Some(errno) = self.state.find_acl_error(node, name.as_encoded_bytes()) {
+            return reply.error(fuser::Errno::from_i32(errno as i32));
         }
         let (state, name) = (self.state.clone(), to_bytes(name));
         // Only that namespace depends on the permissions of the inode.
-        let recheck = name.starts_with(b"user.").then(|| state.prepare_recheck(request, node));
+        let recheck =
+            name.starts_with(b"user.").then(|| state.prepare_recheck(request.into(), node));
         let operation = async move {
             let (state, name) = (&state, &name);
             let read = |client| async move { state.get_xattr(&client, node, name.clone()).await };
@@ -670,6 +752,8 @@ impl fuser::Filesystem for Filesystem {
         let thread = request.into();
         self.spawn_xattr(request, reply, capacity, async move {
             let mut names = state.list_xattrs(node).await?;
+            // A copy of a file must not get its layout.
+            names.retain(|name| name != LAYOUT_XATTR);
             let is_trusted = |name: &Bytes| name.starts_with(b"trusted.");
             if names.iter().any(is_trusted)
                 && (!is_root || read_status(thread)?.lacks_capabilities(CAP_SYS_ADMIN))

@@ -6,6 +6,7 @@
 
 mod callers;
 mod convert;
+mod data;
 mod file_locks;
 mod filesystem;
 mod internal;
@@ -19,19 +20,29 @@ mod state;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_client::Client;
 use fuser::{MountOption, Session, SessionACL};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+pub use self::data::{
+    CollectedObjects, Collector, DataDirectory, DataDirectoryError, DataError,
+    has_data_directory_layout,
+};
 pub use self::filesystem::Filesystem;
 pub use self::mountpoint::Mountpoint;
 
 const MIN_THREAD_COUNT: usize = 4;
 const MAX_THREAD_COUNT: usize = 16;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct MountOptions {
+    /// Where file contents are. Without it, files hold no data.
+    pub data_directory: Option<Arc<DataDirectory>>,
+    /// Whether the kernel checks permissions against ACLs. The service always does.
+    pub has_acls: bool,
     /// That of the client. It also limits a wait behind another call that holds a lock of the kernel.
     pub operation_timeout: Duration,
 }
@@ -60,6 +71,11 @@ pub fn mount_namespace(
         MountOption::NoDev,
         MountOption::NoSuid,
     ];
+    if options.data_directory.is_some() {
+        // Each open file needs a descriptor of its object.
+        let limit = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    }
     let client = client.with_durability(flushline_client::Durability::Sync);
     client.prefetch_ids();
     let mountpoint = mountpoint.canonicalize()?;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use flushline_client::{Errno, Error, spawn_detached};
 use fuser::{
     ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLseek,
-    ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
+    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 
@@ -80,6 +80,7 @@ implement_reply!(
     ReplyLseek,
     ReplyOpen,
     ReplyStatfs,
+    ReplyWrite,
     ReplyXattr
 );
 

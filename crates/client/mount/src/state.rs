@@ -7,15 +7,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flushline_client::{
-    Attributes, Client, Credentials, Errno, Error, Failure, InodeId, OpenFile, ShardId,
+    Attributes, Client, Credentials, Errno, Error, Failure, FileKind, InodeId, OpenFile, ShardId,
 };
-use fuser::{FileHandle, INodeNo, Notifier, RequestId};
+use fuser::{FileAttr, FileHandle, INodeNo, Notifier, RequestId};
 use rustc_hash::FxHashMap;
 use tokio::runtime;
 use tokio::sync::Semaphore;
 
 use crate::MountOptions;
 use crate::callers::threads::{ThreadId, ThreadStatus};
+use crate::convert::{PREFERRED_IO_BYTES, to_file_attr};
+use crate::data::{DataDirectory, DataUser};
 use crate::file_locks::FileLocks;
 use crate::internal::InternalThread;
 use crate::internal::data_calls::DataCalls;
@@ -51,6 +53,7 @@ struct Shared {
 pub(crate) struct Tables {
     last_handle: u64,
     handles: FxHashMap<u64, Handle>,
+    pub data_users: FxHashMap<FileHandle, DataUser>,
     pub kernel: Kernel,
     pub requests: FxHashMap<RequestId, PendingRequest>,
     pub internal_threads: FxHashMap<ThreadId, InternalThread>,
@@ -91,6 +94,14 @@ impl MountState {
         Arc::clone(&self.0.file_permits)
     }
 
+    pub fn get_data_directory(&self) -> Option<&Arc<DataDirectory>> {
+        self.0.options.data_directory.as_ref()
+    }
+
+    pub fn has_acls(&self) -> bool {
+        self.0.options.has_acls
+    }
+
     pub fn get_operation_timeout(&self) -> Duration {
         self.0.options.operation_timeout
     }
@@ -128,6 +139,21 @@ impl MountState {
     pub fn expire_attributes(&self, node: INodeNo) {
         // It fails only if the kernel no longer has the node. A negative offset keeps the pages.
         _ = self.0.session.get().map(|(notifier, ..)| notifier.inval_inode(node, -1, 0));
+    }
+
+    /// Makes the kernel write back and discard the cached pages of `node`. It waits for requests of this mount.
+    pub fn discard_pages(&self, node: INodeNo) {
+        _ = self.0.session.get().map(|(notifier, ..)| notifier.inval_inode(node, 0, 0));
+    }
+
+    /// Returns what a reply must say about `attributes`, which were requested at `request_time`.
+    pub fn to_reply_attributes(&self, attributes: Attributes, request_time: Instant) -> FileAttr {
+        self.record_acl_evidence(&attributes, request_time);
+        if self.get_data_directory().is_none() || attributes.kind != FileKind::File {
+            return to_file_attr(&attributes);
+        }
+        let attributes = self.add_local_writes(attributes, request_time);
+        FileAttr { blksize: PREFERRED_IO_BYTES, ..to_file_attr(&attributes) }
     }
 
     pub fn get_client(&self, caller: Credentials) -> Client {

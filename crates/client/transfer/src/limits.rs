@@ -1,8 +1,9 @@
 //! What an import does with an inode that the cluster cannot store as it is.
 
+use flushline_client::Acl;
 use flushline_protocol::{
-    Credentials, FileKind, FileTime, Inode, MAX_FILE_BYTES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES,
-    MAX_XATTR_NAME_BYTES,
+    ACCESS_ACL_XATTR, Credentials, DEFAULT_ACL_XATTR, FileKind, FileTime, Inode, LAYOUT_XATTR,
+    MAX_FILE_BYTES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES,
 };
 
 use crate::{Entry, EntryContent};
@@ -33,14 +34,11 @@ impl SourceInode {
                     if time < 0 { i64::MIN } else { i64::MAX }
                 }))
             });
-        inode.xattrs.retain(|name, _| {
-            let is_supported = name.len() <= MAX_XATTR_NAME_BYTES
-                && !name.contains(&0)
-                && SUPPORTED_XATTR_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
-                && (!name.starts_with(USER_PREFIX)
-                    || matches!(inode.attributes.kind, FileKind::File | FileKind::Directory));
+        let had_acl = inode.xattrs.contains_key(ACCESS_ACL_XATTR);
+        inode.xattrs.retain(|name, value| {
+            let is_supported = is_supported_xattr(inode.attributes.kind, name, value);
             if !is_supported && !skips_unsupported_xattrs {
-                // Without its ACL, the mode may grant more than it did.
+                // It may be another kind of ACL, without which the mode may grant more than it did.
                 inode.attributes.mode &= !0o077;
                 reasons.push(format!(
                     "the extended attribute {} is unsupported (see --skip-unsupported-xattrs)",
@@ -51,6 +49,7 @@ impl SourceInode {
         });
         if inode.count_xattr_bytes() > MAX_XATTR_BYTES {
             inode.xattrs.clear();
+            inode.attributes.mode &= if had_acl { !0o077 } else { !0 };
             reasons.push(format!("the extended attributes exceed {MAX_XATTR_BYTES} bytes"));
         }
         if inode.symlink_target.len() > MAX_SYMLINK_BYTES {
@@ -59,7 +58,42 @@ impl SourceInode {
         if inode.attributes.kind == FileKind::File && inode.attributes.size > MAX_FILE_BYTES {
             reasons.push(format!("the size exceeds {MAX_FILE_BYTES} bytes"));
         }
+        // The shard takes the permission bits from the access ACL.
+        match read_access_acl(&inode) {
+            Some(acl) if reasons.is_empty() => {
+                inode.attributes.mode = inode.attributes.mode & !0o777 | acl.to_mode();
+            }
+            _ => copy_mode_to_acl(&mut inode),
+        }
         report_reasons(path, inode, reasons)
+    }
+}
+
+fn is_supported_xattr(kind: FileKind, name: &[u8], value: &[u8]) -> bool {
+    let is_acl = || Acl::decode(value).is_ok_and(|acl| acl.is_some());
+    match name {
+        ACCESS_ACL_XATTR => kind != FileKind::Symlink && is_acl(),
+        DEFAULT_ACL_XATTR => kind == FileKind::Directory && is_acl(),
+        LAYOUT_XATTR => kind == FileKind::File,
+        _ => {
+            name.len() <= MAX_XATTR_NAME_BYTES
+                && !name.contains(&0)
+                && SUPPORTED_XATTR_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+                && (!name.starts_with(USER_PREFIX)
+                    || matches!(kind, FileKind::File | FileKind::Directory))
+        }
+    }
+}
+
+fn read_access_acl(inode: &Inode) -> Option<Acl> {
+    Acl::decode(inode.xattrs.get(ACCESS_ACL_XATTR)?).ok()?
+}
+
+/// Makes the access ACL of `inode` grant no more than its mode, as a chmod does.
+pub(crate) fn copy_mode_to_acl(inode: &mut Inode) {
+    if let Some(mut acl) = read_access_acl(inode) {
+        acl.set_mode(inode.attributes.mode);
+        inode.xattrs.insert(ACCESS_ACL_XATTR.into(), acl.encode());
     }
 }
 
@@ -83,16 +117,18 @@ pub(crate) fn apply_caller_limits(
         // In another group, the mode may grant more than it did.
         (inode.attributes.gid, inode.attributes.mode) =
             (caller.gid, inode.attributes.mode & !0o2077);
+        copy_mode_to_acl(&mut inode);
         reasons.push(format!("only root and members of group {gid} can import its entries"));
     }
     inode.xattrs.retain(|name, _| {
-        if !name.starts_with(USER_PREFIX) && !skips_unsupported_xattrs {
+        let is_permitted = name.starts_with(USER_PREFIX) || name.starts_with(b"system.");
+        if !is_permitted && !skips_unsupported_xattrs {
             reasons.push(format!(
                 "only root can import the extended attribute {} (see --skip-unsupported-xattrs)",
                 name.escape_ascii()
             ));
         }
-        name.starts_with(USER_PREFIX)
+        is_permitted
     });
     let (inode, omission) = report_reasons(&path, inode, reasons);
     [

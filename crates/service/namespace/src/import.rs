@@ -44,8 +44,8 @@ impl Batch {
             self.variable_bytes += inode.count_variable_bytes();
             self.variable_bytes += count_stored_xattr_bytes(inode);
             self.variable_bytes -= inode.count_xattr_bytes();
-            if inode.attributes.kind != FileKind::Symlink {
-                // This is the import count of a stripe, or the truncation count of a file.
+            if inode.attributes.kind == FileKind::Directory {
+                // This is the import count of a stripe.
                 self.variable_bytes -= inode.symlink_target.len();
             }
         }

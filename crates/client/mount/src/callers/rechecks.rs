@@ -2,7 +2,7 @@
 
 use flushline_client::{Client, Credentials, Errno, Error, Permissions};
 use flushline_namespace::Caller;
-use fuser::{INodeNo, Request};
+use fuser::INodeNo;
 
 use crate::callers::threads::ThreadId;
 use crate::callers::{RecheckCredentials, RequestCaller, read_recheck_credentials};
@@ -49,14 +49,19 @@ impl MountState {
         }
     }
 
+    /// Whether an ACL of `directory` may decide a lookup, so that [`Self::recheck_search`] cannot.
+    pub fn needs_acl_recheck(&self, caller: RequestCaller, directory: &Permissions) -> bool {
+        Caller(&caller.to_credentials()).needs_acl(directory) && self.is_rechecked(caller.thread)
+    }
+
     /// For a read whose result lacks the permissions of `node`, so that the service must check them.
-    pub fn prepare_recheck(&self, request: &Request, node: INodeNo) -> Result<Recheck, Error> {
-        let thread = request.into();
+    pub fn prepare_recheck(&self, caller: RequestCaller, node: INodeNo) -> Result<Recheck, Error> {
+        let thread = caller.thread;
         let caller = if !self.is_rechecked(thread) {
             RecheckCredentials::default()
         } else {
             let gid = self.update_node(node, |node| node.last_attributes.gid).ok();
-            read_recheck_credentials(request.into(), gid)?
+            read_recheck_credentials(caller, gid)?
         };
         Ok(Recheck { thread, node, caller })
     }

@@ -43,7 +43,10 @@ impl MountState {
             }
         };
         let probe = &self.get_data_calls().probe;
-        if !probe.initialized() && self.get_purpose(thread).is_none() {
+        if !probe.initialized()
+            && self.get_data_directory().is_none()
+            && self.get_purpose(thread).is_none()
+        {
             self.mark_kernel_wait(thread);
             probe.get_or_init(run_probe).await;
         }

@@ -14,6 +14,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::attribute_copy::AttributeCopy;
 use crate::callers::threads::ThreadId;
 use crate::convert::to_node;
+use crate::data::DataFile;
+use crate::operations::acls::AclEvidence;
 
 /// A name in a directory node: a dentry of the kernel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -56,6 +58,9 @@ pub(crate) struct Node {
     pub creator: Option<ThreadId>,
     /// The thread whose next setattr must also remove the file's capability. It holds the inode's lock.
     pub capability_remover: Option<ThreadId>,
+    pub acl_evidence: AclEvidence,
+    /// Present once a mount with a data directory has used the contents.
+    pub data: Option<Arc<DataFile>>,
 }
 
 impl Node {
@@ -74,6 +79,8 @@ impl Node {
             deleted: None,
             creator: None,
             capability_remover: None,
+            acl_evidence: AclEvidence::None,
+            data: None,
         }
     }
 

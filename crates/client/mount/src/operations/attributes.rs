@@ -9,13 +9,14 @@ use flushline_client::{
     AttributeChanges, Attributes, Client, Credentials, Errno, Error, FileKind, Operation,
     Permissions, Success, TimeChange, XattrMode, to_file_time,
 };
-use flushline_namespace::{Caller, READ, WRITE};
-use flushline_protocol::{CAPABILITY_XATTR, Inode};
+use flushline_namespace::{Caller, READ, WRITE, change_mode};
+use flushline_protocol::{ACL_XATTRS, CAPABILITY_XATTR, Inode};
 use fuser::{INodeNo, RequestId};
 
 use crate::callers::threads::{CAP_SETFCAP, ThreadId, ThreadStatus};
 use crate::callers::{read_status, report_proc_error};
 use crate::convert::to_inode;
+use crate::data::has_data_directory_layout;
 use crate::internal::aliases::get_internal_attributes;
 use crate::state::{MountState, ignore_missing};
 
@@ -35,6 +36,11 @@ fn check_xattr_access(
     }
 }
 
+fn refuse_data_call(node: INodeNo) -> Error {
+    tracing::warn!(inode = node.0, "the file has contents, but this mount has no --data-directory");
+    Errno::EOPNOTSUPP.into()
+}
+
 impl MountState {
     pub async fn fetch_attributes(&self, node: INodeNo) -> Result<Attributes, Error> {
         if let Some(attributes) = get_internal_attributes(node) {
@@ -46,8 +52,13 @@ impl MountState {
         }
     }
 
+    /// For a file that is one hole.
     pub async fn fetch_size(self, node: INodeNo) -> Result<u64, Error> {
-        Ok(self.fetch_attributes(node).await?.size)
+        let attributes = self.fetch_attributes(node).await?;
+        if attributes.block_count() > 0 && self.get_data_directory().is_none() {
+            return Err(refuse_data_call(node));
+        }
+        Ok(attributes.size)
     }
 
     /// With `is_open`, a truncation needs no write permission, like `ftruncate`. `must_clear_set_id` is the
@@ -65,6 +76,9 @@ impl MountState {
         // An internal call only waits for the inode's lock.
         if self.get_purpose(thread).is_some() {
             return Err(Errno::EPERM.into());
+        }
+        if changes.size.is_some() {
+            self.check_truncation(node).await?;
         }
         let remover = self.update_node(node, |node| node.capability_remover.take());
         let removes_capability = remover.is_ok_and(|remover| remover == Some(thread));
@@ -109,7 +123,7 @@ impl MountState {
             Err(Error::Errno(Errno::ENOENT)) => {
                 let attributes = self.update_deleted_inode(node, |deleted| {
                     let inode = &mut deleted.inode;
-                    apply_changes(client.caller(), &mut inode.attributes, changes).inspect(|_| {
+                    apply_changes(client.caller(), inode, changes).inspect(|_| {
                         inode
                             .xattrs
                             .retain(|name, _| !removes_capability || name != CAPABILITY_XATTR);
@@ -121,6 +135,13 @@ impl MountState {
             Ok(_) => Err(Error::UnexpectedReply(kind)),
             Err(error) => Err(error),
         }
+    }
+
+    /// Fails if the truncation of `node` would leave its contents in a data directory.
+    pub async fn check_truncation(&self, node: INodeNo) -> Result<(), Error> {
+        let is_refused = self.get_data_directory().is_none()
+            && has_data_directory_layout(&self.get_root_client(), to_inode(node)).await?;
+        if is_refused { Err(refuse_data_call(node)) } else { Ok(()) }
     }
 
     /// Whether a chown would change the mode of `node`.
@@ -186,9 +207,13 @@ impl MountState {
         value: Bytes,
         mode: XattrMode,
     ) -> Result<(), Error> {
+        self.prepare_acl_change(node, &name)?;
         let result = client.setxattr(to_inode(node), name.clone(), value.clone(), mode).await;
         self.fall_back_to_local_xattrs(result.map(drop), node, |inode| {
             check_xattr_access(client, inode, &name, WRITE)?;
+            if ACL_XATTRS.contains(&&name[..]) {
+                return Caller(client.caller()).set_acl(inode, &name, &value);
+            }
             let xattrs = &mut inode.xattrs;
             match (mode, xattrs.contains_key(&name)) {
                 (XattrMode::Create, true) => return Err(Errno::EEXIST),
@@ -208,6 +233,9 @@ impl MountState {
         name: Bytes,
     ) -> Result<(), Error> {
         let inode = to_inode(node);
+        if ACL_XATTRS.contains(&&name[..]) {
+            return self.set_xattr(client, node, name, Bytes::new(), XattrMode::Replace).await;
+        }
         let is_capability = name == CAPABILITY_XATTR;
         let status = if is_capability { read_status(thread)? } else { ThreadStatus::default() };
         if status.lacks_capabilities(CAP_SETFCAP) {
@@ -265,13 +293,17 @@ impl MountState {
 /// The kernel has checked that `caller` may make `changes`, but perhaps against an earlier owner.
 fn apply_changes(
     caller: &Credentials,
-    attributes: &mut Attributes,
+    inode: &mut Inode,
     changes: AttributeChanges,
 ) -> Result<Attributes, Errno> {
     let needs_owner = changes.mode.is_some() || changes.uid.or(changes.gid).is_some();
-    if needs_owner && ![0, attributes.uid].contains(&caller.uid) {
+    if needs_owner && ![0, inode.attributes.uid].contains(&caller.uid) {
         return Err(Errno::EPERM);
     }
+    if let Some(mode) = changes.mode {
+        change_mode(inode, mode);
+    }
+    let attributes = &mut inode.attributes;
     let now = to_file_time(SystemTime::now());
     let to_time = |change| match change {
         TimeChange::Now => now,
@@ -279,7 +311,6 @@ fn apply_changes(
     };
     let mtime = changes.mtime.or(changes.size.map(|_| TimeChange::Now));
     *attributes = Attributes {
-        mode: changes.mode.unwrap_or(attributes.mode),
         uid: changes.uid.unwrap_or(attributes.uid),
         gid: changes.gid.unwrap_or(attributes.gid),
         size: changes.size.unwrap_or(attributes.size),

@@ -8,7 +8,7 @@
 use std::pin::pin;
 
 use flushline_client::{
-    Attributes, Child, Errno, Error, FileKind, InodeId, Operation, Permissions, Success,
+    Attributes, Child, Client, Errno, Error, FileKind, InodeId, Operation, Permissions, Success,
 };
 use flushline_protocol::{LogPosition, OperationKind, Traversal};
 use fuser::INodeNo;
@@ -22,6 +22,15 @@ use crate::internal::Purpose;
 use crate::internal::refresh::ReplyKind;
 use crate::kernel::{Destination, Location, RenameSource};
 use crate::state::{MountState, ignore_missing};
+
+async fn traverse_location(client: &Client, location: &Location) -> Result<Traversal, Error> {
+    let (parent, name) = (to_inode(location.parent), location.name.clone());
+    let traverse = Operation::Traverse { parent, name, since: LogPosition::default() };
+    match client.execute(traverse).await?.success {
+        Success::Traversed(traversal) => Ok(*traversal),
+        _ => Err(Error::UnexpectedReply(OperationKind::Traverse)),
+    }
+}
 
 impl MountState {
     /// Returns `None` if the kernel must resolve the path again.
@@ -132,15 +141,12 @@ impl MountState {
             let permissions =
                 pin!(OptionFuture::from(expected.map(|id| client.get_permissions(id))));
             let permissions = start_future(permissions);
-            let (parent, name) = (to_inode(location.parent), location.name.clone());
-            let traverse = Operation::Traverse { parent, name, since: LogPosition::default() };
-            let Success::Traversed(traversal) = client.execute(traverse).await?.success else {
-                return Err(Error::UnexpectedReply(OperationKind::Traverse));
-            };
-            let Traversal { permissions: directory, child, attributes, .. } = *traversal;
-            if !self.recheck_search(caller, directory)? {
+            let Some(Traversal { child, attributes, .. }) =
+                self.traverse_as_caller(&client, caller, location).await?
+            else {
                 return Ok(None);
-            } else if attributes.is_some() {
+            };
+            if attributes.is_some() {
                 return Ok(attributes);
             }
             let id = child.ok_or(Errno::ENOENT)?.id;
@@ -164,6 +170,22 @@ impl MountState {
                 result => return result.map(Some),
             }
         }
+    }
+
+    /// Returns `None` if the kernel must check the permission again.
+    async fn traverse_as_caller(
+        &self,
+        root_client: &Client,
+        caller: RequestCaller,
+        location: &Location,
+    ) -> Result<Option<Traversal>, Error> {
+        let traversal = traverse_location(root_client, location).await?;
+        if !self.needs_acl_recheck(caller, &traversal.permissions) {
+            return Ok(self.recheck_search(caller, traversal.permissions)?.then_some(traversal));
+        }
+        let recheck = self.prepare_recheck(caller, location.parent)?;
+        let traverse = |client| async move { traverse_location(&client, location).await };
+        Box::pin(self.read_with_recheck(&recheck, traverse)).await
     }
 
     /// The kernel refuses a rename if, by its dentries, one operand is an ancestor of the other. Returns

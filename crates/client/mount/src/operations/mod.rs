@@ -1,5 +1,6 @@
 //! The requests of the kernel, as calls of the service.
 
+pub mod acls;
 pub mod attributes;
 mod deleted_inodes;
 pub mod directory;

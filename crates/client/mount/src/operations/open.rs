@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_client::{
-    AttributeChanges, Attributes, Client, Errno, Error, FileKind, InodeId, OpenFile, ShardId,
+    AttributeChanges, Attributes, Client, Errno, Error, FileKind, InodeId, LAYOUT_XATTR, OpenFile,
+    ShardId,
 };
 use fuser::{FileHandle, INodeNo, OpenFlags};
 use futures_util::{StreamExt, stream};
@@ -17,6 +18,7 @@ use tokio::task::JoinHandle;
 
 use crate::callers::threads::ThreadId;
 use crate::convert::{to_inode, to_node, to_saved_attributes};
+use crate::data::DataError;
 use crate::kernel::Location;
 use crate::operations::directory::DirectoryStream;
 use crate::state::{Handle, MountState, ignore_missing};
@@ -82,14 +84,19 @@ impl MountState {
         location: Location,
         mode: u16,
         flags: OpenFlags,
-    ) -> Result<Option<(Attributes, FileHandle)>, Error> {
+    ) -> Result<Option<(Attributes, FileHandle)>, DataError> {
         let (parent, name) = (to_inode(location.parent), location.name.clone());
         loop {
-            match client.create_and_open(parent, name.clone(), mode).await {
+            let layout = self
+                .get_data_directory()
+                .map(|directory| (LAYOUT_XATTR.into(), directory.layout()));
+            let xattrs = layout.into_iter().collect();
+            match client.create_and_open_with_xattrs(parent, name.clone(), mode, xattrs).await {
                 Ok((created, file)) => {
                     let attributes = self.add_entry(location, created.value);
                     let node = to_node(attributes.id);
                     self.update_node(node, |node| node.creator = Some(thread))?;
+                    self.mark_new_file(node);
                     let handle = self.finish_open(thread, None);
                     match file {
                         Ok(file) => self.attach_file(handle, Some(file.value)),
@@ -101,7 +108,7 @@ impl MountState {
                     return Ok(Some((attributes, handle)));
                 }
                 Err(Error::Errno(Errno::EEXIST)) if flags.0 & libc::O_EXCL == 0 => {}
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.into()),
             }
             if self.lock_tables().kernel.begin_open_retry(thread) {
                 return Ok(None);
@@ -115,9 +122,14 @@ impl MountState {
             let file = ignore_missing(client.open(attributes.id, to_access_mask(flags)).await)?;
             let Some(file) = file else { continue };
             if flags.0 & libc::O_TRUNC != 0 {
-                let changes = AttributeChanges { size: Some(0), ..AttributeChanges::default() };
-                attributes =
-                    to_saved_attributes(client.setattr(attributes.id, changes).await?).value;
+                let (client, inode) = (client.clone(), attributes.id);
+                self.check_truncation(to_node(inode)).await?;
+                let setattr = async move {
+                    let changes = AttributeChanges { size: Some(0), ..AttributeChanges::default() };
+                    Ok(Some(to_saved_attributes(client.setattr(inode, changes).await?).value))
+                };
+                let truncated = self.truncate_data(to_node(inode), 0, setattr).await?;
+                attributes = truncated.ok_or(Error::Errno(Errno::ENOENT))?;
             }
             let handle = self.finish_open(thread, Some(file.value));
             return Ok(Some((self.add_entry(location, attributes), handle)));

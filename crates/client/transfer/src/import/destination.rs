@@ -6,7 +6,7 @@ use flushline_client::{
     AttributeChanges, Attributes, Client, Errno, Error, Failure, FinalSymlink, InodeId, Layout,
     TimeChange, XattrMode,
 };
-use flushline_protocol::{Inode, MAX_XATTR_BYTES};
+use flushline_protocol::{ACL_FLAG, ACL_XATTRS, Inode, MAX_XATTR_BYTES};
 
 use super::marker::{MARKER_XATTR, Marker, TimeMarker};
 use super::pipeline::reject_stripe_count;
@@ -170,7 +170,7 @@ impl<'a> Destination<'a> {
     }
 
     async fn get_mode(&self) -> Result<u16, Error> {
-        Ok(self.client.get_permissions(self.id).await?.mode)
+        Ok(self.client.get_permissions(self.id).await?.mode & !ACL_FLAG)
     }
 
     async fn set_mode(&self, mode: u16) -> Result<(), Error> {
@@ -243,7 +243,16 @@ impl<'a> Destination<'a> {
             let marker_bytes = MARKER_XATTR.len() + self.marker.to_value(saved_count).len();
             let fits_beside_marker = root.count_xattr_bytes() + marker_bytes <= MAX_XATTR_BYTES;
             let mut deferred_xattrs = Vec::new();
-            for (name, value) in root.xattrs.clone() {
+            // The directory may have inherited ACLs. Its own take effect with the final mode.
+            if client.get_permissions(id).await?.mode & ACL_FLAG != 0 {
+                for name in ACL_XATTRS.into_iter().filter(|name| !root.xattrs.contains_key(*name)) {
+                    client.removexattr(id, name).await?;
+                }
+            }
+            let mut private_root = root.clone();
+            private_root.attributes.mode = OWNER_PERMISSIONS;
+            crate::limits::copy_mode_to_acl(&mut private_root);
+            for (name, value) in private_root.xattrs {
                 match client
                     .setxattr(id, name.clone(), value.clone(), XattrMode::CreateOrReplace)
                     .await

@@ -64,6 +64,8 @@ struct Record {
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "reject_null")]
     device: Option<Integer<u32>>,
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "reject_null")]
+    block_count: Option<Integer<u32>>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "reject_null")]
     stripes: Option<Integer<u16>>,
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "reject_null")]
     xattrs: Option<Vec<(Text, Text)>>,
@@ -283,13 +285,13 @@ impl Record {
             }
             EntryContent::Ancestor(_) | EntryContent::Omission(_) => return None,
         };
-        let Attributes { kind, mode, uid, gid, size, device, atime, mtime, .. } = inode.attributes;
+        let Attributes { kind, uid, gid, size, device, atime, mtime, .. } = inode.attributes;
         let xattrs =
             inode.xattrs.iter().map(|(name, value)| (Text(name.to_vec()), Text(value.to_vec())));
         Some(Self {
             path,
             kind: Kind::Inode(kind),
-            mode: Some(Mode(mode)),
+            mode: Some(Mode(inode.attributes.unix_mode())),
             uid: Some(Integer(uid)),
             gid: Some(Integer(gid)),
             size: (kind == FileKind::File).then_some(Integer(size)),
@@ -297,6 +299,7 @@ impl Record {
             mtime: Some(Seconds(mtime.0.into())),
             target: (kind == FileKind::Symlink).then(|| Text(inode.symlink_target.to_vec())),
             device: is_device(kind).then_some(Integer(device)),
+            block_count: (inode.attributes.block_count() > 0).then_some(Integer(device)),
             stripes: (stripe_count > 1).then_some(Integer(stripe_count)),
             xattrs: (!inode.xattrs.is_empty()).then(|| xattrs.collect()),
             ..Self::default()
@@ -337,7 +340,8 @@ impl Record {
             uid: self.uid.map_or(defaults.uid, |uid| uid.0),
             gid: self.gid.map_or(defaults.gid, |gid| gid.0),
             size: self.size.map_or(0, |size| size.0),
-            device: self.device.map_or(0, |device| device.0),
+            device: if kind == FileKind::File { self.block_count } else { self.device }
+                .map_or(0, |number| number.0),
             ..defaults
         }));
         inode.symlink_target = target.into();

@@ -1,0 +1,28 @@
+//! File contents in a directory that all mounts share. `docs/data.md` describes it.
+//!
+//! Each regular file that has been written has one *object* there, which is named by its inode id. Reads and
+//! writes go straight to the object, and the service learns the size from a report.
+
+mod collector;
+mod directory;
+mod file;
+mod reports;
+mod requests;
+
+use std::io;
+
+use flushline_client::Error;
+
+pub use self::collector::{CollectedObjects, Collector};
+pub use self::directory::{DataDirectory, DataDirectoryError, has_data_directory_layout};
+pub(crate) use self::file::{DataFile, DataUser};
+pub(crate) use self::requests::split_io_error;
+
+/// A failure of the service or of the data directory.
+#[derive(Debug, thiserror::Error)]
+pub enum DataError {
+    #[error(transparent)]
+    Service(#[from] Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}

@@ -1,0 +1,338 @@
+//! The FUSE requests on file contents.
+//!
+//! A read or write of an existing object runs on the thread that received it. The kernel caches pages, drops
+//! them at each open, and writes through.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Instant;
+
+use flushline_client::{AttributeChanges, Error, Operation};
+use fuser::{
+    FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, ReplyData, ReplyEmpty, ReplyLseek,
+    ReplyWrite, Request, Whence, WriteFlags,
+};
+use rustix::fs::{SeekFrom, fallocate, seek};
+use rustix::io::{ReadWriteFlags, pwritev2};
+
+use super::file::DataUser;
+use super::reports::{report_missing_data, run_blocking};
+use super::{DataError, DataFile};
+use crate::requests::{Reply, Target};
+use crate::state::{MountState, ignore_missing};
+
+thread_local! {
+    static READ_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+const SET_ID_BITS: u16 = (libc::S_ISUID | libc::S_ISGID) as u16;
+
+impl MountState {
+    /// Like [`Self::spawn_request`], for a `task` that may use the data directory.
+    pub fn spawn_data_request<R: Reply, T: Send + 'static>(
+        &self,
+        request: &Request,
+        reply: R,
+        task: impl Future<Output = Result<T, DataError>> + Send + 'static,
+        send_value: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        let state = self.clone();
+        let operation = async move { state.run_data_task(task).await };
+        self.spawn_request(
+            request,
+            Target::Inode,
+            reply,
+            split_io_error(operation),
+            self.send_unless_failed(send_value),
+        );
+    }
+
+    /// Extends `send_value` to the result of [`split_io_error`].
+    pub fn send_unless_failed<R: Reply, T, F: FnOnce(R, T)>(
+        &self,
+        send_value: F,
+    ) -> impl FnOnce(R, io::Result<T>) + use<R, T, F> {
+        let state = self.clone();
+        move |reply, result| match result {
+            Ok(value) => send_value(reply, value),
+            Err(error) => reply.send_error(state.handle_data_error(&error.into())),
+        }
+    }
+
+    /// Precedes the service's open, so that a file that is replaced meanwhile keeps its contents.
+    pub fn open_data(&self, node: INodeNo) -> Result<Option<DataUser>, fuser::Errno> {
+        let Some(file) = self.get_data_file(node) else { return Ok(None) };
+        let user = file.add_user();
+        file.reopen_object().map_err(|error| self.handle_data_error(&error.into()))?;
+        Ok(Some(user))
+    }
+
+    /// Records that this mount has created `node` with its layout.
+    pub fn mark_new_file(&self, node: INodeNo) {
+        if let Some(file) = self.get_data_file(node) {
+            file.lock_state().is_new = true;
+        }
+    }
+
+    /// Keeps the object open until the release of `handle`, and returns how the kernel must treat that descriptor.
+    pub fn attach_data(
+        &self,
+        node: INodeNo,
+        handle: FileHandle,
+        flags: OpenFlags,
+    ) -> Option<FopenFlags> {
+        let user = self.get_data_file(node)?.add_user();
+        self.lock_tables().data_users.insert(handle, user);
+        // Only the object knows the offset of an append, so the kernel must not cache it.
+        let is_append = flags.0 & libc::O_APPEND != 0;
+        Some(if is_append { FopenFlags::FOPEN_DIRECT_IO } else { FopenFlags::empty() })
+    }
+
+    pub fn serve_read(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        offset: u64,
+        length: usize,
+        reply: ReplyData,
+    ) {
+        let file = self.get_data_file(node).expect("the mount has a data directory");
+        let size = self.update_node(node, |node| node.last_attributes.size).unwrap_or(0);
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            buffer.resize(buffer.len().max(length), 0);
+            match read_object(&file, offset, &mut buffer[..length]) {
+                Err(error) => reply.error(self.handle_data_error(&error.into())),
+                Ok(Some(count)) if count == length || offset + count as u64 >= size => {
+                    reply.data(&buffer[..count]);
+                }
+                Ok(_) => {
+                    let task = self.clone().read_beyond_object(file, node, offset, length);
+                    self.spawn_data_request(request, reply, task, |reply, data| reply.data(&data));
+                }
+            }
+        });
+    }
+
+    /// The file has been truncated, or its end is a hole that the object does not have.
+    async fn read_beyond_object(
+        self,
+        file: Arc<DataFile>,
+        node: INodeNo,
+        offset: u64,
+        length: usize,
+    ) -> Result<Vec<u8>, DataError> {
+        let request_time = Instant::now();
+        let attributes = file.add_writes(self.fetch_attributes(node).await?, request_time);
+        let mut data = vec![0; attributes.size.saturating_sub(offset).min(length as u64) as usize];
+        let read = move || match read_object(&file, offset, &mut data)? {
+            None if attributes.block_count() > 0 => Err(report_missing_data(&file)),
+            _ => Ok(data),
+        };
+        Ok(run_blocking(read).await?)
+    }
+
+    #[expect(clippy::too_many_arguments, reason = "they are those of the request")]
+    pub fn serve_write(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        offset: u64,
+        data: &[u8],
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+        reply: ReplyWrite,
+    ) {
+        let file = self.get_data_file(node).expect("the mount has a data directory");
+        let is_append =
+            flags.0 & libc::O_APPEND != 0 && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let offset = (!is_append).then_some(offset);
+        let last =
+            self.update_node(node, |node| (node.last_attributes.mode, node.last_attributes.size));
+        let (mode, size) = last.unwrap_or_default();
+        let clears_set_id =
+            write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) && mode & SET_ID_BITS != 0;
+        let is_new = file.lock_state().is_new && size == 0;
+        let object = if is_new { file.create_object().map(Some) } else { file.find_object() };
+        let result = match object {
+            Ok(Some(object)) if !clears_set_id => self.write_object(&file, &object, offset, data),
+            Ok(_) => {
+                let (state, data) = (self.clone(), data.to_vec());
+                let task = async move {
+                    if clears_set_id {
+                        state.clear_set_id_bits(node).await?;
+                    }
+                    let object = state.prepare_object(&file, false).await?;
+                    Ok(run_blocking(move || state.write_object(&file, &object, offset, &data))
+                        .await?)
+                };
+                return self.spawn_data_request(request, reply, task, ReplyWrite::written);
+            }
+            Err(error) => Err(error),
+        };
+        match result {
+            Ok(count) => reply.written(count),
+            Err(error) => reply.error(self.handle_data_error(&error.into())),
+        }
+    }
+
+    /// Without `offset`, it appends.
+    fn write_object(
+        &self,
+        file: &Arc<DataFile>,
+        object: &Arc<File>,
+        offset: Option<u64>,
+        data: &[u8],
+    ) -> io::Result<u32> {
+        let result = match offset {
+            Some(offset) => {
+                object.write_at(data, offset).map(|count| (count, offset + count as u64))
+            }
+            None => pwritev2(object, &[IoSlice::new(data)], 0, ReadWriteFlags::APPEND)
+                .map_err(io::Error::from)
+                .and_then(|count| Ok((count, object.metadata()?.len()))),
+        };
+        // After a failure too, only a report shows whether a new object belongs to a freed file.
+        let (count, end_offset) = *result.as_ref().unwrap_or(&(0, 0));
+        self.record_write(file, object, end_offset, count as u64);
+        result.map(|_| count as u32)
+    }
+
+    /// The writer may not be the owner, so root does it.
+    async fn clear_set_id_bits(&self, node: INodeNo) -> Result<(), DataError> {
+        if self.has_set_id_bits(node).await? {
+            let (inode, changes) = (crate::convert::to_inode(node), AttributeChanges::default());
+            let operation =
+                Operation::RemoveCapability { inode, changes, is_open: true, is_chown: true };
+            ignore_missing(self.get_root_client().execute(operation).await)?;
+        }
+        Ok(())
+    }
+
+    pub fn serve_fallocate(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let (state, file) =
+            (self.clone(), self.get_data_file(node).expect("the mount has a data directory"));
+        let task = async move {
+            let object = state.prepare_object(&file, false).await?;
+            let allocate = move || {
+                let flags = rustix::fs::FallocateFlags::from_bits_retain(mode.bits() as u32);
+                let result = fallocate(&object, flags, offset, length);
+                let grows = result.is_ok() && !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
+                let (end_offset, byte_count) =
+                    if grows { (offset + length, length) } else { (0, 0) };
+                state.record_write(&file, &object, end_offset, byte_count);
+                Ok(result?)
+            };
+            Ok(run_blocking(allocate).await?)
+        };
+        self.spawn_data_request(request, reply, task, |reply, ()| reply.ok());
+    }
+
+    /// Returns `reply` if the file has no object.
+    pub fn serve_lseek(
+        &self,
+        node: INodeNo,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) -> Option<ReplyLseek> {
+        let object = self.get_data_file(node).and_then(|file| file.find_object().transpose());
+        let Some(object) = object else { return Some(reply) };
+        let position =
+            if whence == Whence::Hole { SeekFrom::Hole(offset) } else { SeekFrom::Data(offset) };
+        match object.and_then(|object| Ok(seek(&object, position)?)) {
+            Ok(offset) => reply.offset(offset),
+            Err(error) => reply.error(self.handle_data_error(&error.into())),
+        }
+        None
+    }
+
+    /// Replies once the size of all completed writes to `node` is saved. Until then it keeps `guard`.
+    pub fn serve_release(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        guard: impl Send + 'static,
+        reply: ReplyEmpty,
+    ) {
+        if !self.has_unreported_writes(node) {
+            drop(guard);
+            return reply.ok();
+        }
+        let state = self.clone();
+        let task = async move {
+            let _guard = guard;
+            state.report_size(node).await
+        };
+        self.spawn_data_request(request, reply, task, |reply, ()| reply.ok());
+    }
+
+    pub fn has_unreported_writes(&self, node: INodeNo) -> bool {
+        self.find_data_file(node).is_some_and(|file| file.lock_state().has_unreported_writes())
+    }
+
+    /// Returns once the size of all completed writes to `node` is saved.
+    pub async fn report_size(&self, node: INodeNo) -> Result<(), DataError> {
+        let file =
+            self.find_data_file(node).filter(|file| file.lock_state().has_unreported_writes());
+        let (Some(file), state) = (file, self.clone()) else { return Ok(()) };
+        self.run_data_task(async move { state.report_writes(&file).await }).await
+    }
+
+    pub fn serve_fsync(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {
+        let (Some(file), state) = (self.find_data_file(node), self.clone()) else {
+            return reply.ok();
+        };
+        let task = async move {
+            let synced = Arc::clone(&file);
+            run_blocking(move || sync_object(&synced)).await?;
+            state.report_writes(&file).await
+        };
+        self.spawn_data_request(request, reply, task, |reply, ()| reply.ok());
+    }
+}
+
+/// Leaves the errors of the service to [`MountState::spawn_request`].
+pub(crate) async fn split_io_error<T>(
+    operation: impl Future<Output = Result<T, DataError>>,
+) -> Result<io::Result<T>, Error> {
+    match operation.await {
+        Ok(value) => Ok(Ok(value)),
+        Err(DataError::Io(error)) => Ok(Err(error)),
+        Err(DataError::Service(error)) => Err(error),
+    }
+}
+
+/// Returns `None` if `file` has no object, and otherwise the number of bytes before its end.
+fn read_object(file: &DataFile, offset: u64, buffer: &mut [u8]) -> io::Result<Option<usize>> {
+    let Some(object) = file.find_object()? else { return Ok(None) };
+    let mut count = 0;
+    while count < buffer.len() {
+        match object.read_at(&mut buffer[count..], offset + count as u64)? {
+            0 => break,
+            read_count => count += read_count,
+        }
+    }
+    Ok(Some(count))
+}
+
+/// The service has the times, so the object needs only its data and its name.
+fn sync_object(file: &DataFile) -> io::Result<()> {
+    let Some(object) = file.find_object()? else { return Ok(()) };
+    object.sync_data()?;
+    if !file.lock_state().is_name_synced {
+        file.directory.sync_name(file.inode)?;
+        file.lock_state().is_name_synced = true;
+    }
+    Ok(())
+}

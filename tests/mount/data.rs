@@ -1,0 +1,339 @@
+//! File contents in a data directory.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use flushline_random::Random;
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use tempfile::TempDir;
+
+use crate::Mounts;
+use crate::common::{TestCluster, wait_until};
+
+const SINGLE_SHARD: &str = "--shards 1 --replicas 1";
+
+/// The mounts end before their data directory is removed.
+struct DataMounts {
+    mounts: Mounts,
+    data_directory: TempDir,
+}
+
+impl std::ops::Deref for DataMounts {
+    type Target = Mounts;
+
+    fn deref(&self) -> &Mounts {
+        &self.mounts
+    }
+}
+
+impl DataMounts {
+    fn start(cluster_options: &str, programs: &[&str]) -> Option<Self> {
+        let data_directory = TempDir::new().unwrap();
+        let options = format!("--data-directory {}", data_directory.path().display());
+        let mounts = Mounts::start_with_options(cluster_options, &options, programs)?;
+        Some(Self { mounts, data_directory })
+    }
+
+    fn format_command(&self, command: &str) -> String {
+        format!("{command} {}", self.data_directory.path().display())
+    }
+
+    fn list_objects(&self) -> BTreeSet<String> {
+        let script = format!("{}/objects -type f -printf '%f\\n'", self.format_command("find"));
+        // The collector may delete an object during the search.
+        self.run_script(&format!("{script} || true")).lines().map(String::from).collect()
+    }
+
+    /// Waits until the objects are exactly those of the files that have blocks or are empty after a truncation.
+    #[track_caller]
+    fn wait_for_collector(&self) {
+        let list_files = |test| {
+            let ids = self.run_script(&format!("find a -type f {test} -printf '%i\\n'"));
+            BTreeSet::from_iter(ids.lines().map(String::from))
+        };
+        let (files, written_files) = (list_files(""), list_files("-size +0"));
+        wait_until("only live files have objects", || self.list_objects().is_subset(&files));
+        assert!(written_files.is_subset(&self.list_objects()));
+    }
+}
+
+fn read_environment(name: &str) -> Option<String> {
+    std::env::var(name).ok()
+}
+
+/// `FLUSHLINE_POWER_LOSS_COUNT=20 FLUSHLINE_TREE=crates` gives the full run.
+#[test]
+fn tar_and_git_succeed_across_power_losses() {
+    let Some(mounts) = DataMounts::start("--shards 2 --disk simulated", &["git"]) else { return };
+    let power_loss_count =
+        read_environment("FLUSHLINE_POWER_LOSS_COUNT").map_or(4, |text| text.parse().unwrap());
+    let tree = read_environment("FLUSHLINE_TREE").unwrap_or("crates/service/namespace".into());
+    let git = "export GIT_CONFIG_GLOBAL=/dev/null GIT_CONFIG_NOSYSTEM=1
+        git() { command git -c user.name=test -c user.email=test@example.com -c maintenance.auto=false \"$@\"; }";
+    mounts.run_script(&format!(
+        "{git}
+        cp -r --no-preserve=ownership '{}/{tree}' tree
+        tar cf tree.tar tree
+        git init -q tree; git -C tree add .; git -C tree commit -qm first",
+        env!("CARGO_MANIFEST_DIR")
+    ));
+    let script = r#"mkdir $WRITER/$WRITER
+        tar xf tree.tar -C $WRITER/$WRITER
+        tar df tree.tar -C $READER/$WRITER
+        git clone -q --no-local tree $WRITER/$WRITER/clone
+        diff -r --no-dereference -x .git tree $READER/$WRITER/clone
+        cp tree.tar $READER/$WRITER/clone
+        git -C $READER/$WRITER/clone add .
+        git -C $READER/$WRITER/clone commit -qm second
+        git -C $WRITER/$WRITER/clone fsck --full --strict
+        git -C $WRITER/$WRITER/clone show HEAD:tree.tar | cmp - tree.tar
+        test -z "$(git -C $WRITER/$WRITER/clone status --porcelain)"
+        rm -rf $READER/last-$WRITER
+        mv $WRITER/$WRITER $WRITER/last-$WRITER"#;
+    std::thread::scope(|scope| {
+        let faults = scope.spawn(|| {
+            (0..power_loss_count).for_each(|index| mounts.cycle_power(index % 2, index % 4 >= 2))
+        });
+        let (mounts, mut round_count) = (&mounts, 0);
+        // The second round deletes the files of the first.
+        while round_count < 2 || !faults.is_finished() {
+            std::thread::scope(|scope| {
+                for roles in ["WRITER=a READER=b", "WRITER=b READER=a"] {
+                    scope.spawn(move || mounts.run_script(&format!("{git}\n{roles}\n{script}")));
+                }
+            });
+            round_count += 1;
+        }
+        println!("{round_count} rounds across {power_loss_count} power losses");
+    });
+    mounts.wait_for_collector();
+    println!("{} objects", mounts.list_objects().len());
+    mounts.run_script("rm -rf a/*");
+    wait_until("every object is deleted", || mounts.list_objects().is_empty());
+}
+
+#[test]
+fn pjdfstest_passes_the_cases_that_write_data() {
+    let Some(mounts) = DataMounts::start("--shards 2 --replicas 1", &["pjdfstest"]) else { return };
+    let configuration = include_str!("../data/pjdfstest-data.toml");
+    fs::write(mounts.path().join("pjdfstest.toml"), configuration).unwrap();
+    let output = mounts.run_script(
+        "mkdir a/suite secondary; pjdfstest -c pjdfstest.toml -p $PWD/a/suite -s $PWD/secondary",
+    );
+    assert!(output.contains(" 0 failed, 21 skipped, 377 passed, 0 expected failures"), "{output}");
+}
+
+/// Each step opens the file on either mount, changes it, and checks it on that descriptor and on the other mount.
+#[test]
+fn random_changes_give_the_contents_of_a_local_file() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    let (mut random, mut expected) = (Random::new(1), Vec::new());
+    // This file has a size, but neither a layout nor an object.
+    mounts.cluster.run("fs create /file");
+    mounts.cluster.run("fs truncate 5000 /file");
+    expected.resize(5000, 0);
+    for step in 0..300 {
+        let paths = random.sample_choice(&[["a/file", "b/file"], ["b/file", "a/file"]]);
+        let [path, other_path] = paths.map(|path| mounts.path().join(path));
+        let is_append = step == 0 || random.sample_bool(0.2);
+        let is_truncation = step > 0 && !is_append && random.sample_bool(0.1);
+        let mut options = File::options();
+        options.read(true).write(true).append(is_append).truncate(is_truncation);
+        let mut file = options.open(&path).unwrap();
+        expected.truncate(if is_truncation { 0 } else { usize::MAX });
+        for _ in 0..random.sample_between(1, 4) {
+            let offset = random.sample_index(300_000);
+            let data = vec![step as u8 | 1; 1 << random.sample_index(18)];
+            let (end, length) = (offset + data.len(), data.len() as u64);
+            match random.sample_below(8) {
+                _ if is_append => {
+                    file.write_all(&data).unwrap();
+                    expected.extend(data);
+                }
+                0 | 1 => {
+                    file.set_len(offset as u64).unwrap();
+                    expected.resize(offset, 0);
+                }
+                2 => {
+                    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                    fallocate(&file, flags, offset as u64, length).unwrap();
+                    expected.iter_mut().take(end).skip(offset).for_each(|byte| *byte = 0);
+                }
+                _ => {
+                    file.write_all_at(&data, offset as u64).unwrap();
+                    expected.resize(expected.len().max(end), 0);
+                    expected[offset..end].copy_from_slice(&data);
+                }
+            }
+            let mut actual = vec![0; expected.len()];
+            file.read_exact_at(&mut actual, 0).unwrap();
+            assert!(actual == expected, "step {step}");
+            assert_eq!(file.metadata().unwrap().len(), expected.len() as u64, "step {step}");
+        }
+        if random.sample_bool(0.5) {
+            file.sync_all().unwrap();
+        } else {
+            drop(file);
+        }
+        assert_eq!(other_path.metadata().unwrap().len(), expected.len() as u64, "step {step}");
+        assert!(fs::read(other_path).unwrap() == expected, "step {step}");
+    }
+}
+
+#[test]
+fn concurrent_writers_of_two_mounts_lose_nothing() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    std::thread::scope(|scope| {
+        for (writer, mount) in ["a", "b", "a", "b"].into_iter().enumerate() {
+            let root = mounts.path().join(mount);
+            scope.spawn(move || {
+                let open_file = |name, is_append| {
+                    let mut options = File::options();
+                    options
+                        .create(true)
+                        .write(true)
+                        .append(is_append)
+                        .open(root.join(name))
+                        .unwrap()
+                };
+                for index in 0..50 {
+                    let record = format!("{:03}\n", index * 4 + writer);
+                    open_file("log", true).write_all(record.as_bytes()).unwrap();
+                    let offset = (index * 4 + writer) as u64 * 4;
+                    open_file("shared", false).write_all_at(record.as_bytes(), offset).unwrap();
+                }
+            });
+        }
+    });
+    mounts.run_script("seq -w 0 199 > expected; cmp expected a/shared; sort b/log | cmp expected");
+}
+
+#[test]
+fn late_report_does_not_undo_a_truncation_by_the_other_mount() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    let file = File::create_new(mounts.path().join("a/file")).unwrap();
+    let other = File::options().write(true).open(mounts.path().join("b/file")).unwrap();
+    file.write_all_at(&[1; 9000], 0).unwrap();
+    other.set_len(2).unwrap();
+    file.write_all_at(&[2], 3).unwrap();
+    drop(file);
+    assert_eq!(fs::read(mounts.path().join("b/file")).unwrap(), [1, 1, 0, 2]);
+    assert_eq!(mounts.run_script("stat -c '%s %b' a/file"), "4 8\n");
+}
+
+#[test]
+fn mappings_holes_times_and_setuid_behave_as_on_a_local_filesystem() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["python3", "setpriv"]) else { return };
+    let output = mounts.run_script(
+        r#"python3 - <<'END'
+import mmap, os
+with open("a/mapped", "w+b") as file:
+    file.truncate(8192)
+    with mmap.mmap(file.fileno(), 8192) as memory:
+        memory[4096:4101] = b"first"
+        memory.flush()
+        assert open("b/mapped", "rb").read()[4096:4101] == b"first"
+        memory[:6] = b"second"
+assert open("b/mapped", "rb").read()[:6] == b"second"
+with open("a/dated", "wb", buffering=0) as file:
+    file.write(b"data")
+    os.utime(file.fileno(), (5, 7))
+END
+        stat -c '%s %Y' b/dated
+        cp /bin/sh a/program; b/program -c 'echo runs'
+        chmod 6777 a/program
+        setpriv --reuid 7 --regid 7 --clear-groups sh -c 'echo >> b/program'
+        stat -c %a a/program"#,
+    );
+    assert_eq!(output, "4 7\nruns\n777\n");
+
+    let file = File::create_new(mounts.path().join("a/sparse")).unwrap();
+    file.write_all_at(b"end", 1 << 32).unwrap();
+    drop(file);
+    let file = File::open(mounts.path().join("b/sparse")).unwrap();
+    assert!((1..4096).contains(&file.metadata().unwrap().blocks()));
+    assert_eq!(seek(&file, SeekFrom::Data(0)), Ok(1 << 32));
+    assert_eq!(seek(&file, SeekFrom::Hole(0)), Ok(0));
+}
+
+#[test]
+fn contents_last_until_the_last_link_and_the_last_handle_are_gone() {
+    let Some(mounts) = DataMounts::start("--shards 1 --replicas 1 --disk simulated", &[]) else {
+        return;
+    };
+    mounts.run_script(
+        "for name in open linked replaced new; do echo $name > a/$name; done
+        ln a/linked a/link",
+    );
+    let file = File::options().read(true).write(true).open(mounts.path().join("a/open")).unwrap();
+    mounts.run_script("rm b/open b/linked; mv b/new b/replaced");
+    mounts.cycle_power(0, true);
+    // The replaced file is the last that the changelog can free now.
+    wait_until("the replaced file is collected", || mounts.list_objects().len() == 3);
+    mounts.cluster.run(&mounts.format_command("data collect --scan"));
+    assert!(mounts.list_objects().contains(&file.metadata().unwrap().ino().to_string()));
+    file.write_all_at(b"more", 5).unwrap();
+    assert_eq!(std::io::read_to_string(&file).unwrap(), "open\nmore");
+    drop(file);
+    mounts.wait_for_collector();
+    assert_eq!(mounts.run_script("cat b/link b/replaced"), "linked\nnew\n");
+}
+
+#[test]
+fn wrong_directory_or_client_is_refused_and_loses_nothing() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    mounts.run_script("echo kept > a/file; echo lost > a/lost; mkdir empty mountpoint");
+    let [empty, mountpoint] = ["empty", "mountpoint"].map(|name| mounts.path().join(name));
+    let mount = format!("mount {} --data-directory", mountpoint.display());
+    let cluster = &mounts.cluster;
+    cluster.assert_fails(
+        &format!("{mount} {}", empty.display()),
+        2,
+        "that the cluster already has",
+    );
+    cluster.assert_fails(&format!("{mount} {}", mountpoint.display()), 2, "outside the mountpoint");
+    cluster.assert_fails("fs truncate 0 /file", 1, "truncate it on a mount");
+    let other_cluster = TestCluster::start(SINGLE_SHARD);
+    other_cluster.assert_fails(&mounts.format_command(&mount), 2, "belongs to another cluster");
+    other_cluster.assert_fails(&mounts.format_command("data collect"), 2, "another cluster");
+    other_cluster.assert_fails(
+        &mounts.format_command("data adopt"),
+        2,
+        "was not the data directory",
+    );
+
+    let errors = mounts.run_script(&format!(
+        "{} -name $(stat -c %i a/lost) -delete
+        cat b/lost 2>&1 || echo new > b/lost
+        '{}' mount --cluster '{}' mountpoint 2> /dev/null &
+        trap \"kill $!; wait\" EXIT
+        until test -e mountpoint/file; do kill -0 $!; sleep 0.02; done
+        cat mountpoint/file 2>&1 || truncate -s 0 mountpoint/file 2>&1 || cat a/file a/lost",
+        mounts.format_command("find"),
+        env!("CARGO_BIN_EXE_flushline"),
+        cluster.path().display(),
+    ));
+    let reasons = Vec::from_iter(errors.lines().map(|line| line.rsplit(": ").next().unwrap()));
+    let unsupported = "Operation not supported";
+    assert_eq!(reasons, ["Input/output error", unsupported, unsupported, "kept", "new"]);
+}
+
+#[test]
+fn restored_cluster_adopts_a_copy_of_the_data_directory() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    let root = mounts.path().display();
+    mounts.run_script("echo early > a/early");
+    mounts.cluster.run(&format!("cluster backup {root}/backup"));
+    mounts.run_script(&format!("echo late > a/late; {} copy", mounts.format_command("cp -a")));
+    let restored = TestCluster::create();
+    restored.run(&format!("cluster restore {root}/backup"));
+    restored.assert_fails(&format!("data collect {root}/copy"), 2, "flushline data adopt");
+    assert_eq!(
+        restored.run(&format!("data adopt {root}/copy")),
+        "deleted the contents of 1 files\n"
+    );
+    assert_eq!(mounts.run_script("cat copy/objects/*/*"), "early\n");
+    assert_eq!(restored.run("fs stat /early"), mounts.cluster.run("fs stat /early"));
+}
