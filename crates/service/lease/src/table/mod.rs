@@ -138,7 +138,7 @@ impl LeaseTable {
         }
     }
 
-    /// Ends all leases of `id`. The next cleanup deletes its record and forgets it.
+    /// Ends all leases of `id`. Its record becomes obsolete, and the next cleanup then forgets it.
     fn release_holder(&mut self, id: HolderId) {
         self.acknowledge_recalls(id, u64::MAX);
         if let Some(holder) = self.holders.get_mut(&id) {

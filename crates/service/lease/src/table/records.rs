@@ -100,12 +100,8 @@ impl LeaseTable {
 
         let has_earlier_leases = self.has_earlier_leases();
         let era = (self.is_era_new && !has_earlier_leases).then(|| self.term.era());
-        let lapsed = self.holders.iter().filter(|(_, holder)| now >= holder.expiry);
-        let holders = lapsed.filter_map(|(&id, holder)| {
-            let record = self.may_have_opens(holder).then_some(HolderRecord::Lapsed);
-            (holder.record.is_some() && holder.record != record)
-                .then_some(RecordChange::SetHolder(id, record))
-        });
+        let holders =
+            self.holders.iter().filter_map(|(&id, holder)| self.find_downgrade(id, holder));
         let markers = self.index.markers.unreferenced.iter().copied().filter(|marker| {
             let has_inherited_holder = if marker.covers_existence() {
                 self.inherited_count > 0
@@ -118,10 +114,18 @@ impl LeaseTable {
         changes.chain(markers.map(RecordChange::RemoveMarker)).take(max_count).collect()
     }
 
-    fn may_have_opens(&self, holder: &Holder) -> bool {
+    /// Returns the change of the record of `id` that the next cleanup would list.
+    pub fn find_obsolete_record(&self, id: HolderId) -> Option<RecordChange> {
+        self.find_downgrade(id, self.holders.get(&id)?)
+    }
+
+    fn find_downgrade(&self, id: HolderId, holder: &Holder) -> Option<RecordChange> {
         let is_inherited = holder.acknowledged.is_none();
-        self.now < holder.silence_deadline
-            && (holder.may_have_opens || is_inherited && self.has_inherited_opens)
+        let may_have_opens = self.now < holder.silence_deadline
+            && (holder.may_have_opens || is_inherited && self.has_inherited_opens);
+        let record = may_have_opens.then_some(HolderRecord::Lapsed);
+        (self.now >= holder.expiry && holder.record.is_some() && holder.record != record)
+            .then_some(RecordChange::SetHolder(id, record))
     }
 
     /// A holder without a record is forgotten, if it is silent or belongs to an earlier term.

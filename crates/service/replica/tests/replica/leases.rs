@@ -308,6 +308,16 @@ fn an_idle_holder_costs_a_failover_nothing() {
 }
 
 #[test]
+fn a_holder_that_has_returned_its_leases_costs_a_failover_nothing() {
+    let mut fixture = Fixture::start(1);
+    let stamp = fixture.acquire_root(1).stamp;
+    fixture.call_leased(1, stamp, LeaseAction::Return, STATFS);
+    fixture.restart_shard();
+    assert_succeeded(&fixture.call(build_unlink()));
+    assert!(!fixture.has_file());
+}
+
+#[test]
 fn a_pin_keeps_an_unlinked_file_until_its_holder_answers_or_is_silent_for_a_minute() {
     for (has_failover, is_alive) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut fixture = Fixture::start(1);

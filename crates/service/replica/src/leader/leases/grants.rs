@@ -197,6 +197,12 @@ impl LeaseManager<'_> {
             return Err(Stop::Wait(Wait::Lease(WaitKey::EARLIER_TERMS)));
         }
         self.state.leases.handle_request(attempt.connection, attempt.request.id.client, request);
+        if request.action == LeaseAction::Return {
+            // Otherwise a failover before the next cleanup would wait for the holder.
+            _ = self.append_record_changes(
+                self.state.leases.find_obsolete_record(request.holder).as_slice(),
+            );
+        }
         *run_count += 1;
         match self.grant_for_read(attempt, request) {
             Err(Stop::Wait(Wait::Block(token)))
