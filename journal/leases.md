@@ -1,7 +1,7 @@
 # Leases
 
-The protocol is designed and model-checked. The branch `leases-next` implements it for the mount, and stays apart until the checker can judge cached reads.
-[The plan](#plan) says what remains.
+[The manual](../docs/leases.md) has the promise and the bounds. This entry has the protocol, its model and the leader's side.
+A first implementation stayed on a branch until the checker could judge cached reads, and was not kept. The present one was written again from this design.
 
 ## The problem
 
@@ -32,6 +32,11 @@ All were compared on paper.
 | | Stored records (chosen) | The cache is a `namespace::View`, so a cached read runs the leader's code. |
 | How does a grant travel? | In the reply | A read then waits for the flush of a marker, and `Success` gains a stored variant. |
 | | In a message beside it (chosen) | A lease never delays a read, and a lost grant costs only a miss. |
+| How does the table store a listing? | One element for each holder and file | 4,000 holders of 2,000 files fill it with 8 million elements, and each grant reads and encodes every inode again. |
+| | One set of objects that its holders share (chosen) | A further holder costs one element and a copy of the encoded records. Versions tell which objects each holder has. |
+| How does a holder keep a lease across its own change? | A recall with a new stamp and the new values | Concurrent reads of that holder get no grant until it has acknowledged, and a lost message still needs a rule of its own. |
+| | It stops using the whole shard until the reply | One busy writer turns off the cache of every other process on its mount. |
+| | It names what it suspends (chosen) | The leader only skips those recalls. A wrong prediction costs an ordinary recall. |
 
 ## The design
 
@@ -45,7 +50,8 @@ A lease is a shared lock that outlives its read. A *holder* is one cache, which 
 | `Parent` | `..` | With a directory's `Inode` |
 | `Existence` | The right to open a file without a handle | On request, with `Inode` |
 
-Only an object's own shard grants a lease on it. A listing leases the inodes of its entries that are on that shard, up to 128 KiB.
+Only an object's own shard grants a lease on it. A listing leases the inodes of its entries that are on that shard, up to 128 KiB. A lookup can ask for
+the listing of a directory that fits in one page, and gets it at most once a second, or each `stat` of a young file would repeat it.
 The age of a ctime comes from the reader's clock. It costs a mutation nothing and needs no history after a failover, and a wrong clock costs only a recall.
 
 The names in parentheses below are the variants that the model refutes.
@@ -69,8 +75,23 @@ The names in parentheses below are the variants that the model refutes.
    The client ignores a grant with an earlier stamp than its own (`OvertakenGrantAccepted`). A later one means that the leader had forgotten it, so it first drops everything (`UnknownStampKeepsCache`).
 4. A recall names all objects since the holder's last acknowledgement (`RecallNamesOnlyLastObject`), and is repeated until the next. An acknowledgement names a whole stamp
    (`AcknowledgementIgnoresNumber`, `AcknowledgementIgnoresTerm`).
-5. A recalled object gets no lease for 2.2 s (`NoBackoff`). That doubles, up to 64 s, if the next recall comes within twice that time.
-6. A leader forgets a holder after 60 s of silence. It refuses new objects beyond 4 million leases, and recalls all of a holder that has over half a million.
+5. A recalled object gets no lease for 2.5 s (`NoBackoff`), and neither does any other object of a change that waits. That outlasts the wait, so the table need not know which changes are parked.
+   It doubles, up to 64 s, if the next recall comes within twice that time.
+6. A transaction starts its recalls at its fetches and at its begin, so that the waits of its shards overlap. A fetch does not say what it writes, so that recall is a guess.
+7. A leader forgets a holder after 60 s of silence, or when it returns its leases. An operator's eviction of a session recalls everything from its holder.
+
+### A holder's own changes
+
+A directory that a process writes has a young ctime, so it had no lease, and Linux's lookups and permission checks there were three requests for a create and six for a rename.
+
+1. A sync mutation lists the objects that its holder has *suspended*. The holder does not read them until the result (`SuspendedObjectRead`), and the leader recalls them only from the
+   others (`OwnChangeSparesOtherHolders`). Without a definite result they stay suspended, because a copy may still execute.
+2. The holder takes their values from no grant for a read, neither meanwhile (`GrantAcceptedDuringSuspension`) nor afterwards if it sent that read before the result (`GrantFromBeforeResultAccepted`).
+3. A single-shard mutation has a grant of its own, with the new inodes and only the changed names. Its saved entry replaces the read round, and the reply follows it. The holder drops what that grant has not
+   brought (`SuspensionEndsWithoutGrant`), and what two of its mutations had suspended at once (`OverlappingChangesKeepLease`).
+4. The leader ends the suspended leases when the mutation executes, and not at its first attempt. Otherwise another client's change could pass unrecalled while it waits, and the grant would lack that name.
+5. A young directory is leased to the holder that has it already, that created it, or that made its last two changes. One change is not enough: each mount that writes into a busy directory would take a lease that the next
+   writer has to recall.
 
 ### Clocks
 
@@ -85,7 +106,8 @@ receiving a request. The margin pays for two such steps (`NoMarginForClockStep`)
    A change of an unmarked object never waits (`NewLeaderWaitsForAllObjects`).
 3. A marker stays while any holder may have an object under it, lapsed or inherited (`MarkerRemovedUnderLapsedHolder`, `MarkerRemovedUnderInheritedHolder`). A holder's record
    goes within 0.5 s after its expiry, and not before (`HolderRecordRemovedBeforeExpiry`). So an idle client costs a failover nothing, and its next grant takes one flush.
-4. An era may have lost these records, so its leaders delay every change for one lease (`NewEraDoesNotWait`), until one of them has recorded the end of that wait (`OnlyFirstLeaderOfEraWaits`).
+4. A new leader serves reads while it loads these records, 8,192 in a step. Changes wait for that, but at most for one lease, so damaged records cannot stop the shard.
+5. An era may have lost these records, so its leaders delay every change for one lease (`NewEraDoesNotWait`), until one of them has recorded the end of that wait (`OnlyFirstLeaderOfEraWaits`).
 
 ### Opens
 
@@ -93,38 +115,35 @@ receiving a request. The margin pays for two such steps (`NoMarginForClockStep`)
 2. It logs an ordinary handle once the file has been open for 1 s, or when it loses the lease. It acknowledges that recall only after the handle is saved (`AcknowledgementPrecedesHandle`).
 3. A change that may remove the last link recalls `Existence`. If a holder expires without an answer, the leader first *pins* the file with a handle of its own (`UnlinkDoesNotPin`).
    It closes that once every possible holder has acknowledged or has been silent for 60 s (`PinEndsAtExpiry`).
-4. The record of a lapsed holder with `Existence` leases stays, marked as lapsed, so that later leaders pin too (`LapsedOpenerNotRecorded`). The leader recalls those leases at the lapse.
+4. The record of a lapsed holder with `Existence` leases stays, marked as lapsed, so that later leaders pin too (`LapsedOpenerNotRecorded`).
+5. A full shard accepts the handle of a leased open, from its reserve.
 
-A client whose handle is refused with `ENOSPC` for 60 s, and that sends nothing else, can lose an unlinked file. The shard should accept that open from its reserve.
+The design recalled `Existence` at a holder's lapse, to save those pins. With listings that is over 256 objects, which recalls everything, so a second `ls -lR` after a pause would fetch the tree again. We left it out.
+An unlink therefore takes two more log entries while an idle holder has that lease.
 
-## What leases cost a writer
+## What leases cost a leader
 
-The model checks the bound of one lease under one leader. The times in parentheses are from three runs of the [implementation](#measurements).
+`cargo run --release -p flushline-replica --example lease_costs` drives one replica without a network, on 100 directories of 20 files. The counts are callgrind's, and include the
+example's own work and that of the store.
 
-| Case | The change waits |
-|---|---|
-| No holder | Not at all. It costs one hash lookup for each object, and none while the shard has no holder. |
-| 4,000 live holders | For one round trip, and for the leader to send 4,000 recalls and execute 4,000 reads. (134 to 169 ms on one replica, against 3 to 4 ms without holders. One run on three replicas took 265 ms.) |
-| A dead, paused or partitioned holder | Until 2.2 s after that holder's last renewal, plus a tick of 20 ms. This bounds every case, and each such holder causes it once. (2.11 to 2.12 s.) |
-| A directory that is read and written everywhere | Never, if its changes are less than 2 s apart, because its contents get no lease. If they are less than 4.4 s apart, the backoff grows until one change in 64 s waits. Rarer changes take one recall each. |
-| A failover | Only if its object is marked: until the last recorded holder has found the new leader, and at most 2.2 s after the election. (106, 117 and 219 ms from a power loss with one idle holder; 82, 87 and 133 ms without.) |
-| A transaction | The participants recall in turn, so each can add 2.2 s if it has its own dead holder. A recall at the origin's fetch would overlap those waits. |
-| A holder that has the file open | For one more flush. |
+| Work | Instructions | Of those, for leases |
+|---|---|---|
+| A create, with no holder on the shard | 20,480 | 56, by a build without the hooks |
+| A create beside 4,000 holders of other objects | | 720 |
+| A holder's own create, with its grant | | 13,200 |
+| A lookup without a lease | 12,250 | None measurable |
+| A lookup whose grant repeats a listing, 400,000 times for 4,000 holders | 16,270 | 3,050 |
+| One recall of 4,000, with its acknowledgement | 9,900 | |
+| Forgetting one of 4,000 holders of 100 listings, with 65 s of ticks | 80,000 | |
 
-The nightly's clients name inodes by id, at 20 operations per second each, so they rarely repeat a read of a quiet object. The library should ask for a lease only on the second read of an object
-within 2 s, and the mount and path resolutions always. With the nightly's skew that gives an estimated three grants per second in the whole cluster, so most failovers find no holder.
+So the grants of a job's start cost a leader a third more than one plain lookup for each holder and directory.
+
+A lookup of the library asks for a lease only when it repeats a read within 2 s, because the nightly's clients name inodes by id and rarely repeat one. The mount and path resolutions always ask.
 
 ## Messages and records
 
-| Type | Content |
-|---|---|
-| `ReplyMode::Leased` | On any read: the holder, its acknowledged stamp, the time on its clock, and whether it asks for leases, also for `Existence`, or only acknowledges. A `statfs` in this mode is a renewal or an acknowledgement, so no operation is added. Relays do not combine such reads. |
-| `ServerMessage::LeaseGrant` | The holder, its stamp, the request's time, a saved position, and records: inodes in their stored form, parents, names, and pages of up to 1,024 entries. |
-| `ServerMessage::LeaseRecall` | The holder, the acknowledged and the new stamp, and up to 256 objects. With more, the two stamps are equal, which recalls everything. |
-| `Table::LeaseMarker` | A key for each marker; for each holder, whether it is caching or lapsed; and the last era that was waited out. The marker of an `Entry` is the directory and a hash of the name. A backup omits the table. |
-| A pin | A `Table::Handle` record of the client `u64::MAX`. The sweep that reclaims handles closes it. |
-
-This replaces the reserved `ReturnLease`, `ReaddirWithAttributes`, `LeaseMarked` and `LeaseUnmarked`. Markers are `Internal` entries, and a pin needs the new label `InodePinned`.
+[Protocol](../docs/protocol.md#leases) lists them, and `crates/base/protocol/src/lease.rs` has the types. A `statfs` serves as a renewal or an acknowledgement, so no operation was added, and relays do not combine
+such reads. The records are in `Table::LeaseMarker`, which a backup does not read. A marker covers one kind of object, so the creates in a busy directory do not wait after a failover for the leases on its permissions.
 
 ## The history and the promise
 
@@ -158,20 +177,21 @@ The simulator needs three more faults: a client whose clock is up to 4% slow, a 
 `crates/testing/models/tests/leases` has one shard, up to two clients and three objects. Shards are independent, because a transaction is atomic for cached reads if no participant has a lease on
 a locked object from its prepare on. Recalls and acknowledgements can be lost, repeated and reordered, and every step can be delayed for any number of ticks.
 
-Eight searches cover two failovers, an era, clock faults, two clients, two objects with a transaction, frequent changes, a provisional mutation, and opens. They have 3.3 million states and take 30 s of CPU time, and
-each of the 36 variants has a counterexample. With one more read or one more change, they have 61 million states and pass too:
+Ten searches cover two failovers, an era, clock faults, two clients, two objects with a transaction, frequent changes, a provisional mutation, opens, and own changes with and without a second holder. They have 5 million states, and
+each of the 42 variants has a counterexample. With one more read or one more change, the first eight have 61 million states and pass too:
 
 ```text
 cargo test -p flushline-models --test leases -- --include-ignored --nocapture
 ```
 
-The model takes the 60 s of silence as an event, and a marker as covering one object. It does not check the choice of what to lease, which affects only speed.
+The model takes the 60 s of silence as an event, and a marker as covering one object. It has one waiting change at a time, so the fourth rule for own changes rests on the argument above. It does not check the choice of what to lease,
+which affects only speed.
 
 The first version let a change arrive and make its first attempt a tick later. A holder could renew in between, and the wait exceeded one lease. The bound therefore counts from the recall.
 
-## Measurements
+## Measurements of the first implementation
 
-These are medians of three runs of `scripts/measure-mount /usr/lib/python3.11 MOUNTPOINT`, a tree of 1,501 entries, on an idle machine with 32 cores and Linux 6.18. Flushline had
+It had no rules for a holder's own changes, and one table element for each lease. These are medians of three runs of `scripts/measure-mount /usr/lib/python3.11 MOUNTPOINT`, a tree of 1,501 entries, on an idle machine with 32 cores and Linux 6.18. Flushline had
 4 shards of 3 replicas, and was built without link-time optimization. ceph-fuse 16.2.15 had one metadata server and one unreplicated OSD, and replies before it has saved a mutation.
 The column for leases is from a second machine of the same type. Runs of one build differ by up to 40%.
 
@@ -204,23 +224,6 @@ So that `stat` cannot take less than 0.35 ms, and the mount needs twice as long.
 polling cut a round trip from 99 to 27 µs, so we added it to the mount's 16 threads. On the idle machine that changed no row beyond the noise (`stat` 0.84 ms), and it was removed. One polling thread that wakes the others only
 for a backlog is the next thing to try.
 
-**Mutations** take 2.4 to 3.4 times the library's call with two components, against an aim of 2. The directory that a process writes has no lease on its contents, so Linux's permission checks and lookups there remain
-requests: three for a create or an unlink, and six for a rename. To remove them, a sole holder must keep its lease across its own change. It would stop using the objects when it sends the mutation, and get their new
-values with the reply. That needs an extension of the model.
+**Mutations** took 2.4 to 3.4 times the library's call with two components, against an aim of 2. That led to the rules for [own changes](#a-holders-own-changes).
 
-**Tests.** With leases on, 134 tests and reproducers of the mount pass, pjdfstest included; the eight that take over 80 s were not run. A test of the table and three caches under random delays, losses, partitions, failovers and clock faults checks
-530,000 cached results. One run of the promise audit passed 15 of its 16 checks. Its check of `barrier` takes any success during a freeze for the server's, and found a cached read 8 ms into one.
-It must allow a mount's reads for one lease, or also run a mount without leases.
-One test of the replica, `a_restored_shard_stops_until_the_operator_accepts_the_loss`, fails because it expects a mutation at once in a new era, which now waits 2.2 s.
-The simulator's tests and the other end-to-end tests have not run with leases.
-
-## Plan
-
-`leases-next` has `protocol/src/lease.rs`, the crate `service/lease` with the table and the cache as state machines, the leader's grants, recalls, records and pins, `Client::with_leases` and `mount --no-leases`.
-What remains has three parts with disjoint files.
-
-| Part | Files | Work |
-|---|---|---|
-| Leader | `lease/src/{table,stored}.rs`, `service/replica`, `service/backup`, `cluster/operator`, `docs/{protocol,replication,limits,formats}.md` | Recall at a fetch. Recall a holder when one of its sessions is evicted; until then it reads its cache for up to 2 s more. Label pins `InodePinned`, and accept a holder's handle on a full shard. Omit the records and pins from backups. Load the markers in bounded steps. Show holders and waits in the status. |
-| Client and mount | `lease/src/{cache,cached_records}.rs`, `client/*`, `src/commands`, `tests/mount`, `docs/{client,semantics}.md` | Ask on the second read by default, also in `fs`. Use the cache again once a session's provisional mutations are saved; now one async mutation ends that. Return all leases at exit, or the next writer waits 2.2 s. Keep a lease across an own change. Remove `--cache-timeout` if the rows above allow it. |
-| Harness | `testing/{history,checker,workload,sim,campaign}`, `protocol/src/{event,sent}.rs`, `faults`, `campaigns/`, `tests/promise_audit` | One cache for each isolated client of the workload. The events, rules, faults and mutants above, the audit's check of `barrier`, and the campaign of a job's start. Measure the nightly with leases. |
+**Writers** waited 134 to 265 ms for the recall of 4,000 live holders, 2.11 to 2.12 s for a dead one, and 106 to 219 ms after a power loss with one idle holder, against 82 to 133 ms without.
