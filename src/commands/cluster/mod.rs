@@ -1,4 +1,5 @@
 mod backup;
+mod jobs;
 mod machines;
 mod maintenance;
 mod status;
@@ -54,6 +55,8 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    #[command(flatten)]
+    Jobs(jobs::Command),
     /// Stop all processes and keep the data
     Down,
     Backup(backup::BackupArguments),
@@ -104,6 +107,9 @@ impl Command {
                 return Ok(serve_metrics(open_metrics_listener(address)?, &directory)?);
             }
             Self::Placement(command) => {
+                command.execute(&options.create_operator(&options.attach_deployment()?))?
+            }
+            Self::Jobs(command) => {
                 command.execute(&options.create_operator(&options.attach_deployment()?))?
             }
             Self::Maintenance(command) => {

@@ -111,7 +111,7 @@ pub fn format_machines(report: &ClusterReport) -> String {
     format_table(headings, rows).join("\n")
 }
 
-fn format_table<const N: usize>(
+pub fn format_table<const N: usize>(
     headings: [&str; N],
     rows: impl Iterator<Item = [String; N]>,
 ) -> Vec<String> {

@@ -208,6 +208,8 @@ pub enum Mutant {
     ShareIgnoresJobs,
     /// A job's share of a leader counts its requests, whatever they cost.
     ShareCountsRequests,
+    /// A preferred replica takes the leadership of a busy shard back, whatever the load of its machine.
+    PreferredLeaderIgnoresLoad,
     /// A leader never sends a fetch that it has queued for a full window.
     QueuedFetchNotSent,
     /// A candidate takes a rejection as final, although it may answer an earlier request.
@@ -305,6 +307,7 @@ impl Mutant {
                 | Self::BlankAcceptorCounts
                 | Self::ShareIgnoresJobs
                 | Self::ShareCountsRequests
+                | Self::PreferredLeaderIgnoresLoad
         )
     }
 
@@ -340,6 +343,7 @@ impl Mutant {
             | Self::UnsavedVersionOutlivesTerm
             | Self::RepairKeepsAbsentKeys
             | Self::RepairFromLaggingPeer
+            | Self::PreferredLeaderIgnoresLoad
             | Self::AcceptedValueIgnored
             | Self::BlankAcceptorCounts
             | Self::OldDiskVotes => Promise::Durability,

@@ -290,6 +290,8 @@ pub struct ReplicaStatus {
     pub crash_point_counts: Vec<(CrashPoint, u64)>,
     pub bad_links: Vec<BadLink>,
     pub leases: crate::LeaseCounts,
+    /// The cost of the requests that this process has admitted, in quarters of a lookup.
+    pub load_cost: u64,
 }
 
 impl std::fmt::Display for ReplicaStatus {

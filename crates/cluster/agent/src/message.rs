@@ -233,6 +233,7 @@ define_requests! {
     InstallDiskCopy { replica: ReplicaId, source: ReplicaId, log_end: LogPosition } -> ();
     /// Returns the address that `witness` will have if its shard adds it.
     ReserveWitness { witness: ReplicaId } -> SocketAddr;
+    MeasureLoad {} -> (flushline_control::MachineLoad, Capacity);
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -416,6 +417,7 @@ mod tests {
                 machines,
                 settings,
                 revision: Default::default(),
+                job_limits: Default::default(),
             },
         }
         .into();

@@ -135,6 +135,7 @@ mod tests {
             machines: vec![MachineRecord::new(AgentEntry::new(([10, 0, 0, 1], 7400).into()))],
             settings: ClusterSettings::new(1 << 30),
             revision: Default::default(),
+            job_limits: Default::default(),
         };
         let mut acceptor = Acceptor::new(None);
         acceptor.learn_value(&state);

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io;
 
 use flushline_control::register::Revision;
-use flushline_control::{ClusterSettings, ClusterState, MachineRecord};
+use flushline_control::{ClusterSettings, ClusterState, JobLimits, MachineRecord};
 use flushline_protocol::ClusterId;
 use flushline_transport::{ClusterDirectory, FileError, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use crate::deployment::Manifest;
 const PLACEMENT_FILE: &str = "placement.toml";
 const LOCK_FILE: &str = "placement.lock";
 const RESTORE_MARKER_FILE: &str = "incomplete-restore.toml";
-/// Version 2 added `cluster_id` and `first_unopened_shard`, and version 3 `revision` and the machines' ids.
+/// Version 2 added `cluster_id` and `first_unopened_shard`, and version 3 `revision`, `job_limits` and the machines' ids.
 const FORMAT_VERSION: u32 = 3;
 const RESTORE_MARKER_VERSION: u32 = 1;
 
@@ -32,6 +32,8 @@ struct PlacementFile {
     #[serde(default, skip_serializing_if = "Revision::is_initial")]
     revision: Revision,
     settings: ClusterSettings,
+    #[serde(default, skip_serializing_if = "JobLimits::is_initial")]
+    job_limits: JobLimits,
     machines: Vec<MachineRecord>,
 }
 
@@ -48,6 +50,7 @@ pub(crate) fn load_state(directory: &ClusterDirectory) -> Result<Option<ClusterS
         first_unopened_shard,
         revision,
         settings,
+        job_limits,
         mut machines,
     } = read_toml(&path)?;
     if !(1..=FORMAT_VERSION).contains(&format_version) {
@@ -75,7 +78,7 @@ pub(crate) fn load_state(directory: &ClusterDirectory) -> Result<Option<ClusterS
             .replicas
             .retain(|&id| topology.get_address(id).is_some() || topology.is_removed(id));
     }
-    Ok(Some(ClusterState { topology, machines, settings, revision }))
+    Ok(Some(ClusterState { topology, machines, settings, revision, job_limits }))
 }
 
 /// Merges this state into that of `directory`. Several processes may do so at once.
@@ -119,7 +122,7 @@ fn write_files(
     names_cluster: bool,
 ) -> Result<(), FileError> {
     // In this order, every member of the stored map has a host.
-    let ClusterState { topology, machines, settings, revision } = state;
+    let ClusterState { topology, machines, settings, revision, job_limits } = state;
     let file = PlacementFile {
         format_version: FORMAT_VERSION,
         cluster_id: topology.cluster_id.filter(|_| names_cluster),
@@ -127,6 +130,7 @@ fn write_files(
             .filter(|&count| count < topology.shard_count()),
         revision,
         settings,
+        job_limits,
         machines,
     };
     directory.store_file(PLACEMENT_FILE, &file)?;

@@ -12,6 +12,7 @@ mod resumption;
 mod rollouts;
 pub mod salvage;
 mod status;
+mod top;
 pub mod verification;
 
 pub use exporter::serve_metrics;
@@ -20,3 +21,4 @@ pub use maintenance::Operator;
 pub use metrics::encode_metrics;
 pub use placement::PlacementReport;
 pub use status::{ClusterReport, LinkReport, ReplicaReport, ShardReport, WitnessReport};
+pub use top::LoadReport;

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ReplicaStatus, Timestamp};
 
-use crate::balance::LeaderBalancer;
+use crate::balance::Balancer;
 use crate::gossip::Gossip;
 use crate::rebuild::Rebuilder;
-use crate::{Capacity, ClusterState, RebuildBlocker, StateDigest};
+use crate::{Capacity, ClusterState, MachineLoad, RebuildBlocker, StateDigest};
 
 /// The recent statuses of the machine's servers that are not frozen.
 pub type LocalStatuses = BTreeMap<ReplicaId, Arc<ReplicaStatus>>;
@@ -18,6 +18,7 @@ pub type LocalStatuses = BTreeMap<ReplicaId, Arc<ReplicaStatus>>;
 pub struct ControlConfig {
     /// In [`ClusterState::machines`].
     pub machine_index: usize,
+    pub core_count: usize,
     /// The size of a replica's log.
     pub log_bytes: u64,
     /// Off in a campaign, whose scheduler must be able to explain every change of a leader.
@@ -41,6 +42,9 @@ pub enum ControlCall {
     },
     /// Asks every server machine for its capacity.
     SurveyMachines,
+    FetchLoad {
+        machine: usize,
+    },
     ReserveReplica {
         machine: usize,
         replica: ReplicaId,
@@ -60,6 +64,7 @@ pub enum ControlReply {
     State(ClusterState),
     /// Omits the machines that did not answer.
     Capacities(BTreeMap<usize, Capacity>),
+    Load(MachineLoad, Capacity),
     Reservation(Result<SocketAddr, RebuildBlocker>),
     Admin(AdminReply),
 }
@@ -77,7 +82,7 @@ pub struct ControlCore {
     config: ControlConfig,
     gossip: Gossip,
     rebuilder: Rebuilder,
-    balancers: BTreeMap<ReplicaId, LeaderBalancer>,
+    balancer: Balancer,
 }
 
 impl ControlCore {
@@ -86,7 +91,7 @@ impl ControlCore {
             config,
             gossip: Gossip::new(seed),
             rebuilder: Rebuilder::default(),
-            balancers: BTreeMap::new(),
+            balancer: Balancer::new(config.core_count, flushline_random::derive_seed(seed, 0)),
         }
     }
 
@@ -99,9 +104,8 @@ impl ControlCore {
     ) -> Vec<ControlCall> {
         let mut context = Context { now, config: self.config, state, calls: Vec::new() };
         self.rebuilder.advance(&mut context, statuses);
-        self.balancers.retain(|replica, _| statuses.contains_key(replica));
-        for (&replica, status) in statuses.iter().filter(|_| self.config.balances_leaders) {
-            self.balancers.entry(replica).or_default().advance(&mut context, replica, &status.log);
+        if self.config.balances_leaders {
+            self.balancer.advance(&mut context, statuses);
         }
         self.gossip.start_due_exchanges(&mut context);
         context.calls
@@ -110,6 +114,11 @@ impl ControlCore {
     /// Lists the members that should be replaced but cannot be, of the shards that this machine leads.
     pub fn list_blocked_rebuilds(&self) -> Vec<(ReplicaId, RebuildBlocker)> {
         self.rebuilder.blockers.values().cloned().collect()
+    }
+
+    /// The answer to [`ControlCall::FetchLoad`].
+    pub fn get_machine_load(&self) -> &MachineLoad {
+        &self.balancer.own_load
     }
 
     /// `reply` is `None` if `call` failed, timed out or has no result. Returns the calls to start.
@@ -124,6 +133,12 @@ impl ControlCore {
         match (call, reply) {
             (ControlCall::FetchState { machine, .. }, Some(ControlReply::State(remote))) => {
                 Gossip::merge_remote_state(&mut context, machine, &remote);
+            }
+            (ControlCall::FetchLoad { machine }, Some(ControlReply::Load(load, capacity))) => {
+                self.balancer.handle_load(&mut context, machine, Some((load, capacity)));
+            }
+            (ControlCall::FetchLoad { machine }, _) => {
+                self.balancer.handle_load(&mut context, machine, None);
             }
             (
                 ControlCall::FetchState { .. }

@@ -16,11 +16,14 @@ mod state;
 mod witness_hosts;
 
 pub use agent_entry::{AgentEntry, AgentRole, check_reachability, list_default_roles};
+pub use balance::MachineLoad;
 pub use control_core::{ControlCall, ControlConfig, ControlCore, ControlReply, LocalStatuses};
 pub use growth::{DiskDisposal, Growth, GrowthStep, select_disk_disposal};
 pub use machine_id::MachineId;
 pub use rebuild::{Capacity, RebuildBlocker};
-pub use state::{ClusterSettings, ClusterState, MachineRecord, MachineStatus, StateDigest};
+pub use state::{
+    ClusterSettings, ClusterState, JobLimits, MachineRecord, MachineStatus, StateDigest,
+};
 pub use witness_hosts::{assign_witnesses, get_witness_limit};
 
 /// An operator asked for something that the cluster cannot do.

@@ -30,6 +30,24 @@ pub struct ClusterState {
     pub settings: ClusterSettings,
     /// Of the last decision that this copy contains.
     pub revision: Revision,
+    #[serde(default)]
+    pub job_limits: JobLimits,
+}
+
+/// The greater value wins a merge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JobLimits {
+    /// Counts an operator's changes of `limits`.
+    pub version: u32,
+    /// In the order of their jobs.
+    pub limits: Vec<flushline_protocol::JobLimit>,
+}
+
+impl JobLimits {
+    pub fn is_initial(&self) -> bool {
+        self.version == 0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +184,9 @@ impl ClusterState {
         self.topology.map.merge(&other.topology);
         if other.rank_settings() > self.rank_settings() {
             self.settings = other.settings;
+        }
+        if other.job_limits > self.job_limits {
+            self.job_limits = other.job_limits.clone();
         }
         let order = self.revision.cmp(&other.revision);
         let decided_count = if order.is_lt() { other.machines.len() } else { self.machines.len() };
@@ -413,6 +434,7 @@ mod tests {
             machines: machines.collect(),
             settings: ClusterSettings::new(0),
             revision: Revision::default(),
+            job_limits: Default::default(),
         };
         state.machines[usize::from(host)].replicas.insert(ADDED);
         state

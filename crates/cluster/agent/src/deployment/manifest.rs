@@ -115,7 +115,7 @@ impl Manifest {
             let map = stored_map.unwrap_or_else(|| ClusterMap::without_addresses(cluster));
             let Decision { revision, settings } = self.get_decision();
             let topology = Topology { map, ..Default::default() };
-            ClusterState { topology, machines, settings, revision }
+            ClusterState { topology, machines, settings, revision, job_limits: Default::default() }
         });
         let Topology { cluster_id, map } = &mut state.topology;
         if map.replica_count() != cluster.replicas

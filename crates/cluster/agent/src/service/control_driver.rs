@@ -13,7 +13,9 @@ use flushline_transport::read_running_clock;
 
 use super::{Machine, MachineContext, run_in_parallel};
 use crate::inventory::resolve_new_address;
-use crate::message::{GetState, MeasureCapacity, MergeState, ReserveReplica, ReserveWitness};
+use crate::message::{
+    GetState, MeasureCapacity, MeasureLoad, MergeState, ReserveReplica, ReserveWitness,
+};
 use crate::{ClusterState, Request};
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,6 +33,7 @@ impl ControlDriver {
     pub fn new(context: &MachineContext) -> Self {
         let config = ControlConfig {
             machine_index: context.machine_index,
+            core_count: std::thread::available_parallelism().map_or(1, usize::from),
             log_bytes: context.config.store.log_bytes,
             balances_leaders: context.is_self_managed(),
             publishes_removals: context.manages_members(),
@@ -53,6 +56,7 @@ impl ControlDriver {
             .collect();
         self.call_core(machine, |core, state| core.advance(read_running_clock(), state, &statuses));
         *machine.blocked_rebuilds.lock() = self.core.list_blocked_rebuilds();
+        *machine.load.lock() = Some(self.core.get_machine_load().clone());
         while let Ok((call, reply)) = self.completions.recv_timeout(deadline - read_running_clock())
         {
             self.call_core(machine, |core, state| {
@@ -97,6 +101,10 @@ fn execute_call(local: &Machine, call: &ControlCall) -> anyhow::Result<Option<Co
         }
         ControlCall::SurveyMachines => {
             Some(ControlReply::Capacities(survey_machines(context, &state)?))
+        }
+        ControlCall::FetchLoad { machine } => {
+            let (load, capacity) = call_machine(context, machine, MeasureLoad {})?;
+            Some(ControlReply::Load(load, capacity))
         }
         ControlCall::ReserveReplica { machine, replica, required_bytes } => {
             let request = ReserveReplica { replica, required_bytes };

@@ -28,6 +28,8 @@ pub struct Machine {
     pub(super) register: Mutex<StoredRegister>,
     pub(super) reservations: Mutex<Reservations>,
     pub(super) blocked_rebuilds: Mutex<Vec<(ReplicaId, RebuildBlocker)>>,
+    /// `None` until the control core runs.
+    pub(super) load: Mutex<Option<flushline_control::MachineLoad>>,
     pub(super) restores: Mutex<super::restore::Restores>,
     /// The cluster has removed this machine, which has since deleted the disks that it may.
     pub(super) has_completed_removal: AtomicBool,
@@ -43,6 +45,7 @@ impl Machine {
             change_lock: Mutex::default(),
             reservations: Mutex::default(),
             blocked_rebuilds: Mutex::default(),
+            load: Mutex::default(),
             restores: Mutex::default(),
             has_completed_removal: false.into(),
             start_time: read_clock(),
@@ -105,6 +108,10 @@ impl Machine {
             WorkRequest::CallRegister(call) => {
                 call.answer_with(|call| self.call_register(*call.request))
             }
+            WorkRequest::MeasureLoad(call) => call.answer_with(|_| {
+                let load = self.load.lock().clone().ok_or(AgentError::NotRunning)?;
+                Ok((load, self.measure_capacity()?))
+            }),
             WorkRequest::MeasureCapacity(call) => call.answer_with(|_| {
                 anyhow::ensure!(self.context.manages_members(), AgentError::NotRunning);
                 self.measure_capacity()

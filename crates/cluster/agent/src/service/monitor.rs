@@ -83,7 +83,7 @@ struct Monitor {
     restart_time: Timestamp,
     restart_delay: Duration,
     status_time: Timestamp,
-    /// The state whose map the current process has.
+    /// The state whose map and job limits the current process has.
     delivered_state: Weak<ClusterState>,
     /// For [`ManagedServer::read_last_failure`], until the filesystem has accepted it.
     unsaved_failure: Option<ProcessExit>,
@@ -166,8 +166,12 @@ impl Monitor {
     fn deliver_map(&mut self, server: &ManagedServer) {
         let state = server.context.get_state();
         if Arc::as_ptr(&state) != self.delivered_state.as_ptr() {
-            let request = AdminRequest::MergeClusterMap(state.topology.map.clone());
-            if let Ok(AdminReply::Done) = self.connection.call(&request, STATUS_TIMEOUT) {
+            let limits = Some(&state.job_limits).filter(|limits| !limits.is_initial());
+            let limits = limits.map(|limits| AdminRequest::SetJobLimits(limits.limits.clone()));
+            let requests = [AdminRequest::MergeClusterMap(state.topology.map.clone())];
+            if requests.into_iter().chain(limits).all(|request| {
+                matches!(self.connection.call(&request, STATUS_TIMEOUT), Ok(AdminReply::Done))
+            }) {
                 self.delivered_state = Arc::downgrade(&state);
             }
         }

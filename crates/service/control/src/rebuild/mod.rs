@@ -232,8 +232,7 @@ impl Rebuilder {
             is_requested,
             is_lost: get_member_silence(log, replaced.index)
                 >= context.state.settings.rebuild_delay(),
-            // The margin is for compactions, and for what the shard gains during the transfer.
-            required_bytes: log.used_bytes + log.used_bytes / 4 + context.config.log_bytes,
+            required_bytes: compute_required_bytes(log, context.config.log_bytes),
             has_learner: learner.is_some(),
         };
         let learners = leaders.values().flat_map(|status| &status.log.membership.learners);
@@ -341,6 +340,12 @@ impl Attempt {
         state.topology.map.set_address(self.successor, address);
         push_state(context, self.leader.shard);
     }
+}
+
+/// Returns the space that a new member needs. The margin is for compactions, and for what the shard gains
+/// during the transfer.
+pub(crate) fn compute_required_bytes(log: &flushline_protocol::LogStatus, log_bytes: u64) -> u64 {
+    log.used_bytes + log.used_bytes / 4 + log_bytes
 }
 
 fn get_retry_delay(state: &ClusterState) -> Duration {

@@ -245,6 +245,7 @@ pub(super) mod tests {
         let map = ClusterMap::without_addresses(ClusterConfig { shards: 1, replicas: 3 });
         ClusterState {
             revision: Default::default(),
+            job_limits: Default::default(),
             topology: Topology { map, ..Default::default() },
             machines: domains.chars().zip(0..).map(create_machine).collect(),
             settings: ClusterSettings::new(0),

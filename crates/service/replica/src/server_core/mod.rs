@@ -224,6 +224,7 @@ impl ServerCore {
     pub fn get_status(&self, with_details: bool) -> ReplicaStatus {
         ReplicaStatus {
             bad_links: self.relay.list_bad_links(),
+            load_cost: self.load_cost,
             ..self.replica.get_status(with_details)
         }
     }

@@ -97,7 +97,8 @@ impl ServerCore {
                 self.recorder.push_output(Output::Peer { to, message });
             }
             Output::Admin { connection, reply: AdminReply::Status(mut status) } => {
-                status.bad_links = self.relay.list_bad_links();
+                (status.bad_links, status.load_cost) =
+                    (self.relay.list_bad_links(), self.load_cost);
                 self.recorder
                     .push_output(Output::Admin { connection, reply: AdminReply::Status(status) });
             }

@@ -175,6 +175,7 @@ impl<T> Cluster<T> {
     fn start_agents(&mut self, machines: Vec<MachineRecord>, settings: ClusterSettings) {
         let state = ClusterState {
             revision: Default::default(),
+            job_limits: Default::default(),
             topology: Topology { cluster_id: None, map: (*self.map).clone() },
             machines,
             settings,
@@ -193,6 +194,7 @@ impl<T> Cluster<T> {
         let log_bytes = self.store_config.log_bytes;
         let config = ControlConfig {
             machine_index,
+            core_count: 1,
             log_bytes,
             balances_leaders: false,
             publishes_removals: true,
@@ -245,6 +247,7 @@ impl<T> Cluster<T> {
                 self.merge_agent_state(machine, &self.agents.states[caller].clone());
                 None
             }
+            ControlCall::FetchLoad { .. } => unreachable!("the agents balance no leader"),
             ControlCall::SurveyMachines => {
                 Some(ControlReply::Capacities(self.measure_capacities()))
             }

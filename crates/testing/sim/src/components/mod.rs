@@ -21,7 +21,7 @@ const SEED_LABEL: u64 = u64::from_le_bytes(*b"componen");
 type Simulate = fn(Random) -> anyhow::Result<()>;
 
 /// The name of each simulation, and the rule that its failure breaks.
-const SIMULATIONS: [(&str, Rule, Simulate); 14] = [
+const SIMULATIONS: [(&str, Rule, Simulate); 15] = [
     ("agents", Rule::WrongControl, control::simulate_agents),
     ("repairs", Rule::WrongRepair, store::simulate_repairs),
     ("interrupted repairs", Rule::WrongRepair, store::simulate_interrupted_repairs),
@@ -36,6 +36,7 @@ const SIMULATIONS: [(&str, Rule, Simulate); 14] = [
     ("a pinned disk", Rule::WrongRecovery, store::check_pinned_disk),
     ("full disks", Rule::WrongStoreSize, store::simulate_full_disk),
     ("the register", Rule::WrongControl, register::simulate_register),
+    ("balance", Rule::WrongControl, control::simulate_balance),
 ];
 
 pub fn find_component_violation(seed: u64) -> Option<Violation> {

@@ -76,6 +76,7 @@ impl Simulation {
             machines: (0..machine_count).map(create_record).collect(),
             settings: ClusterSettings::new(0),
             revision: Default::default(),
+            job_limits: Default::default(),
         };
         let create_machine = |index| Machine {
             acceptor: Acceptor::new(

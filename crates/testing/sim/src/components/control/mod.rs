@@ -3,6 +3,7 @@
 //! Each machine runs a real [`ControlCore`], and the shards are a [`Model`]. Calls take no time, and
 //! some lose their reply. The campaigns cover delayed calls and real replicas.
 
+mod balance;
 mod events;
 mod model;
 mod rules;
@@ -21,6 +22,7 @@ use flushline_protocol::{
 };
 use flushline_random::Random;
 
+pub use self::balance::simulate_balance;
 use self::model::{LOG_BYTES, Model, REQUIRED_BYTES};
 use self::rules::Obligation;
 
@@ -43,6 +45,7 @@ impl Agent {
     fn new(machine_index: usize, state: ClusterState, seed: u64) -> Self {
         let config = ControlConfig {
             machine_index,
+            core_count: 1,
             log_bytes: LOG_BYTES,
             balances_leaders: true,
             publishes_removals: true,
@@ -89,7 +92,13 @@ impl Simulation {
         let model = Model { now, machines, shards, settings, catch_up_time };
         let agents = vec![Agent::new(
             0,
-            ClusterState { topology, machines: Vec::new(), settings, revision: Default::default() },
+            ClusterState {
+                topology,
+                machines: Vec::new(),
+                settings,
+                revision: Default::default(),
+                job_limits: Default::default(),
+            },
             0,
         )];
         let broken_machine_probability = random.sample_choice(&[0.1, 0.2, 0.9]);
@@ -167,9 +176,13 @@ impl Simulation {
         let mut calls = VecDeque::from(core.advance(model.now, state, &statuses));
         self.agents[machine].is_informed = !calls.is_empty() && self.has_true_state(machine);
         while let Some(call) = calls.pop_front() {
-            let is_gossip =
-                matches!(call, ControlCall::FetchState { .. } | ControlCall::PushState { .. });
-            let is_lost = !is_gossip && self.random.sample_bool(REPLY_LOSS_PROBABILITY);
+            let is_periodic = matches!(
+                call,
+                ControlCall::FetchState { .. }
+                    | ControlCall::PushState { .. }
+                    | ControlCall::FetchLoad { .. }
+            );
+            let is_lost = !is_periodic && self.random.sample_bool(REPLY_LOSS_PROBABILITY);
             if is_lost {
                 self.obligations.retain(|obligation, _| *obligation == Obligation::SpreadState);
             }
@@ -189,6 +202,7 @@ impl Simulation {
         Ok(match *call {
             ControlCall::FetchState { machine, .. }
             | ControlCall::PushState { machine }
+            | ControlCall::FetchLoad { machine }
             | ControlCall::ReserveReplica { machine, .. }
                 if !self.model.machines[machine].is_running =>
             {
@@ -203,6 +217,10 @@ impl Simulation {
                 self.agents[machine].state.merge(&state);
                 None
             }
+            ControlCall::FetchLoad { machine } => Some(ControlReply::Load(
+                self.agents[machine].core.get_machine_load().clone(),
+                self.model.measure_capacities()[&machine],
+            )),
             ControlCall::SurveyMachines => {
                 let members = self.agents[caller].state.topology.list_replicas().map(|(id, _)| id);
                 let model = &self.model;
