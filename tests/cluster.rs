@@ -13,6 +13,8 @@ mod disks;
 mod eras;
 #[path = "cluster/growth.rs"]
 mod growth;
+#[path = "cluster/jobs.rs"]
+mod jobs;
 #[path = "cluster/machines.rs"]
 mod machines;
 #[path = "cluster/monitoring.rs"]

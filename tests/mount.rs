@@ -10,6 +10,8 @@ mod data;
 mod deleted_inodes;
 #[path = "mount/file_locks.rs"]
 mod file_locks;
+#[path = "mount/jobs.rs"]
+mod jobs;
 #[path = "mount/leases.rs"]
 mod leases;
 #[path = "mount/model.rs"]

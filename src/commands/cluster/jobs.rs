@@ -107,7 +107,10 @@ fn add_paths(client: &Client, report: &mut LoadReport) -> anyhow::Result<()> {
             target.path = path.map(|path| if path.is_empty() { "/".into() } else { path });
         }
     };
-    block_on(async { Ok(tokio::time::timeout(PATH_TIMEOUT, resolve_targets).await.unwrap_or(())) })
+    block_on(async {
+        _ = tokio::time::timeout(PATH_TIMEOUT, resolve_targets).await;
+        Ok(())
+    })
 }
 
 /// `paths` has the results for earlier directories and their ancestors.

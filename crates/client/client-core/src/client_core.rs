@@ -141,7 +141,10 @@ impl<T> ClientCore<T> {
     /// Sets the job of the following submissions.
     #[inline]
     pub fn set_job(&mut self, job: flushline_protocol::JobTag) {
-        self.shared.config.job = job;
+        if job != self.shared.config.job {
+            self.shared.job_bucket = Some(crate::job_credits::JobBucket::new(&job));
+            self.shared.config.job = job;
+        }
     }
 
     /// Loads the state that the next submissions need into the CPU cache, which pays with thousands of sessions.

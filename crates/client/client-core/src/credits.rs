@@ -12,6 +12,7 @@ use flushline_random::Random;
 
 use crate::PREFETCH_GROUP_SIZE;
 use crate::backlog_window::BacklogWindow;
+use crate::job_credits::{JobBucket, JobCredits};
 use crate::request_queue::RequestQueue;
 
 /// Credits grow only up to this multiple of those in use, which bounds the next burst.
@@ -36,6 +37,8 @@ pub(crate) struct QueueEntry {
     pub(crate) scheduled_time: Timestamp,
     pub(crate) id: RequestId,
     pub(crate) is_mutation: bool,
+    /// `None` while the process has only one job.
+    pub(crate) job_bucket: Option<JobBucket>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +48,8 @@ pub(crate) enum CreditState {
     Held {
         is_backlog: bool,
     },
+    /// It has one of the [`JobCredits`].
+    HeldByJob(JobBucket),
     /// The leader has no room for this mutation. Its credit may serve a read, but no other mutation.
     Refused,
 }
@@ -57,6 +62,7 @@ pub(crate) struct Credits {
     used_count: u32,
     refused_count: u32,
     pub(crate) backlog: BacklogWindow,
+    pub(crate) jobs: JobCredits,
     /// The reads and the mutations, each divided into the new ones and the backlog.
     queues: [[RequestQueue; 2]; 2],
     queued_count: usize,
@@ -105,6 +111,9 @@ impl Credits {
             && (!self.has_queued_request() || self.find_sendable_request(now).is_none())
         {
             *state = self.take_credit(entry);
+        } else if let Some(bucket) = entry.job_bucket.filter(|it| self.jobs.has_free_credit(*it)) {
+            self.jobs.get_counts(bucket).used_count += 1;
+            *state = CreditState::HeldByJob(bucket);
         } else {
             self.queue_request(state, entry);
         }
@@ -118,6 +127,9 @@ impl Credits {
             }
             self.get_queue(entry).insert((entry.scheduled_time, entry.id));
             self.queued_count += 1;
+            if let Some(bucket) = entry.job_bucket {
+                self.jobs.get_counts(bucket).queued_count += 1;
+            }
             *state = CreditState::Queued;
         }
     }
@@ -127,12 +139,24 @@ impl Credits {
     pub(crate) fn release_credit(&mut self, state: &mut CreditState, entry: QueueEntry) {
         match std::mem::replace(state, CreditState::None) {
             CreditState::None => {}
-            CreditState::Queued => self.dequeue_request(entry),
+            CreditState::Queued => {
+                self.dequeue_request(entry);
+                self.count_dequeued_request(entry.job_bucket);
+            }
+            CreditState::HeldByJob(bucket) => self.jobs.get_counts(bucket).used_count -= 1,
             CreditState::Held { is_backlog } => {
                 self.used_count -= 1;
                 self.backlog.used_count -= u32::from(is_backlog);
             }
             CreditState::Refused => self.refused_count -= 1,
+        }
+    }
+
+    /// The caller of [`Self::pop_request`] calls this too, because the queues do not know the jobs.
+    #[inline]
+    pub(crate) fn count_dequeued_request(&mut self, job_bucket: Option<JobBucket>) {
+        if let Some(bucket) = job_bucket {
+            self.jobs.get_counts(bucket).queued_count -= 1;
         }
     }
 
@@ -159,7 +183,7 @@ impl Credits {
             let queue =
                 if !backlog.is_empty() && self.backlog.has_room(now) { backlog } else { new };
             let (scheduled_time, id) = queue.get_first()?;
-            Some(QueueEntry { scheduled_time, id, is_mutation })
+            Some(QueueEntry { scheduled_time, id, is_mutation, job_bucket: None })
         });
         oldest.filter(|entry| self.has_unused_credit(entry.is_mutation)).min()
     }

@@ -9,6 +9,7 @@ mod changelog;
 mod client_core;
 mod credits;
 mod id_pool;
+mod job_credits;
 mod leader;
 mod lease;
 mod link_queue;

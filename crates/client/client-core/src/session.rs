@@ -190,6 +190,7 @@ impl<T> Session<T> {
         let parameters = CallParameters {
             shard,
             is_mutation,
+            job_bucket: shared.job_bucket,
             latency_class: LatencyClass::from_kind(call.operation.kind()),
             durability,
             scheduled_time: Timestamp(shared.now.0.saturating_sub(delay.as_nanos() as u64)),

@@ -67,6 +67,8 @@ pub(crate) struct Shared<T> {
     /// Whether subscriptions and open handles are kept alive.
     pub(crate) is_renewing: bool,
     pub(crate) schedule_delay: Duration,
+    /// That of `config.job`, once the job has changed.
+    pub(crate) job_bucket: Option<crate::job_credits::JobBucket>,
     pub(crate) timers: BTreeSet<(Timestamp, Timer)>,
     pub(crate) is_scan_scheduled: bool,
     /// The messages other than requests.
@@ -94,6 +96,7 @@ impl<T> Shared<T> {
             pending_count: 0,
             is_renewing: true,
             schedule_delay: Duration::ZERO,
+            job_bucket: None,
             timers: BTreeSet::new(),
             map_queries: MapQueries::default(),
             placements: Placements::default(),
@@ -182,7 +185,11 @@ impl<T> Shared<T> {
         if self.config.shard_count > 1 && self.leader_mut(shard).is_unavailable(now) {
             max_count -= max_count / RESERVE_DIVISOR;
         }
-        self.pending_count < max_count && self.leader_mut(shard).admit_operation(now, is_mutation)
+        let (has_room, job_bucket) = (self.pending_count < max_count, self.job_bucket);
+        let leader = self.leader_mut(shard);
+        has_room
+            && (job_bucket.is_some_and(|bucket| leader.credits.jobs.has_free_credit(bucket))
+                || leader.admit_operation(now, is_mutation))
     }
 
     /// Applies `change`, and notes `shard` if it has queued requests, which may then be sendable.

@@ -74,11 +74,14 @@ impl Filesystem {
     }
 
     fn get_client(&self, request: &Request) -> Result<Client, Error> {
-        Ok(self.state.get_client(read_credentials(request)?))
+        Ok(self.state.get_client(read_credentials(request)?).with_job(self.state.find_job(request)))
     }
 
     fn get_open_client(&self, request: &Request, access_mask: u8) -> Result<Client, Error> {
-        Ok(self.state.get_client(read_open_credentials(request, access_mask)?))
+        Ok(self
+            .state
+            .get_client(read_open_credentials(request, access_mask)?)
+            .with_job(self.state.find_job(request)))
     }
 
     fn spawn_empty<T: Send + 'static>(
@@ -280,7 +283,8 @@ impl fuser::Filesystem for Filesystem {
         if let Some(target) = self.state.get_symlink_target(node) {
             return reply.data(&target);
         }
-        let (client, inode) = (self.state.get_root_client(), to_inode(node));
+        let (client, inode) =
+            (self.state.get_root_client().with_job(self.state.find_job(request)), to_inode(node));
         let operation = async move { client.readlink(inode).await };
         self.state.spawn_request(request, Target::Inode, reply, operation, |reply, target| {
             reply.data(&target)
@@ -668,7 +672,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        let client = self.state.get_root_client();
+        let client = self.state.get_root_client().with_job(self.state.find_job(request));
         let data_usage = self.state.get_data_directory().and_then(|data| data.read_usage().ok());
         let operation = async move { client.statfs().await };
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, usage| {

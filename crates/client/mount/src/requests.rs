@@ -14,6 +14,7 @@ use fuser::{
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 
+use crate::callers::jobs::REQUEST_JOB;
 use crate::callers::threads::ThreadId;
 use crate::internal::move_locks::HeldLock;
 use crate::state::{MountState, Tables};
@@ -114,7 +115,8 @@ impl MountState {
     ) {
         let (state, id) = (self.clone(), request.request_id());
         // Each wrapper would otherwise copy several kilobytes, and the task would hold them twice.
-        let (operation, task) = abortable(Box::pin(operation));
+        let (operation, task) =
+            abortable(REQUEST_JOB.scope(self.find_job(request), Box::pin(operation)));
         let token = Arc::new(());
         let reply_token = Arc::downgrade(&token);
         self.lock_tables().insert_request(

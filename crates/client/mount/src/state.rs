@@ -15,6 +15,7 @@ use tokio::runtime;
 use tokio::sync::Semaphore;
 
 use crate::MountOptions;
+use crate::callers::jobs::{CallerJobs, REQUEST_JOB};
 use crate::callers::threads::{ThreadId, ThreadStatus};
 use crate::convert::{PREFERRED_IO_BYTES, to_file_attr};
 use crate::data::{DataDirectory, DataUser};
@@ -43,6 +44,7 @@ struct Shared {
     /// One for each temporary file that the listings may have.
     file_permits: Arc<Semaphore>,
     can_open_nodes: bool,
+    caller_jobs: CallerJobs,
     data_calls: DataCalls,
     file_locks: FileLocks,
     client: Mutex<Client>,
@@ -70,6 +72,7 @@ impl MountState {
         options: MountOptions,
         runtime: runtime::Handle,
     ) -> Self {
+        let caller_jobs = CallerJobs::start(client.job().clone());
         let (client, tables) = (Mutex::new(client), Mutex::default());
         Self(Arc::new(Shared {
             options,
@@ -77,6 +80,7 @@ impl MountState {
             session: OnceLock::new(),
             file_permits: create_file_permits(mountpoint),
             can_open_nodes: ThreadStatus::read_own().can_open_by_handle(),
+            caller_jobs,
             data_calls: DataCalls::default(),
             file_locks: FileLocks::default(),
             client,
@@ -156,8 +160,17 @@ impl MountState {
         FileAttr { blksize: PREFERRED_IO_BYTES, ..to_file_attr(&attributes) }
     }
 
+    pub fn find_job(&self, request: &fuser::Request) -> flushline_client::JobTag {
+        self.0.caller_jobs.find_job(request.into())
+    }
+
+    /// In the task of a FUSE request, the client has the job of that request.
     pub fn get_client(&self, caller: Credentials) -> Client {
-        lock_mutex(&self.0.client).with_caller(caller)
+        let client = lock_mutex(&self.0.client).with_caller(caller);
+        match REQUEST_JOB.try_get() {
+            Ok(job) => client.with_job(job),
+            Err(_) => client,
+        }
     }
 
     pub fn get_root_client(&self) -> Client {

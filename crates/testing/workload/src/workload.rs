@@ -189,6 +189,11 @@ impl Workload {
         let shard_count = self.generator.targets.shard_count as u16;
         Config {
             operation_timeout: Duration::from_secs_f64(self.config().operation_deadline_s),
+            job: self
+                .groups
+                .iter()
+                .find(|group| !group.clients.is_empty())
+                .map_or_else(Default::default, |group| group.schedule.config().job_tag.clone()),
             // The margin is for the core's own id grants.
             max_pending_operations: 2 * MAX_PENDING_OPERATIONS,
             ..Config::new(shard_count, replica_count, self.get_client_id(0))

@@ -37,6 +37,7 @@ pub(super) struct CallParameters {
     pub shard: ShardId,
     pub is_mutation: bool,
     pub latency_class: LatencyClass,
+    pub job_bucket: Option<crate::job_credits::JobBucket>,
     pub durability: Durability,
     /// The submission time less the schedule delay.
     pub scheduled_time: Timestamp,
@@ -246,7 +247,8 @@ impl<T> PendingOperation<T> {
     pub fn to_queue_entry(&self, id: RequestId) -> QueueEntry {
         let scheduled_time =
             if self.has_priority { Timestamp(0) } else { self.parameters.scheduled_time };
-        QueueEntry { scheduled_time, id, is_mutation: self.parameters.is_mutation }
+        let CallParameters { is_mutation, job_bucket, .. } = self.parameters;
+        QueueEntry { scheduled_time, id, is_mutation, job_bucket }
     }
 
     pub fn release_credit(&mut self, shared: &mut Shared<T>, id: RequestId) {

@@ -332,6 +332,7 @@ impl<T> Session<T> {
         operation.credit = credit;
         let (now, timeout) = (shared.now, shared.config.operation_timeout);
         let credits = &mut shared.leader_mut(operation.parameters.shard).credits;
+        credits.count_dequeued_request(operation.parameters.job_bucket);
         if (!operation.stage.is_sent() || Mutant::SentRequestRefused.is_active())
             && !credits.admit_queued_request(now, operation.parameters.scheduled_time, timeout)
         {

@@ -326,3 +326,23 @@ fn answers_to_retransmissions_do_not_postpone_other_retransmissions() {
     }
     assert_eq!(answered_count, REQUEST_COUNT);
 }
+
+#[test]
+fn job_with_few_calls_does_not_wait_behind_another_job_of_its_process() {
+    let mut fixture = build_fixture(4);
+    submit_reads(&mut fixture, 100);
+    fixture.take_requests::<4>();
+    for _ in 0..2 {
+        fixture.core.set_job("light".parse().unwrap());
+        submit_reads(&mut fixture, 16);
+        let requests = fixture.take_requests::<16>();
+        assert!(requests.iter().all(|request| request.job.as_bytes() == b"light"));
+        requests.iter().for_each(|request| fixture.send_success(request));
+        fixture.take_requests::<0>();
+    }
+    submit_reads(&mut fixture, 17);
+    let requests = fixture.take_requests::<16>();
+    fixture.send_success(&requests[0]);
+    submit_reads(&mut fixture, 1);
+    fixture.take_requests::<0>();
+}
