@@ -1,13 +1,16 @@
 """Lock calls on one file through two directories. Usage: file_locks.py FUNCTION DIRECTORY..."""
 
+import contextlib
 import fcntl
 import multiprocessing
 import os
 import random
 import signal
+import sqlite3
 import struct
 import sys
 import threading
+import time
 from multiprocessing.connection import Connection
 
 FLOCK_FORMAT = "hhqqi4x"
@@ -124,6 +127,37 @@ def check_waiters(first: str, second: str) -> None:
     for thread in threads:
         thread.join()
     assert events == ["lock", "unlock"] * len(threads), events
+
+
+def write_rows(directory: str, writer: int) -> int:
+    """Commits rows until the file `stop` exists. Each row is numbered by the count of the rows before it."""
+    database = sqlite3.connect(f"{directory}/database", timeout=600, isolation_level=None)
+    database.execute(f"PRAGMA journal_mode = {['DELETE', 'TRUNCATE'][writer // 2]}")
+    row_count = 0
+    with open("commits", "ab", buffering=0) as commits:
+        while row_count == 0 or not os.path.exists("stop"):
+            database.execute("BEGIN IMMEDIATE")
+            query = "INSERT INTO rows SELECT count(*), ?, ?, randomblob(500) FROM rows"
+            database.execute(query, (writer, row_count))
+            database.execute("COMMIT")
+            commits.write(b".")
+            row_count += 1
+            # SQLite's waiters poll, so a writer that never pauses would starve them.
+            time.sleep(0.03)
+    return row_count
+
+
+def check_sqlite(first: str, second: str) -> None:
+    with contextlib.closing(sqlite3.connect(f"{first}/database")) as database:
+        database.execute("CREATE TABLE rows (number INTEGER UNIQUE, writer, sequence, payload)")
+    writers = list(zip([first, second] * 2, range(4), strict=True))
+    with multiprocessing.Pool(len(writers)) as pool:
+        row_counts = pool.starmap(write_rows, writers)
+    expected = [(writer, sequence) for writer, count in enumerate(row_counts) for sequence in range(count)]
+    for directory in (first, second):
+        database = sqlite3.connect(f"{directory}/database")
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        assert database.execute("SELECT writer, sequence FROM rows ORDER BY 1, 2").fetchall() == expected
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ use crate::common::{TestCluster, wait_until};
 const SINGLE_SHARD: &str = "--shards 1 --replicas 1";
 
 /// The mounts end before their data directory is removed.
-struct DataMounts {
+pub(super) struct DataMounts {
     mounts: Mounts,
     data_directory: TempDir,
 }
@@ -29,7 +29,7 @@ impl std::ops::Deref for DataMounts {
 }
 
 impl DataMounts {
-    fn start(cluster_options: &str, programs: &[&str]) -> Option<Self> {
+    pub(super) fn start(cluster_options: &str, programs: &[&str]) -> Option<Self> {
         let data_directory = TempDir::new().unwrap();
         let options = format!("--data-directory {}", data_directory.path().display());
         let mounts = Mounts::start_with_options(cluster_options, &options, programs)?;

@@ -1,11 +1,14 @@
-//! `flock` and `fcntl` locks on two mounts. Each script also runs on a local filesystem, which shows that it
-//! expects what Linux does.
+//! `flock` and `fcntl` locks on two mounts. Most scripts also run on a local filesystem, which shows that they
+//! expect what Linux does.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use serde_json::json;
 
 use super::Mounts;
+use super::common::wait_until;
+use super::data::DataMounts;
 
 fn run_python(mounts: &Mounts, arguments: &str) {
     fs::write(mounts.path().join("file_locks.py"), include_str!("../data/file_locks.py")).unwrap();
@@ -39,12 +42,13 @@ fn waiters_are_woken_and_signals_interrupt_them() {
 
 #[test]
 fn locks_survive_power_losses_and_end_with_an_eviction() {
-    let Some(mounts) = Mounts::start("--shards 1 --disk simulated", &["python3"]) else { return };
+    let Some(mounts) = DataMounts::start("--shards 1 --disk simulated", &[]) else { return };
     let file = fs::File::create(mounts.path().join("a/file")).unwrap();
     let lock_file = |file: &fs::File| {
         rustix::fs::flock(file, rustix::fs::FlockOperation::NonBlockingLockExclusive)
     };
     lock_file(&file).unwrap();
+    file.write_all_at(b"data", 0).unwrap();
     let other_file = fs::File::open(mounts.path().join("b/file")).unwrap();
     let mut client = mounts.cluster.start_batch_client();
     let request = json!({"op": "lock", "path": "/file", "flock": true, "shared": true});
@@ -60,9 +64,50 @@ fn locks_survive_power_losses_and_end_with_an_eviction() {
         .cluster
         .run(&format!("cluster evict --client {}", holder["conflict"]["client"].as_str().unwrap()));
     let handle = client.receive_json()["handle"].clone();
+    wait_until("the evicted holder can no longer write", || {
+        file.write_all_at(b"late", 0)
+            .is_err_and(|error| error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()))
+    });
     assert_eq!(lock_file(&file), Err(rustix::io::Errno::IO));
     assert_eq!(lock_file(&other_file), Err(rustix::io::Errno::AGAIN));
     assert_eq!(client.call(json!({"op": "close", "handle": handle}))["ok"], true);
     drop(file);
-    lock_file(&fs::File::open(mounts.path().join("a/file")).unwrap()).unwrap();
+    let file = fs::File::open(mounts.path().join("a/file")).unwrap();
+    lock_file(&file).unwrap();
+}
+
+/// `FLUSHLINE_POWER_LOSS_COUNT=20` gives the full run.
+#[test]
+fn sqlite_on_two_mounts_keeps_every_committed_row_across_power_losses() {
+    let Some(mounts) = DataMounts::start("--shards 2 --disk simulated", &["python3"]) else {
+        return;
+    };
+    let power_loss_count =
+        std::env::var("FLUSHLINE_POWER_LOSS_COUNT").map_or(4, |text| text.parse().unwrap());
+    std::thread::scope(|scope| {
+        let writers = scope.spawn(|| run_python(&mounts, "check_sqlite a b"));
+        let stop_path = mounts.path().join("stop");
+        let _stop_guard = StopFile(&stop_path);
+        let count_rows =
+            || fs::metadata(mounts.path().join("commits")).map_or(0, |file| file.len());
+        for index in 0..=power_loss_count {
+            let min_count = count_rows() + 5;
+            wait_until("more rows are committed", || {
+                count_rows() >= min_count || writers.is_finished()
+            });
+            if index < power_loss_count {
+                mounts.cycle_power(index % 2, index % 4 >= 2);
+            }
+        }
+        println!("{} rows across {power_loss_count} power losses", count_rows());
+    });
+}
+
+/// Creates its file when it is dropped, also by a panic.
+struct StopFile<'a>(&'a std::path::Path);
+
+impl Drop for StopFile<'_> {
+    fn drop(&mut self) {
+        _ = fs::write(self.0, "");
+    }
 }

@@ -45,6 +45,14 @@ impl Client {
 }
 
 impl LockTester {
+    pub fn inode(&self) -> InodeId {
+        self.inode
+    }
+
+    pub fn session_id(&self) -> flushline_protocol::ClientId {
+        self.client.session_id()
+    }
+
     /// Returns a lock of another handle that conflicts with `lock`. With `waits`, it first waits for about a
     /// second until there is none.
     pub async fn find_conflict(&self, lock: FileLock, waits: bool) -> Result<Option<HeldFileLock>> {

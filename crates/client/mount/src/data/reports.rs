@@ -62,7 +62,6 @@ impl MountState {
     }
 
     /// Makes later reads of `node` see what other mounts have flushed.
-    #[allow(dead_code, reason = "file locks will call it")]
     pub async fn revalidate_data(&self, node: INodeNo) -> Result<(), DataError> {
         let (Some(file), state) = (self.find_data_file(node), self.clone()) else { return Ok(()) };
         let revalidate = move || file.reopen_object().map(|_| state.discard_pages(node));
@@ -70,7 +69,6 @@ impl MountState {
     }
 
     /// Returns once other mounts can see all writes to `node`, those through a shared mapping too.
-    #[allow(dead_code, reason = "file locks will call it")]
     pub async fn flush_data(&self, node: INodeNo) -> Result<(), DataError> {
         let (Some(file), state) = (self.find_data_file(node), self.clone()) else { return Ok(()) };
         self.run_data_task(async move {

@@ -99,6 +99,9 @@ impl MountState {
         length: usize,
         reply: ReplyData,
     ) {
+        if self.has_doubtful_locks(node) {
+            return reply.error(fuser::Errno::EIO);
+        }
         let file = self.get_data_file(node).expect("the mount has a data directory");
         let size = self.update_node(node, |node| node.last_attributes.size).unwrap_or(0);
         READ_BUFFER.with_borrow_mut(|buffer| {
@@ -145,6 +148,9 @@ impl MountState {
         flags: OpenFlags,
         reply: ReplyWrite,
     ) {
+        if self.has_doubtful_locks(node) {
+            return reply.error(fuser::Errno::EIO);
+        }
         let file = self.get_data_file(node).expect("the mount has a data directory");
         let is_append =
             flags.0 & libc::O_APPEND != 0 && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);

@@ -3,18 +3,24 @@
 //! These requests can wait without a limit and any signal interrupts them, so they bypass the table of
 //! pending requests.
 
+mod validity;
+
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use flushline_client::{
-    Errno, Error, Failure, FileLock, LockFamily, LockHandle, LockRange, LockTester, spawn_detached,
+    Errno, Error, Failure, FileLock, LockFamily, LockHandle, LockRange, LockTester, ShardId,
+    spawn_detached,
 };
+use flushline_protocol::ClientId;
 use fuser::{FileHandle, INodeNo, LockOwner, LockType, ReplyEmpty, ReplyLock, RequestId};
 use futures_util::future::{Either, join_all, select};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
 
+use self::validity::{SessionValidity, read_boot_time};
 use crate::convert::to_inode;
 use crate::state::{MountState, lock_mutex};
 
@@ -36,7 +42,18 @@ pub(crate) struct LockRequest {
     pub may_wait: bool,
 }
 
+/// A node, an owner and a family. The `flock` and the open file description locks of one file have the same owner.
+type OwnerKey = (u64, u64, LockFamily);
+
+fn get_node_keys(node: INodeNo) -> RangeInclusive<OwnerKey> {
+    (node.0, 0, LockFamily::Record)..=(node.0, u64::MAX, LockFamily::Flock)
+}
+
 impl LockRequest {
+    fn to_key(self) -> OwnerKey {
+        (self.node.0, self.owner.0, self.range.family)
+    }
+
     fn to_lock(self) -> FileLock {
         FileLock {
             range: self.range,
@@ -46,25 +63,41 @@ impl LockRequest {
     }
 }
 
-/// Its mutex orders the calls of one owner.
-type SharedOwner = Arc<tokio::sync::Mutex<Owner>>;
-
 #[derive(Default)]
 struct Owner {
+    /// It orders the owner's calls.
+    calls: tokio::sync::Mutex<CallState>,
+    /// Present from a lock until an unlock of the whole file. A write needs it while a call waits for that write.
+    validity: Mutex<Option<Arc<SessionValidity>>>,
+}
+
+type SharedOwner = Arc<Owner>;
+
+#[derive(Default)]
+struct CallState {
     handle: Option<LockHandle>,
-    has_flock: bool,
-    /// Its session has ended, and with it its locks.
-    is_reclaimed: bool,
+    may_hold_exclusive: bool,
     /// The kernel has closed its file, and it is no longer in the table.
     is_closed: bool,
 }
 
+impl Owner {
+    fn may_hold_locks(&self) -> bool {
+        lock_mutex(&self.validity).is_some()
+    }
+
+    fn record_release(&self) {
+        *lock_mutex(&self.validity) = None;
+    }
+}
+
 #[derive(Default)]
 struct Tables {
-    /// By node and owner, each with the file through which it took its first lock.
-    owners: BTreeMap<(u64, u64), (FileHandle, SharedOwner)>,
+    /// Each with the file through which it took its first lock.
+    owners: BTreeMap<OwnerKey, (FileHandle, SharedOwner)>,
     /// The owners whose release is in progress, by node.
     closing: FxHashMap<INodeNo, Vec<SharedOwner>>,
+    validities: FxHashMap<(ClientId, ShardId), Weak<SessionValidity>>,
     interrupts: FxHashMap<RequestId, Arc<Notify>>,
 }
 
@@ -91,8 +124,8 @@ impl MountState {
         lock_mutex(&self.get_file_locks().tables)
     }
 
-    fn find_owner(&self, node: INodeNo, owner: LockOwner) -> Option<SharedOwner> {
-        self.lock_owner_tables().owners.get(&(node.0, owner.0)).map(|(_, owner)| Arc::clone(owner))
+    fn find_owner(&self, key: OwnerKey) -> Option<SharedOwner> {
+        self.lock_owner_tables().owners.get(&key).map(|(_, owner)| Arc::clone(owner))
     }
 
     pub fn spawn_lock_request(&self, id: RequestId, request: LockRequest, reply: ReplyEmpty) {
@@ -141,16 +174,17 @@ impl MountState {
 
     /// Any close of a file by a process releases all its `fcntl` locks on that file.
     pub async fn release_process_locks(&self, node: INodeNo, owner: LockOwner) -> LockResult {
-        let removed = self.lock_owner_tables().owners.remove(&(node.0, owner.0));
+        let removed =
+            self.lock_owner_tables().owners.remove(&(node.0, owner.0, LockFamily::Record));
         let Some((_, owner)) = removed else { return Ok(()) };
-        self.close_owner(node, &mut *owner.lock().await).await
+        self.close_owner(node, &owner).await
     }
 
     /// Starts to release the `flock` and open file description locks of `file`, whose last descriptor is closed.
     pub fn release_file_locks(&self, node: INodeNo, file: FileHandle) {
         let mut tables = self.lock_owner_tables();
-        let keys = (node.0, 0)..=(node.0, u64::MAX);
-        let removed = tables.owners.extract_if(keys, |_, (first_file, _)| *first_file == file);
+        let removed =
+            tables.owners.extract_if(get_node_keys(node), |_, (first_file, _)| *first_file == file);
         let owners = Vec::from_iter(removed.map(|(_, (_, owner))| owner));
         if owners.is_empty() {
             return;
@@ -173,20 +207,42 @@ impl MountState {
     /// process that has closed its file must not meet its own lock.
     async fn wait_for_releases(&self, node: INodeNo) -> bool {
         let owners = self.lock_owner_tables().closing.get(&node).cloned().unwrap_or_default();
-        let closes =
-            owners.iter().map(async |owner| self.close_owner(node, &mut *owner.lock().await).await);
+        let closes = owners.iter().map(|owner| self.close_owner(node, owner));
         !join_all(closes).await.is_empty()
     }
 
-    async fn close_owner(&self, _node: INodeNo, owner: &mut Owner) -> LockResult {
-        owner.is_closed = true;
-        let Some(handle) = owner.handle.take() else { return Ok(()) };
-        handle.close().await.map_err(|error| self.handle_lock_error(owner, &error))
+    /// Whether an owner on `node` may have lost its locks, so that the file's data must not be used.
+    pub fn has_doubtful_locks(&self, node: INodeNo) -> bool {
+        let tables = self.lock_owner_tables();
+        tables.owners.range(get_node_keys(node)).any(|(_, (_, owner))| {
+            let validity = lock_mutex(&owner.validity);
+            validity.as_ref().is_some_and(|validity| !validity.is_valid_at(read_boot_time()))
+        })
+    }
+
+    async fn flush_before_release(&self, node: INodeNo) -> LockResult {
+        self.flush_data(node).await.map_err(|error| self.handle_data_error(&error))
+    }
+
+    /// It releases the locks even if the flush fails.
+    async fn close_owner(&self, node: INodeNo, owner: &Owner) -> LockResult {
+        let calls = &mut *owner.calls.lock().await;
+        calls.is_closed = true;
+        let Some(handle) = calls.handle.take() else { return Ok(()) };
+        // Without locks, the handle can be closed in the background.
+        if !owner.may_hold_locks() && !handle.has_unknown_outcome() {
+            return Ok(());
+        }
+        let flush_result = self.flush_before_release(node).await;
+        let result =
+            handle.close().await.map_err(|error| self.handle_lock_error(owner, calls, &error));
+        flush_result.and(result)
     }
 
     async fn get_tester(&self, request: LockRequest) -> LockTester {
-        if let Some(owner) = self.find_owner(request.node, request.owner)
-            && let Some(handle) = &owner.lock().await.handle
+        if let Some(owner) = self.find_owner(request.to_key())
+            && let Some(handle) = &owner.calls.lock().await.handle
+            && owner.may_hold_locks()
         {
             return handle.tester().clone();
         }
@@ -210,23 +266,38 @@ impl MountState {
     }
 
     async fn try_lock(&self, request: LockRequest) -> LockResult {
-        let mut owner = loop {
-            let shared = {
+        loop {
+            let owner = {
                 let owners = &mut self.lock_owner_tables().owners;
-                let entry = owners.entry((request.node.0, request.owner.0));
+                let entry = owners.entry(request.to_key());
                 Arc::clone(&entry.or_insert_with(|| (request.file, Arc::default())).1)
             };
-            let owner = shared.lock_owned().await;
-            if !owner.is_closed {
-                break owner;
+            let calls = &mut *owner.calls.lock().await;
+            if calls.is_closed {
+                continue;
             }
-        };
-        if owner.is_reclaimed {
-            return Err(fuser::Errno::EIO);
+            let had_idle_handle = calls.handle.is_some() && !owner.may_hold_locks();
+            match self.lock_with_handle(request, &owner, calls).await {
+                // An eviction has taken no lock from this owner.
+                Err(_) if had_idle_handle && calls.handle.is_none() => continue,
+                result => result?,
+            }
+            let result = self.revalidate_data(request.node).await;
+            return result.map_err(|error| self.handle_data_error(&error));
         }
-        let (is_flock, had_flock) = (request.range.family == LockFamily::Flock, owner.has_flock);
-        let handle = match &mut owner.handle {
+    }
+
+    async fn lock_with_handle(
+        &self,
+        request: LockRequest,
+        owner: &Owner,
+        calls: &mut CallState,
+    ) -> LockResult {
+        let (lock, may_hold_locks) = (request.to_lock(), owner.may_hold_locks());
+        let is_conversion = may_hold_locks && lock.range.family == LockFamily::Flock;
+        let handle = match &mut calls.handle {
             Some(handle) => handle,
+            None if may_hold_locks => return Err(fuser::Errno::EIO),
             slot => match self.get_root_client().open_lock_handle(to_inode(request.node)).await {
                 Ok(handle) => slot.insert(handle),
                 // The file was deleted before its open, so it exists only in this mount.
@@ -234,14 +305,36 @@ impl MountState {
                 Err(error) => return Err(self.handle_error(&error)),
             },
         };
-        let mut result = handle.try_lock(request.to_lock()).await;
-        let has_conflict = matches!(result, Err(Error::Errno(Errno::EAGAIN)));
-        // As on Linux, a conversion that conflicts loses the old lock. Two of them would deadlock otherwise.
-        if is_flock && had_flock && has_conflict {
-            result = handle.unlock(request.range).await.and(result);
+        if is_conversion || calls.may_hold_exclusive && !lock.is_exclusive {
+            self.flush_before_release(request.node).await?;
         }
-        owner.has_flock = is_flock && (result.is_ok() || had_flock && !has_conflict);
-        result.map_err(|error| self.handle_lock_error(&mut owner, &error))
+        let request_time = read_boot_time();
+        let mut result = handle.try_lock(lock).await;
+        if result.is_ok() {
+            calls.may_hold_exclusive |= lock.is_exclusive;
+            self.record_lock(owner, handle.tester(), request_time);
+        } else if is_conversion && matches!(result, Err(Error::Errno(Errno::EAGAIN))) {
+            // As on Linux, the old lock is lost. Two conversions would deadlock otherwise.
+            result = handle.unlock(lock.range).await.map(|()| owner.record_release()).and(result);
+        }
+        result.map_err(|error| self.handle_lock_error(owner, calls, &error))
+    }
+
+    /// `owner` has got a lock through a request of `tester`'s handle that was sent at `request_time`.
+    fn record_lock(&self, owner: &Owner, tester: &LockTester, request_time: Duration) {
+        let key = (tester.session_id(), tester.inode().shard());
+        let mut tables = self.lock_owner_tables();
+        let validity = tables.validities.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let validity = Arc::new(SessionValidity::new(request_time));
+            let task =
+                SessionValidity::confirm_periodically(Arc::downgrade(&validity), tester.clone());
+            self.get_runtime().spawn(task);
+            tables.validities.retain(|_, other| other.strong_count() > 0);
+            tables.validities.insert(key, Arc::downgrade(&validity));
+            validity
+        });
+        validity.record_confirmation(request_time);
+        *lock_mutex(&owner.validity) = Some(validity);
     }
 
     /// Returns once no lock has conflicted with `request`, or its session has ended.
@@ -262,35 +355,52 @@ impl MountState {
     }
 
     async fn unlock_range(&self, request: LockRequest) -> LockResult {
-        let Some(owner) = self.find_owner(request.node, request.owner) else { return Ok(()) };
-        let owner = &mut *owner.lock().await;
-        let Some(handle) = &mut owner.handle else {
-            return if owner.is_reclaimed { Err(fuser::Errno::EIO) } else { Ok(()) };
+        let Some(owner) = self.find_owner(request.to_key()) else { return Ok(()) };
+        let calls = &mut *owner.calls.lock().await;
+        let Some(handle) = &mut calls.handle else {
+            return if owner.may_hold_locks() && !calls.is_closed {
+                Err(fuser::Errno::EIO)
+            } else {
+                Ok(())
+            };
         };
+        if !owner.may_hold_locks() && !handle.has_unknown_outcome() {
+            return Ok(());
+        }
+        self.flush_before_release(request.node).await?;
         let is_whole_file = request.range == LockRange::for_whole_file(request.range.family);
-        // The next lock then opens another handle.
         let result = match is_whole_file && handle.has_unknown_outcome() {
-            true => owner.handle.take().expect("it was just borrowed").close().await,
+            // The next lock opens another handle.
+            true => calls.handle.take().expect("it was just borrowed").close().await,
             false => handle.unlock(request.range).await,
         };
-        owner.has_flock &= result.is_err();
-        result.map_err(|error| self.handle_lock_error(owner, &error))
+        result.map_err(|error| self.handle_lock_error(&owner, calls, &error))?;
+        if is_whole_file {
+            owner.record_release();
+            calls.may_hold_exclusive = false;
+        }
+        Ok(())
     }
 
-    fn handle_lock_error(&self, owner: &mut Owner, error: &Error) -> fuser::Errno {
+    fn handle_lock_error(
+        &self,
+        owner: &Owner,
+        calls: &mut CallState,
+        error: &Error,
+    ) -> fuser::Errno {
         let errno = self.handle_error(error);
-        if matches!(
-            error,
-            Error::Failed(Failure::Evicted) | Error::Stopped(_) | Error::Errno(Errno::EBADF)
-        ) {
-            (owner.handle, owner.is_reclaimed) = (None, true);
-            return fuser::Errno::EIO;
-        }
-        errno
+        let (Error::Failed(Failure::Evicted) | Error::Stopped(_) | Error::Errno(Errno::EBADF)) =
+            error
+        else {
+            return errno;
+        };
+        calls.handle = None;
+        lock_mutex(&owner.validity).iter().for_each(|validity| validity.record_end());
+        fuser::Errno::EIO
     }
 
     pub fn spawn_flush(&self, node: INodeNo, owner: LockOwner, reply: ReplyEmpty) {
-        if self.find_owner(node, owner).is_none() {
+        if self.find_owner((node.0, owner.0, LockFamily::Record)).is_none() {
             return reply.ok();
         }
         let state = self.clone();
