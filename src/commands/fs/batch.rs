@@ -308,9 +308,13 @@ async fn execute_entry_mutation(client: &Client, request: Request) -> Result<Val
             encode_creation(create_file(client, path, get_file_mode(mode), &xattrs).await?)
         }
         Request::Mkdir { path, mode, shard, stripes } => {
-            let layout = Layout { stripe_count: stripes.unwrap_or(1), first_shard: shard };
             let mode = mode.map_or(DEFAULT_DIRECTORY_MODE & !UMASK, |mode| mode.0);
-            encode_creation(client.create_directory_with_layout(path, mode, layout).await?)
+            encode_creation(
+                match stripes.map(|stripe_count| Layout { stripe_count, first_shard: shard }) {
+                    Some(layout) => client.create_directory_with_layout(path, mode, layout).await?,
+                    None => client.create_directory(path, mode, shard).await?,
+                },
+            )
         }
         Request::Mknod { path, kind, mode, device } => {
             let (parent, name) = client.resolve_file_parent(path).await?;

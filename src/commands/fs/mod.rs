@@ -131,12 +131,20 @@ enum Mutation {
         #[arg(long)]
         shard: Option<u16>,
         /// Spread each directory's entries over this many shards, from --shard on. Parents that
-        /// --parents creates are not striped
+        /// --parents creates do not get it [default: 1 with --shard, and else that of `set-default-stripes`]
         #[arg(long, value_name = "N")]
         stripes: Option<u16>,
         /// In octal [default: 755, or what a default ACL gives]
         #[arg(short, long, value_parser = parse_mode)]
         mode: Option<u16>,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// Stripe the directories that are created below these from now on, also through a mount
+    SetDefaultStripes {
+        /// With 1, they are ordinary directories
+        #[arg(value_name = "N")]
+        stripe_count: u16,
         #[command(flatten)]
         paths: Paths,
     },
@@ -501,6 +509,7 @@ impl Mutation {
                 vec![path.clone()]
             }
             Self::Mkdir { paths, .. }
+            | Self::SetDefaultStripes { paths, .. }
             | Self::Create { paths, .. }
             | Self::Rm { paths, .. }
             | Self::Rmdir(paths)
@@ -550,6 +559,13 @@ impl Mutation {
                     }
                     None => _ = client.create_directory(path, mode, shard).await?,
                 }
+            }
+            Self::SetDefaultStripes { stripe_count, .. } => {
+                stripes::check_count("set-default-stripes", stripe_count, client.shard_count())?;
+                call_on_inode(client, path, async |client, directory| {
+                    client.set_default_stripes(directory, stripe_count).await
+                })
+                .await?
             }
             Self::Create { mode, ref xattrs, .. } => {
                 _ = create_file(client, path, mode.unwrap_or(DEFAULT_FILE_MODE), xattrs).await?

@@ -7,12 +7,17 @@ use flushline_client::{Client, Errno, Error, Layout, MAX_STRIPE_COUNT};
 use crate::exit::reject_input;
 
 pub fn check_stripe_count(stripe_count: u16, shard_count: u16) -> anyhow::Result<()> {
+    check_count("--stripes", stripe_count, shard_count)
+}
+
+/// `argument` is what precedes `stripe_count` on the command line.
+pub fn check_count(argument: &str, stripe_count: u16, shard_count: u16) -> anyhow::Result<()> {
     let max_count = shard_count.min(MAX_STRIPE_COUNT);
     if (1..=max_count).contains(&stripe_count) {
         return Ok(());
     }
     Err(reject_input(format!(
-        "--stripes {stripe_count}: expected 1 to {max_count}; each stripe takes a shard of its own"
+        "{argument} {stripe_count}: expected 1 to {max_count}; each stripe takes a shard of its own"
     )))
 }
 

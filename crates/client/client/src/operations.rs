@@ -8,6 +8,8 @@ use flushline_protocol::{
 };
 use futures_util::future::try_join_all;
 
+use crate::default_stripes::{DEFAULT_STRIPES_XATTR, parse_stripe_count};
+use crate::io_thread::ScopeTimeout;
 use crate::{Client, Error, Failure, Layout, Result};
 
 /// The result of a successful mutation.
@@ -227,6 +229,7 @@ impl Client {
     }
 
     /// Creates a directory on `shard`, or by default on one that the client selects, mostly that of `parent`.
+    /// Without `shard`, it gets the [default stripe count](Self::set_default_stripes) of `parent`.
     pub async fn mkdir(
         &self,
         parent: InodeId,
@@ -234,7 +237,17 @@ impl Client {
         mode: u16,
         shard: Option<ShardId>,
     ) -> Result<Mutation<Attributes>> {
-        self.mkdir_with_layout(parent, name, mode, Layout::unstriped(shard)).await
+        let (client, start_time) = (self.clone(), std::time::Instant::now());
+        crate::executor::spawn_inline(async move {
+            let stripe_count =
+                if shard.is_none() { client.find_default_stripes(parent).await } else { 1 };
+            let client = client.enter_scope(ScopeTimeout::ShortenedBy(start_time.elapsed()));
+            let layout = Layout { stripe_count, first_shard: shard };
+            let created = client.mkdir_with_layout(parent, name, mode, layout).await?;
+            client.path_state().default_stripes.record_new_directory(created.value.id);
+            Ok(created)
+        })
+        .await
     }
 
     pub async fn symlink(
@@ -288,8 +301,14 @@ impl Client {
         value: impl Into<Bytes>,
         mode: XattrMode,
     ) -> Result<Mutation<ChangedInode>> {
-        let operation = Operation::Setxattr { inode, name: name.into(), value: value.into(), mode };
-        self.execute_change(operation).await
+        let (name, value): (Bytes, Bytes) = (name.into(), value.into());
+        if name == DEFAULT_STRIPES_XATTR && parse_stripe_count(&value).is_none() {
+            return Err(crate::Errno::EINVAL.into());
+        }
+        let operation = Operation::Setxattr { inode, name: name.clone(), value, mode };
+        let result = self.execute_change(operation).await;
+        self.path_state().default_stripes.record_change(&name);
+        result
     }
 
     pub async fn removexattr(
@@ -297,7 +316,11 @@ impl Client {
         inode: InodeId,
         name: impl Into<Bytes>,
     ) -> Result<Mutation<ChangedInode>> {
-        self.execute_change(Operation::Removexattr { inode, name: name.into() }).await
+        let name: Bytes = name.into();
+        let result =
+            self.execute_change(Operation::Removexattr { inode, name: name.clone() }).await;
+        self.path_state().default_stripes.record_change(&name);
+        result
     }
 }
 

@@ -150,7 +150,10 @@ impl Client {
         mode: u16,
         shard: Option<ShardId>,
     ) -> Result<Mutation<Attributes>> {
-        self.create_directory_with_layout(path, mode, Layout::unstriped(shard)).await
+        let mkdir = move |client: Self, parent, name| async move {
+            client.mkdir(parent, name, mode, shard).await
+        };
+        self.create_directory_with(path, mkdir).await
     }
 
     /// Like [`create_directory`](Self::create_directory), for a directory that may be striped.
@@ -160,10 +163,21 @@ impl Client {
         mode: u16,
         layout: Layout,
     ) -> Result<Mutation<Attributes>> {
+        let mkdir = move |client: Self, parent, name| async move {
+            client.mkdir_with_layout(parent, name, mode, layout).await
+        };
+        self.create_directory_with(path, mkdir).await
+    }
+
+    async fn create_directory_with<F: Future<Output = Result<Mutation<Attributes>>> + Send>(
+        &self,
+        path: impl AsRef<Path>,
+        mkdir: impl FnOnce(Self, InodeId, Name) -> F + Send + 'static,
+    ) -> Result<Mutation<Attributes>> {
         let path = path.as_ref().to_owned();
         self.run_call(|client| async move {
             match client.resolve_parent(&path).await {
-                Ok((parent, name)) => client.mkdir_with_layout(parent, name, mode, layout).await,
+                Ok((parent, name)) => mkdir(client, parent, name).await,
                 Err(Error::Errno(Errno::EINVAL)) => {
                     client.resolve_path(&path, FinalSymlink::Follow).await?;
                     Err(Errno::EEXIST.into())

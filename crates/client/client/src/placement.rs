@@ -26,9 +26,14 @@ impl Client {
     }
 
     async fn execute_query(&self, query: PlacementQuery) -> Option<Success> {
+        let result = self.start_query_scope().execute(query.to_operation()).await;
+        result.ok().map(|response| response.success)
+    }
+
+    /// Returns a handle whose operations end within the time for which a placement may wait.
+    pub(crate) fn start_query_scope(&self) -> Self {
         let config = self.get_config();
         let reduction = config.operation_timeout - DirectoryPlacer::get_query_timeout(config);
-        let client = self.leave_scope().enter_scope(ScopeTimeout::ShortenedBy(reduction));
-        client.execute(query.to_operation()).await.ok().map(|response| response.success)
+        self.leave_scope().enter_scope(ScopeTimeout::ShortenedBy(reduction))
     }
 }

@@ -20,6 +20,7 @@ const PREDICTION_LIMIT_DIVISOR: usize = 16;
 /// What the resolutions of all sessions on one I/O thread share.
 pub(crate) struct PathState {
     cache: Mutex<PathCache>,
+    pub(crate) default_stripes: crate::default_stripes::DefaultStripes,
     pending_step_count: AtomicUsize,
     max_predicted_steps: usize,
 }
@@ -28,6 +29,7 @@ impl PathState {
     pub(crate) fn new(config: &Config) -> Self {
         Self {
             cache: Mutex::default(),
+            default_stripes: Default::default(),
             pending_step_count: AtomicUsize::new(0),
             max_predicted_steps: config.max_pending_operations / PREDICTION_LIMIT_DIVISOR,
         }

@@ -20,10 +20,6 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub(crate) fn unstriped(shard: Option<ShardId>) -> Self {
-        Self { stripe_count: 1, first_shard: shard }
-    }
-
     fn to_placeholder(self) -> Result<InodeId> {
         let automatic_id = select_stripes(self.stripe_count).ok_or(Errno::EINVAL)?;
         if self.first_shard.unwrap_or_default().0.saturating_add(self.stripe_count)

@@ -84,6 +84,8 @@ fn get_directory(operation: &Operation) -> Option<InodeId> {
         | Operation::Traverse { parent: directory, .. }
         | Operation::Create { parent: directory, .. }
         | Operation::Mkdir { parent: directory, .. }
+        | Operation::CreateWithXattrs { parent: directory, .. }
+        | Operation::MkdirWithUmask { parent: directory, .. }
         | Operation::Symlink { parent: directory, .. }
         | Operation::Link { parent: directory, .. }
         | Operation::Unlink { parent: directory, .. }

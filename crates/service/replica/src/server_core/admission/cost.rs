@@ -25,11 +25,11 @@ pub fn estimate_request_cost(operation: &Operation, size_bytes: usize) -> u64 {
             LISTING_COST + REMOTE_READ_COST * count_hidden_stripes(*directory)
         }
         Operation::Setattr { inode, .. } => estimate_mutation_cost(count_hidden_stripes(*inode)),
-        Operation::Mkdir { id: inode, .. } | Operation::Link { inode, .. } => {
-            estimate_mutation_cost(
-                count_remote_shards(inode.shard()) + count_hidden_stripes(*inode),
-            )
-        }
+        Operation::Mkdir { id: inode, .. }
+        | Operation::MkdirWithUmask { id: inode, .. }
+        | Operation::Link { inode, .. } => estimate_mutation_cost(
+            count_remote_shards(inode.shard()) + count_hidden_stripes(*inode),
+        ),
         Operation::Rename { new_parent, new_name, .. }
         | Operation::ReplaceExpected { new_parent, new_name, .. } => {
             estimate_mutation_cost(count_remote_shards(new_parent.find_stripe(new_name).shard()))
