@@ -30,6 +30,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Who decides a transaction, and in which order it prepares](transaction-routes.md)
 - [Convoys after failovers](convoys.md)
 - [Striped directories](striped-directories.md)
+- [A default stripe count](default-stripes.md)
 - [Paths in one round trip](paths.md)
 - [One server core, and re-execution](server-core.md)
 
@@ -54,6 +55,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [A failover without 4,000 handshakes](datagrams.md)
 - [Relays](relays.md)
 - [Flow control](flow-control.md)
+- [Fair shares of a leader](fair-shares.md)
 - [Overload](overload.md). **Superseded** by the credits of [flow-control.md](flow-control.md).
 - [Overload between shards](transaction-overload.md)
 - [Woken tasks and new requests](woken-tasks.md)

@@ -1,0 +1,35 @@
+# Fair shares of a leader
+
+## The problem
+
+One client with 8,000 `readdir` calls outstanding took another's `stat` from 0.5 to 60–91 ms. The admission queue was ordered by age, and credits held its
+delay at 100 ms for everybody. The leader's main thread also has only about a microsecond for each operation, so a scheduler must cost nothing without a backlog.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the job travels | A message per connection; a field of each request | A field. Datagrams and relays have no connection state, and a mount serves many jobs in one session. An empty tag costs one byte. |
+| What a client is | A session; a connection | A connection. Its batches stay whole, a session's order needs no further rule, and a process cannot gain by opening sessions. |
+| What is queued | Decoded requests, as before after 50 ms; the received batches | Batches. The old queue cost a box, a B-tree entry and two hash entries for each request. |
+| The order | Deficit round robin; start-time fair queuing | The latter, on two levels. In a round robin a light client waits for a whole round of the thousands of busy ones. |
+| The cost | Measured time; a table | A table, because a replay has no CPU clock. A page costs 1 to 250 lookups, so its bytes are charged when the reply leaves. |
+| Credits | One grant for the leader; one from each request's own delay | The latter. With one grant, the light client's credits would shrink to 1 and its calls would queue in the client instead. |
+| The store of limits | A table in each shard; the cluster state | The cluster state. It needs no log entry or checker rule, and added shards get it. A restarted server is unlimited until its agent's next poll. |
+| `cluster top` | Permanent counters; sampling on demand | On demand. Without a sampler a request pays one comparison, and no table needs eviction. |
+
+Textbook start-time fair queuing sets the virtual time to the start of the member in service. A stream of new members, such as short connections, then keeps it from ever
+reaching a busy one. The virtual time therefore also advances by a departing member's cost, divided by the number of members. Advancing it for every member was rejected on paper:
+a lone busy job would fall behind it with each light request, and then go before all of them.
+
+The queue no longer ranks by the age that a client states. A client already sends its oldest calls first, and each connection gets its turn. The simulated overloads
+in `sim/tests/overload.rs` pass unchanged.
+
+## What fair queuing alone does not fix
+
+- **The queue must be in the core.** The driver read at most 1,024 frames in an iteration that executes 2,048, so a flood of cheap requests stood in the sockets, where every
+  connection has an equal turn. A saturated core now only queues its input, and a driver with a lasting backlog reads up to 8,192 frames.
+- **A mount's jobs share its credits.** A limited job would have held them all. Each job of such a process has 16 credits of its own.
+- **The mount must not read a caller's environment itself.** The read waits for locks that an `execve` or a page fault on the mount holds. A thread reads it in the background.
+
+Disk reads and locks still go to the oldest call.
