@@ -138,6 +138,10 @@ example's own work and that of the store.
 
 So the grants of a job's start cost a leader a third more than one plain lookup for each holder and directory.
 
+**Long steps.** A holder that walks 600,000 files exceeds its share of the table, and the leader removes its half a million leases. In one step that took 83 to 275 ms in six runs on a busy machine, and a pause of 100 ms
+costs the leadership. Its leases now become garbage under an obsolete generation, of which each tick frees 8,192. The objects are also in 64 maps, so that none takes long to grow. With both, the longest step took under 10 ms in two runs, apart from one
+of 55 to 96 ms that we first blamed on the table: `perf` showed a merge of the store, which only the example runs on that thread.
+
 A lookup of the library asks for a lease only when it repeats a read within 2 s, because the nightly's clients name inodes by id and rarely repeat one. The mount and path resolutions always ask.
 
 ## Messages and records

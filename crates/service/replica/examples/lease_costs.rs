@@ -132,6 +132,47 @@ impl Bench {
     }
 }
 
+/// One holder lists a tree that exceeds its share of the table, so the leader recalls everything. One of the
+/// steps includes a merge of the store, which a server runs on another thread.
+#[expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
+fn walk_large_tree(bench: &mut Bench) {
+    const FILE_COUNT: u64 = 1000;
+    let first_id = u64::from(MAX_GRANT_IDS) + 10;
+    let directories = (0..600).map(|index| InodeId(first_id + index * (FILE_COUNT + 1)));
+    for _ in 0..10 {
+        bench.send_request(
+            WRITER,
+            None,
+            Operation::GrantIds { shard: ShardId(0), count: MAX_GRANT_IDS },
+        );
+    }
+    for directory in directories.clone() {
+        bench.send_request(
+            WRITER,
+            None,
+            build_create(InodeId::ROOT, directory, FileKind::Directory),
+        );
+        for id in (1..=FILE_COUNT).map(|offset| InodeId(directory.0 + offset)) {
+            bench.send_request(WRITER, None, build_create(directory, id, FileKind::File));
+        }
+        bench.run_for(Duration::from_millis(1));
+    }
+    bench.run_for(Duration::from_secs(5));
+    let (mut stamp, mut step_times) = (LeaseStamp::default(), Vec::new());
+    for directory in directories.clone().chain(directories) {
+        let started = Instant::now();
+        stamp = bench.recalls.pop().map_or(stamp, |recall| recall.stamp);
+        let readdir = Operation::Readdir { directory, after: None, limit: MAX_PAGE_ENTRIES };
+        bench.send_request(1, Some((stamp, ACQUIRE)), readdir);
+        bench.run_for(Duration::from_millis(10));
+        step_times.push(started.elapsed());
+    }
+    let LeaseCounts { object_count, .. } = bench.cluster.get_status(0).leases;
+    step_times.sort_unstable_by(|first, second| second.cmp(first));
+    println!("walk: longest steps {:.1?}; {object_count} leased objects", &step_times[..3]);
+}
+
+#[expect(clippy::disallowed_methods, reason = "a benchmark reads its arguments")]
 fn main() {
     let cluster = Cluster::start(1);
     let mut bench =
@@ -173,4 +214,7 @@ fn main() {
     });
     assert_eq!(bench.cluster.get_status(0).waiter_count, 0);
     bench.measure_phase("expiries", HOLDER_COUNT, &|bench| bench.run_for(Duration::from_secs(65)));
+    if std::env::args().len() == 1 {
+        walk_large_tree(&mut bench);
+    }
 }

@@ -82,7 +82,11 @@ impl LeaseTable {
     /// While it is false, a change need not call the table.
     #[inline]
     pub fn is_active(&self) -> bool {
-        !self.holders.is_empty() || !self.is_loaded || self.is_era_new || !self.waits.is_empty()
+        !self.holders.is_empty()
+            || !self.is_loaded
+            || self.is_era_new
+            || !self.waits.is_empty()
+            || self.index.has_garbage()
     }
 
     /// The table does not know the `waiter_count`.

@@ -19,6 +19,9 @@ use crate::stored::HolderRecord;
 const MIN_BACKOFF: Duration = Duration::from_millis(2500);
 const MAX_BACKOFF: Duration = Duration::from_secs(64);
 
+/// The work of one tick on the leases of removed holders, which takes 1 to 3 ms.
+const MAX_COLLECTED_PAIRS: usize = 8192;
+
 /// After this many consecutive changes of a directory, their holder can lease it at any age.
 const SOLE_WRITER_CHANGE_COUNT: u8 = 2;
 
@@ -276,9 +279,10 @@ impl LeaseTable {
         writer.is_some_and(|(id, count)| id == holder && count >= SOLE_WRITER_CHANGE_COUNT)
     }
 
-    /// Queues the recalls whose repetition is due, and notices expiries.
+    /// Queues the recalls whose repetition is due, notices expiries, and frees removed leases.
     pub fn handle_tick(&mut self) {
         self.has_progress = true;
+        self.index.collect_garbage(MAX_COLLECTED_PAIRS);
         while let Some(&Reverse((time, id))) = self.resend_times.peek()
             && time <= self.now
         {

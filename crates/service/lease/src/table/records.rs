@@ -9,9 +9,6 @@ use super::{LISTING_INTERVAL, LeaseTable, MAX_OBJECTS};
 use crate::holder::Holder;
 use crate::stored::{HolderRecord, Marker, RecordChange};
 
-/// One cleanup forgets silent holders until it has removed this many leases.
-const MAX_FORGOTTEN_LEASES: usize = 1 << 17;
-
 impl LeaseTable {
     /// Takes a record that an earlier leader has stored.
     pub fn load_record(&mut self, record: RecordChange) {
@@ -134,11 +131,7 @@ impl LeaseTable {
             holder.record.is_none()
                 && (self.now >= holder.silence_deadline || holder.acknowledged.is_none())
         });
-        let min_pair_count = self.index.pair_count.saturating_sub(MAX_FORGOTTEN_LEASES);
         for id in Vec::from_iter(silent.map(|(id, _)| *id)) {
-            if self.index.pair_count < min_pair_count {
-                break;
-            }
             self.release_holder(id);
             self.holders.remove(&id);
         }
@@ -147,7 +140,9 @@ impl LeaseTable {
     /// Recalls everything from a holder with half of the table's objects, and from the largest one of a
     /// full table.
     fn recall_largest_holders(&mut self) {
-        if self.index.object_count() < MAX_OBJECTS.get() / 2 && !self.is_full() {
+        if self.index.object_count() < MAX_OBJECTS.get() / 2 && !self.is_full()
+            || self.index.has_garbage()
+        {
             return;
         }
         let candidates = self.holders.iter().filter(|(_, holder)| !holder.has_pending_recall());
