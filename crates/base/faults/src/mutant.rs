@@ -311,6 +311,25 @@ impl Mutant {
         )
     }
 
+    /// Whether only a load that keeps reading from its leases can be expected to detect it.
+    pub fn needs_leases(self) -> bool {
+        matches!(
+            self,
+            Self::OvertakenGrantAccepted
+                | Self::LeaseCountsFromReply
+                | Self::CacheHidesProvisionalMutation
+                | Self::AcknowledgementPrecedesHandle
+                | Self::EarlyLeaseGrant
+                | Self::UnconfirmedLeaseGrant
+                | Self::GrantIgnoresMarker
+                | Self::LapsedHolderNotRecalled
+                | Self::PrepareIgnoresLeases
+                | Self::NewLeaderIgnoresHolders
+                | Self::ClockJumpExpiresLease
+                | Self::UnlinkDoesNotPin
+        )
+    }
+
     /// The promise that the checker must report as violated.
     #[allow(clippy::too_many_lines, reason = "it has one line for each mutant")]
     pub fn violated_promise(self) -> Promise {
@@ -373,10 +392,11 @@ impl Mutant {
                 Promise::Durability
             }
             Self::NoCycleCheck | Self::RmdirIgnoresStripes => Promise::Namespace,
-            Self::EarlyLeaseGrant => Promise::Dependency,
-            Self::UnlinkDoesNotPin => Promise::Namespace,
-            Self::StaleRead
+            Self::EarlyLeaseGrant
             | Self::UnconfirmedLeaseGrant
+            | Self::CacheHidesProvisionalMutation => Promise::Dependency,
+            Self::UnlinkDoesNotPin | Self::AcknowledgementPrecedesHandle => Promise::Namespace,
+            Self::StaleRead
             | Self::GrantIgnoresMarker
             | Self::LapsedHolderNotRecalled
             | Self::PrepareIgnoresLeases
@@ -391,8 +411,6 @@ impl Mutant {
             | Self::PathTrustsCache
             | Self::OvertakenGrantAccepted
             | Self::LeaseCountsFromReply
-            | Self::CacheHidesProvisionalMutation
-            | Self::AcknowledgementPrecedesHandle
             | Self::NoticesInLogOrder
             | Self::PathTrustsOwnMkdir
             | Self::MergeKeepsPredictions

@@ -185,6 +185,9 @@ impl Action {
                 vec![Self::Drive(replica, SetFull(false))]
             }
             Self::SetNetworkRules(_) => vec![Self::SetNetworkRules(Vec::new())],
+            Self::Load(LoadRequest::SetPaused { seed, is_paused: true }) => {
+                vec![Self::Load(LoadRequest::SetPaused { seed, is_paused: false })]
+            }
             Self::Load(LoadRequest::SkewClocks { .. }) => {
                 vec![Self::Load(LoadRequest::SkewClocks { offset_ms: 0 })]
             }

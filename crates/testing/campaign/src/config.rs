@@ -166,6 +166,8 @@ pub struct NetworkConfig {
     /// Several, so that one can still trust a leader that another has seen replaced.
     #[default(3)]
     pub client_processes: u32,
+    /// The clock of every second one of them is slower by this much.
+    pub slow_clock_percent: f64,
     /// Replaces the number of shards above which all traffic is relayed.
     pub max_direct_shards: Option<u16>,
     /// The busy senders that may bypass their relays to one server.
@@ -204,6 +206,8 @@ pub struct ScheduleConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct Requirements {
     pub completed_operations: Option<u64>,
+    /// Those that a client answered from its leases.
+    pub cached_operations: Option<u64>,
     pub effective_faults: Option<u64>,
     /// Of the occurrences that the campaign asks for.
     pub effective_faults_percent: Option<f64>,
@@ -444,6 +448,7 @@ impl Campaign {
             0.0..=100.0,
         )?;
         check_range("network.stale_copies_percent", self.network.stale_copies_percent, PERCENT)?;
+        check_range("network.slow_clock_percent", self.network.slow_clock_percent, 0.0..=90.0)?;
         self.cpu.map_or(Ok(()), CpuConfig::validate)?;
         check_range("network.client_processes", self.network.client_processes, 1..=1000)?;
         self.network

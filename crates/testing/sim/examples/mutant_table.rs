@@ -1,18 +1,17 @@
 //! Prints how soon each mutant is detected. The argument is the number of seeds per mutant.
 
-use flushline_campaign::Campaign;
 use flushline_faults::Mutant;
-use flushline_sim::{EMBEDDED_CAMPAIGN, is_mutant_detected};
+use flushline_sim::{is_mutant_detected, select_campaign};
 use rayon::prelude::*;
 use strum::IntoEnumIterator;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     Mutant::check_available()?;
     let seed_count: u64 = std::env::args().nth(1).map_or(Ok(500), |text| text.parse())?;
-    let campaign = Campaign::parse_text("simulation.toml", EMBEDDED_CAMPAIGN, &[])?;
     println!("| Mutant | Promise | Seeds that detect it | Median seeds to detection | Maximum |");
     println!("|---|---|---:|---:|---:|");
     for mutant in Mutant::iter() {
+        let campaign = select_campaign(mutant);
         let is_detected = |&seed: &u64| is_mutant_detected(&campaign, seed, mutant);
         let detections: Vec<_> = (0..seed_count).into_par_iter().filter(is_detected).collect();
         // The number of seeds to the next detection from each start, wrapping around at the end.

@@ -15,6 +15,16 @@ use crate::{InputTrace, SimulationError, build_failure_results, run_script};
 /// The campaign that `flushline sim` runs without a file.
 pub const EMBEDDED_CAMPAIGN: &str = include_str!("../simulation.toml");
 
+/// Returns the campaign that must detect `mutant`.
+pub fn select_campaign(mutant: Mutant) -> Campaign {
+    let text = if mutant.needs_leases() {
+        include_str!("../simulation-leases.toml")
+    } else {
+        EMBEDDED_CAMPAIGN
+    };
+    Campaign::parse_text("embedded", text, &[]).expect("the embedded campaigns are valid")
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
     /// The command line without its seed, for [`Report::command`].

@@ -18,6 +18,7 @@ use flushline_protocol::{
 use flushline_workload::{ConnectionMode, Context, LoadRequest, LoadShare, LoadStatus, Workload};
 
 use crate::Cluster;
+use crate::cluster::ClientClock;
 
 /// Far below the default, so that id grants happen throughout a run.
 const GRANTED_IDS_PER_CLIENT: u32 = 4;
@@ -61,8 +62,14 @@ pub fn run_script(
     })
 }
 
-fn get_load_timer(core_index: usize, workload: &Workload) -> Option<(Timestamp, usize)> {
-    Some((workload.next_deadline()?, core_index))
+/// A paused process has none.
+fn get_load_timer(
+    cluster: &Cluster<Context>,
+    core_index: usize,
+    workload: &Workload,
+) -> Option<(Timestamp, usize)> {
+    let deadline = workload.next_deadline().filter(|_| !cluster.is_client_paused(core_index))?;
+    Some((cluster.get_client_clock(core_index).to_simulated_time(deadline), core_index))
 }
 
 impl Simulation<'_> {
@@ -103,8 +110,13 @@ impl Driver for Simulation<'_> {
                 Some(ClusterEvent::Client { core_index, output }) => {
                     match self.workloads.get_mut(&core_index) {
                         Some(workload) => {
-                            workload.handle_output(self.cluster.now(), output);
-                            self.load_timers.extend(get_load_timer(core_index, workload));
+                            let clock = self.cluster.get_client_clock(core_index);
+                            workload.handle_output(clock.to_local_time(self.cluster.now()), output);
+                            self.load_timers.extend(get_load_timer(
+                                &self.cluster,
+                                core_index,
+                                workload,
+                            ));
                         }
                         None => events.push(ClusterEvent::Client { core_index, output }),
                     }
@@ -121,12 +133,17 @@ impl Driver for Simulation<'_> {
                             self.load_timers.insert((ready_time, core_index));
                             continue;
                         }
-                        if workload.next_deadline().is_some_and(|deadline| deadline <= now) {
+                        let timer = get_load_timer(&self.cluster, core_index, workload);
+                        if timer.is_some_and(|(deadline, _)| deadline <= now) {
                             self.cluster.call_client_core(core_index, |now, core| {
                                 workload.advance(now, core)
                             });
                         }
-                        self.load_timers.extend(get_load_timer(core_index, workload));
+                        self.load_timers.extend(get_load_timer(
+                            &self.cluster,
+                            core_index,
+                            workload,
+                        ));
                     }
                     if now >= self.next_poll_time {
                         self.poll_statuses(&mut events);
@@ -195,6 +212,10 @@ impl Driver for Simulation<'_> {
                 Workload::new(load, phases, self.dataset.clone(), LoadShare { index, count }, seed);
             let config = workload.build_client_config(cluster.replicas);
             let core_index = self.add_core(Config { ids_per_grant, ..config })?;
+            if index % 2 == 0 {
+                let clock = ClientClock::from_slowdown(self.campaign.network.slow_clock_percent);
+                self.cluster.set_client_clock(core_index, clock);
+            }
             self.call_core(core_index, |now, core| workload.open_sessions(now, core));
             self.workloads.insert(core_index, workload);
         }
@@ -202,18 +223,23 @@ impl Driver for Simulation<'_> {
     }
 
     fn call_load(&mut self, request: LoadRequest) -> anyhow::Result<LoadStatus> {
-        let statuses = self.workloads.iter_mut().map(|(&core_index, workload)| {
-            let (status, _) = self.cluster.call_client_core(core_index, |now, core| {
-                workload.handle_request(now, START_WALL_TIME, request, core)
+        let count = self.workloads.len() as u32;
+        let statuses =
+            self.workloads.iter_mut().zip(0..).map(|((&core_index, workload), index)| {
+                if let Some(is_paused) = request.get_paused_state(LoadShare { index, count }) {
+                    self.cluster.set_client_paused(core_index, is_paused);
+                }
+                let (status, _) = self.cluster.call_client_core(core_index, |now, core| {
+                    workload.handle_request(now, START_WALL_TIME, request, core)
+                });
+                self.load_timers.extend(get_load_timer(&self.cluster, core_index, workload));
+                // All connections close, so that servers cancel the waiters of the killed clients and
+                // the remaining clients resend their requests.
+                if matches!(request, LoadRequest::KillClients { .. }) {
+                    self.cluster.close_client_connections(core_index);
+                }
+                status
             });
-            self.load_timers.extend(get_load_timer(core_index, workload));
-            // All connections close, so that servers cancel the waiters of the killed clients and
-            // the remaining clients resend their requests.
-            if matches!(request, LoadRequest::KillClients { .. }) {
-                self.cluster.close_client_connections(core_index);
-            }
-            status
-        });
         let status = statuses.sum();
         if request == LoadRequest::Finish {
             self.cluster.stop_clients();

@@ -16,7 +16,9 @@ mod recorder;
 mod sweep;
 mod watchdog;
 
-pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, record_inputs, run_seed};
+pub use campaign::{
+    EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, record_inputs, run_seed, select_campaign,
+};
 pub use cluster::Cluster;
 pub use cluster::consensus_audit::ConsensusAudit;
 pub use components::find_component_violation;

@@ -125,11 +125,11 @@ fn long_window_with_hot_directories_needs_few_exchanges() {
 #[cfg(feature = "mutants")]
 #[test]
 fn every_mutant_breaks_its_promise_within_500_seeds() {
-    use flushline_sim::is_mutant_detected;
+    use flushline_sim::{is_mutant_detected, select_campaign};
     use strum::IntoEnumIterator;
 
-    let campaign = parse_campaign();
     let find_miss = |mutant: Mutant| {
+        let campaign = select_campaign(mutant);
         let mut first_seed = 0;
         loop {
             // The few mutants that need hundreds of seeds get the threads that the others have left.

@@ -50,6 +50,29 @@ fn shards_are_added_under_faults() {
 }
 
 #[test]
+fn cached_reads_stay_fresh_under_faults() {
+    let sweep =
+        run_seeds(&read_campaign("simulation-leases", &[]), 0..20, &RunOptions::default(), |_| {})
+            .unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
+}
+
+/// The margin of a lease covers a clock that is 4% slow, which the campaign has, but not this one.
+#[test]
+fn clock_beyond_the_assumed_drift_gives_stale_reads() {
+    let faults = "faults=[{kind='drop',target='cluster',message_types=['lease-recall'],message_count=1000000,duration_s=20}]";
+    let overrides = ["vary={}", faults, "network.slow_clock_percent=40"];
+    let sweep = run_seeds(
+        &read_campaign("simulation-leases", &overrides),
+        0..3,
+        &RunOptions::default(),
+        |_| {},
+    )
+    .unwrap();
+    assert!(sweep.to_string().contains("stale-cached-read"), "{sweep}");
+}
+
+#[test]
 fn shards_with_witnesses_survive_faults() {
     let campaign = read_campaign("simulation-witnesses", &[]);
     let sweep = run_seeds(&campaign, 0..12, &RunOptions::default(), |_| {}).unwrap();

@@ -8,14 +8,15 @@ use flushline_checker::{CheckReport, Checker, SpillConfig};
 use flushline_dataset::Dataset;
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
-use flushline_sim::{EMBEDDED_CAMPAIGN, RunOptions, run_seed};
+use flushline_sim::{EMBEDDED_CAMPAIGN, RunOptions, run_seed, select_campaign};
 use rayon::prelude::*;
 
 const SPILL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Checks one run with frequent spills and with none, and returns the common report.
 fn check_with_and_without_spills(seed: u64, mutant: Option<Mutant>) -> CheckReport {
-    let mut embedded = Campaign::parse_text("embedded", EMBEDDED_CAMPAIGN, &[]).unwrap();
+    let parse_embedded = || Campaign::parse_text("embedded", EMBEDDED_CAMPAIGN, &[]).unwrap();
+    let mut embedded = mutant.map_or_else(parse_embedded, select_campaign);
     if mutant.is_some() {
         // A profile may have one shard or few kinds of faults, so most mutants would not execute.
         embedded.vary.remove(PROFILES_KEY);

@@ -27,6 +27,8 @@ pub struct LoadConfig {
     pub clients: u32,
     #[default(ConnectionMode::PerClient)]
     pub connections: ConnectionMode,
+    #[default(LeaseMode::OnRepeat)]
+    pub leases: LeaseMode,
     /// The mean rate of Poisson arrivals, over all clients.
     #[default(1000.0)]
     pub ops_per_s: f64,
@@ -58,6 +60,10 @@ pub struct LoadConfig {
     pub acl_call_percent: f64,
     /// Of arrivals: an operation by path, in a tree that all clients change.
     pub path_percent: f64,
+    /// Of arrivals: a read or an open in the few directories that all clients use at that time.
+    pub popular_read_percent: f64,
+    /// Of arrivals: a change of one of those directories, of its files or of its parent.
+    pub popular_change_percent: f64,
     /// Of the mkdirs of path operations: the new directory is striped.
     pub striped_path_percent: f64,
     /// Of choices of a directory: the one directory that all clients share, striped over all shards.
@@ -92,6 +98,9 @@ pub struct LoadConfig {
     /// The job whose share of a leader the operations use. If it is empty, each uid is a job.
     #[default(JobTag::new("load").expect("it is short"))]
     pub job_tag: JobTag,
+    /// How many paths each worker of [`Job::Resolve`] resolves.
+    #[default(2000)]
+    pub resolved_paths: u32,
     pub groups: Vec<GroupConfig>,
 }
 
@@ -103,6 +112,17 @@ pub enum ConnectionMode {
     Shared,
     /// Each client is like a machine of its own: it shares no connection, credit or knowledge.
     Isolated,
+}
+
+/// The [`LeasePolicy`](flushline_client_core::LeasePolicy) of the clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LeaseMode {
+    Never,
+    /// Like the library.
+    OnRepeat,
+    /// Like a mount.
+    Always,
 }
 
 #[derive(
@@ -195,6 +215,8 @@ pub enum Job {
     Consume,
     /// Takes and releases file locks.
     Lock,
+    /// Every worker resolves the same paths, half of which are missing, as at the start of a job.
+    Resolve,
 }
 
 /// Every `interval_s`, `clients` clients each make a provisional mutation, and call fsync
@@ -276,6 +298,8 @@ define_overriding_sections! {
     stripe_skew_percent: f64,
     path_percent: f64,
     striped_path_percent: f64,
+    popular_read_percent: f64,
+    popular_change_percent: f64,
     mix_percent: BTreeMap<MixOperation, f64>,
     rename_pattern_percent: BTreeMap<RenamePattern, f64>,
     chain_depth: u32,
@@ -371,6 +395,8 @@ impl LoadConfig {
         check_percent("data_call_percent", self.data_call_percent)?;
         check_percent("acl_call_percent", self.acl_call_percent)?;
         check_percent("path_percent", self.path_percent)?;
+        check_percent("popular_read_percent", self.popular_read_percent)?;
+        check_percent("popular_change_percent", self.popular_change_percent)?;
         check_percent("striped_path_percent", self.striped_path_percent)?;
         check_percent("striped_directory_percent", self.striped_directory_percent)?;
         check_percent("striped_change_percent", self.striped_change_percent)?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use flushline_protocol::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::{LoadCounts, LoadResults};
+use crate::{LoadCounts, LoadResults, LoadShare};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LoadRequest {
@@ -22,6 +22,11 @@ pub enum LoadRequest {
     SkewClocks {
         offset_ms: i64,
     },
+    /// Stops or continues one process, which `seed` selects. Its clock keeps running. The driver executes this.
+    SetPaused {
+        seed: u64,
+        is_paused: bool,
+    },
     /// Adds arrivals with the current mix to the clients outside the groups, over all shares.
     StartBurst {
         ops_per_s: u32,
@@ -33,6 +38,19 @@ pub enum LoadRequest {
     Stop,
     /// Stops the clients for good, and ends their history.
     Finish,
+}
+
+impl LoadRequest {
+    /// Returns whether the process of `share` is paused after this request, or `None` if that stays as it is.
+    pub fn get_paused_state(self, share: LoadShare) -> Option<bool> {
+        match self {
+            Self::SetPaused { seed, is_paused } => {
+                (seed % u64::from(share.count) == u64::from(share.index)).then_some(is_paused)
+            }
+            Self::Stop | Self::Finish => Some(false),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,8 +13,9 @@ use flushline_protocol::{
     Name, Operation, RequestId, ResolutionId, ShardId, Success, TimeChange, XattrMode,
 };
 
-use crate::paths::PathOperation;
+use crate::paths::{PathAction, PathOperation};
 use crate::pool::Pool;
+use crate::popular::FollowUp;
 use crate::random_calls::RandomCalls;
 use crate::targets::{Directory, Entry, EntryKey, OwnedInode, Targets};
 use crate::workers::WorkerId;
@@ -72,6 +73,19 @@ pub(crate) enum Effect {
     Job(WorkerId),
     Path(Box<PathOperation>),
     PathStep(ResolutionId, StepId),
+    /// The same client continues with this.
+    FollowUp(Box<FollowUp>),
+}
+
+impl Effect {
+    /// Returns the worker that waits for the result.
+    pub fn find_worker(&self) -> Option<WorkerId> {
+        match self {
+            &Self::Job(worker) => Some(worker),
+            Self::Path(operation) if let PathAction::Job(worker) = operation.action => Some(worker),
+            _ => None,
+        }
+    }
 }
 
 pub(crate) struct Generator {
@@ -83,6 +97,8 @@ pub(crate) struct Generator {
     pub early_rename_count: usize,
     pub pattern_counts: PatternCounts,
     pub random_calls: RandomCalls,
+    /// From the start of the load to the current arrival.
+    pub elapsed: Duration,
 }
 
 impl Generator {
@@ -93,6 +109,7 @@ impl Generator {
             xattr_inodes: Pool::new(MAX_TRACKED_XATTRS),
             handles: Pool::new(MAX_TRACKED_HANDLES),
             early_rename_count: 0,
+            elapsed: Duration::ZERO,
             pattern_counts: PatternCounts::default(),
         }
     }
@@ -109,6 +126,9 @@ impl Generator {
         let path_percent = self.targets.config.path_percent;
         if path_percent > 0.0 && self.targets.sample_percent(path_percent) {
             return submissions.push(self.build_path_operation());
+        }
+        if self.try_generate_popular(submissions) {
+            return;
         }
         let kind = self.targets.sample_mix();
         let directory = self.targets.sample_directory();

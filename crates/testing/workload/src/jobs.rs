@@ -13,6 +13,7 @@ use crate::Job;
 use crate::consumer_job::ConsumerJob;
 use crate::generator::Submission;
 use crate::locker_job::{CALL_INTERVAL, LockerJob};
+use crate::initial_paths::PathSearch;
 use crate::targets::{OwnedInode, Targets};
 
 /// A nested directory is on the next shard after this many levels.
@@ -22,6 +23,7 @@ const LEVELS_PER_SHARD: usize = 512;
 pub(crate) enum JobState {
     Traversal(Traversal),
     Nesting(Nesting),
+    Searching(PathSearch),
     Linking,
     Consumer(Box<ConsumerJob>),
     Locker(Box<LockerJob>),
@@ -69,6 +71,7 @@ impl JobState {
             Job::Link => Self::Linking,
             Job::Consume => Self::Consumer(ConsumerJob::new(worker_index).into()),
             Job::Lock => Self::Locker(Box::default()),
+            Job::Resolve => Self::Searching(PathSearch::default()),
         }
     }
 
@@ -85,6 +88,7 @@ impl JobState {
             }
             Self::Consumer(job) => job.build_operation(targets),
             Self::Locker(job) => job.build_operation(targets)?,
+            Self::Searching(search) => return search.build_submission(targets),
             Self::Finished => return None,
         };
         Some(Submission::new(Owner::default(), operation))
@@ -116,6 +120,7 @@ impl JobState {
             }
             (Self::Consumer(job), result) => job.apply_result(result),
             (Self::Locker(job), result) => job.apply_result(result),
+            (Self::Searching(search), _) => search.count_result(),
             (Self::Linking, Ok(_)) => {}
             _ => *self = Self::Finished,
         }

@@ -9,6 +9,7 @@ use flushline_protocol::{AttributeChanges, FileKind, InodeId, Name, Operation, P
 use crate::generator::{Effect, Generator, Submission};
 use crate::sampling::sample_weighted;
 use crate::targets::OwnedInode;
+use crate::workers::WorkerId;
 
 const MAX_DEPTH: u64 = 12;
 const DIRECTORY_NAME: &str = "d";
@@ -28,7 +29,7 @@ const SYMLINK_TARGETS: [&str; 6] = ["d", "d/d/", "../d", "/paths/d", FILE_NAME, 
 const MAX_REPEAT_DELAY_US: u64 = 8000;
 const MAX_UNDO_DELAY_MS: u64 = 40;
 /// Owns nothing in the tree, so a mode of 700 denies it access.
-const OTHER_USER: Owner = Owner { uid: 999, gid: 999 };
+pub(crate) const OTHER_USER: Owner = Owner { uid: 999, gid: 999 };
 
 #[derive(Debug)]
 pub(crate) struct PathOperation {
@@ -51,6 +52,8 @@ pub(crate) enum PathAction {
     Rename,
     /// Revokes and restores the search permission of other users.
     Chmod,
+    /// The result goes to this worker.
+    Job(WorkerId),
 }
 
 impl Generator {
@@ -150,11 +153,19 @@ impl Generator {
     }
 }
 
+pub(crate) fn build_stat(owner: Owner, path: bytes::Bytes) -> Submission {
+    let submission = build_placeholder(owner);
+    let (caller, start) = (submission.caller.clone(), InodeId::ROOT);
+    let call =
+        PathCall { caller, start, path, follows_final_symlink: true, needs_attributes: true };
+    submission.with_effect(Effect::Path(Box::new(PathOperation { call, action: PathAction::Stat })))
+}
+
 /// The resolver chooses the requests, so the operation of the result is ignored.
 fn build_placeholder(owner: Owner) -> Submission {
     Submission::new(owner, Operation::Getattr { inode: InodeId::ROOT })
 }
 
-fn to_name(name: &str) -> Name {
+pub(crate) fn to_name(name: &str) -> Name {
     Name::new(name).expect("the name is valid")
 }

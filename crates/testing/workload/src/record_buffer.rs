@@ -1,7 +1,7 @@
 //! The records of a client core, in the encoding of its history stream.
 
-use flushline_history::Event;
-use flushline_protocol::{Call, ClientEvent, codec};
+use flushline_history::{Event, encode_cached_read};
+use flushline_protocol::{Call, ClientEvent, Completion, RequestId, codec};
 
 /// A queue of events. Each is encoded at once, while its values are in the CPU cache.
 #[derive(Default)]
@@ -11,6 +11,7 @@ pub struct RecordBuffer {
     /// The events before this offset were removed.
     start: usize,
     event_count: usize,
+    has_cached_reads: bool,
 }
 
 impl RecordBuffer {
@@ -23,9 +24,15 @@ impl RecordBuffer {
         &self.bytes[self.start..]
     }
 
+    /// If so, a driver must store the events with the time that it has passed to the workload, because a lease
+    /// may have ended since.
+    pub fn has_cached_reads(&self) -> bool {
+        self.has_cached_reads
+    }
+
     pub fn clear(&mut self) {
         self.bytes.clear();
-        (self.start, self.event_count) = (0, 0);
+        (self.start, self.event_count, self.has_cached_reads) = (0, 0, false);
     }
 
     #[inline]
@@ -42,6 +49,12 @@ impl RecordBuffer {
             panic!("event is not an invocation")
         };
         call
+    }
+
+    #[inline]
+    pub(crate) fn push_cached_read(&mut self, id: RequestId, call: &Call, completion: &Completion) {
+        encode_cached_read(id, call, completion, &mut self.bytes);
+        (self.event_count, self.has_cached_reads) = (self.event_count + 1, true);
     }
 
     fn encode_event(&mut self, event: &Event) {

@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use flushline_client_core::{
-    ClientCore, Config, ConnectionGroup, CoreHost, Failure, Output, Response, WatchEvent,
+    CachedResult, ClientCore, Config, ConnectionGroup, CoreHost, Failure, Output, Response,
+    WatchEvent,
 };
 use flushline_protocol::{
     Call, ClientEvent, ClientId, Completion, Durability, LogPosition, Operation, OperationKind,
@@ -56,6 +57,32 @@ impl<T> RecordedCore<T> {
         self.core.abandon_session(client);
         self.record_outputs();
         self.record_event(ClientEvent::Died(client));
+    }
+
+    pub fn abandon_cache(&mut self, group: ConnectionGroup) {
+        if let Some(session) = self.core.abandon_cache(group) {
+            self.record_outputs();
+            self.record_event(ClientEvent::Died(session));
+        }
+    }
+
+    /// Like [`ClientCore::read_cache`].
+    #[inline]
+    pub fn read_cache(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        call: &Call,
+    ) -> Option<CachedResult> {
+        self.record_outputs();
+        let cached = self.core.read_cache(now, client, call)?;
+        if let Operation::Close { handle: sequence, .. } = call.operation {
+            self.record_event(ClientEvent::CachedClose { id: RequestId { client, sequence } });
+        } else {
+            let completion = Completion::from_result(cached.position, &cached.result);
+            self.records.push_cached_read(cached.id, call, &completion);
+        }
+        Some(cached)
     }
 
     pub fn set_schedule_delay(&mut self, schedule_delay: Duration) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_client_core::{
-    Failure, PathCache, PathResolver, Progress, Resolution, Response, StepId,
+    CachedResult, Failure, PathCache, PathResolver, Progress, Resolution, Response, StepId,
 };
 use flushline_protocol::{
     Call, ClientEvent, ClientId, Durability, FileTime, Operation, PathCall, PathCompletion,
@@ -96,19 +96,29 @@ impl<T> Resolutions<T> {
     pub fn poll_resolution(
         &mut self,
         now: Timestamp,
+        read_wall_clock: impl Fn(ClientId) -> FileTime,
         core: &mut RecordedCore<Context>,
     ) -> Option<(PathCall, Resolution, T)> {
         loop {
             let (_, id) = self.ready.pop()?;
             let Some(pending) = self.pending.get_mut(&id) else { continue };
             let max_predicted_steps = MAX_PREDICTED_STEPS.saturating_sub(core.pending_count());
-            match pending.resolver.poll_progress(&mut self.cache, max_predicted_steps) {
+            let PendingResolution { resolver, sequences, .. } = pending;
+            let (caller, time) = (resolver.call().caller.clone(), read_wall_clock(id.client));
+            let build_call = |operation| Call { caller: caller.clone(), time, operation };
+            let read_cache = |_, operation| {
+                let CachedResult { id, result, position } =
+                    core.read_cache(now, id.client, &build_call(operation))?;
+                sequences.push(id.sequence);
+                let response = result.map(|success| Response { success, position, is_saved: true });
+                Some(response.map_err(Failure::Errno))
+            };
+            match resolver.poll_progress_cached(&mut self.cache, max_predicted_steps, read_cache) {
                 Progress::Pending => {}
                 Progress::Round(requests) => {
                     core.set_schedule_delay(Duration::ZERO);
                     for (step, operation) in requests {
-                        let caller = pending.resolver.call().caller.clone();
-                        let call = Call { caller, time: FileTime(0), operation };
+                        let call = build_call(operation);
                         let context = Context::from(Effect::PathStep(id, step));
                         let request =
                             core.submit(now, id.client, call, pending.durability, context);

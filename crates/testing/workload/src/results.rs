@@ -26,6 +26,9 @@ pub struct ResultCounts {
     /// The client or the workload did not send them.
     pub refused: u64,
     pub finished_workers: u64,
+    /// From the start of the load until the last of those finished.
+    #[serde(default)]
+    pub last_finish_ms: u64,
 }
 
 impl LoadResults {
@@ -53,6 +56,7 @@ impl LoadResults {
         self.counts.timed_out += other.counts.timed_out;
         self.counts.refused += other.counts.refused;
         self.counts.finished_workers += other.counts.finished_workers;
+        self.counts.last_finish_ms = self.counts.last_finish_ms.max(other.counts.last_finish_ms);
         for (bucket, count) in other.latency_counts.into_iter().enumerate() {
             self.add_latencies(bucket, count);
         }

@@ -13,6 +13,7 @@ use flushline_dataset::{Dataset, LeafDirectory, Owner};
 use flushline_protocol::{FileKind, InodeId, Name, ShardId};
 use flushline_random::Random;
 
+use crate::initial_paths::InitialPaths;
 use crate::pool::Pool;
 use crate::sampling::{WeightedChoices, Zipf};
 use crate::stripes::SharedDirectory;
@@ -58,7 +59,7 @@ pub(crate) struct Entry {
 pub(crate) struct Directory {
     pub inode: OwnedInode,
     /// Present if the directory has initial files.
-    leaf: Option<LeafDirectory>,
+    pub leaf: Option<LeafDirectory>,
 }
 
 impl Directory {
@@ -82,7 +83,8 @@ pub(crate) struct Targets {
     pub config: Arc<LoadConfig>,
     pub shard_count: u64,
     pub shared_directory: SharedDirectory,
-    dataset: Arc<Dataset>,
+    pub dataset: Arc<Dataset>,
+    pub initial_paths: InitialPaths,
     mix: WeightedChoices<MixOperation>,
     zipf: Zipf,
     /// The tracked files, directories and symlinks, by the shard of their entry.
@@ -117,6 +119,7 @@ impl Targets {
             name_buffer: Vec::new(),
             shared_directory: SharedDirectory::default(),
             added_leaves: Vec::new(),
+            initial_paths: InitialPaths::default(),
         }
     }
 

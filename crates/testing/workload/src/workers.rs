@@ -9,6 +9,7 @@ use flushline_protocol::{Success, Timestamp};
 use crate::generator::{Effect, Submission};
 use crate::group::Submitter;
 use crate::jobs::JobState;
+use crate::paths::PathAction;
 use crate::targets::Targets;
 
 /// A client can refuse an operation at once, so repeating one without a delay could loop forever.
@@ -88,6 +89,13 @@ impl Workers {
         if submission.is_none() {
             self.workers.remove(&id);
         }
-        Some((submitter, submission.map(|submission| submission.with_effect(Effect::Job(id)))))
+        let attach_worker = |mut submission: Submission| {
+            match &mut submission.effect {
+                Effect::Path(operation) => operation.action = PathAction::Job(id),
+                effect => *effect = Effect::Job(id),
+            }
+            submission
+        };
+        Some((submitter, submission.map(attach_worker)))
     }
 }

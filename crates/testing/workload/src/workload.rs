@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_client_core::{
-    Config, ConnectionGroup, Failure, Output, PREFETCH_GROUP_SIZE, Response, WatchEvent,
+    CachedResult, Config, ConnectionGroup, Failure, LeasePolicy, Output, PREFETCH_GROUP_SIZE,
+    Response, WatchEvent,
 };
 use flushline_dataset::Dataset;
 use flushline_protocol::{
-    Call, ClientId, Durability, FileKind, FileTime, Operation, RequestId, ShardId, Timestamp,
+    Call, ClientId, Durability, FileKind, FileTime, Operation, RequestId, ShardId, Success,
+    Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use serde::{Deserialize, Serialize};
@@ -24,8 +26,8 @@ use crate::schedule_lag::ScheduleLagMonitor;
 use crate::targets::Targets;
 use crate::workers::{RETRY_DELAY, Workers};
 use crate::{
-    ConnectionMode, LoadConfig, LoadRequest, LoadResults, LoadStatus, PatternCounts, PhaseConfig,
-    RecordedCore,
+    ConnectionMode, LeaseMode, LoadConfig, LoadRequest, LoadResults, LoadStatus, PatternCounts,
+    PhaseConfig, RecordedCore,
 };
 
 /// While the client core has this many unresolved operations, arrivals are dropped and counted. These are over 3 s
@@ -33,6 +35,9 @@ use crate::{
 const MAX_PENDING_OPERATIONS: usize = 1 << 18;
 /// Bounds one call of `advance`, so that a driver that is behind still handles replies.
 const MAX_STEPS_PER_ADVANCE: usize = 1024;
+
+/// The same for the paths that a worker resolves from its cache, one after another.
+const MAX_WORKER_ROUNDS_PER_ADVANCE: usize = 64;
 
 /// One of `count` workloads that divide the clients and the rate among themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +199,11 @@ impl Workload {
                 .iter()
                 .find(|group| !group.clients.is_empty())
                 .map_or_else(Default::default, |group| group.schedule.config().job_tag.clone()),
+            lease_policy: match self.config().leases {
+                LeaseMode::Never => LeasePolicy::Never,
+                LeaseMode::OnRepeat => LeasePolicy::OnRepeat,
+                LeaseMode::Always => LeasePolicy::Always,
+            },
             // The margin is for the core's own id grants.
             max_pending_operations: 2 * MAX_PENDING_OPERATIONS,
             ..Config::new(shard_count, replica_count, self.get_client_id(0))
@@ -247,7 +257,7 @@ impl Workload {
     ) -> (LoadStatus, Vec<ConnectionGroup>) {
         let mut closed_groups = Vec::new();
         match request {
-            LoadRequest::GetStatus => {}
+            LoadRequest::GetStatus | LoadRequest::SetPaused { .. } => {}
             LoadRequest::Start => self.start_load(now, wall_time),
             LoadRequest::KillClients { count, seed } => {
                 closed_groups = self.kill_clients(now, self.share.divide_total(count), seed, core);
@@ -322,16 +332,12 @@ impl Workload {
                 self.submit_operation(now, due, submitter, submission, durability, core);
             }
         }
-        while let Some((submitter, submission)) =
-            self.workers.poll_worker(now, &mut self.generator.targets)
-        {
-            if let Some(submission) = submission {
-                let config = self.groups[submitter.group_index].schedule.config();
-                let durability = self.generator.sample_durability(&submission, config.sync_percent);
-                self.submit_operation(now, now, submitter, submission, durability, core);
-            } else if let Some(index) = submitter.results_index {
-                self.results[index].1.counts.finished_workers += 1;
+        for _ in 0..MAX_WORKER_ROUNDS_PER_ADVANCE {
+            if self.workers.next_deadline().is_none_or(|deadline| deadline > now) {
+                break;
             }
+            self.advance_workers(now, core);
+            self.advance_resolutions(now, core);
         }
         let lag = self.find_next_step().map_or(Duration::ZERO, |(due, _)| now - due);
         if self.lag_monitor.record_lag(now, lag) {
@@ -407,6 +413,14 @@ impl Workload {
         }
         match context.effect {
             Effect::Job(worker) => self.workers.apply_result(now, worker, result),
+            Effect::FollowUp(follow_up) => {
+                let next = result.ok().and_then(|success| follow_up.build_submission(id, &success));
+                if let Some(submission) = next {
+                    let delayed =
+                        self.delayed_submissions.entry(now + submission.delay).or_default();
+                    delayed.push((Submitter::default(), submission, Durability::Sync));
+                }
+            }
             effect => self.generator.apply_result(id, effect, result),
         }
     }
@@ -415,10 +429,30 @@ impl Workload {
         &self.generator.targets.config
     }
 
-    fn advance_resolutions(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
-        while let Some((call, resolution, (action, submitter, context))) =
-            self.resolutions.poll_resolution(now, core)
+    fn advance_workers(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
+        while let Some((submitter, submission)) =
+            self.workers.poll_worker(now, &mut self.generator.targets)
         {
+            if let Some(submission) = submission {
+                let config = self.groups[submitter.group_index].schedule.config();
+                let durability = self.generator.sample_durability(&submission, config.sync_percent);
+                self.submit_operation(now, now, submitter, submission, durability, core);
+            } else if let Some(index) = submitter.results_index {
+                let counts = &mut self.results[index].1.counts;
+                counts.finished_workers += 1;
+                counts.last_finish_ms = (now - self.start_time.unwrap_or(now)).as_millis() as u64;
+            }
+        }
+    }
+
+    fn advance_resolutions(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
+        let wall_clock = self.get_wall_clock(now);
+        while let Some((call, resolution, (action, submitter, context))) =
+            self.resolutions.poll_resolution(now, &wall_clock, core)
+        {
+            if let PathAction::Job(worker) = action {
+                self.workers.apply_result(now, worker, resolution.result.map(|_| Success::Done));
+            }
             self.counts.returned += 1;
             self.count_result(now, &context, resolution.result.err());
             if resolution.result == Err(Failure::Evicted) {
@@ -477,6 +511,7 @@ impl Workload {
             ScheduleEvent::Arrival => {
                 first_offset = generator.targets.random.sample_index(clients.len());
                 sync_percent = config.sync_percent;
+                generator.elapsed = due - self.start_time.unwrap_or(due);
                 generator.generate_operations(submissions);
             }
             ScheduleEvent::BurstMutations => submissions.extend((0..burst_size).map(|_| {
@@ -554,7 +589,7 @@ impl Workload {
         let context = Context { effect, is_watch, path_mutation, due, results_index };
         self.counts.scheduled += 1;
         if core.pending_count() >= MAX_PENDING_OPERATIONS {
-            if let Effect::Job(worker) = context.effect {
+            if let Some(worker) = context.effect.find_worker() {
                 self.workers.apply_result(now, worker, Err(Failure::QueueFull));
             }
             return self.count_result(now, &context, Some(Failure::QueueFull));
@@ -575,22 +610,46 @@ impl Workload {
             );
         } else if matches!(operation, Operation::Fsync { .. }) {
             core.submit_fsync(now, client, context);
-        } else if let Some(id) = core.refuse_if_full(now, client, &operation) {
-            self.handle_result(now, id, context, Err(Failure::QueueFull));
         } else {
-            let call = Call { caller, time: self.read_wall_clock(now, client), operation };
-            core.submit(now, client, call, durability, context);
+            let call = Call { caller, time: self.get_wall_clock(now)(client), operation };
+            self.submit_call(now, client, call, durability, context, core);
         }
     }
 
-    fn read_wall_clock(&self, now: Timestamp, client: ClientId) -> FileTime {
-        let elapsed_ns = (now - self.start_time.unwrap_or(now)).as_nanos() as i64;
-        let session_number = (client.0 - 1) / u64::from(self.share.count);
-        let offset_ms = if session_number.is_multiple_of(2) { 0 } else { self.clock_offset_ms };
-        FileTime(
-            (self.start_wall_time.0 + elapsed_ns)
-                .saturating_add(offset_ms.saturating_mul(1_000_000)),
-        )
+    /// Like the library, it first asks the cache.
+    #[inline]
+    fn submit_call(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        mut call: Call,
+        durability: Durability,
+        mut context: Context,
+        core: &mut RecordedCore<Context>,
+    ) {
+        if let Some(CachedResult { id, result, position }) = core.read_cache(now, client, &call) {
+            let response = result.map(|success| Response { success, position, is_saved: true });
+            return self.handle_result(now, id, context, response.map_err(Failure::Errno));
+        }
+        if let Effect::FollowUp(follow_up) = &mut context.effect {
+            follow_up.handle_cache_miss(&mut call.operation);
+        }
+        match core.refuse_if_full(now, client, &call.operation) {
+            Some(id) => self.handle_result(now, id, context, Err(Failure::QueueFull)),
+            None => _ = core.submit(now, client, call, durability, context),
+        }
+    }
+
+    /// Returns the function that gives each client's wall clock at `now`.
+    fn get_wall_clock(&self, now: Timestamp) -> impl Fn(ClientId) -> FileTime + use<> {
+        let time_ns =
+            self.start_wall_time.0 + (now - self.start_time.unwrap_or(now)).as_nanos() as i64;
+        let (share_count, offset_ms) = (u64::from(self.share.count), self.clock_offset_ms);
+        move |client| {
+            let session_number = (client.0 - 1) / share_count;
+            let offset_ms = if session_number.is_multiple_of(2) { 0 } else { offset_ms };
+            FileTime(time_ns.saturating_add(offset_ms.saturating_mul(1_000_000)))
+        }
     }
 
     /// Session 0 is the one in which the core requests inode ids.
@@ -621,6 +680,13 @@ impl Workload {
     ) {
         let Some(index) = self.clients.iter().position(|&live| live == client) else { return };
         core.abandon_session(client);
+        let is_isolated = self.config().connections == ConnectionMode::Isolated;
+        let own_group =
+            self.get_private_group(index).or(is_isolated.then(ConnectionGroup::default));
+        own_group.into_iter().for_each(|group| core.abandon_cache(group));
+        for submissions in self.delayed_submissions.values_mut() {
+            submissions.retain(|(_, submission, _)| submission.client != Some(client));
+        }
         self.generator.remove_handles(client);
         self.resolutions.handle_client_death(client);
         self.workers.handle_client_death(now, index);

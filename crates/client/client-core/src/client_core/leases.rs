@@ -229,12 +229,12 @@ impl<T> ClientCore<T> {
     }
 
     /// Drops the cache of `group` without a message, as the death of its process would. The other sessions of
-    /// `group` must have been abandoned.
-    pub fn abandon_cache(&mut self, group: ConnectionGroup) {
-        if let Some(holder) = self.shared.leases.holders.remove(&group) {
-            self.shared.leases.groups.remove(&holder.id);
-            self.abandon_session(holder.session);
-        }
+    /// `group` must have been abandoned. Returns the session of the cache's own requests, which ends too.
+    pub fn abandon_cache(&mut self, group: ConnectionGroup) -> Option<ClientId> {
+        let holder = self.shared.leases.holders.remove(&group)?;
+        self.shared.leases.groups.remove(&holder.id);
+        self.abandon_session(holder.session);
+        Some(holder.session)
     }
 
     pub(super) fn remove_cached_opens(&mut self, group: ConnectionGroup, client: ClientId) {

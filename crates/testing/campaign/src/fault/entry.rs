@@ -190,7 +190,10 @@ impl FaultConfig {
 
     /// A planned transfer is no failover, and a background fault would count those of others.
     pub(crate) fn can_cause_failover(&self) -> bool {
-        !self.is_background() && !self.is_maintenance() && !self.spares_servers()
+        !self.is_background()
+            && !self.is_maintenance()
+            && !self.spares_servers()
+            && self.kind != Fault::ClientPause {}
     }
 
     /// The failovers without which an attempt that hits a leader is ineffective.
@@ -253,6 +256,8 @@ impl FaultConfig {
                     | CutLinks(_)
                     | Drop(_)
                     | Duplicate(_)
+                    | Delay(_)
+                    | ClientPause {}
                     | JumpClock { .. }
                     | ClockJump { .. }
             );

@@ -99,6 +99,8 @@ pub enum Fault {
     Drop(MessageLoss),
     /// Deliver the next message of one type twice, each copy after a random delay
     Duplicate(MessageDuplication),
+    /// Delay every message of the given types, so that others overtake it
+    Delay(MessageDelay),
     /// Move the clock of the server's timers forward
     JumpClock { milliseconds: u32 },
     /// Like `jump-clock`, and also skew the wall clocks of half the clients of a running load
@@ -129,6 +131,8 @@ pub enum Fault {
     },
     #[command(skip)]
     ClientDeath {},
+    #[command(skip)]
+    ClientPause {},
     #[command(skip)]
     ClientEviction { max_client_id: NonZeroU32 },
     #[command(skip)]
@@ -314,6 +318,9 @@ impl Fault {
                 let skew = Action::Load(LoadRequest::SkewClocks { offset_ms });
                 [Self::JumpClock { milliseconds }.build_actions(scope), vec![skew]].concat()
             }
+            Self::ClientPause {} => {
+                vec![Action::Load(LoadRequest::SetPaused { seed: scope.seed, is_paused: true })]
+            }
             Self::AddShards { added_shards: count } => {
                 vec![Action::AddShards { first: ShardId(scope.cluster.shards), count }]
             }
@@ -323,6 +330,7 @@ impl Fault {
             | Self::CutLinks(_)
             | Self::Drop(_)
             | Self::Duplicate(_)
+            | Self::Delay(_)
             | Self::DeposedLeader { .. }
             | Self::DivergentLog { .. }
             | Self::RandomSequence { .. }
@@ -359,6 +367,7 @@ impl Fault {
                 links.validate(cluster)
             }
             Self::Drop(loss) => check_message_types("message_types", &loss.message_types),
+            Self::Delay(delay) => check_message_types("message_types", &delay.message_types),
             Self::Duplicate(duplication) => {
                 check_message_types("message_type", std::slice::from_ref(&duplication.message_type))
             }

@@ -125,6 +125,17 @@ pub struct MessageDuplication {
     pub max_delay_ms: Option<u16>,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct MessageDelay {
+    #[arg(required = true, value_name = "MESSAGE_TYPE")]
+    #[arg(value_parser = PossibleValuesParser::new(MessageRef::list_type_names()))]
+    pub message_types: Vec<String>,
+    /// Each is delayed by a uniform time up to this
+    #[arg(long, value_name = "N")]
+    pub max_delay_ms: u16,
+}
+
 impl Fault {
     /// Returns `None` unless this is a network fault.
     pub fn build_rules(&self, scope: FaultScope) -> Option<Vec<NetworkRule>> {
@@ -155,6 +166,11 @@ impl Fault {
                     ..loss
                 };
                 build_typed_rules(scope.targets, std::slice::from_ref(message_type), &effect)
+            }
+            Self::Delay(MessageDelay { message_types, max_delay_ms }) => {
+                let max_delay = Duration::from_millis((*max_delay_ms).into());
+                let effect = NetworkRule { loss_percent: 0, max_delay, ..loss };
+                build_typed_rules(scope.targets, message_types, &effect)
             }
             _ => return None,
         })

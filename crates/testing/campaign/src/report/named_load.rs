@@ -40,9 +40,20 @@ impl From<LoadResults> for LoadSummary {
 
 impl fmt::Display for LoadSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let ResultCounts { succeeded, failed, timed_out, refused, finished_workers } = self.counts;
+        let ResultCounts {
+            succeeded,
+            failed,
+            timed_out,
+            refused,
+            finished_workers,
+            last_finish_ms,
+        } = self.counts;
         if finished_workers > 0 {
-            write!(formatter, "{finished_workers} workers finished; ")?;
+            let finish_s = last_finish_ms as f64 / 1000.0;
+            write!(
+                formatter,
+                "{finished_workers} workers finished, the last at {finish_s:.1} s; "
+            )?;
         }
         write!(
             formatter,

@@ -150,6 +150,7 @@ impl Requirements {
         let completed_count = report.operations.completed.min(report.operations.offered);
         let counts = [
             ("completed_operations", self.completed_operations, completed_count),
+            ("cached_operations", self.cached_operations, measurements.operations.cached),
             ("effective_faults", self.effective_faults, report.count_effective_faults()),
             ("failovers", self.failovers, report.failover_count),
             ("parked_waiters", self.parked_waiters, coverage.parked_waiters),

@@ -39,11 +39,13 @@ impl FaultConfig {
             | Fault::DegradeNetwork(_)
             | Fault::CutLinks(_)
             | Fault::Drop(_)
+            | Fault::Delay(_)
             | Fault::Duplicate(_) => matches!(action, Action::ConfirmNetworkRule(_)),
             Fault::JumpClock { .. } | Fault::ClockJump { .. } => {
                 matches!(action, Action::JumpClock { forward, .. } if !forward.is_zero())
             }
             Fault::AddShards { .. } => matches!(action, Action::AddShards { .. }),
+            Fault::ClientPause {} => matches!(action, Action::Load(LoadRequest::SetPaused { .. })),
             Fault::ClientDeath {} => {
                 matches!(action, Action::Load(LoadRequest::KillClients { count: 1.., .. }))
             }

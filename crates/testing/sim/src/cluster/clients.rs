@@ -15,6 +15,33 @@ use crate::failures::{HANG_PREFIX, OutputCounter};
 use crate::queue::Timer;
 use crate::watchdog::call_state_machine;
 
+const PARTS_PER_MILLION: u128 = 1_000_000;
+
+/// The monotonic clock of a client process, which may be slower than the time of the simulation.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ClientClock {
+    lost_parts_per_million: u128,
+}
+
+impl ClientClock {
+    /// `percent` must be below 100.
+    pub fn from_slowdown(percent: f64) -> Self {
+        Self { lost_parts_per_million: (percent / 100.0 * PARTS_PER_MILLION as f64) as u128 }
+    }
+
+    pub fn to_local_time(self, time: Timestamp) -> Timestamp {
+        let rate = PARTS_PER_MILLION - self.lost_parts_per_million;
+        Timestamp((u128::from(time.0) * rate / PARTS_PER_MILLION) as u64)
+    }
+
+    /// Returns the first time of the simulation at which the clock shows `local_time`.
+    pub fn to_simulated_time(self, local_time: Timestamp) -> Timestamp {
+        let rate = PARTS_PER_MILLION - self.lost_parts_per_million;
+        let time = (u128::from(local_time.0) * PARTS_PER_MILLION).div_ceil(rate);
+        Timestamp(time.try_into().unwrap_or(u64::MAX))
+    }
+}
+
 pub struct ClientProcess<T> {
     core: RecordedCore<T>,
     timer: Timer,
@@ -22,6 +49,9 @@ pub struct ClientProcess<T> {
     /// The messages that have arrived during `iteration`.
     inbox: Vec<(ConnectionId, ServerMessage)>,
     overdue_iteration_count: u32,
+    clock: ClientClock,
+    /// Its messages and its timer then wait.
+    is_paused: bool,
 }
 
 impl<T> Cluster<T> {
@@ -35,6 +65,8 @@ impl<T> Cluster<T> {
             iteration: Iteration::default(),
             inbox: Vec::new(),
             overdue_iteration_count: 0,
+            clock: ClientClock::default(),
+            is_paused: false,
         });
         self.clients.len() - 1
     }
@@ -46,7 +78,8 @@ impl<T> Cluster<T> {
         function: impl FnOnce(Timestamp, &mut RecordedCore<T>) -> R,
     ) -> R {
         let (now, mut cost) = (self.now(), Duration::ZERO);
-        let result = call_state_machine(|| function(now, &mut self.clients[core_index].core));
+        let ClientProcess { core, clock, .. } = &mut self.clients[core_index];
+        let result = call_state_machine(|| function(clock.to_local_time(now), core));
         let (mut counter, mut messages) = (OutputCounter::default(), Vec::new());
         while let Some(output) = counter.poll_output(|| self.clients[core_index].core.poll_output())
         {
@@ -71,13 +104,35 @@ impl<T> Cluster<T> {
                 self.send_packet(Packet::ToServer { connection, message });
             }
         }
-        let ClientProcess { core, timer, iteration, .. } = &mut self.clients[core_index];
+        let ClientProcess { core, timer, iteration, clock, .. } = &mut self.clients[core_index];
         self.cpu.charge_time(now, iteration, cost);
         if let Some(deadline) = core.next_deadline() {
-            let time = deadline.max(now + MIN_STEP);
+            let time = clock.to_simulated_time(deadline).max(now + MIN_STEP);
             timer.arm(&mut self.queue, time, Event::ClientTimer(core_index));
         }
         result
+    }
+
+    /// Call it before the first [`Self::call_client_core`].
+    pub(crate) fn set_client_clock(&mut self, core_index: usize, clock: ClientClock) {
+        self.clients[core_index].clock = clock;
+    }
+
+    pub(crate) fn get_client_clock(&self, core_index: usize) -> ClientClock {
+        self.clients[core_index].clock
+    }
+
+    pub(crate) fn is_client_paused(&self, core_index: usize) -> bool {
+        self.clients[core_index].is_paused
+    }
+
+    /// A process that continues reads its messages only after its overdue calls, which is the harder order.
+    pub(crate) fn set_client_paused(&mut self, core_index: usize, is_paused: bool) {
+        let time = self.now() + MIN_STEP;
+        let process = &mut self.clients[core_index];
+        if std::mem::replace(&mut process.is_paused, is_paused) && !is_paused {
+            process.timer.arm(&mut self.queue, time, Event::ClientTimer(core_index));
+        }
     }
 
     /// Closes every connection of a client core. It reconnects when it next sends.
@@ -113,8 +168,9 @@ impl<T> Cluster<T> {
         if self.clients[core_index].timer.take_expiry(now) && !self.postpone_if_busy(core_index) {
             self.drain_client_inbox(core_index);
             self.call_client_core(core_index, |now, core| core.advance(now));
-            let ClientProcess { core, overdue_iteration_count: count, .. } =
+            let ClientProcess { core, overdue_iteration_count: count, clock, .. } =
                 &mut self.clients[core_index];
+            let now = clock.to_local_time(now);
             *count =
                 if core.next_deadline().is_some_and(|time| time <= now) { *count + 1 } else { 0 };
             assert!(*count < MAX_OVERDUE_ITERATIONS, "{HANG_PREFIX}a client is in a busy loop");
@@ -134,6 +190,9 @@ impl<T> Cluster<T> {
 
     /// Returns whether the process is in an iteration, and then arms its timer for the end of that.
     fn postpone_if_busy(&mut self, core_index: usize) -> bool {
+        if self.is_client_paused(core_index) {
+            return true;
+        }
         let ready_time = self.get_client_ready_time(core_index);
         let is_busy = ready_time > self.now();
         if is_busy {

@@ -43,6 +43,7 @@ use flushline_random::{Random, derive_seed};
 use flushline_replica::{Input, ReplicaConfig};
 use flushline_store::StoreConfig;
 
+pub(crate) use self::clients::ClientClock;
 use self::clients::ClientProcess;
 use self::cpu::Cpu;
 use self::faults::PendingPowerLoss;

@@ -11,7 +11,7 @@ use flushline_dataset::Dataset;
 use flushline_history::{Event, RunDirectory, Source, StreamError, StreamWriter};
 use flushline_protocol::{ClientEvent, FileTime, Timestamp};
 use flushline_transport::{raise_descriptor_limit, read_clock};
-use flushline_workload::{Context, RecordBuffer, RecordedCore, Workload};
+use flushline_workload::{Context, LoadShare, RecordBuffer, RecordedCore, Workload};
 
 use super::poller::Poller;
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
@@ -30,7 +30,7 @@ pub fn run_load_process(directory: &RunDirectory) -> anyhow::Result<()> {
         runner.run_iteration()?;
         let Ok(line) = lines.try_recv() else { continue };
         let request = serde_json::from_str(&line).context("invalid load request")?;
-        let status = serde_json::to_string(&runner.handle_request(request))?;
+        let status = serde_json::to_string(&runner.handle_request(request)?)?;
         if request == LoadRequest::Finish {
             runner.history.writer.finish()?;
             return Ok(writeln!(io::stdout(), "{status}")?);
@@ -59,6 +59,9 @@ struct LoadRunner {
     /// Present if there are several shares.
     poller: Option<Poller>,
     history: LoadHistory,
+    share: LoadShare,
+    /// It then answers only its parent.
+    is_paused: bool,
 }
 
 struct LoadHistory {
@@ -79,6 +82,15 @@ impl LoadHistory {
         self.writer.commit_records()
     }
 
+    /// `now` is the time at which the workload has read the caches.
+    fn record_cached_reads(
+        &mut self,
+        now: Timestamp,
+        records: &mut RecordBuffer,
+    ) -> Result<(), StreamError> {
+        if records.has_cached_reads() { self.record_events(now, records) } else { Ok(()) }
+    }
+
     fn detect_stall(&mut self, now: Timestamp) -> Result<(), StreamError> {
         let duration = now - std::mem::replace(&mut self.last_activity, now);
         if duration >= MIN_STALL {
@@ -96,6 +108,7 @@ impl ShareRunner {
     ) -> anyhow::Result<()> {
         let now = read_clock();
         self.workload.advance(now, self.driver.core_mut());
+        history.record_cached_reads(now, self.driver.core_mut().get_records())?;
         let timeout =
             self.workload.next_deadline().map_or(Duration::MAX, |deadline| deadline - now);
         let mut history_error = None;
@@ -132,11 +145,16 @@ impl LoadRunner {
         let poller = (shares.len() > 1).then(|| Poller::new(drivers)).transpose()?;
         let writer = StreamWriter::open(directory, Source::Clients(share.index))?;
         let history = LoadHistory { writer, last_activity: read_clock() };
-        Ok(Self { shares, poller, history })
+        Ok(Self { shares, poller, history, share, is_paused: false })
     }
 
     fn run_iteration(&mut self) -> anyhow::Result<()> {
         let now = read_clock();
+        if self.is_paused {
+            self.history.writer.advance_watermark(now);
+            std::thread::sleep(MAX_POLL_TIMEOUT);
+            return Ok(());
+        }
         self.history.detect_stall(now)?;
         self.history.writer.advance_watermark(now);
         let Some(poller) = &mut self.poller else {
@@ -154,7 +172,8 @@ impl LoadRunner {
         Ok(())
     }
 
-    fn handle_request(&mut self, request: LoadRequest) -> LoadStatus {
+    fn handle_request(&mut self, request: LoadRequest) -> Result<LoadStatus, StreamError> {
+        self.is_paused = request.get_paused_state(self.share).unwrap_or(self.is_paused);
         let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let (now, wall_time) = (read_clock(), FileTime(wall_time.as_nanos() as i64));
         if let Some(poller) = self.poller.as_mut().filter(|_| request != LoadRequest::GetStatus) {
@@ -164,7 +183,8 @@ impl LoadRunner {
             let (status, groups) =
                 workload.handle_request(now, wall_time, request, driver.core_mut());
             groups.into_iter().for_each(|group| driver.close_group(group));
-            status
+            self.history.record_cached_reads(now, driver.core_mut().get_records())?;
+            Ok(status)
         });
         statuses.sum()
     }

@@ -84,7 +84,8 @@ impl Planner<'_> {
         let peers = [EndpointSet::Clients, EndpointSet::ReplicasExcept(replicas.clone())];
         let rules = build_link_rules(&replicas, &peers, Direction::Both, &build_cut());
         self.steps.push_back(PlanStep::SetNetworkRules(rules));
-        self.add_sleep(self.duration);
+        // A change that has arrived may still wait for a lease.
+        self.add_sleep(self.duration + flushline_protocol::LEADER_LEASE_DURATION);
         self.power_off(minority.to_vec(), Trigger::Now);
         for _ in 0..self.random.sample_between(1, 4) {
             self.add_sleep(self.duration);
