@@ -204,3 +204,12 @@ This change came with [leases](leases.md).
 | Change | Finding |
 |---|---|
 | A shard that begins an era delays changes for 2.2 s, because the abandoned history may have granted leases. `a_restored_shard_stops_until_the_operator_accepts_the_loss` now waits that long before its mkdir, and newly requires a read at once. `a_new_era_delays_every_change_for_one_lease` bounds the delay. | A changed promise: the first change after a restore used to succeed at once. A second reader accepted this: the assertions on the ids and the removal are unchanged, and the wait is exactly one lease. |
+
+These changes came with [the checks of leases](lease-checks.md).
+
+| Change | Finding |
+|---|---|
+| The promise audit's check of `barrier` allows a client with leases to answer a read, or on a path interface to fail, during the first 2 s of an outage. | **The promise has changed** for cached reads only. Half of the library's sessions now use no leases and keep the old check. Three new negative controls show that it still rejects their reads, a later cached read and a failed create. A new test freezes a shard and requires both mounts to stop answering after one lease. |
+| `clients_replace_a_dead_relay_within_one_second` and `delete_job_removes_every_file_across_failovers_and_client_deaths` set `load.leases = "never"`. | Loads now use leases by default, so this keeps their workloads and limits as they were. With leases, the slowest operation of the first took 1.4 s, and the dead holders of the second delayed its job by 2.2 s. |
+| The fault `abandoned-history` isolates its shard 2.2 s longer before the first power loss. | Its precondition is that the abandoned entries hold no operation. A change that waited for a lease broke that, which made seed 139 inconclusive. |
+| The tests of mutants run those of leases on `simulation-leases.toml`. | The limit of 500 seeds and the check on several nodes are the same for them. |

@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use flushline_client::{Errno, Error, Failure, InodeId, ShardId, WatchEvent};
 use serde_json::Value;
 
+use crate::leases::LEASE_DURATION;
 use crate::model::Model;
 use crate::record::{
-    Call, EntryKey, History, Outage, OutageKind, Record, Reply, Request, Workload, find_stripe,
-    parse_name,
+    Call, EntryKey, History, Interface, Outage, OutageKind, Record, Reply, Request, Workload,
+    find_stripe, parse_name,
 };
 use anyhow::{Context, Result, bail, ensure};
 
@@ -245,6 +246,23 @@ pub fn is_affected(call: &Call, outage: &Outage) -> bool {
     }
 }
 
+/// Whether a lease from before `outage` can explain the result of `call`. A path interface derives most errors of
+/// a mutation from reads, and Linux renames a name to itself without a request.
+fn may_be_cached(call: &Call, outage: &Outage) -> bool {
+    let needs_only_reads = match call.request {
+        Request::Lookup(_) | Request::LookupParent(_) | Request::Getattr(_) | Request::List(_) => {
+            true
+        }
+        Request::Rename { source, target, .. }
+            if source == target && call.interface == Interface::Mount =>
+        {
+            true
+        }
+        _ => call.interface != Interface::Library && call.result.is_err(),
+    };
+    call.has_leases && needs_only_reads && call.start < outage.start + LEASE_DURATION
+}
+
 /// Checks the calls that both started and ended during an outage, and the fsyncs that confirm them.
 pub fn check_outages(record: &Record) -> Result<()> {
     for call in
@@ -268,7 +286,10 @@ pub fn check_outages(record: &Record) -> Result<()> {
             };
             let is_inside = call.start >= outage.start && call.end < outage.end;
             ensure!(
-                is_allowed || !is_inside || !is_affected(call, outage),
+                is_allowed
+                    || !is_inside
+                    || !is_affected(call, outage)
+                    || may_be_cached(call, outage),
                 "{call:?} ended during {outage:?}"
             );
         }

@@ -1,5 +1,7 @@
 //! Negative controls: each check must reject a damaged copy of a record that it accepted.
 
+use std::time::Duration;
+
 use flushline_client::{Errno, Error, Failure, InodeId, WatchEvent};
 
 use crate::backups::{check_cuts, check_restored_clusters};
@@ -8,6 +10,7 @@ use crate::common::TIMEOUT;
 use crate::fsync::check_fsync_outcomes;
 use crate::imports::check_exports;
 use crate::interfaces::Mount;
+use crate::leases::LEASE_DURATION;
 use crate::record::{
     Call, History, Interface, Outage, OutageKind, Record, Reply, Request, Workload,
 };
@@ -15,7 +18,7 @@ use crate::walks::{Resolution, SYMLINK_NAME, Tree, check_resolutions};
 
 type Damage = fn(&mut Record);
 
-const CONTROLS: [(&str, Check, Damage); 38] = [
+const CONTROLS: [(&str, Check, Damage); 41] = [
     ("stale read", checks::check_linearizability, |record| {
         let calls = &mut get_history(record, Workload::RenameRace).calls;
         let is_nonempty = |call: &&Call| matches!(&call.result, Ok(Reply::Entries(entries)) if !entries.is_empty());
@@ -50,6 +53,16 @@ const CONTROLS: [(&str, Check, Damage); 38] = [
     }),
     ("success while frozen", checks::check_outages, |record| {
         move_create_into_outage(record, OutageKind::Frozen);
+    }),
+    ("read without leases while frozen", checks::check_outages, |record| {
+        move_read_into_freeze(record, false, Duration::ZERO);
+    }),
+    ("cached read after its lease while frozen", checks::check_outages, |record| {
+        move_read_into_freeze(record, true, LEASE_DURATION);
+    }),
+    ("failed create while frozen", checks::check_outages, |record| {
+        let call = move_create_into_outage(record, OutageKind::Frozen);
+        (call.has_leases, call.result) = (true, Err(Errno::EEXIST.into()));
     }),
     ("save without a quorum", checks::check_outages, |record| {
         move_create_into_outage(record, OutageKind::NoQuorum);
@@ -236,10 +249,22 @@ fn append_stale_lookup(record: &mut Record, interface: Interface) {
     }
 }
 
-fn move_create_into_outage(record: &mut Record, kind: OutageKind) {
+fn move_create_into_outage(record: &mut Record, kind: OutageKind) -> &mut Call {
     let outage = *record.outages.iter().find(|outage| outage.kind == kind).unwrap();
     let parent = record.histories[0].directories[usize::from(outage.shard.0)];
     let call = find_create(record, Workload::CreateRace);
     (call.request, call.start, call.end) =
         (Request::Create((parent, 0)), outage.start, outage.start);
+    call
+}
+
+/// Leaves one call, which starts `delay` into the only outage.
+fn move_read_into_freeze(record: &mut Record, has_leases: bool, delay: Duration) {
+    let create = find_create(record, Workload::SyncWriter).clone();
+    let (directory, start) = (record.histories[0].directories[0], create.start);
+    let (kind, shard) = (OutageKind::Frozen, directory.shard());
+    record.outages = vec![Outage { kind, shard, start, end: start + TIMEOUT }];
+    let (request, start) = (Request::Lookup((directory, 0)), start + delay);
+    record.histories.truncate(1);
+    record.histories[0].calls = vec![Call { request, has_leases, start, end: start, ..create }];
 }

@@ -39,6 +39,10 @@ impl Mount {
         Self { process, mountpoint }
     }
 
+    pub fn get_process_id(&self) -> u64 {
+        self.process.child.id().into()
+    }
+
     pub fn path(&self) -> &Path {
         self.mountpoint.path()
     }
@@ -46,7 +50,8 @@ impl Mount {
 
 impl Drop for Mount {
     fn drop(&mut self) {
-        send_signal(self.process.child.id().into(), Signal::INT);
+        send_signal(self.get_process_id(), Signal::CONT);
+        send_signal(self.get_process_id(), Signal::INT);
         _ = self.process.child.wait();
     }
 }

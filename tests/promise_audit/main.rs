@@ -13,6 +13,7 @@ mod faults;
 mod fsync;
 mod imports;
 mod interfaces;
+mod leases;
 mod maintenance;
 mod model;
 mod paths;
@@ -27,7 +28,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use common::{TIMEOUT, TestAgents, TestCluster};
-use flushline_client::{Client, Cluster, Config, Failure, InodeId, Layout, ShardId, WatchEvent};
+use flushline_client::{
+    Client, Cluster, Config, Failure, InodeId, Layout, LeasePolicy, ShardId, WatchEvent,
+};
 use flushline_random::Random;
 use interfaces::Mount;
 use record::{
@@ -73,6 +76,7 @@ struct Environment<'a> {
     cluster: &'a TestCluster,
     runtime: &'a Runtime,
     clients: &'a [Client],
+    client_without_leases: &'a Client,
     mountpoints: Vec<PathBuf>,
     shard_count: Arc<AtomicUsize>,
     is_running: Arc<AtomicBool>,
@@ -112,6 +116,13 @@ fn connect_client(cluster_directory: &Path, operation_timeout: Duration) -> Clie
         .unwrap()
 }
 
+fn connect_client_without_leases(cluster_directory: &Path) -> Client {
+    let cluster = Cluster::load(cluster_directory).unwrap();
+    let config =
+        Config { ids_per_grant: 32, lease_policy: LeasePolicy::Never, ..cluster.create_config() };
+    Client::new(config, cluster).unwrap()
+}
+
 async fn start_workloads(environment: &Environment<'_>, random: &mut Random) -> JoinSet<History> {
     let Environment { cluster, clients, mountpoints, shard_count, is_running, .. } = environment;
     let mut tasks = JoinSet::new();
@@ -139,6 +150,7 @@ async fn start_workloads(environment: &Environment<'_>, random: &mut Random) -> 
             directory_names: directories.into_iter().zip(first_name..).collect(),
             cluster_directory: cluster.path().to_owned(),
             clients: clients.to_vec(),
+            client_without_leases: environment.client_without_leases.clone(),
             directories,
             random: Mutex::new(Random::new(random.next_u64())),
             calls: Arc::default(),
@@ -233,6 +245,7 @@ fn record_run(
         cluster,
         runtime: &runtime,
         clients: &clients,
+        client_without_leases: &connect_client_without_leases(cluster.path()),
         mountpoints: mounts.iter().map(|mount| mount.path().to_owned()).collect(),
         shard_count: Arc::new(SHARD_COUNT.into()),
         is_running: Arc::new(true.into()),

@@ -54,6 +54,8 @@ pub enum Reply {
 #[derive(Clone, Debug)]
 pub struct Call {
     pub interface: Interface,
+    /// Whether its client uses leases.
+    pub has_leases: bool,
     pub request: Request,
     pub result: Result<Reply, Error>,
     pub start: Instant,
@@ -158,6 +160,8 @@ impl Record {
 /// A session that appends each of its calls to `calls`.
 pub struct Recorder {
     client: Client,
+    /// Whether `client` uses leases. `path_client` always does.
+    pub has_leases: bool,
     /// It takes precedence over `client` for the requests that it can express.
     pub path_client: Option<(PathClient, DirectoryNames)>,
     calls: Arc<Mutex<Vec<Call>>>,
@@ -166,7 +170,7 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(client: Client, calls: Arc<Mutex<Vec<Call>>>) -> Self {
-        Self { client, path_client: None, calls, provisional_calls: Vec::new() }
+        Self { client, has_leases: true, path_client: None, calls, provisional_calls: Vec::new() }
     }
 
     pub async fn execute_request(&mut self, request: Request) -> Call {
@@ -217,6 +221,7 @@ impl Recorder {
         let result = result.map(|reply| reply.value);
         let call = Call {
             interface,
+            has_leases: self.has_leases || interface != Interface::Library,
             request,
             result,
             start,

@@ -39,6 +39,8 @@ pub struct Context {
     pub cluster_directory: PathBuf,
     /// Each has its own connections and id ranges.
     pub clients: Vec<Client>,
+    /// Half of the sessions use it. Each of its results comes from a server.
+    pub client_without_leases: Client,
     pub directories: Directories,
     pub random: Mutex<Random>,
     pub calls: Arc<Mutex<Vec<Call>>>,
@@ -73,8 +75,15 @@ impl Context {
     }
 
     fn open_session(&self, durability: Durability) -> Recorder {
-        let client = self.sample_element(&self.clients).open_session();
-        let mut session = Recorder::new(client.with_durability(durability), self.calls.clone());
+        let has_leases = self.sample_below(2) == 0;
+        let client = if has_leases {
+            &self.sample_element(&self.clients)
+        } else {
+            &self.client_without_leases
+        };
+        let mut session =
+            Recorder::new(client.open_session().with_durability(durability), self.calls.clone());
+        session.has_leases = has_leases;
         session.path_client =
             self.open_path_client(durability).map(|client| (client, self.directory_names.clone()));
         session

@@ -118,6 +118,8 @@ pub enum ClientEvent {
     CachedClose {
         id: RequestId,
     },
+    /// Like `Died`, for the session in which a cache sends its own requests.
+    HolderDied(ClientId),
 }
 
 /// The handle of [`EntryLabel::InodePinned`].

@@ -43,7 +43,7 @@ fn clients_replace_a_dead_relay_within_one_second() {
     assert_seeds_pass(
         "cluster.shards = 4
          network = { max_direct_shards = 1, client_processes = 4 }
-         load = { clients = 8, ops_per_s = 200, mix_percent = { lookup = 80, create = 20 } }
+         load = { clients = 8, leases = 'never', ops_per_s = 200, mix_percent = { lookup = 80, create = 20 } }
          schedule.power_off_s = 3
          require.max_latency_ms.max = 1000
          faults = [{ kind = 'power-loss', target = 'follower', excuses_timeouts = false, count = 6 }]",

@@ -78,6 +78,7 @@ fn delete_job_removes_every_file_across_failovers_and_client_deaths() {
         namespace.files = 6000
         namespace.directory_sizes = [{ entries = [1500, 1500], percent_of_files = 100 }]
         load.clients = 5
+        load.leases = 'never'
         load.groups = [{ clients = 1, ops_per_s = 20, mix_percent.setattr = 100 }]
         faults = [{ kind = 'power-loss', target = 'shard', at_s = 1.1, killed_clients = 5 }]
         phases = [

@@ -12,8 +12,8 @@ use flushline_protocol::{
 use crate::Job;
 use crate::consumer_job::ConsumerJob;
 use crate::generator::Submission;
-use crate::locker_job::{CALL_INTERVAL, LockerJob};
 use crate::initial_paths::PathSearch;
+use crate::locker_job::{CALL_INTERVAL, LockerJob};
 use crate::targets::{OwnedInode, Targets};
 
 /// A nested directory is on the next shard after this many levels.

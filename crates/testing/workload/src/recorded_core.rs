@@ -62,7 +62,7 @@ impl<T> RecordedCore<T> {
     pub fn abandon_cache(&mut self, group: ConnectionGroup) {
         if let Some(session) = self.core.abandon_cache(group) {
             self.record_outputs();
-            self.record_event(ClientEvent::Died(session));
+            self.record_event(ClientEvent::HolderDied(session));
         }
     }
 

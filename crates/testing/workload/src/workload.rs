@@ -627,7 +627,12 @@ impl Workload {
         mut context: Context,
         core: &mut RecordedCore<Context>,
     ) {
-        if let Some(CachedResult { id, result, position }) = core.read_cache(now, client, &call) {
+        // A file lock belongs to a handle, which an open from the cache lacks.
+        let needs_handle =
+            matches!((&context.effect, &call.operation), (Effect::Job(_), Operation::Open { .. }));
+        if !needs_handle
+            && let Some(CachedResult { id, result, position }) = core.read_cache(now, client, &call)
+        {
             let response = result.map(|success| Response { success, position, is_saved: true });
             return self.handle_result(now, id, context, response.map_err(Failure::Errno));
         }

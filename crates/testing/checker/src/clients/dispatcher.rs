@@ -558,7 +558,11 @@ impl Dispatcher {
                 self.send_to_lane(time, ClientInput::Invoked { slot, is_named: false, invocation });
                 self.send_to_lane(time, ClientInput::Completed(slot, CompletionSummary::Refused));
             }
-            ClientEvent::Died(client) => self.remove_client(time, client),
+            ClientEvent::Died(client) => {
+                self.lane_batch.counts.dead_clients += 1;
+                self.remove_client(time, client)
+            }
+            ClientEvent::HolderDied(session) => self.remove_client(time, session),
             ClientEvent::Resolved { id, completion } => {
                 match self.session_indexes.get(&id.client) {
                     Some(&index) => {

@@ -171,7 +171,7 @@ pub(crate) struct LaneBatch {
     pub inputs: Batch<ClientInput>,
     /// Those that have not invoked an operation before.
     pub new_clients: Vec<ClientId>,
-    /// Of the cached results.
+    /// Of the cached results and the dead clients.
     pub counts: crate::OperationCounts,
     pub findings: Findings,
 }

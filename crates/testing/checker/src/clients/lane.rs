@@ -308,7 +308,6 @@ impl Lane {
                 outputs.events.extend((duration > MAX_SCHEDULE_DELAY).then_some((time, event)));
             }
             ClientInput::Died(client, session_index) => {
-                outputs.counts.dead_clients += 1;
                 if let Some(index) = session_index {
                     self.remove_client(time, client, index as usize, faults, outputs);
                 }
