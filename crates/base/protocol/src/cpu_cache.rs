@@ -44,3 +44,19 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
         prefetch_address(start.wrapping_add(size.saturating_sub(1)));
     }
 }
+
+/// Like [`prefetch_value`], and takes the lines from the caches of other cores. A store or an atomic operation
+/// then need not wait for that.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub fn prefetch_for_write<T: ?Sized>(start: *const T, size_bytes: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_bytes).step_by(LINE_BYTES) {
+        let address = start.cast::<u8>().wrapping_add(offset);
+        #[expect(unsafe_code)]
+        // SAFETY: every x86-64 CPU executes or ignores it, and a prefetch of any address has no observable effect.
+        unsafe {
+            std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, preserves_flags, readonly));
+        }
+    }
+}

@@ -75,7 +75,7 @@ pub use peer::*;
 pub use received::Received;
 pub use relay::*;
 pub use reply_encoding::*;
-pub use request_batch::RequestBatch;
+pub use request_batch::{RequestBatch, RequestHeader};
 pub use salvage::*;
 pub use sent::*;
 pub use stored_proposal::StoredProposal;

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Errno;
+use crate::cpu_cache::{LINE_BYTES, prefetch_for_write};
 
 pub const MAX_NAME_BYTES: usize = 255;
 
@@ -24,6 +25,14 @@ impl Name {
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+
+    /// Prepares the CPU cache for reading and cloning a name that another core has written.
+    #[inline]
+    pub fn prefetch(&self) {
+        // The reference counts precede the bytes.
+        const HEADER_BYTES: usize = 2 * size_of::<usize>();
+        prefetch_for_write(self.0.as_ptr().wrapping_sub(HEADER_BYTES), 2 * LINE_BYTES);
     }
 
     #[inline]

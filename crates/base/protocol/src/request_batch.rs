@@ -1,23 +1,52 @@
 //! The requests of one read or datagram, as they arrived.
 
+use std::collections::VecDeque;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
+use crate::cpu_cache::prefetch_value;
 use crate::{ClientId, JobTag, ReplyMode, Request, RequestId};
 
 /// The first byte of an encoded [`ClientMessage::Request`](crate::ClientMessage::Request).
 const REQUEST_TAG: u8 = 0;
 /// The budget of a server's iteration can end only between two batches.
 const MAX_REQUEST_COUNT: usize = 128;
+/// Enough to hide the latency of another core's cache.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// Consecutive requests of one connection. They are not validated until they are decoded.
+///
+/// An *offset* names a request. It starts at 0, and the methods that take it advance it to the next request.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RequestBatch {
     /// Each encoded [`Request`] follows its length as a little-endian `u32`.
     bytes: Vec<u8>,
     request_count: usize,
+    /// The requests from `decoded_offset` on, or some of the first of them, each with the size of its encoding. They
+    /// only save time: no result depends on them.
+    #[serde(skip)]
+    decoded: VecDeque<(Request, u32)>,
+    #[serde(skip)]
+    decoded_offset: usize,
+}
+
+/// What a queue needs of a request.
+pub struct RequestHeader {
+    pub id: RequestId,
+    /// A replay, which was already executed once, has none.
+    pub job: Option<JobTag>,
+}
+
+impl RequestHeader {
+    #[inline]
+    fn new<C>(request: &Request<C>, uid: u32) -> Self {
+        let job = (!matches!(request.mode, ReplyMode::Replay { .. })).then(|| {
+            if request.job.is_empty() { JobTag::from_uid(uid) } else { request.job.clone() }
+        });
+        Self { id: request.id, job }
+    }
 }
 
 impl RequestBatch {
@@ -55,7 +84,7 @@ impl RequestBatch {
         self.bytes.len()
     }
 
-    /// Returns the encoding of the [`Request`] at `offset`, which starts at 0, and advances `offset`.
+    /// Returns the encoding of the [`Request`] at `offset`.
     #[inline]
     pub fn read_encoded(&self, offset: &mut usize) -> Option<&[u8]> {
         let (length, remainder) = self.bytes.get(*offset..)?.split_first_chunk()?;
@@ -64,20 +93,76 @@ impl RequestBatch {
         Some(request)
     }
 
+    /// Decodes the requests up to the first invalid one, so that the thread that takes them need not.
+    pub fn decode_ahead(&mut self) {
+        let mut decoded = VecDeque::with_capacity(self.request_count);
+        let decode = |encoded: &[u8]| Some((codec::decode(encoded).ok()?, encoded.len() as u32));
+        decoded.extend(self.iter_encoded().map_while(decode));
+        (self.decoded, self.decoded_offset) = (decoded, 0);
+    }
+
+    #[inline]
+    fn take_decoded(&mut self, offset: usize) -> Option<(Request, u32)> {
+        let item @ (_, size_bytes) =
+            self.decoded.pop_front_if(|_| offset == self.decoded_offset)?;
+        self.decoded_offset += size_of::<u32>() + size_bytes as usize;
+        self.decoded.get(PREFETCH_DISTANCE).inspect(|next| prefetch_value(*next));
+        Some(item)
+    }
+
+    /// Returns the request at `offset`, and the size of its encoding.
+    #[inline]
+    pub fn take_request(
+        &mut self,
+        offset: &mut usize,
+    ) -> Option<Result<(Request, usize), DecodeError>> {
+        if let Some((request, size_bytes)) = self.take_decoded(*offset) {
+            *offset = self.decoded_offset;
+            return Some(Ok((request, size_bytes as usize)));
+        }
+        let encoded = self.read_encoded(offset)?;
+        Some(codec::decode(encoded).map(|request| (request, encoded.len())))
+    }
+
+    /// Appends the request at `offset` to `destination`, or else skips it.
+    pub fn move_request(&mut self, offset: &mut usize, destination: Option<&mut Self>) {
+        let decoded = self.take_decoded(*offset);
+        if let Some((encoded, destination)) = self.read_encoded(offset).zip(destination) {
+            let is_decoded = destination.decoded.len() == destination.request_count;
+            destination.decoded.extend(decoded.filter(|_| is_decoded));
+            destination.push_encoded(encoded);
+        }
+    }
+
+    /// Returns an empty batch with room for about `request_count` requests like those of this one.
+    pub fn create_part(&self, request_count: usize) -> Self {
+        let size_bytes = request_count * self.bytes.len().div_ceil(self.request_count.max(1));
+        Self {
+            bytes: Vec::with_capacity(size_bytes),
+            decoded: VecDeque::with_capacity(request_count.min(self.decoded.len())),
+            ..Self::default()
+        }
+    }
+
+    /// Yields the header of each request from `offset` on, unless that is invalid. It decodes no operation.
+    pub fn iter_headers(&self, mut offset: usize) -> impl Iterator<Item = Option<RequestHeader>> {
+        let decoded_count = if offset == self.decoded_offset { self.decoded.len() } else { 0 };
+        let mut decoded = self.decoded.range(..decoded_count);
+        std::iter::from_fn(move || {
+            if let Some((request, size_bytes)) = decoded.next() {
+                offset += size_of::<u32>() + *size_bytes as usize;
+                return Some(Some(RequestHeader::new(request, request.call.caller.uid)));
+            }
+            // A call starts with the uid of its caller.
+            let prefix = codec::decode_prefix::<Request<u32>>(self.read_encoded(&mut offset)?);
+            Some(prefix.ok().map(|(request, _)| RequestHeader::new(&request, request.call)))
+        })
+    }
+
     /// Returns the id of the request `encoded`, unless that is invalid.
     #[inline]
     pub fn read_id(encoded: &[u8]) -> Option<RequestId> {
         Some(codec::decode_prefix(encoded).ok()?.0)
-    }
-
-    /// Returns the job of the request `encoded`, and decodes no operation. A replay, which was already
-    /// executed once, has none, and neither has an invalid request.
-    pub fn read_job(encoded: &[u8]) -> Option<JobTag> {
-        let (request, _) = codec::decode_prefix::<Request<u32>>(encoded).ok()?;
-        // A call starts with the uid of its caller.
-        let Request { job, mode, call: uid, .. } = request;
-        let job = if job.is_empty() { JobTag::from_uid(uid) } else { job };
-        (!matches!(mode, ReplyMode::Replay { .. })).then_some(job)
     }
 
     fn iter_encoded(&self) -> impl Iterator<Item = &[u8]> {
@@ -123,7 +208,21 @@ fn batch_returns_the_requests_that_were_encoded_as_messages() {
     for request in requests.clone() {
         batch.push_payload(&codec::encode(&ClientMessage::Request(request)));
     }
-    assert!(batch.decode_requests().map(Result::unwrap).eq(requests));
+    assert!(batch.decode_requests().map(Result::unwrap).eq(requests.clone()));
+    for decodes_ahead in [false, true] {
+        let (mut source, mut part, mut offset) = (batch.clone(), batch.create_part(1), 0);
+        if decodes_ahead {
+            source.decode_ahead();
+        }
+        let headers = source.iter_headers(0).flatten().map(|header| (header.id, header.job));
+        assert!(headers.eq(requests.iter().map(|it| (it.id, Some(JobTag::from_uid(0))))));
+        assert_eq!(source.take_request(&mut offset).unwrap().unwrap().0, requests[0]);
+        source.move_request(&mut offset, Some(&mut part));
+        assert!(source.take_request(&mut offset).is_none());
+        assert_eq!(part.decoded.len(), usize::from(decodes_ahead));
+        assert_eq!(part.take_request(&mut 0).unwrap().unwrap().0, requests[1]);
+        assert_eq!(source.take_request(&mut 0).unwrap().unwrap().0, requests[0]);
+    }
     assert!(batch.iter_clients().eq([7, u64::MAX].map(ClientId)));
     assert!(!RequestBatch::is_request(&codec::encode(&ClientMessage::FindLeader)));
 }

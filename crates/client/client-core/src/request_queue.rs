@@ -61,7 +61,7 @@ impl RequestQueue {
     /// Returns up to `2 * count` requests, which include the first `count`.
     pub fn list_upcoming(&self, count: usize) -> impl Iterator<Item = RequestId> + Clone {
         let run = self.run.iter().map(|(key, _)| key).take(count);
-        let last = run.clone().next_back().filter(|_| self.run.len() >= count);
+        let last = self.run.get(count.wrapping_sub(1)).map(|(key, _)| key);
         let others = self.others.iter().take_while(move |key| last.is_none_or(|last| *key < last));
         run.chain(others.take(count)).map(|(_, id)| *id)
     }

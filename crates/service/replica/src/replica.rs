@@ -112,7 +112,7 @@ impl Replica {
         self.context.node.is_serving().then(|| leader.create_snapshot(&mut self.context, can_list))
     }
 
-    /// Executes and removes `attempts`, in order.
+    /// Executes `attempts` in order. The caller drops those that remain in the vector.
     pub(crate) fn handle_requests(
         &mut self,
         now: Timestamp,
@@ -124,15 +124,15 @@ impl Replica {
     }
 
     fn dispatch_requests(&mut self, attempts: &mut Vec<Attempt>, results: &mut SnapshotResults) {
+        let mut executed_count = 0;
         if self.is_serving()
             && !attempts.is_empty()
             && let Some(leader) = &mut self.leader
         {
-            let executed_count = leader.execute_requests(&mut self.context, attempts, results);
-            attempts.drain(..executed_count);
+            executed_count = leader.execute_requests(&mut self.context, attempts, results);
             self.resume_deferred_inputs();
         }
-        for attempt in attempts.drain(..) {
+        for attempt in attempts.drain(executed_count..) {
             self.dispatch_input(Input::Request(attempt));
             self.resume_deferred_inputs();
         }
@@ -474,6 +474,7 @@ impl Replica {
             for input in self.deferred.take_inputs() {
                 if attempts.len() == MAX_BATCH_REQUESTS || !matches!(input, Input::Request(_)) {
                     self.dispatch_requests(&mut attempts, &mut results);
+                    attempts.clear();
                 }
                 if let Input::Request(attempt) = input {
                     attempts.push(attempt);

@@ -3,13 +3,15 @@
 use std::collections::VecDeque;
 
 use flushline_protocol::codec::{self, DecodeError};
-use flushline_protocol::{ClientMessage, ConnectionId, InputDelay, RequestBatch};
+use flushline_protocol::{ClientMessage, ConnectionId, InputDelay, PeerMessage, RequestBatch};
 use flushline_transport::{CloseReason, Endpoint};
 
 pub(crate) enum ClientInput {
     Requests(ConnectionId, RequestBatch, InputDelay),
     /// Any message other than a request.
     Message(ConnectionId, Box<ClientMessage>, InputDelay),
+    /// From a connection to another shard that an I/O thread reads.
+    Peer(ConnectionId, Box<PeerMessage>, InputDelay),
     Closed(ConnectionId, CloseReason),
 }
 
@@ -69,10 +71,32 @@ impl InputQueue {
         Ok(())
     }
 
+    pub fn push_peer_frame(
+        &mut self,
+        connection: ConnectionId,
+        payload: &[u8],
+    ) -> Result<(), DecodeError> {
+        let message = codec::decode(payload)?;
+        self.inputs.push_back(ClientInput::Peer(connection, message, InputDelay::default()));
+        self.frame_count += 1;
+        Ok(())
+    }
+
+    /// Saves the core thread that work.
+    pub fn decode_requests(&mut self) {
+        for input in &mut self.inputs {
+            if let ClientInput::Requests(_, requests, _) = input {
+                requests.decode_ahead();
+            }
+        }
+    }
+
     /// Adds what only `endpoint` knows about the last frame, which it has just returned.
     pub fn annotate_last_frame(&mut self, endpoint: &Endpoint) {
         match self.inputs.back_mut() {
-            Some(ClientInput::Requests(_, _, delay)) => *delay = endpoint.get_frame_delay(),
+            Some(ClientInput::Requests(_, _, delay) | ClientInput::Peer(_, _, delay)) => {
+                *delay = endpoint.get_frame_delay()
+            }
             Some(ClientInput::Message(connection, message, delay)) => {
                 *delay = endpoint.get_frame_delay();
                 if let ClientMessage::ReportLink(link) = &mut **message {

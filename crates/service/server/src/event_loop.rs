@@ -316,15 +316,13 @@ impl Server {
     }
 
     fn send_admin_reply(&mut self, connection: ConnectionId, mut reply: AdminReply) {
-        let connection_count = self.network.count_connections();
-        let endpoint = &mut self.network.endpoint;
         if let AdminReply::Counters(counters) = &mut reply {
             counters.loop_iteration_count = self.iteration_count;
             counters.max_loop_iteration = self.max_iteration_time;
-            counters.open_connection_count = connection_count as u64;
-            counters.peer_connection_count = endpoint.count_server_connections() as u64;
+            counters.open_connection_count = self.network.count_connections() as u64;
+            counters.peer_connection_count = self.network.count_server_connections() as u64;
         }
-        endpoint.send(connection, &reply);
+        self.network.endpoint.send(connection, &reply);
     }
 
     fn record_event(&mut self, time: Timestamp, event: ServerEvent) {

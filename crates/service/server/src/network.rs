@@ -14,18 +14,21 @@ use flushline_relay::RelayConfig;
 use flushline_replica::{Input, ReplyBuffer, ServerInput};
 use flushline_transport::{
     ClientBudget, CloseReason, ClusterDirectory, Connector, DatagramEvent, DatagramListener,
-    Endpoint, Event, Identity, Topology, get_channel_parent, read_clock,
+    Endpoint, Event, Identity, Topology, get_channel_parent, read_clock, read_run_queue_time,
 };
 use rustc_hash::FxHashMap;
 
 use crate::ServerError;
 use crate::client_input::{ClientInput, InputQueue, reject_message};
 use crate::datagram_reader::DatagramReader;
-use crate::io_threads::{ClientOutput, IoThreads};
+use crate::io_threads::{ClientOutput, IoThreads, OffloadPolicy};
 
 /// After a connection to a peer fails, messages to it are dropped for this long. A peer that
 /// restarts connects by itself, and that connection is used at once.
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
+const MAX_CLIENT_THREAD_COUNT: usize = 3;
+/// On a smaller machine, the other threads take all cores.
+const MIN_PEER_THREAD_CORE_COUNT: usize = 6;
 /// Further messages that a fault delays are lost instead.
 const MAX_DELAYED_MESSAGES: usize = 1 << 16;
 
@@ -51,7 +54,16 @@ pub(crate) struct Network {
     pub endpoint: Endpoint,
     /// Whether sparse requests may wait for a batch.
     pub allows_batching: bool,
+    policy: OffloadPolicy,
+    /// Overrides `policy`.
+    forces_threads: bool,
     io_threads: IoThreads,
+    /// For the other shards, whose messages must not queue behind those of clients.
+    peer_thread: IoThreads,
+    /// The sender of each connection that was offered to `peer_thread`.
+    offered_peers: FxHashMap<ConnectionId, ReplicaId>,
+    /// What `peer_thread` may still deliver in this iteration.
+    peer_budget: ClientBudget,
     datagrams: DatagramListener,
     datagram_reader: DatagramReader,
     /// What this thread has read from clients in this iteration.
@@ -94,11 +106,17 @@ impl Network {
         if is_grouped {
             endpoint.enable_pacing(topology.open_shard_count());
         }
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
             datagrams: DatagramListener::open(&endpoint, address)?,
             endpoint,
             allows_batching: true,
-            io_threads: IoThreads::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            policy: OffloadPolicy::default(),
+            forces_threads: false,
+            io_threads: IoThreads::new((core_count / 2).min(MAX_CLIENT_THREAD_COUNT)),
+            peer_thread: IoThreads::new(usize::from(core_count >= MIN_PEER_THREAD_CORE_COUNT)),
+            offered_peers: FxHashMap::default(),
+            peer_budget: ClientBudget::default(),
             datagram_reader: DatagramReader::default(),
             endpoint_inputs: InputQueue::default(),
             filtered_inputs: VecDeque::new(),
@@ -140,18 +158,19 @@ impl Network {
                 && let Some(PeerLink::Open(connection)) = self.peer_links.remove(&peer)
             {
                 self.outgoing_peers.remove(&connection);
-                self.endpoint.close(connection);
+                self.offered_peers.remove(&connection);
+                self.peer_thread.close_connection(&mut self.endpoint, connection);
             }
         }
     }
 
     pub fn force_io_threads(&mut self) {
-        self.io_threads = IoThreads::new(usize::MAX);
-        self.io_threads.is_forced = true;
+        self.io_threads = IoThreads::new(MAX_CLIENT_THREAD_COUNT);
+        (self.peer_thread, self.forces_threads) = (IoThreads::new(1), true);
     }
 
     pub fn needs_readers(&self) -> bool {
-        self.io_threads.needs_readers()
+        self.forces_threads || self.policy.needs_readers()
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
@@ -159,32 +178,51 @@ impl Network {
     }
 
     pub fn count_connections(&self) -> usize {
-        self.endpoint.connection_count() + self.io_threads.connection_count()
+        self.endpoint.connection_count()
+            + self.io_threads.connection_count()
+            + self.peer_thread.connection_count()
+    }
+
+    pub fn count_server_connections(&self) -> usize {
+        self.endpoint.count_server_connections() + self.peer_thread.connection_count()
     }
 
     /// Sends the messages of the iteration that began at `start_time`, and returns when it ended.
     pub fn finish_iteration(&mut self, start_time: Timestamp) -> io::Result<Timestamp> {
+        self.peer_thread.flush(&mut self.endpoint);
         self.io_threads.flush(&mut self.endpoint);
         self.endpoint.flush();
         self.io_threads.send_datagrams(&mut self.datagrams);
         let now = read_clock();
-        self.io_threads.adapt_to_load(&mut self.endpoint, now, now - start_time)?;
+        let (busy_time, is_sparse) = (now - start_time, self.endpoint.is_sparse());
+        let needs_threads =
+            self.policy.record_iteration(now, busy_time, is_sparse, read_run_queue_time)
+                || self.forces_threads;
+        self.io_threads.set_running(&mut self.endpoint, needs_threads)?;
+        self.peer_thread.set_running(&mut self.endpoint, needs_threads)?;
         Ok(now)
     }
 
     /// Returns once every thread has passed all queued messages to their sockets.
     pub fn flush_all(&mut self) {
+        self.peer_thread.flush(&mut self.endpoint);
         self.io_threads.flush(&mut self.endpoint);
         self.endpoint.flush_all();
         self.io_threads.send_datagrams(&mut self.datagrams);
         self.io_threads.wait_for_writes();
+        self.peer_thread.wait_for_writes();
     }
 
     /// Blocks until the next iteration is due, for at most `timeout`.
     pub fn wait_for_input(&mut self, timeout: Duration) -> io::Result<()> {
         self.endpoint
             .set_external_input(self.io_threads.has_input() || self.datagram_reader.has_input());
-        self.endpoint.wait(Some(timeout))?;
+        self.endpoint.wait(Some(if self.peer_thread.has_input() {
+            Duration::ZERO
+        } else {
+            timeout
+        }))?;
+        self.peer_budget = ClientBudget::new(true);
         self.thread_budget = self.endpoint.get_client_budget();
         self.thread_budget.extend_for_backlog(self.io_threads.count_queued_inputs());
         self.datagram_reader.is_readable |= self.endpoint.list_ready_sockets().next().is_some();
@@ -243,6 +281,13 @@ impl Network {
                 }
                 Event::Frame { connection, identity, payload } => {
                     let identity = resolve_identity(connection, identity);
+                    if let Identity::Peer(peer) = identity
+                        && peer.shard != self.replica.shard
+                        && !self.is_grouped
+                        && self.peer_thread.offer_connection(connection)
+                    {
+                        self.offered_peers.insert(connection, peer);
+                    }
                     let result = decode_input(connection, identity, payload);
                     self.handle_decoded(connection, result)
                 }
@@ -315,7 +360,8 @@ impl Network {
     fn poll_queued_input(&mut self) -> Option<ClientInput> {
         let input = self.endpoint_inputs.pop_input();
         let input = input.or_else(|| self.io_threads.poll_input(&mut self.thread_budget));
-        input.or_else(|| self.datagram_reader.poll_input())
+        let input = input.or_else(|| self.datagram_reader.poll_input());
+        input.or_else(|| self.peer_thread.poll_input(&mut self.peer_budget))
     }
 
     fn apply_delivery(
@@ -372,7 +418,12 @@ impl Network {
             }
             Transfer::ToPeer(peer, message) => {
                 let connection = self.connect_peer(peer)?;
-                self.endpoint.send(connection, &message);
+                if self.peer_thread.has_connection(connection) {
+                    let output = ClientOutput::Peer(message.into());
+                    self.peer_thread.send_output(&mut self.endpoint, connection, output);
+                } else {
+                    self.endpoint.send(connection, &message);
+                }
             }
         }
         None
@@ -441,7 +492,15 @@ impl Network {
             ClientInput::Message(id, message, delay) => {
                 self.handle_client_message(id, *message, delay)
             }
-            ClientInput::Closed(id, reason) => self.handle_closed(id, Identity::Client, &reason),
+            ClientInput::Peer(id, message, delay) => self.submit_transfer(Transfer::FromPeer(
+                *self.offered_peers.get(&id)?,
+                *message,
+                delay,
+            )),
+            ClientInput::Closed(id, reason) => {
+                let identity = self.offered_peers.get(&id).copied().map(Identity::Peer);
+                self.handle_closed(id, identity.unwrap_or(Identity::Client), &reason)
+            }
         }
     }
 
@@ -451,7 +510,7 @@ impl Network {
         requests: RequestBatch,
         delay: InputDelay,
     ) -> Option<ServerInput> {
-        self.io_threads.count_requests(requests.request_count());
+        self.policy.count_requests(requests.request_count());
         if self.allows_batching {
             requests.iter_clients().for_each(|client| self.endpoint.record_session_input(client));
         }
@@ -517,6 +576,7 @@ impl Network {
             return Some(ServerInput::Local(Input::ConnectionClosed(connection)));
         };
         self.outgoing_peers.remove(&connection);
+        self.offered_peers.remove(&connection);
         let link = self.peer_links.get_mut(&peer)?;
         if *link != PeerLink::Open(connection) {
             return None;

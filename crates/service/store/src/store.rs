@@ -69,6 +69,9 @@ pub struct Store {
     compactor: Compactor,
     /// Whether the caller runs a step, which may belong to a job that was dropped since.
     is_merge_running: bool,
+    has_merge_thread: bool,
+    /// Whether the caller has run the prepared step.
+    has_merge_completed: bool,
     committer: Committer,
     watermark: Watermark,
     fullness: Fullness,
@@ -106,6 +109,8 @@ impl Store {
             tree: Tree::default(),
             compactor: Compactor::default(),
             is_merge_running: false,
+            has_merge_thread: false,
+            has_merge_completed: false,
             committer: Committer::default(),
             watermark: Watermark::default(),
             fullness: Fullness::default(),
@@ -270,12 +275,16 @@ impl Store {
         }
         self.abort_competing_install();
         self.advance_archive();
-        if !self.is_merge_running {
+        // A step takes milliseconds, so it waits for the caller that has run the earlier ones.
+        let has_step = self.residency.get_prepared_step().is_some()
+            || self.compactor.get_prepared_step().is_some();
+        let awaits_caller = has_step && self.has_merge_thread && !self.has_merge_completed;
+        if !self.is_merge_running && !awaits_caller {
             self.tree.has_new_tables |=
                 self.residency.finish_step(&mut self.tree.runs, &mut self.volume);
         }
         let is_yielding = self.install.is_some() && !self.is_log_awaiting_checkpoint();
-        if self.can_run_merge_step() {
+        if self.can_run_merge_step() && !awaits_caller {
             let Self { config, tree, volume, compactor, committer, .. } = self;
             match compactor.finish_step(config, tree, volume) {
                 Ok(None) => {}
@@ -298,7 +307,9 @@ impl Store {
             compactor.schedule_job(config, tree, volume, is_low_on_space);
             compactor.is_idle = !compactor.has_job() && !tree.is_pinned();
         }
-        // The caller runs one step at a time, and `advance` would run a second one itself.
+        self.has_merge_completed &=
+            residency.get_prepared_step().is_some() || compactor.get_prepared_step().is_some();
+        // The caller runs one step at a time.
         if residency.get_prepared_step().is_none() {
             compactor.prepare_step(tree, volume);
         }
@@ -349,7 +360,7 @@ impl Store {
     }
 
     /// Returns the step that the next `advance` would run. The caller runs it instead, on any thread,
-    /// and then calls [`Self::handle_merge_completion`].
+    /// and then calls [`Self::handle_merge_completion`]. It must then take all later steps too.
     pub fn take_merge_step(&mut self) -> Option<MergeStep> {
         let step = match self.residency.get_prepared_step() {
             Some(step) => self.can_run_load_step().then(|| MergeStep::from_load(step.clone()))?,
@@ -358,12 +369,13 @@ impl Store {
             }
         };
         self.is_merge_running = self.is_open() && !self.volume.io.has_failed();
+        self.has_merge_thread = true;
         self.is_merge_running.then_some(step)
     }
 
     /// Allowed at any time. If the step has not run, a later `advance` runs it, with the same result.
     pub fn handle_merge_completion(&mut self) {
-        self.is_merge_running = false;
+        (self.is_merge_running, self.has_merge_completed) = (false, true);
     }
 
     pub fn poll_output(&mut self) -> Option<StoreOutput> {

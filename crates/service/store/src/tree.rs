@@ -146,11 +146,8 @@ impl Tree {
         lookups.prefetch_contents();
         (self.lookups, self.lookup_rotation_count) = (lookups, self.count_rotations());
         self.request_missing_blocks(volume);
-        let (slots, records) =
-            (&self.lookups.slots, self.memtable.get_records(Visibility::Executed));
-        slots.iter().for_each(|slot| self.memtable.prefetch_slot(slot.hash));
-        for chunk in slots.chunks(MAX_PREFETCHED_VERSIONS) {
-            records.prefetch_versions(chunk.iter().map(|slot| slot.hash));
+        for chunk in self.lookups.slots.chunks(MAX_PREFETCHED_VERSIONS) {
+            self.memtable.prefetch_writes(chunk.iter().map(|slot| slot.hash));
         }
     }
 

@@ -97,6 +97,10 @@ impl BatchInterval {
         }
     }
 
+    pub(crate) fn shorten_interval(&mut self, max_interval: Duration) {
+        self.interval = self.interval.min(max_interval);
+    }
+
     fn get_target_fraction(&self) -> f64 {
         let [min, max] = TARGET_RUN_QUEUE_FRACTIONS;
         min + (max - min) * self.interval.div_duration_f64(LONG_INTERVAL).min(1.0)

@@ -1,7 +1,9 @@
 //! Runs new requests and woken tasks in batches, whose records are looked up together.
 
 use flushline_faults::{Limit, LimitName};
-use flushline_protocol::{Refusal, ReplyMode, Request, RequestId};
+use flushline_namespace::key::Key;
+use flushline_protocol::cpu_cache::prefetch_value;
+use flushline_protocol::{Name, Operation, Refusal, ReplyMode, Request, RequestId};
 use flushline_store::BatchLookup;
 use smallvec::SmallVec;
 
@@ -23,8 +25,15 @@ const MAX_READ_SLOT_BATCHES: Limit<usize> = Limit::new(LimitName::TasksPerAdvanc
 
 type TaskBatch = SmallVec<[TaskId; MAX_BATCH_REQUESTS]>;
 
-/// A request of a batch, with its index and whether the keys of its operation are needed.
-type PlannedRequest<'a> = (usize, &'a Request, bool);
+struct PlannedRequest<'a> {
+    /// In its batch.
+    index: usize,
+    request: &'a Request,
+    /// Whether the store lacks the keys of its operation.
+    needs_keys: bool,
+    /// Whether a reader has executed it.
+    has_result: bool,
+}
 
 fn look_up_records<'a>(
     context: &mut ReplicaContext,
@@ -33,12 +42,17 @@ fn look_up_records<'a>(
 ) {
     let (shard, is_serving) = (context.config.shard, context.node.is_serving());
     let mut planner = plan.extend_batch(context.node.store_mut(), shard);
-    let requests = SmallVec::<[_; MAX_BATCH_REQUESTS]>::from_iter(requests.filter(|_| is_serving));
-    let cached_sessions = SmallVec::<[_; MAX_BATCH_REQUESTS]>::from_iter(
-        requests.iter().map(|(_, request, _)| sessions.find_cached(request.id.client)),
-    );
-    cached_sessions.iter().flatten().for_each(|session| session.prefetch_replies());
-    for (&(index, request, needs_keys), session) in requests.iter().zip(&cached_sessions) {
+    let requests = requests.filter(|_| is_serving).map(|planned| {
+        let session =
+            sessions.find_cached(planned.request.id.client).inspect(|it| prefetch_value(*it));
+        (planned, session)
+    });
+    let requests = SmallVec::<[_; MAX_BATCH_REQUESTS]>::from_iter(requests);
+    for (planned, session) in requests.iter().filter(|(planned, _)| !planned.has_result) {
+        session.inspect(|session| session.prefetch_replies());
+        prefetch_names(&planned.request.call.operation);
+    }
+    for &(PlannedRequest { index, request, needs_keys, .. }, session) in &requests {
         if session.is_none() && !sessions.is_cached(request.id.client) {
             planner.add_session(index, request.id.client);
         }
@@ -47,6 +61,25 @@ fn look_up_records<'a>(
         }
     }
     planner.search_keys();
+    let mutations = requests.iter().filter(|(it, _)| it.request.call.operation.is_mutation());
+    let reply_keys = mutations.filter_map(|(PlannedRequest { request, .. }, session)| {
+        Some(Key::for_reply_slot(request.id.client, (*session)?.predict_slot()))
+    });
+    context.node.store().prefetch_writes(reply_keys);
+}
+
+/// Covers the frequent operations.
+#[inline]
+fn prefetch_names(operation: &Operation) {
+    match operation {
+        Operation::Create { name, .. }
+        | Operation::Mkdir { name, .. }
+        | Operation::Unlink { name, .. } => name.prefetch(),
+        Operation::Rename { name, new_name, .. } => {
+            [name, new_name].into_iter().for_each(Name::prefetch)
+        }
+        _ => {}
+    }
 }
 
 impl Leader {
@@ -74,9 +107,10 @@ impl Leader {
         let parked_requests = &self.scheduler.parked_requests;
         let requests = (attempts.iter().enumerate())
             .map(|(index, attempt)| {
-                (index, &attempt.request, !has_lookups && !results.has_read(index))
+                let (request, has_result) = (&attempt.request, results.has_read(index));
+                PlannedRequest { index, request, needs_keys: !has_lookups, has_result }
             })
-            .filter(|(_, request, _)| !parked_requests.contains_key(&request.id));
+            .filter(|it| has_lookups || !parked_requests.contains_key(&it.request.id));
         let caches = (&mut self.lookup_plan, &self.state.sessions);
         look_up_records(context, caches, requests);
 
@@ -196,7 +230,16 @@ impl Leader {
         // Most transactions are woken by their reply record.
         let requests = ids.iter().enumerate().filter_map(|(index, id)| {
             match self.scheduler.get_parked(*id)? {
-                Task::Request(task) => Some((index, &task.request, task.prediction.is_none())),
+                Task::Request(task) => {
+                    let needs_keys =
+                        task.prediction.as_ref().is_none_or(|it| !it.facts().is_empty());
+                    Some(PlannedRequest {
+                        index,
+                        request: &task.request,
+                        needs_keys,
+                        has_result: false,
+                    })
+                }
                 _ => None,
             }
         });

@@ -1,8 +1,7 @@
 //! Takes the requests of clients through the admission queue into the batch that executes next.
 
 use flushline_protocol::{
-    ClientMessage, ConnectionId, CreditGrant, InputDelay, Refusal, Request, RequestBatch,
-    Timestamp, codec,
+    ClientMessage, ConnectionId, CreditGrant, InputDelay, Refusal, RequestBatch, Timestamp, codec,
 };
 
 use super::admission::{ReceivedBatch, Turn, estimate_request_cost};
@@ -82,10 +81,10 @@ impl ServerCore {
         };
         while turn.has_request() && self.has_iteration_budget() {
             let ReceivedBatch { requests, offset, .. } = &mut turn.batch;
-            let Some(encoded) = requests.read_encoded(offset) else { return *offset = usize::MAX };
-            match codec::decode::<Request>(encoded) {
-                Ok(request) => {
-                    turn.cost += estimate_request_cost(&request.call.operation, encoded.len());
+            let Some(result) = requests.take_request(offset) else { return *offset = usize::MAX };
+            match result {
+                Ok((request, size_bytes)) => {
+                    turn.cost += estimate_request_cost(&request.call.operation, size_bytes);
                     turn.request_count += 1;
                     self.batch.push(Attempt { connection, arrival_time, grant, request });
                     self.admit_last_request(now);

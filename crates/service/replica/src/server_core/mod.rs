@@ -173,7 +173,7 @@ impl ServerCore {
             }
             ServerInput::OffloadReads { batch_size } => {
                 self.execute_batch(now);
-                self.reads.batch_size = batch_size;
+                self.reads.set_batch_size(batch_size);
             }
             ServerInput::SetDirectLinkLimit(limit) => self.relay.set_direct_link_limit(limit),
             ServerInput::SetBatching(is_batching) => {
@@ -349,6 +349,7 @@ impl ServerCore {
         self.reads.execute_all_batches(&mut self.replica, now);
         if !self.batch.is_empty() {
             self.replica.handle_requests(now, &mut self.batch, &mut SnapshotResults::default());
+            self.batch.clear();
         }
     }
 

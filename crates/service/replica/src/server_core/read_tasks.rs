@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU8;
 use std::sync::{Arc, Mutex};
 
+use flushline_protocol::cpu_cache::prefetch_for_write;
 use flushline_protocol::{OperationKind, Timestamp};
 
 use crate::leader::{Snapshot, SnapshotResults};
@@ -32,12 +33,16 @@ struct Batch {
     /// Present until the task has run. The store must not be shared any longer than that.
     snapshot: Option<Arc<Snapshot>>,
     results: SnapshotResults,
+    /// An executed task. Other threads have allocated most of its memory, which makes that slow to free.
+    garbage: Option<ReadTask>,
 }
 
 impl ReadTask {
     /// Returns false, and does nothing, if another thread has begun the task.
     pub fn run(&self) -> bool {
-        self.0.try_lock().is_ok_and(|mut batch| batch.execute_reads())
+        // The garbage is dropped after the lock is released.
+        let result = self.0.try_lock().map(|mut it| (it.execute_reads(), it.garbage.take()));
+        result.is_ok_and(|(has_run, _)| has_run)
     }
 
     /// The readers take the tasks from the front. Running one of `last_tasks` is better than a long wait.
@@ -57,6 +62,7 @@ impl ReadTask {
         };
         let batch = &mut *guard;
         batch.execute_reads();
+        batch.garbage = None;
         replica.handle_requests(now, &mut batch.attempts, &mut batch.results);
     }
 }
@@ -89,6 +95,8 @@ pub(super) struct ReadQueue {
     listing_tasks: VecDeque<ReadTask>,
     /// Those that have no task yet.
     listings: Vec<Attempt>,
+    /// Later tasks take them as their garbage.
+    executed_tasks: Vec<ReadTask>,
     /// That of the last task.
     snapshot: Option<Arc<Snapshot>>,
 }
@@ -104,7 +112,12 @@ impl ReadQueue {
             |it: &mut Attempt| it.request.call.operation.kind() == OperationKind::Readdir;
         self.listings.extend(attempts.extract_if(.., is_listing));
         if !attempts.is_empty() {
-            let attempts = std::mem::replace(attempts, Vec::with_capacity(batch_size.get().into()));
+            let next_attempts = Vec::<Attempt>::with_capacity(batch_size.get().into());
+            prefetch_for_write(
+                next_attempts.as_ptr(),
+                next_attempts.capacity() * size_of::<Attempt>(),
+            );
+            let attempts = std::mem::replace(attempts, next_attempts);
             self.request_count += attempts.len();
             let (request_count, task) = (attempts.len(), self.start_task(attempts));
             self.tasks.push_back((task, request_count));
@@ -122,15 +135,22 @@ impl ReadQueue {
                 self.snapshot = Some(Arc::new(snapshot));
             }
             let attempts = Vec::from_iter(self.listings.drain(..task_size));
-            self.listing_tasks.push_back(self.start_task(attempts));
+            let task = self.start_task(attempts);
+            self.listing_tasks.push_back(task);
         }
     }
 
-    fn start_task(&self, attempts: Vec<Attempt>) -> ReadTask {
+    fn start_task(&mut self, attempts: Vec<Attempt>) -> ReadTask {
         let (snapshot, results) = (self.snapshot.clone(), SnapshotResults::default());
-        let task = ReadTask(Arc::new(Mutex::new(Batch { attempts, snapshot, results })));
+        let garbage = self.executed_tasks.pop();
+        let task = ReadTask(Arc::new(Mutex::new(Batch { attempts, snapshot, results, garbage })));
         self.sink.iter().for_each(|sink| sink(task.clone()));
         task
+    }
+
+    /// Requires that all batches have executed.
+    pub fn set_batch_size(&mut self, batch_size: Option<NonZeroU8>) {
+        (self.batch_size, self.executed_tasks) = (batch_size, Vec::new());
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -146,6 +166,7 @@ impl ReadQueue {
         self.execute_batches(replica, now, 0);
         while let Some(task) = self.listing_tasks.pop_front() {
             task.execute_requests(replica, now, self.listing_tasks.iter().rev());
+            self.executed_tasks.push(task);
         }
         self.snapshot = None;
     }
@@ -161,6 +182,7 @@ impl ReadQueue {
         {
             self.request_count -= request_count;
             task.execute_requests(replica, now, self.tasks.iter().rev().map(|(task, _)| task));
+            self.executed_tasks.push(task);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Takes the clients' sockets off the core thread while that is the bottleneck.
+//! Takes the sockets of clients, or those of other shards, off the core thread while that is the bottleneck.
 //!
 //! The threads are parked unless [`OffloadPolicy`] wants them. A connection moves to one after its
 //! next request, and all move back when the threads stop. Its messages keep their order in both
@@ -16,18 +16,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Duration;
 
-use flushline_protocol::{ConnectionId, Timestamp};
-use flushline_transport::{
-    ClientBudget, DatagramListener, Endpoint, Waker, read_clock, read_run_queue_time,
-};
+use flushline_protocol::ConnectionId;
+use flushline_transport::{ClientBudget, DatagramListener, Endpoint, Waker, read_clock};
 use rustc_hash::FxHashMap;
 
-use self::policy::OffloadPolicy;
+pub(crate) use self::policy::OffloadPolicy;
 pub(crate) use self::worker::ClientOutput;
 use self::worker::{Command, InputBatch, Worker, WorkerThread};
 use crate::client_input::{ClientInput, InputQueue};
 
-const MAX_THREAD_COUNT: usize = 3;
 /// The core thread blocks while one thread has this many commands to run.
 const MAX_QUEUED_COMMANDS: usize = 1024;
 
@@ -46,9 +43,6 @@ impl IoThread {
 }
 
 pub(crate) struct IoThreads {
-    policy: OffloadPolicy,
-    /// Overrides `policy`.
-    pub is_forced: bool,
     /// They exist from the start, so that no load changes the server's thread count.
     parked_threads: Vec<WorkerThread>,
     threads: Vec<IoThread>,
@@ -66,15 +60,13 @@ pub(crate) struct IoThreads {
 }
 
 impl IoThreads {
-    pub fn new(core_count: usize) -> Self {
+    pub fn new(thread_count: usize) -> Self {
         let (batch_sender, batches) = mpsc::channel();
-        let threads = (0..(core_count / 2).min(MAX_THREAD_COUNT)).map_while(|_| {
+        let threads = (0..thread_count).map_while(|_| {
             let result = WorkerThread::spawn();
             result.inspect_err(|error| tracing::warn!(%error, "cannot start an I/O thread")).ok()
         });
         Self {
-            policy: OffloadPolicy::default(),
-            is_forced: false,
             parked_threads: threads.collect(),
             threads: Vec::new(),
             thread_indexes: FxHashMap::default(),
@@ -86,10 +78,6 @@ impl IoThreads {
             inputs: InputQueue::default(),
             queue_delay: Duration::ZERO,
         }
-    }
-
-    pub fn needs_readers(&self) -> bool {
-        self.is_forced || self.policy.needs_readers()
     }
 
     /// The inputs that the core thread has yet to take.
@@ -105,27 +93,18 @@ impl IoThreads {
         self.thread_indexes.len()
     }
 
-    pub fn count_requests(&mut self, request_count: usize) {
-        self.policy.count_requests(request_count);
-    }
-
-    /// Moves a client's connection off the core thread's endpoint, if the threads run.
-    pub fn offer_connection(&mut self, connection: ConnectionId) {
+    /// Moves a connection off the core thread's endpoint, if the threads run.
+    /// Returns whether they do.
+    pub fn offer_connection(&mut self, connection: ConnectionId) -> bool {
         if !self.threads.is_empty() && self.migrating_connections.last() != Some(&connection) {
             self.migrating_connections.push(connection);
         }
+        !self.threads.is_empty()
     }
 
-    /// Starts or stops the threads after an iteration of the core thread that took `busy_time`.
-    pub fn adapt_to_load(
-        &mut self,
-        endpoint: &mut Endpoint,
-        now: Timestamp,
-        busy_time: Duration,
-    ) -> io::Result<()> {
-        let needs_threads =
-            self.policy.record_iteration(now, busy_time, endpoint.is_sparse(), read_run_queue_time);
-        if !needs_threads && !self.is_forced {
+    /// Starts or stops the threads.
+    pub fn set_running(&mut self, endpoint: &mut Endpoint, is_running: bool) -> io::Result<()> {
+        if !is_running {
             return self.stop_threads(endpoint);
         }
         if let Err(error) = self.start_threads(endpoint) {
@@ -153,9 +132,9 @@ impl IoThreads {
         let mut input = self.inputs.pop_input()?;
         budget.count_frames(input.count_frames());
         match &mut input {
-            ClientInput::Requests(_, _, delay) | ClientInput::Message(_, _, delay) => {
-                delay.duration += self.queue_delay
-            }
+            ClientInput::Requests(_, _, delay)
+            | ClientInput::Message(_, _, delay)
+            | ClientInput::Peer(_, _, delay) => delay.duration += self.queue_delay,
             ClientInput::Closed(connection, _) => _ = self.thread_indexes.remove(connection),
         }
         Some(input)
@@ -172,6 +151,12 @@ impl IoThreads {
             Some(thread) => thread.unsent_messages.push((connection, output)),
             None => output.send(endpoint, connection),
         }
+    }
+
+    /// Like [`Endpoint::close`], wherever `connection` is. Inputs that a thread has read may still follow.
+    pub fn close_connection(&mut self, endpoint: &mut Endpoint, connection: ConnectionId) {
+        self.send_output(endpoint, connection, ClientOutput::Close);
+        self.thread_indexes.remove(&connection);
     }
 
     /// Passes the queued messages and the offered connections to the threads.

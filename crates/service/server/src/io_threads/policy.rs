@@ -9,6 +9,9 @@ use std::time::Duration;
 use flushline_protocol::Timestamp;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// While the threads are parked, a sample also ends after this many requests. A new leader of a busy shard would
+/// otherwise fall far behind before they start.
+const SAMPLE_REQUEST_COUNT: u64 = 2048;
 /// The threads start when the core thread works for more than this fraction of a sample.
 const START_BUSY_FRACTION: f64 = 0.6;
 /// Far lower, because the threads take most of the work with them.
@@ -38,7 +41,7 @@ struct Sample {
 }
 
 #[derive(Default)]
-pub(super) struct OffloadPolicy {
+pub(crate) struct OffloadPolicy {
     sample: Sample,
     /// The consecutive samples that spoke for the threads.
     busy_sample_count: u32,
@@ -67,7 +70,8 @@ impl OffloadPolicy {
     ) -> bool {
         self.sample.busy_time += busy_time;
         self.sample.iteration_count += 1;
-        if now - self.sample.start >= SAMPLE_INTERVAL {
+        let is_full = self.stop_time.is_none() && self.sample.request_count >= SAMPLE_REQUEST_COUNT;
+        if is_full || now - self.sample.start >= SAMPLE_INTERVAL {
             let is_busy = self.finish_sample(now, is_sparse, read_run_queue_time);
             self.busy_sample_count =
                 if is_busy { self.busy_sample_count.saturating_add(1) } else { 0 };

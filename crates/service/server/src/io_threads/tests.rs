@@ -1,4 +1,6 @@
-use flushline_protocol::{ClientId, ClientMessage, LeaderHint, ServerMessage, Term, codec};
+use flushline_protocol::{
+    ClientId, ClientMessage, LeaderHint, ServerMessage, Term, Timestamp, codec,
+};
 use flushline_transport::{Event, Identity, Secrets, TlsIdentity};
 
 use super::*;
@@ -29,7 +31,7 @@ impl Fixture {
         let connections = (0..CONNECTION_COUNT).map(|_| (client.connect(address, &connector), 0));
         Self {
             reply_counts: connections.collect(),
-            threads: IoThreads::new(4),
+            threads: IoThreads::new(2),
             server,
             client,
             request_count: 0,
@@ -62,7 +64,9 @@ impl Fixture {
         while let Some(input) = self.threads.poll_input(&mut budget) {
             match input {
                 ClientInput::Message(id, message, _) => self.answer_request(id, &message),
-                ClientInput::Requests(..) => panic!("the clients send no request"),
+                ClientInput::Requests(..) | ClientInput::Peer(..) => {
+                    panic!("the clients send no request")
+                }
                 ClientInput::Closed(..) => self.close_count += 1,
             }
         }

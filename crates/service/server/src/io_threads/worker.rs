@@ -1,4 +1,4 @@
-//! One I/O thread: it reads and decrypts the requests of its connections, and encrypts and writes
+//! One I/O thread: it reads, decrypts and decodes the requests of its connections, and encrypts and writes
 //! their replies. It never blocks on the core thread.
 
 use std::io;
@@ -7,9 +7,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, SyncSender, TryRecvError, channel};
 use std::time::Duration;
 
-use flushline_protocol::{ConnectionId, ServerMessage, Timestamp};
+use flushline_protocol::{ConnectionId, PeerMessage, ServerMessage, Timestamp};
 use flushline_replica::ReplyBuffer;
-use flushline_transport::{DatagramBatch, DetachedConnection, Endpoint, Event, Waker, read_clock};
+use flushline_transport::{
+    DatagramBatch, DetachedConnection, Endpoint, Event, Identity, Waker, read_clock,
+};
 
 use crate::client_input::{InputQueue, reject_message};
 
@@ -29,6 +31,9 @@ pub(super) enum Command {
 pub(crate) enum ClientOutput {
     Replies(ReplyBuffer),
     Message(Box<ServerMessage>),
+    Peer(Box<PeerMessage>),
+    /// Closes the connection without a [`ClientInput::Closed`](crate::client_input::ClientInput).
+    Close,
     /// Closes the connection of an invalid request, and tells the reason.
     Rejection(String),
 }
@@ -38,6 +43,8 @@ impl ClientOutput {
         match self {
             Self::Replies(replies) => endpoint.send_payloads(connection, replies.iter_payloads()),
             Self::Message(message) => endpoint.send(connection, &message),
+            Self::Peer(message) => endpoint.send(connection, &message),
+            Self::Close => endpoint.close(connection),
             Self::Rejection(reason) => reject_message(endpoint, connection, reason),
         }
     }
@@ -106,8 +113,12 @@ impl Worker {
         let mut inputs = InputQueue::default();
         while let Some(event) = self.endpoint.next_event() {
             match event {
-                Event::Frame { connection, payload, .. } => {
-                    match inputs.push_frame(connection, payload) {
+                Event::Frame { connection, identity, payload } => {
+                    let result = match identity {
+                        Some(Identity::Client) => inputs.push_frame(connection, payload),
+                        _ => inputs.push_peer_frame(connection, payload),
+                    };
+                    match result {
                         Ok(()) => inputs.annotate_last_frame(&self.endpoint),
                         Err(error) => reject_message(&mut self.endpoint, connection, error),
                     }
@@ -119,6 +130,7 @@ impl Worker {
         if inputs.is_empty() {
             return;
         }
+        inputs.decode_requests();
         // The core thread does not block while the count is positive.
         let needs_wakeup = self.queued_count.fetch_add(inputs.frame_count(), Ordering::AcqRel) == 0;
         if self.batches.send(InputBatch { read_time: read_clock(), inputs }).is_ok() && needs_wakeup

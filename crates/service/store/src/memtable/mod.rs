@@ -269,6 +269,13 @@ impl Memtable {
         self.index.prefetch_slot(hash);
     }
 
+    /// Prefetches what the first [`MAX_PREFETCHED_VERSIONS`] of the writes with `hashes` will change.
+    #[inline]
+    pub fn prefetch_writes(&self, hashes: impl Iterator<Item = KeyHash> + Clone) {
+        hashes.clone().for_each(|hash| self.index.prefetch_insertion(hash));
+        self.get_records(Visibility::Executed).prefetch_versions(hashes);
+    }
+
     #[inline(always)]
     pub fn get_version(&self, id: VersionId) -> Version<'_> {
         let records = self.get_records(Visibility::Executed);

@@ -12,10 +12,11 @@ use bytes::Bytes;
 use flushline_protocol::Lsn;
 
 use crate::batch::{Write, read_write};
-use crate::cpu_cache::{prefetch_line, prefetch_or_load};
+use crate::cpu_cache::{prefetch_for_write, prefetch_line, prefetch_or_load};
 use crate::filter::KeyHash;
 
 const MIN_CAPACITY: usize = 8;
+const PREFETCHED_NODE_COUNT: usize = 16;
 /// [`Records::prefetch_versions`] ignores further hashes.
 pub const MAX_PREFETCHED_VERSIONS: usize = 64;
 
@@ -203,6 +204,12 @@ impl VersionIndex {
         prefetch_or_load(slot, |slot| slot.load(Relaxed));
     }
 
+    /// Readers share the slot, so an insertion would otherwise wait for their cores.
+    #[inline]
+    pub fn prefetch_insertion(&self, hash: KeyHash) {
+        prefetch_for_write(&self.slots[hash.to_u32() as usize & (self.slots.len() - 1)], 1);
+    }
+
     /// Returns the index of the first slot for `tag` that is empty or matches, and its key.
     #[inline(always)]
     fn probe_slots(
@@ -261,6 +268,10 @@ impl VersionIndex {
             self.slots[slot_index].store(u64::from(hash.to_u32()) << 32 | u64::from(id), Release);
             self.key_count += 1;
         }
+        prefetch_for_write(
+            self.nodes.as_ptr().wrapping_add(id as usize + PREFETCHED_NODE_COUNT),
+            1,
+        );
         self.end_id.0 += 1;
         Insertion { key_id, is_new_key: found.is_none(), previous, previous_value_bytes }
     }

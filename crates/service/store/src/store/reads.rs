@@ -1,6 +1,6 @@
 //! Lookups and scans, of the saved state and of a leader's executed state.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Deref};
 
 use bytes::Bytes;
 use flushline_protocol::Lsn;
@@ -8,7 +8,7 @@ use flushline_protocol::Lsn;
 use super::Store;
 use crate::filter::KeyHash;
 use crate::lookup_batch::Lookup;
-use crate::memtable::Visibility;
+use crate::memtable::{MAX_PREFETCHED_VERSIONS, Visibility};
 use crate::{
     BatchLookup, CacheMiss, LookupBatch, LookupId, ReadCounts, ReadToken, Reader, Version,
 };
@@ -100,6 +100,16 @@ impl Store {
     /// The store must still be in a state that the job's [`Reader`] allows.
     pub fn adopt_lookups(&mut self, lookups: LookupBatch) {
         self.tree.adopt_lookups(&mut self.volume, lookups);
+    }
+
+    /// Loads into the CPU cache what proposals that write `keys` will need.
+    #[inline]
+    pub fn prefetch_writes(&self, keys: impl Iterator<Item = impl Deref<Target = [u8]>>) {
+        let (mut hashes, mut count) = ([KeyHash::new(&[]); MAX_PREFETCHED_VERSIONS], 0);
+        for (hash, key) in hashes.iter_mut().zip(keys) {
+            (*hash, count) = (KeyHash::new(&key), count + 1);
+        }
+        self.tree.memtable.prefetch_writes(hashes[..count].iter().copied());
     }
 
     /// Enough of the work of [`crate::ReadJob`]s causes a compaction.

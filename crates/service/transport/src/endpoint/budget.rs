@@ -13,7 +13,7 @@ const MAX_TIME: Duration = Duration::from_millis(4);
 /// followers and the client take turns. Smaller batches overlap; each costs a few system calls.
 pub(super) const MAX_FRAMES: usize = 128;
 /// Sparse traffic is not a closed loop, so only the system calls count.
-const MAX_SPARSE_FRAMES: usize = 1024;
+pub(super) const MAX_SPARSE_FRAMES: usize = 1024;
 const MAX_BACKLOG_FRAMES: usize = 1024;
 /// What a frame may have on average, unless the budget is small.
 const BYTES_PER_FRAME: usize = 256;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use flushline_protocol::Timestamp;
 use rustc_hash::FxBuildHasher;
 
+use super::budget::MAX_SPARSE_FRAMES;
 use crate::run_queue::{BatchInterval, LONG_INTERVAL};
 
 /// Other shards are polled twice per batch, because a transaction waits for a poll at each hop. An
@@ -63,6 +64,10 @@ impl Coalescer {
         self.is_sparse =
             MAX_SESSION_GAP * session_count >= elapsed && 2 * session_count > input_count;
         self.batches.finish_sample(now, self.is_sparse.then(read_run_queue_time));
+        // A longer interval would collect more than one iteration reads.
+        if input_count > MAX_SPARSE_FRAMES as u32 {
+            self.batches.shorten_interval(elapsed * MAX_SPARSE_FRAMES as u32 / input_count);
+        }
     }
 
     /// Call it after [`Self::start_iteration`].

@@ -83,10 +83,13 @@ impl RequestExecutor<'_> {
         let session_count = self.state.sessions.cached_count();
         let session = self.state.load_session(self.context, id.client)?;
         session.active_at = self.context.now;
-        session.acknowledge(
-            attempt.request.acknowledged_below,
-            attempt.request.selective_acknowledgement.as_deref(),
-        );
+        // A busy leader leaves that to the next mutation, which loads the reply records anyway.
+        if snapshot_read.is_none() || after.is_some() {
+            session.acknowledge(
+                attempt.request.acknowledged_below,
+                attempt.request.selective_acknowledgement.as_deref(),
+            );
+        }
         if session.is_evicted {
             self.context
                 .send_when_all_saved(Message::Refusal(attempt.requester(), Refusal::Evicted));

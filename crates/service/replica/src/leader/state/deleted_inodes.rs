@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use flushline_namespace::key::Key;
 use flushline_namespace::overflow::attach_overflow;
 use flushline_namespace::value::decode_inode;
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{DeletedInode, Effect, Inode, InodeId};
 use flushline_store::Store;
-use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::leader::executed_records::{read_record, read_value};
 
@@ -20,7 +21,7 @@ const RECORD_OVERHEAD_BYTES: usize = 96;
 
 pub struct DeletedRecord {
     id: InodeId,
-    value: Box<[u8]>,
+    value: SmallVec<[u8; 40]>,
     overflow: Option<Box<[u8]>>,
     parent: Option<InodeId>,
 }
@@ -50,27 +51,29 @@ impl DeletedRecord {
 
 #[derive(Default)]
 pub struct DeletedInodes {
-    records: FxHashMap<InodeId, DeletedRecord>,
-    /// The id and size of each record, the oldest first.
-    order: VecDeque<(InodeId, usize)>,
+    /// The oldest first.
+    records: VecDeque<DeletedRecord>,
+    /// Those of `records`. Few are ever read, so a search of all of them costs less than an index.
+    ids: VecDeque<InodeId>,
     byte_count: usize,
 }
 
 impl DeletedInodes {
     pub fn insert_record(&mut self, record: DeletedRecord) {
         self.byte_count += record.count_bytes();
-        self.order.push_back((record.id, record.count_bytes()));
-        self.records.insert(record.id, record);
+        self.ids.push_back(record.id);
+        self.records.push_back(record);
         while self.byte_count > MAX_BYTES
-            && let Some((id, byte_count)) = self.order.pop_front()
+            && let Some(oldest) = self.records.pop_front()
         {
-            self.byte_count -= byte_count;
-            self.records.remove(&id);
+            self.byte_count -= oldest.count_bytes();
+            self.ids.pop_front();
         }
+        self.records.get(1).inspect(|next| prefetch_value(*next));
     }
 
     pub fn find_inode(&self, id: InodeId) -> Option<DeletedInode> {
-        let record = self.records.get(&id)?;
+        let record = &self.records[self.ids.iter().rposition(|other| *other == id)?];
         let mut inode = Inode { open_count: 0, ..decode_inode(id, &record.value).ok()? };
         inode.attributes.link_count = 0;
         attach_overflow(&mut inode, record.overflow.as_deref()).ok()?;
@@ -94,7 +97,7 @@ mod tests {
                 parent: None,
             });
         }
-        let mut numbers = Vec::from_iter(inodes.records.keys().map(|id| id.0));
+        let mut numbers = Vec::from_iter(inodes.records.iter().map(|record| record.id.0));
         numbers.sort_unstable();
         assert_eq!(numbers, Vec::from_iter(92..100));
     }

@@ -11,6 +11,7 @@ use std::ops::ControlFlow;
 
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
     ClientId, EncodeOutcome, EncodedOutcome, LogPosition, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS,
     Outcome, ReplyMode, Request, RequestId, SESSION_RELEASE_TIMEOUT, SelectiveAcknowledgement,
@@ -78,8 +79,14 @@ impl Session {
     /// Loads into the CPU cache what the next request needs. The misses of consecutive calls overlap.
     #[inline]
     pub fn prefetch_replies(&self) {
-        let oldest = self.replies.front().map(|(_, record)| record.sequence);
-        std::hint::black_box((self.is_evicted, self.active_at, self.free_slots.len(), oldest));
+        self.replies.front().inspect(|oldest| prefetch_value(*oldest));
+    }
+
+    /// Returns the slot that the next mutation probably takes.
+    #[inline]
+    pub fn predict_slot(&self) -> u64 {
+        let oldest_slot = self.replies.front().map(|(slot, _)| slot);
+        oldest_slot.or(self.free_slots.last()).copied().unwrap_or(0)
     }
 
     /// Frees the slots of the mutations before `below`, and of those in `selective`.

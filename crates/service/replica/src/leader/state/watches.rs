@@ -4,7 +4,7 @@
 //! contradict that of two calls. Notices follow the first entry of each call here, its prepare if it
 //! has one, because that entry lies between the call and its return.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
@@ -41,8 +41,9 @@ pub struct Watches {
     directory_filter: [u64; 16],
     /// The unresolved prepares that lock an entry of each directory, watched or not.
     prepares: BTreeSet<(InodeId, Lsn)>,
-    /// The changes without notices, by directory, first entry of their call and index in that call.
-    delayed_changes: BTreeMap<(InodeId, Lsn, usize), EntryChange>,
+    /// The changes without notices of each directory, ordered by the first entry of their call.
+    delayed_changes: BTreeMap<InodeId, VecDeque<(Lsn, EntryChange)>>,
+    delayed_count: usize,
     /// The directories that may have notices to send, each with the last entry on which those depend.
     changed_directories: BTreeMap<InodeId, Dependency>,
 }
@@ -146,13 +147,21 @@ impl Watches {
         first_lsn: Lsn,
         changes: impl IntoIterator<Item = (InodeId, EntryChange)>,
     ) {
-        for (index, (directory, change)) in changes.into_iter().enumerate() {
-            if self.delayed_changes.len() >= MAX_DELAYED_CHANGES.get()
+        for (directory, change) in changes {
+            if self.delayed_count >= MAX_DELAYED_CHANGES.get()
                 && self.find_oldest_prepare(directory).is_some_and(|lsn| lsn < first_lsn)
             {
                 self.subscriptions.extract_if(get_key_range(directory), |_, _| true).for_each(drop);
             } else {
-                self.delayed_changes.insert((directory, first_lsn, index), change);
+                let delayed = self.delayed_changes.entry(directory).or_default();
+                let index = match delayed.back() {
+                    Some((last_lsn, _)) if *last_lsn > first_lsn => {
+                        delayed.partition_point(|(lsn, _)| *lsn <= first_lsn)
+                    }
+                    _ => delayed.len(),
+                };
+                delayed.insert(index, (first_lsn, change));
+                self.delayed_count += 1;
                 self.changed_directories.insert(directory, entry);
             }
         }
@@ -168,12 +177,13 @@ impl Watches {
     pub fn send_notices(&mut self, gate: &mut Gate) {
         while let Some((directory, last_entry)) = self.changed_directories.pop_first() {
             let end = self.find_oldest_prepare(directory).unwrap_or(Lsn(u64::MAX));
-            let keys = (directory, Lsn(0), 0)..(directory, end, 0);
-            let changes: Vec<_> = self
-                .delayed_changes
-                .extract_if(keys, |_, _| true)
-                .map(|(_, change)| change)
-                .collect();
+            let Some(delayed) = self.delayed_changes.get_mut(&directory) else { continue };
+            let change_count = delayed.partition_point(|(lsn, _)| *lsn < end);
+            let changes = Vec::from_iter(delayed.drain(..change_count).map(|(_, change)| change));
+            self.delayed_count -= change_count;
+            if delayed.is_empty() {
+                self.delayed_changes.remove(&directory);
+            }
             let dependency = last_entry.drop_if_active(Mutant::EarlyNotice);
             for (&(_, client), subscription) in
                 self.subscriptions.range_mut(get_key_range(directory))
@@ -219,9 +229,6 @@ mod tests {
         }
         watches.send_notices(gate);
         assert_eq!([in_doubt, other].map(|id| watches.is_watched(id)), [false, true]);
-        assert_eq!(
-            (watches.delayed_changes.len(), gate.waiter_count()),
-            (MAX_DELAYED_CHANGES.get(), 1)
-        );
+        assert_eq!((watches.delayed_count, gate.waiter_count()), (MAX_DELAYED_CHANGES.get(), 1));
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flushline_protocol::{ConnectionId, RequestBatch, RequestId, Timestamp};
+use flushline_protocol::{ConnectionId, JobTag, RequestBatch, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::fair_set::Queue;
 use crate::Attempt;
@@ -55,12 +56,21 @@ impl ReceivedBatch {
 
     /// Keeps the requests for which `predicate` holds, and those without a valid id.
     fn retain_requests(&mut self, mut predicate: impl FnMut(RequestId) -> bool) {
-        let mut retained = self.copy_origin();
-        let requests = self.iter_encoded();
-        requests
-            .filter(|encoded| RequestBatch::read_id(encoded).is_none_or(&mut predicate))
-            .for_each(|encoded| retained.requests.push_encoded(encoded));
-        *self = retained;
+        let ids = self.iter_encoded().map(RequestBatch::read_id);
+        let flags = SmallVec::<[_; 128]>::from_iter(ids.map(|id| id.is_none_or(&mut predicate)));
+        if flags.contains(&false) {
+            let mut retained = self.copy_origin();
+            for is_kept in flags {
+                self.requests
+                    .move_request(&mut self.offset, is_kept.then_some(&mut retained.requests));
+            }
+            *self = retained;
+        }
+    }
+
+    /// Yields the job of each remaining request. Replays, and requests that are invalid, have none.
+    pub(super) fn iter_jobs(&self) -> impl Iterator<Item = Option<JobTag>> {
+        self.requests.iter_headers(self.offset).map(|header| header?.job)
     }
 }
 

@@ -152,8 +152,7 @@ impl AdmissionQueue {
 
     pub fn push_batch(&mut self, batch: ReceivedBatch) {
         let is_rate_limited = !self.rate_limits.is_empty()
-            && (batch.iter_encoded().filter_map(RequestBatch::read_job))
-                .any(|job| self.rate_limits.contains_key(&job));
+            && batch.iter_jobs().flatten().any(|job| self.rate_limits.contains_key(&job));
         self.unsorted_bytes += batch.compute_size();
         self.unsorted_batches.push_back(batch);
         if is_rate_limited || self.is_sorting() {
@@ -363,26 +362,35 @@ impl AdmissionQueue {
 }
 
 /// Returns the requests of each job in their order. Replays, and requests that are invalid, have no job.
-fn split_by_job(batch: ReceivedBatch) -> SmallVec<[(Option<JobTag>, ReceivedBatch); 1]> {
-    let read_job = |encoded| {
-        let job = RequestBatch::read_job(encoded);
-        job.map(|job| if Mutant::ShareIgnoresJobs.is_active() { JobTag::default() } else { job })
-    };
-    let mut jobs = batch.iter_encoded().map(read_job);
-    let first_job = jobs.next().flatten();
-    let is_uniform = jobs.all(|job| job == first_job);
-    drop(jobs);
-    if is_uniform {
-        return [(first_job, batch)].into();
-    }
-    let mut parts = SmallVec::<[(_, ReceivedBatch); 1]>::new();
-    let mut indexes = FxHashMap::default();
-    for encoded in batch.iter_encoded() {
-        let index = *indexes.entry(read_job(encoded)).or_insert_with_key(|job| {
-            parts.push((job.clone(), batch.copy_origin()));
-            parts.len() - 1
+fn split_by_job(mut batch: ReceivedBatch) -> SmallVec<[(Option<JobTag>, ReceivedBatch); 1]> {
+    // Each job with its request count, and for each request the index of its job.
+    let mut jobs = SmallVec::<[(Option<JobTag>, usize); 8]>::new();
+    let mut indexes = SmallVec::<[usize; 128]>::new();
+    for job in batch.iter_jobs() {
+        let job = job
+            .map(|job| if Mutant::ShareIgnoresJobs.is_active() { JobTag::default() } else { job });
+        let index = jobs.iter().position(|(other, _)| *other == job).unwrap_or_else(|| {
+            jobs.push((job, 0));
+            jobs.len() - 1
         });
-        parts[index].1.requests.push_encoded(encoded);
+        jobs[index].1 += 1;
+        indexes.push(index);
+    }
+    if jobs.len() <= 1 {
+        return [(jobs.pop().and_then(|(job, _)| job), batch)].into();
+    }
+    let mut parts = SmallVec::from_iter(jobs.into_iter().map(|(job, request_count)| {
+        (
+            job,
+            ReceivedBatch {
+                requests: batch.requests.create_part(request_count),
+                ..batch.copy_origin()
+            },
+        )
+    }));
+    for index in indexes {
+        let (_, part): &mut (_, ReceivedBatch) = &mut parts[index];
+        batch.requests.move_request(&mut batch.offset, Some(&mut part.requests));
     }
     parts
 }
