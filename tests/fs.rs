@@ -440,6 +440,7 @@ fn striped_directory_works_through_commands_batch_bench_and_fsck() {
     "#;
     run_script(&mut BackgroundProcess::spawn(&mut cluster.build_command("fs batch")), script);
     cluster.run("bench --stripes 3 --count 200");
+    cluster.run("bench list --stripes 3 --count 1500");
     cluster.run("fs rm -r /runs /t");
     assert_eq!(cluster.run("fsck"), "clean: 1 directories, 0 files, 0 entries\n");
 }

@@ -23,7 +23,7 @@ use crate::print::ResultOutput;
   flushline bench create --stripes 16 --threads 8 --outstanding 16000
   flushline bench --interface mount --mountpoint /mnt/flushline")]
 pub struct Arguments {
-    /// The operations to measure [default: all]
+    /// The operations to measure [default: all but list]
     #[arg(value_parser = PossibleValuesParser::new(list_phases().map(<&str>::from)).try_map(|name| name.parse::<Phase>()))]
     operations: Vec<Phase>,
     #[command(flatten)]
@@ -81,8 +81,9 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let (config, cluster) = self.options.load_cluster()?;
         super::fs::check_stripe_count(self.stripes, config.shard_count)?;
-        let is_selected =
-            |phase: &Phase| self.operations.is_empty() || self.operations.contains(phase);
+        let is_selected = |phase: &Phase| {
+            self.operations.is_empty() && *phase != Phase::List || self.operations.contains(phase)
+        };
         let benchmark = Benchmark {
             config,
             cluster,

@@ -147,6 +147,7 @@ fn build_operation(step: PhaseOperation) -> Operation {
             after: None,
             limit: MAX_PAGE_ENTRIES,
         },
+        Phase::List => unreachable!("no worker runs this phase"),
         Phase::Statfs => Operation::Statfs { shard: parent.shard() },
         Phase::Setattr => Operation::Setattr {
             inode,

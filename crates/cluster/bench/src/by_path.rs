@@ -131,6 +131,7 @@ impl Worker for MountWorker {
 fn call_kernel(phase: Phase, path: &Path, new_path: &Path) -> std::io::Result<Answer> {
     let mut buffer = [0; 64];
     match phase {
+        Phase::List => unreachable!("no worker runs this phase"),
         Phase::Lookup | Phase::Getattr => {}
         Phase::Create | Phase::PrepareFiles => {
             return Ok(Answer::Inode(InodeId(fs::File::create_new(path)?.metadata()?.ino())));

@@ -5,6 +5,7 @@
 
 mod by_id;
 mod by_path;
+mod listing;
 mod phase;
 mod tree;
 mod worker;
@@ -92,7 +93,11 @@ impl Benchmark {
             let is_measured = self.phases.contains(&phase);
             let workers = if is_measured { &mut workers[..] } else { &mut setup_workers };
             let start = Instant::now();
-            let latencies = run_workers(workers, &tree, phase, count).context(phase)?;
+            let latencies = match phase {
+                Phase::List => block_on(listing::list_files(&client, &tree)),
+                _ => run_workers(workers, &tree, phase, count),
+            }
+            .context(phase)?;
             let per_s = latencies.len() as f64 / start.elapsed().as_secs_f64();
             sizes = [0, 1].map(|side| sizes[side] + phase.get_size_changes()[side] * count as i64);
             block_on(tree.check_sizes(&client, sizes)).context(phase)?;

@@ -25,6 +25,8 @@ pub enum Phase {
     Getattr,
     /// Of a directory with 100 entries.
     Readdir,
+    /// One listing of all created files, always through the client. Each entry counts as an operation.
+    List,
     /// Of one shard by id, and of all shards by path.
     Statfs,
     Setattr,
@@ -70,7 +72,7 @@ impl Phase {
         use Phase::*;
         match self {
             Create | Readdir | Statfs | Symlink | Mkdir | PrepareFiles | PrepareDirectories => None,
-            Lookup | Getattr | Setattr | Setxattr | OpenClose | Unlink => Some(Create),
+            Lookup | Getattr | List | Setattr | Setxattr | OpenClose | Unlink => Some(Create),
             Getxattr | Listxattr | Removexattr => Some(Setxattr),
             Readlink => Some(Symlink),
             Rmdir => Some(Mkdir),

@@ -112,6 +112,14 @@ impl Tree {
         Ok(Self { root, directories, listed_directory, listed_names: Answer::Names(names), inodes })
     }
 
+    pub(crate) fn iter_source_directories(&self) -> impl Iterator<Item = &Directory> {
+        self.directories.iter().map(|[source, _]| source)
+    }
+
+    pub(crate) fn iter_inodes(&self, set: InodeSet) -> impl Iterator<Item = InodeId> {
+        self.inodes[set as usize].iter().map(|id| InodeId(id.load(Ordering::Relaxed)))
+    }
+
     /// Checks the total entry counts of the source and of the destination directories.
     pub(crate) async fn check_sizes(
         &self,
