@@ -330,8 +330,7 @@ impl Compactor {
                 Ok(runs) => {
                     let older_tables = (!older_runs.is_empty()
                         && volume.cache.bad_blocks.is_empty())
-                    .then(|| OlderTables::new(older_runs, &progress.next_key))
-                    .flatten();
+                    .then(|| OlderTables::new(older_runs, &progress.next_key));
                     let input = StepInput { progress, memtables, runs, older_tables };
                     JobState::Merging(MergeStep::new(input))
                 }
@@ -577,15 +576,23 @@ fn find_searched_runs(config: &StoreConfig, tree: &Tree) -> Option<Range<usize>>
     (probed_bytes * run_count.saturating_sub(1) as u64 > total_bytes).then_some(0..run_count)
 }
 
+/// Whether scans have spent as much time on tombstones as a checkpoint takes.
+pub fn has_costly_tombstones(config: &StoreConfig, tree: &Tree) -> bool {
+    tree.passed_tombstone_count * BYTES_PER_PASSED_TOMBSTONE >= config.checkpoint_bytes
+}
+
 /// Like [`find_searched_runs`], for the time that scans have spent on tombstones. Most of those hide a recent
 /// record, and vanish when a compaction joins the two. So it leaves out the oldest run.
 fn find_scanned_runs(config: &StoreConfig, tree: &Tree) -> Option<Range<usize>> {
     let passed_bytes = tree.passed_tombstone_count * BYTES_PER_PASSED_TOMBSTONE;
-    if passed_bytes < config.checkpoint_bytes || tree.runs.iter().any(|run| run.input_count > 0) {
+    if !has_costly_tombstones(config, tree) || tree.runs.iter().any(|run| run.input_count > 0) {
         return None;
     }
     let (run_count, total_bytes) = count_cached_runs(config, tree.runs.split_last()?.1);
-    (run_count > 1 && passed_bytes > total_bytes).then_some(0..run_count)
+    // Only resident tables show that a tombstone hides nothing.
+    let is_loaded = |run: &Arc<Run>| run.tables.iter().all(|table| table.get_resident().is_some());
+    (run_count > 1 && passed_bytes > total_bytes && tree.runs[run_count..].iter().all(is_loaded))
+        .then_some(0..run_count)
 }
 
 /// Returns the count and the size of the newest of `runs` whose compaction stays cached.

@@ -110,7 +110,9 @@ impl StepInput {
         let cursors = memtables.map(Cursor::Memtable).chain(runs).collect();
         let result =
             merge_cursors(cursors, next_key, advance_run, |(key, value), shared_length| {
-                if value.is_none() && older_tables.as_mut().is_some_and(|it| !it.has_value(key)) {
+                if value.is_none()
+                    && older_tables.as_mut().is_some_and(|it| !it.may_have_value(key))
+                {
                     builder.omit_record();
                     ControlFlow::Continue(())
                 } else if builder.try_add_record(key, shared_length, value) {

@@ -91,6 +91,11 @@ impl ResidencyManager {
         self.loadable_bytes = if is_due { LOADED_BYTES_PER_TICK } else { 0 };
     }
 
+    /// Allows the next read, whatever was loaded since the last tick.
+    pub fn expedite_load(&mut self) {
+        self.loadable_bytes = self.loadable_bytes.max(1);
+    }
+
     /// Evicts the oldest resident tables that exceed the budget. Call it when the runs have changed.
     pub fn enforce_budget(&mut self, cache_bytes: usize, runs: &mut [Arc<Run>]) {
         let (budget, mut total_bytes) = (compute_budget(cache_bytes, runs) as usize, 0);

@@ -37,14 +37,14 @@ use self::snapshot::Install;
 pub use self::snapshot::{Snapshot, SnapshotChunk};
 use self::watermark::Watermark;
 use crate::cache::BlockCache;
-use crate::compaction::Compactor;
+use crate::compaction::{Compactor, has_costly_tombstones};
 use crate::frame::FRAME_OVERHEAD_BYTES;
 use crate::index_loader::IndexLoader;
 use crate::io::{IoQueue, Purpose};
 use crate::log::Log;
 use crate::log_writer::LogWriter;
 use crate::recovery::Recovery;
-use crate::residency::ResidencyManager;
+use crate::residency::{ResidencyManager, count_fitting_runs};
 use crate::space::Allocator;
 use crate::start_ids::StartTracker;
 use crate::tree::Tree;
@@ -275,7 +275,7 @@ impl Store {
         }
         self.abort_competing_install();
         self.advance_archive();
-        // A step takes milliseconds, so it waits for the caller that has run the earlier ones.
+        // A step takes milliseconds, which would delay every request.
         let has_step = self.residency.get_prepared_step().is_some()
             || self.compactor.get_prepared_step().is_some();
         let awaits_caller = has_step && self.has_merge_thread && !self.has_merge_completed;
@@ -325,6 +325,10 @@ impl Store {
         if std::mem::take(&mut tree.has_new_tables) {
             residency.enforce_budget(config.cache_bytes, &mut tree.runs);
         }
+        let is_fitting = || count_fitting_runs(config.cache_bytes, &tree.runs) == tree.runs.len();
+        if has_costly_tombstones(config, tree) && is_fitting() {
+            residency.expedite_load();
+        }
         residency.submit_read(config.cache_bytes, &tree.runs, volume);
         let table_count: usize = tree.runs.iter().map(|run| run.tables.len()).sum();
         let stored_bytes = table_count as u64 * volume.allocator.table_bytes();
@@ -360,7 +364,7 @@ impl Store {
     }
 
     /// Returns the step that the next `advance` would run. The caller runs it instead, on any thread,
-    /// and then calls [`Self::handle_merge_completion`]. It must then take all later steps too.
+    /// and then calls [`Self::handle_merge_completion`].
     pub fn take_merge_step(&mut self) -> Option<MergeStep> {
         let step = match self.residency.get_prepared_step() {
             Some(step) => self.can_run_load_step().then(|| MergeStep::from_load(step.clone()))?,
@@ -369,8 +373,12 @@ impl Store {
             }
         };
         self.is_merge_running = self.is_open() && !self.volume.io.has_failed();
-        self.has_merge_thread = true;
         self.is_merge_running.then_some(step)
+    }
+
+    /// From now on, `advance` leaves each step to [`Self::take_merge_step`].
+    pub fn require_merge_thread(&mut self) {
+        self.has_merge_thread = true;
     }
 
     /// Allowed at any time. If the step has not run, a later `advance` runs it, with the same result.

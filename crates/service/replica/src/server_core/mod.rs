@@ -371,6 +371,7 @@ impl ServerCore {
 
     fn submit_batch(&mut self, now: Timestamp) {
         self.execute_batch(now);
+        self.replica.context.node.store_mut().require_merge_thread();
         self.replica.advance(now);
         self.batch_mutation_count = 0;
         self.route_outputs(now);
