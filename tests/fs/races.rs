@@ -70,3 +70,27 @@ fn calls_by_path_survive_an_atomic_replace() {
     });
     assert_eq!(replies.iter().find(|(reply, _)| reply["ok"] != true), None);
 }
+
+/// Each level also has a directory with a file, so the removal turns around at every depth.
+#[test]
+fn removal_of_a_deep_tree_needs_a_bounded_number_of_reads_for_each_entry() {
+    const DEPTH: usize = 400;
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    let paths = (0..DEPTH).map(|depth| format!("{}a/file", "d/".repeat(depth)));
+    let listing =
+        String::from_iter(paths.map(|path| format!("{}\n", json!({"path": path, "kind": "file"}))));
+    std::fs::write(cluster.path().join("listing"), listing).unwrap();
+    cluster.run(&format!("import {}/listing /tree", cluster.path().display()));
+    let count_reads = || -> f64 {
+        let metrics = cluster.run("cluster metrics");
+        let lines =
+            metrics.lines().filter(|line| line.starts_with("flushline_read_requests_total{"));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+    };
+    let initial_count = count_reads();
+    cluster.run("fs rm -r /tree");
+    // One check of all ancestors for each step takes 800 reads for each level. The margin is for retransmissions.
+    let read_count = count_reads() - initial_count;
+    assert!(read_count < 300.0 * DEPTH as f64, "{read_count} reads");
+    assert_eq!(cluster.list_names("/"), json!([]));
+}

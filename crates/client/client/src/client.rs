@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use flushline_client_core::{Config, PathCache, Response, WatchEvent};
+use flushline_client_core::{Config, PathCache, Response};
 use flushline_protocol::{
     Call, ClientId, Credentials, Durability, FileTime, JobTag, MAX_GROUP_COUNT, MAX_IMPORT_BYTES,
     MAX_IMPORT_ENTRIES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Operation,
 };
 use rustix::process::{getegid, geteuid, getgroups};
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::oneshot;
 
 use crate::acls::add_umask;
+use crate::event_queue::EventSender;
 use crate::executor::spawn_inline;
 use crate::fsync_result::UnreportedLosses;
 use crate::io_thread::{Command, IoThread, LazyScope, ResultSender, ScopeTimeout, WatchSession};
@@ -232,7 +233,7 @@ impl Client {
         spawn_inline(call(self.with_call_scope()))
     }
 
-    pub(crate) fn open_watch_session(&self, events: broadcast::Sender<WatchEvent>) -> Self {
+    pub(crate) fn open_watch_session(&self, events: EventSender) -> Self {
         let watch = Some(WatchSession { owner: self.session.id, events });
         let io_thread = Arc::clone(&self.session.io_thread);
         let paths = Arc::clone(&self.session.paths);

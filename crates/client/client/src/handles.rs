@@ -8,17 +8,13 @@ use flushline_protocol::{
     Attributes, Durability, Errno, InodeId, Name, Operation, Sequence, Success,
 };
 use futures_util::future::{OptionFuture, join};
-use tokio::sync::broadcast;
-use tokio::sync::broadcast::error::RecvError;
 
 use crate::data::build_create;
+use crate::event_queue::{EventReceiver, create_event_queue};
 use crate::executor::spawn_inline;
 use crate::io_thread::Command;
 use crate::operations::execute_typed;
 use crate::{Client, Error, Mutation, Result, spawn_detached};
-
-/// A watcher that falls further behind gets [`WatchEvent::Gap`] instead of the oldest events.
-pub const MAX_QUEUED_WATCH_EVENTS: usize = 16_384;
 
 /// Keeps an inode alive after its last link is removed, across failovers too. Dropping it closes
 /// it in the background.
@@ -34,7 +30,7 @@ pub struct OpenFile {
 pub struct Watcher {
     client: Client,
     directory: InodeId,
-    events: broadcast::Receiver<WatchEvent>,
+    events: EventReceiver,
 }
 
 /// Open files and subscriptions.
@@ -124,7 +120,7 @@ impl Client {
     pub async fn watch(&self, directory: InodeId) -> Result<Watcher> {
         // Only a request of this session waits for its provisional mutations, such as the mkdir.
         self.get_permissions(directory.to_directory()).await?;
-        let (sender, events) = broadcast::channel(MAX_QUEUED_WATCH_EVENTS);
+        let (sender, events) = create_event_queue();
         // A session has one subscription per directory, so each watcher gets its own.
         let client = self.open_watch_session(sender);
         let watcher = Watcher { client, directory, events };
@@ -182,11 +178,7 @@ impl Drop for OpenFile {
 impl Watcher {
     /// Waits for the next event. Nothing follows [`WatchEvent::Ended`].
     pub async fn receive_event(&mut self) -> Result<WatchEvent> {
-        match self.events.recv().await {
-            Ok(event) => Ok(event),
-            Err(RecvError::Lagged(_)) => Ok(WatchEvent::Gap),
-            Err(RecvError::Closed) => Err(self.client.get_stop_error()),
-        }
+        self.events.receive_event().await.ok_or_else(|| self.client.get_stop_error())
     }
 }
 

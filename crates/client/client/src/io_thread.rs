@@ -10,14 +10,15 @@ use std::time::Duration;
 
 use flushline_client_core::{
     CallScope, ClientCore, Config, ConnectionGroup, Failure, Output, Response, SharedLeaseCache,
-    UnsavedOperation, WatchEvent,
+    UnsavedOperation,
 };
 use flushline_protocol::{Call, ClientId, Durability, InodeId, ShardId};
 use flushline_transport::{Waker, read_clock};
 use rustc_hash::FxHashMap;
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::oneshot;
 
 use crate::client::Session;
+use crate::event_queue::EventSender;
 use crate::fsync_result::{FsyncResult, UnreportedLosses};
 use crate::leases::LeaseClock;
 use crate::{Cluster, Driver, DriverError, Error, Result, generate_client_id};
@@ -55,7 +56,7 @@ pub(crate) enum ScopeTimeout {
 /// The session of one watcher.
 pub(crate) struct WatchSession {
     pub(crate) owner: ClientId,
-    pub(crate) events: broadcast::Sender<WatchEvent>,
+    pub(crate) events: EventSender,
 }
 
 pub(crate) enum Command {
@@ -228,7 +229,7 @@ const MAX_COMMANDS_PER_POLL: usize = 1024;
 
 /// The open sessions, each with the sender of its watch events.
 #[derive(Default)]
-struct Sessions(FxHashMap<ClientId, Option<broadcast::Sender<WatchEvent>>>);
+struct Sessions(FxHashMap<ClientId, Option<EventSender>>);
 
 impl Sessions {
     fn handle_command(
@@ -302,7 +303,7 @@ impl Sessions {
             }
             Output::Watch { client, event, .. } => {
                 if let Some(Some(sender)) = self.0.get(&client) {
-                    _ = sender.send(event);
+                    sender.send_event(event);
                 }
             }
             _ => unreachable!("recording is off, and each context matches its operation"),

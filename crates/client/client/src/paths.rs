@@ -10,10 +10,11 @@ use flushline_protocol::{
     Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId, Name, PathCall, ShardId,
 };
 use futures_util::FutureExt;
-use futures_util::future::{OptionFuture, join, join3, try_join_all};
+use futures_util::future::{OptionFuture, join, join3};
 
 use crate::io_thread::ScopeTimeout;
-use crate::{ChangedInode, Client, Error, Layout, Listing, Mutation, Result};
+use crate::tree_removal::TreeRemoval;
+use crate::{ChangedInode, Client, Error, Layout, Mutation, Result};
 
 /// Whether a resolution follows a symlink in the last component.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,16 +27,6 @@ impl FinalSymlink {
     pub fn follow_if(condition: bool) -> Self {
         if condition { Self::Follow } else { Self::NoFollow }
     }
-}
-
-/// A directory that `remove_tree` has entered.
-struct TreeLevel {
-    parent: InodeId,
-    name: Name,
-    id: InodeId,
-    listing: Listing,
-    /// The directories of the last page that were not empty.
-    subdirectories: Vec<DirectoryEntry>,
 }
 
 /// Operations by path.
@@ -286,51 +277,7 @@ impl Client {
         if child.kind != FileKind::Directory {
             return self.unlink(parent, name).await.map(drop);
         }
-        let enter_directory = |parent, name, id| TreeLevel {
-            parent,
-            name,
-            id,
-            listing: self.list_directory(id),
-            subdirectories: Vec::new(),
-        };
-        let mut levels = vec![enter_directory(parent, name, child.id)];
-        while let Some(level) = levels.last_mut() {
-            if let Some(DirectoryEntry { name, child }) = level.subdirectories.pop() {
-                let parent = level.id;
-                levels.push(enter_directory(parent, name, child.id));
-                continue;
-            }
-            let page = level.listing.read_page().await.map_err(to_preparation_error);
-            // This follows the page, so no name that was created after a move is removed.
-            match self.find_moved_level(&levels).await? {
-                Some(0) => return Err(Errno::ENOENT.into()),
-                Some(index) => {
-                    levels.truncate(index);
-                    continue;
-                }
-                None => {}
-            }
-            let mut level = levels.pop().expect("the loop has a level");
-            let Some(entries) = page? else {
-                self.rmdir(level.parent, level.name).await?;
-                continue;
-            };
-            let removals = entries.into_iter().map(|entry| self.remove_entry(level.id, entry));
-            level.subdirectories.extend(try_join_all(removals).await?.into_iter().flatten());
-            levels.push(level);
-        }
-        Ok(())
-    }
-
-    /// Returns the index of the first of `levels` that its name no longer leads to.
-    async fn find_moved_level(&self, levels: &[TreeLevel]) -> Result<Option<usize>> {
-        let lookups = levels.iter().map(|level| async move {
-            match self.lookup(level.parent, level.name.clone()).await {
-                Err(Error::Errno(Errno::ENOENT)) => Ok(true),
-                result => result.map(|child| child.id != level.id).map_err(to_preparation_error),
-            }
-        });
-        Ok(try_join_all(lookups).await?.into_iter().position(|is_moved| is_moved))
+        TreeRemoval::new(self, parent, DirectoryEntry { name, child }).remove_all().await
     }
 
     /// See [`rename`](Self::rename).
@@ -354,21 +301,6 @@ impl Client {
             client.rename(parent, name, new_parent, new_name, no_replace).await
         })
         .await
-    }
-
-    /// Returns `entry` if it is a directory that is not empty.
-    async fn remove_entry(
-        &self,
-        parent: InodeId,
-        entry: DirectoryEntry,
-    ) -> Result<Option<DirectoryEntry>> {
-        if entry.child.kind != FileKind::Directory {
-            return self.unlink(parent, entry.name).await.map(|_| None);
-        }
-        match self.rmdir(parent, entry.name.clone()).await {
-            Err(Error::Errno(Errno::ENOTEMPTY)) => Ok(Some(entry)),
-            result => result.map(|_| None),
-        }
     }
 
     /// Creates `missing` and the components after it, up to a `..` or one that another client has
@@ -422,7 +354,7 @@ impl Client {
 
 /// Converts the error of a read that precedes the caller's operation. After its timeout that operation was
 /// never sent, so the outcome is known, and no fsync would report it.
-fn to_preparation_error(error: impl Into<Error>) -> Error {
+pub(crate) fn to_preparation_error(error: impl Into<Error>) -> Error {
     match error.into() {
         Error::Failed(Failure::TimedOut) => Error::Failed(Failure::Unavailable),
         error => error,

@@ -12,7 +12,6 @@ use flushline_client::{
 use fuser::{FileAttr, FileHandle, INodeNo, Notifier, RequestId};
 use rustc_hash::FxHashMap;
 use tokio::runtime;
-use tokio::sync::Semaphore;
 
 use crate::MountOptions;
 use crate::callers::jobs::{CallerJobs, REQUEST_JOB};
@@ -25,7 +24,7 @@ use crate::internal::data_calls::DataCalls;
 use crate::kernel::{Kernel, Location, Node};
 use crate::mountpoint::Mountpoint;
 use crate::operations::directory::DirectoryStream;
-use crate::operations::name_log::create_file_permits;
+use crate::operations::name_log::{LogBudget, create_file_permits};
 use crate::requests::PendingRequest;
 
 pub(crate) enum Handle {
@@ -42,7 +41,7 @@ struct Shared {
     runtime: runtime::Handle,
     session: OnceLock<(Notifier, Mountpoint, RawFd)>,
     /// One for each temporary file that the listings may have.
-    file_permits: Arc<Semaphore>,
+    log_budget: Arc<LogBudget>,
     can_open_nodes: bool,
     caller_jobs: CallerJobs,
     data_calls: DataCalls,
@@ -78,7 +77,7 @@ impl MountState {
             options,
             runtime,
             session: OnceLock::new(),
-            file_permits: create_file_permits(mountpoint),
+            log_budget: LogBudget::new(create_file_permits(mountpoint)),
             can_open_nodes: ThreadStatus::read_own().can_open_by_handle(),
             caller_jobs,
             data_calls: DataCalls::default(),
@@ -94,8 +93,8 @@ impl MountState {
         (&session.1, session.2)
     }
 
-    pub fn get_file_permits(&self) -> Arc<Semaphore> {
-        Arc::clone(&self.0.file_permits)
+    pub fn get_log_budget(&self) -> Arc<LogBudget> {
+        Arc::clone(&self.0.log_budget)
     }
 
     pub fn get_data_directory(&self) -> Option<&Arc<DataDirectory>> {

@@ -9,10 +9,10 @@ use flushline_client::{Child, Client, DirectoryEntry, Errno, Error, FileKind, In
 use flushline_protocol::MAX_PAGE_ENTRIES;
 use fuser::{FileHandle, ReplyDirectory};
 use futures_util::future::{OptionFuture, join};
-use tokio::sync::{OwnedMutexGuard, Semaphore};
+use tokio::sync::OwnedMutexGuard;
 
 use crate::convert::{to_file_type, to_node};
-use crate::operations::name_log::NameLog;
+use crate::operations::name_log::{LogBudget, NameLog};
 use crate::state::MountState;
 
 /// The size of the shortest entry of a readdir reply.
@@ -33,11 +33,11 @@ pub(crate) struct DirectoryStream {
 }
 
 impl DirectoryStream {
-    pub fn new(directory: InodeId, file_permits: Arc<Semaphore>) -> Self {
+    pub fn new(directory: InodeId, budget: Arc<LogBudget>) -> Self {
         Self {
             directory,
             parent: directory,
-            names: NameLog::new(FIRST_NAME_OFFSET, file_permits),
+            names: NameLog::new(FIRST_NAME_OFFSET, budget),
             page: Vec::new(),
             offsets: Vec::new(),
         }

@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use flushline_client::Name;
 use flushline_protocol::MAX_NAME_BYTES;
@@ -14,6 +15,23 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A longer log moves to a temporary file.
 const MAX_MEMORY_BYTES: usize = 4 << 20;
+
+/// While all logs together use more memory than this, so does one above [`MIN_FILE_BYTES`] that grows.
+const MAX_TOTAL_MEMORY_BYTES: usize = 32 << 20;
+const MIN_FILE_BYTES: u64 = 32 << 10;
+const BYTES_PER_INDEX_ENTRY: usize = 17;
+
+/// What the logs of a mount share.
+pub(crate) struct LogBudget {
+    file_permits: Arc<Semaphore>,
+    memory_bytes: AtomicUsize,
+}
+
+impl LogBudget {
+    pub fn new(file_permits: Arc<Semaphore>) -> Arc<Self> {
+        Arc::new(Self { file_permits, memory_bytes: AtomicUsize::new(0) })
+    }
+}
 
 /// Returns a permit for each temporary file that the logs of the mount at `mountpoint` may have. They
 /// get half of its descriptors, so that no user can take those for `/proc` and for connections.
@@ -36,26 +54,29 @@ pub(crate) struct NameLog {
     end_offset: u64,
     /// The offset of each record by its hash, while the log is in memory.
     index: FxHashMap<u64, u64>,
-    file_permits: Arc<Semaphore>,
+    budget: Arc<LogBudget>,
+    /// Its part of that of `budget`.
+    memory_bytes: usize,
     file_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl NameLog {
-    pub fn new(start_offset: u64, file_permits: Arc<Semaphore>) -> Self {
+    pub fn new(start_offset: u64, budget: Arc<LogBudget>) -> Self {
         Self {
             file: SpooledTempFile::new(MAX_MEMORY_BYTES),
             start_offset,
             end_offset: start_offset,
             index: FxHashMap::default(),
-            file_permits,
+            budget,
+            memory_bytes: 0,
             file_permit: None,
         }
     }
 
-    /// Forgets all names if they no longer fit in memory. Their offsets are not used again.
+    /// Forgets all names if they exceed [`MAX_MEMORY_BYTES`]. Their offsets are not used again.
     pub fn discard_if_large(&mut self) {
-        if self.file.is_rolled() {
-            *self = Self::new(self.end_offset, Arc::clone(&self.file_permits));
+        if self.end_offset - self.start_offset > MAX_MEMORY_BYTES as u64 {
+            *self = Self::new(self.end_offset, Arc::clone(&self.budget));
         }
     }
 
@@ -98,18 +119,40 @@ impl NameLog {
             }
         }
         self.append_bytes(&new_bytes)?;
+        self.move_to_file_if_over_budget();
         if self.file.is_rolled() {
             self.index = FxHashMap::default();
+            self.set_memory_bytes(0);
         } else {
             self.index.extend(new_offsets);
+            let index_bytes = self.index.capacity() * BYTES_PER_INDEX_ENTRY;
+            self.set_memory_bytes((self.end_offset - self.start_offset) as usize + index_bytes);
         }
         Ok(offsets)
+    }
+
+    fn set_memory_bytes(&mut self, byte_count: usize) {
+        self.budget.memory_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        let previous_count = std::mem::replace(&mut self.memory_bytes, byte_count);
+        self.budget.memory_bytes.fetch_sub(previous_count, Ordering::Relaxed);
+    }
+
+    /// Without a file the log stays in memory, so that other listings cannot make this one fail.
+    fn move_to_file_if_over_budget(&mut self) {
+        if !self.file.is_rolled()
+            && self.end_offset - self.start_offset > MIN_FILE_BYTES
+            && self.budget.memory_bytes.load(Ordering::Relaxed) > MAX_TOTAL_MEMORY_BYTES
+            && let Ok(permit) = Arc::clone(&self.budget.file_permits).try_acquire_owned()
+            && self.file.roll().is_ok()
+        {
+            self.file_permit = Some(permit);
+        }
     }
 
     fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         let length = self.end_offset - self.start_offset;
         if length + bytes.len() as u64 > MAX_MEMORY_BYTES as u64 && self.file_permit.is_none() {
-            let permit = Arc::clone(&self.file_permits).try_acquire_owned();
+            let permit = Arc::clone(&self.budget.file_permits).try_acquire_owned();
             self.file_permit =
                 Some(permit.map_err(|_| io::Error::other("too many large listings are open"))?);
         }
@@ -130,6 +173,12 @@ impl NameLog {
     }
 }
 
+impl Drop for NameLog {
+    fn drop(&mut self) {
+        self.set_memory_bytes(0);
+    }
+}
+
 fn encode_name(name: &Name) -> Vec<u8> {
     [b"/", name.as_bytes(), b"\0"].concat()
 }
@@ -142,7 +191,7 @@ mod tests {
     fn offsets_are_stable_in_a_temporary_file_and_are_never_reused() {
         let names: Vec<_> =
             (0..20_000).map(|index| Name::new(format!("{index:0255}")).unwrap()).collect();
-        let mut log = NameLog::new(3, Arc::new(Semaphore::new(1)));
+        let mut log = NameLog::new(3, LogBudget::new(Arc::new(Semaphore::new(1))));
         let offsets = log.insert_names(None, names.iter()).unwrap();
         for index in [0, 10_000, 19_999] {
             assert_eq!(log.read_name(offsets[index]).unwrap().as_ref(), Some(&names[index]));
@@ -159,13 +208,30 @@ mod tests {
         assert_eq!(log.read_name(offsets[0]).unwrap(), None);
     }
 
+    #[test]
+    fn logs_move_to_files_once_they_exceed_their_common_budget() {
+        let names =
+            Vec::from_iter((0..8000).map(|index| Name::new(format!("{index:0255}")).unwrap()));
+        let budget = LogBudget::new(Arc::new(Semaphore::new(100)));
+        let logs = Vec::from_iter((0..40).map(|_| {
+            let mut log = NameLog::new(3, Arc::clone(&budget));
+            let offsets = log.insert_names(None, names.iter()).unwrap();
+            assert_eq!(log.read_name(offsets[7]).unwrap().as_ref(), Some(&names[7]));
+            log
+        }));
+        let memory_count = logs.iter().filter(|log| !log.file.is_rolled()).count();
+        assert!((1..=17).contains(&memory_count), "{memory_count} logs of 2 MB are in memory");
+        drop(logs);
+        assert_eq!(budget.memory_bytes.load(Ordering::Relaxed), 0);
+    }
+
     /// SECURITY-6.
     #[test]
     fn temporary_file_needs_a_permit() {
         let names =
             Vec::from_iter((0..20_000).map(|index| Name::new(format!("{index:0255}")).unwrap()));
-        let permits = Arc::new(Semaphore::new(1));
-        let [mut first, mut second] = [(); 2].map(|()| NameLog::new(3, Arc::clone(&permits)));
+        let budget = LogBudget::new(Arc::new(Semaphore::new(1)));
+        let [mut first, mut second] = [(); 2].map(|()| NameLog::new(3, Arc::clone(&budget)));
         first.insert_names(None, names.iter()).unwrap();
         second.insert_names(None, names.iter()).unwrap_err();
         drop(first);

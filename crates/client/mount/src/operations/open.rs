@@ -71,7 +71,7 @@ impl MountState {
         if client.caller().uid != 0 {
             ignore_missing(client.readdir(to_inode(node), None, 1).await)?;
         }
-        let stream = DirectoryStream::new(to_inode(node), self.get_file_permits());
+        let stream = DirectoryStream::new(to_inode(node), self.get_log_budget());
         Ok(self.insert_handle(Handle::Directory(Arc::new(stream.into()))))
     }
 
