@@ -59,6 +59,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Overload](overload.md). **Superseded** by the credits of [flow-control.md](flow-control.md).
 - [Overload between shards](transaction-overload.md)
 - [Woken tasks and new requests](woken-tasks.md)
+- [Transactions on one name or one file](one-name.md)
 - [Hot directories in a large cluster](hot-directories.md)
 
 ## Clients and the mount

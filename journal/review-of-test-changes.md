@@ -213,3 +213,4 @@ These changes came with [the checks of leases](lease-checks.md).
 | `clients_replace_a_dead_relay_within_one_second` and `delete_job_removes_every_file_across_failovers_and_client_deaths` set `load.leases = "never"`. | Loads now use leases by default, so this keeps their workloads and limits as they were. With leases, the slowest operation of the first took 1.4 s, and the dead holders of the second delayed its job by 2.2 s. |
 | The fault `abandoned-history` isolates its shard 2.2 s longer before the first power loss. | Its precondition is that the abandoned entries hold no operation. A change that waited for a lease broke that, which made seed 139 inconclusive. |
 | The tests of mutants run those of leases on `simulation-leases.toml`. | The limit of 500 seeds and the check on several nodes are the same for them. |
+| The simulator profile "timeouts" sets `transaction_backlog_ms = 1`. | It adds refusals of transactions to the same load and faults. HANG-26's script is unchanged, and is now an ordinary test. |

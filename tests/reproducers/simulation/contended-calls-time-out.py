@@ -1,5 +1,4 @@
 # Bug: HANG-26
-# Expected failure: ^[1-9]\d* operations timed out
 # Race: a seed must overload the contended names
 # Seconds: 30
 # Cores: 1

@@ -82,6 +82,8 @@ pub enum LimitName {
     InlineXattrBytes,
     /// Those in an overflow record. Larger ones stay in the record of their inode, as before disk format 6.
     OverflowXattrBytes,
+    /// The milliseconds for which a transaction waits while older ones finish.
+    TransactionBacklogMs,
     /// The unanswered fetches of a leader to one other shard.
     FetchWindow,
     /// The bytes in the admission queue of a leader.

@@ -38,6 +38,10 @@ pub enum Mutant {
     EarlyDecision,
     /// Another shard gets the values that it fetched before they are saved.
     EarlyFacts,
+    /// A fetch of a rename's target gets the file of the rename's predecessor as the saved value.
+    TurnReplacesFact,
+    /// A contended mutation is refused although its origin has prepared a transaction for it.
+    RefusalIgnoresPrepare,
     /// A middle participant compares its prepare with the executed LSN instead of the frontier.
     HopChecksExecutedLsn,
     /// The flushed LSN is captured when the flush completes, not when it is submitted.
@@ -373,6 +377,7 @@ impl Mutant {
             | Self::EarlyWound
             | Self::EarlyDecision
             | Self::EarlyFacts
+            | Self::TurnReplacesFact
             | Self::EarlyStripeRead
             | Self::HopChecksExecutedLsn => Promise::Dependency,
             Self::EarlyIdGrant | Self::UsedDiskAdopted => Promise::UniqueIds,
@@ -382,6 +387,7 @@ impl Mutant {
             | Self::UnsavedRetirement => Promise::Atomicity,
             Self::ReplyNotPersisted
             | Self::SentRequestRefused
+            | Self::RefusalIgnoresPrepare
             | Self::LateCopyExecutes
             | Self::ReleasedCopyExecutes => Promise::ExactlyOnce,
             Self::BackupOmitsAddedShard

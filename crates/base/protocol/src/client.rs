@@ -188,6 +188,8 @@ pub enum Outcome {
     Lost,
     /// A read of all stripes of a directory succeeded. It is never stored.
     StripedRead(Box<crate::StripedRead>),
+    /// The mutation has waited too long behind other transactions. It has no effect, now or later.
+    Refused,
 }
 
 impl From<Result<Success, Errno>> for Outcome {

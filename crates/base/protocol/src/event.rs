@@ -141,6 +141,8 @@ pub enum Completion {
     Evicted,
     /// Like `NotSent`, because the client had a backlog. Release 0.2.0 recorded this as `NotSent`.
     Refused,
+    /// Like `Lost`, because the shard had a backlog of transactions.
+    RefusedByShard,
 }
 
 impl Completion {

@@ -40,6 +40,8 @@ pub enum TransactionMessage {
         is_retry: bool,
         /// The locks of that attempt on `objects`. The answer also waits for an overdue holder of these.
         retried_locks: Vec<Lock>,
+        /// The call is a rename of a file onto the entry among `objects`.
+        replacement: Option<Replacement>,
     },
     Fetched {
         request: RequestId,
@@ -48,6 +50,9 @@ pub enum TransactionMessage {
         position: LogPosition,
         /// About how many calls have named the objects in the last second.
         access_count: u32,
+        /// The object is a file on which transactions would queue, unless its shard decides them.
+        is_contended: bool,
+        turn: Option<Turn>,
     },
     /// From the origin shard to the first participant. The position is as in `Fetched`.
     Begin(Proposal, LogPosition),
@@ -89,6 +94,29 @@ pub enum TransactionMessage {
     },
     /// Like `KnownLsn`, from a shard that may have lost entries itself, and so may have seen a later LSN.
     TentativeKnownLsn(Lsn),
+    /// The origin has refused the request, so its begin need not wait any longer.
+    Withdraw {
+        request: RequestId,
+        attempt: u32,
+    },
+}
+
+/// Asks for a turn in the group of the renames onto one name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    pub moved: Child,
+    /// As in the proposal that follows.
+    pub attempt: u32,
+    /// About how many calls have named the source in the last second.
+    pub access_count: u32,
+}
+
+/// The position of a rename in the group of its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Turn {
+    First,
+    /// The rename will replace this file, which the previous member moves. The target's shard must decide.
+    After(Child),
 }
 
 /// A unit of locking and of dependency tracking.

@@ -26,7 +26,7 @@ impl EncodeOutcome for Outcome {
             Self::Succeeded(Success::Granted { .. }) => ReplyClass::IdGrant,
             Self::Succeeded(_) | Self::StripedRead(_) => ReplyClass::Succeeded,
             Self::Failed(_) => ReplyClass::Failed,
-            Self::Lost => ReplyClass::Lost,
+            Self::Lost | Self::Refused => ReplyClass::Lost,
         }
     }
 

@@ -244,6 +244,7 @@ impl Sent {
             | TransactionMessage::Begin(..)
             | TransactionMessage::GrantSaved(_)
             | TransactionMessage::Outdated { .. }
+            | TransactionMessage::Withdraw { .. }
             | TransactionMessage::Ping
             | TransactionMessage::Pong
             | TransactionMessage::QueryKnownLsn

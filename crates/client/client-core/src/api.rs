@@ -173,6 +173,10 @@ pub enum Failure {
     Lost,
     #[error("not executed: too many operations are pending; retry after a delay")]
     QueueFull,
+    #[error(
+        "not executed: too many transactions are waiting for the same objects; retry after a delay"
+    )]
+    Contended,
     #[error("not executed: a shard was unavailable until the timeout")]
     Unavailable,
     #[error("not executed: the operation names a shard that does not exist")]

@@ -305,7 +305,14 @@ impl<T> Session<T> {
             }
             Outcome::Succeeded(success) => Resolution::Finished(position, Ok(success)),
             Outcome::Failed(errno) => Resolution::Finished(position, Err(errno)),
-            Outcome::Lost => Resolution::Failed(Failure::Lost),
+            Outcome::Refused
+                if !operation.stage.is_cancelled()
+                    && !operation.state.is_timed_out()
+                    && operation.state.get_provisional_reply().is_none() =>
+            {
+                Resolution::Failed(Failure::Contended)
+            }
+            Outcome::Lost | Outcome::Refused => Resolution::Failed(Failure::Lost),
             Outcome::StripedRead(read) => {
                 let StripedRead { success, positions } = *read;
                 shared.record_event(|| ClientEvent::StripesRead { id, positions });

@@ -34,7 +34,9 @@ impl Error {
         use rustix::io::Errno as System;
         let (name, errno) = match self {
             Self::Errno(errno) => return (errno.to_string(), *errno as i32),
-            Self::Failed(Failure::QueueFull | Failure::Unavailable) => ("EAGAIN", System::AGAIN),
+            Self::Failed(Failure::QueueFull | Failure::Contended | Failure::Unavailable) => {
+                ("EAGAIN", System::AGAIN)
+            }
             Self::Failed(Failure::NoSuchShard) => ("EINVAL", System::INVAL),
             Self::Failed(Failure::TimedOut) => ("ETIMEDOUT", System::TIMEDOUT),
             Self::Failed(Failure::Evicted) | Self::Stopped(_) => ("ESHUTDOWN", System::SHUTDOWN),

@@ -90,7 +90,8 @@ mod tests {
     fn queue_allocates_only_for_unread_events_and_replaces_the_oldest_by_a_gap() {
         let (sender, mut receiver) = create_event_queue();
         assert_eq!(sender.0.lock_state().events.capacity(), 0);
-        (0..MAX_QUEUED_WATCH_EVENTS + 5).for_each(|_| sender.send_event(WatchEvent::Ended));
+        (0..MAX_QUEUED_WATCH_EVENTS + 5)
+            .for_each(|_| sender.send_event(WatchEvent::Ended(crate::Failure::Evicted)));
         let events = std::iter::from_fn(|| receiver.receive_event().now_or_never().flatten());
         let is_gap = Vec::from_iter(events.map(|event| matches!(event, WatchEvent::Gap)));
         assert_eq!(is_gap, [vec![true], vec![false; MAX_QUEUED_WATCH_EVENTS]].concat());

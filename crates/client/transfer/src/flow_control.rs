@@ -48,7 +48,9 @@ pub(crate) async fn retry_refused_call<T, F: Future<Output = Result<T, Error>>>(
 ) -> Result<T, Error> {
     loop {
         match call().await {
-            Err(Error::Failed(Failure::QueueFull)) => tokio::time::sleep(QUEUE_FULL_DELAY).await,
+            Err(Error::Failed(Failure::QueueFull | Failure::Contended)) => {
+                tokio::time::sleep(QUEUE_FULL_DELAY).await
+            }
             result => return result,
         }
     }

@@ -131,6 +131,7 @@ pub(crate) fn describe_completion(completion: &Completion) -> String {
         Completion::Finished { result, .. } => describe_result(result),
         Completion::Listed { page, .. } => describe_page(*page),
         Completion::Lost => "lost".into(),
+        Completion::RefusedByShard => "refused by its shard".into(),
         Completion::Refused => "refused".into(),
         Completion::NotSent => "not sent".into(),
         Completion::TimedOut | Completion::Evicted => "outcome unknown".into(),

@@ -251,6 +251,7 @@ impl ResultRecorder {
             Failure::Lost => Completion::Lost,
             Failure::TimedOut => Completion::TimedOut,
             Failure::Evicted => Completion::Evicted,
+            Failure::Contended => Completion::RefusedByShard,
             Failure::QueueFull => Completion::Refused,
             Failure::Unavailable | Failure::NoSuchShard => Completion::NotSent,
         }

@@ -38,7 +38,9 @@ impl LoadResults {
             None => self.counts.succeeded += 1,
             Some(Errno(_) | Lost | Evicted) => self.counts.failed += 1,
             Some(TimedOut) => self.counts.timed_out += 1,
-            Some(QueueFull | Unavailable | NoSuchShard) => return self.counts.refused += 1,
+            Some(QueueFull | Contended | Unavailable | NoSuchShard) => {
+                return self.counts.refused += 1;
+            }
         }
         self.add_latencies(find_bucket(latency.as_micros() as u64), 1);
     }

@@ -16,6 +16,7 @@ impl<T> PendingOperation<T> {
             Resolution::Finished(position, result) => Completion::from_result(*position, result),
             Resolution::ProvisionalRead(..) => unreachable!("the core's own calls are sync"),
             Resolution::Failed(Failure::Lost) => Completion::Lost,
+            Resolution::Failed(Failure::Contended) => Completion::RefusedByShard,
             Resolution::Failed(Failure::TimedOut) => Completion::TimedOut,
             Resolution::Failed(Failure::Evicted) if self.stage.is_sent() => Completion::Evicted,
             Resolution::Failed(_) => Completion::NotSent,

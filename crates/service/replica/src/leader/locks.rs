@@ -92,6 +92,8 @@ struct Owner {
     decision_delay: DecisionDelay,
     /// A waiter that has given up its queue positions at least once.
     has_yielded: bool,
+    /// A waiter that needs its locks for longer than an instant.
+    will_hold: bool,
 }
 
 impl Owner {
@@ -238,6 +240,14 @@ impl LockTable {
         self.owners.get(&task)?.range.as_deref()
     }
 
+    pub fn set_will_hold(&mut self, task: TaskId) {
+        self.owners.entry(task).and_modify(|owner| owner.will_hold = true);
+    }
+
+    pub fn will_hold(&self, task: TaskId) -> bool {
+        self.owners.get(&task).is_some_and(|owner| owner.will_hold)
+    }
+
     pub fn is_holding(&self, task: TaskId) -> bool {
         self.owners.get(&task).is_some_and(|owner| owner.state == OwnerState::Holding)
     }
@@ -252,6 +262,11 @@ impl LockTable {
         let positions = self.queues.get(object).into_iter().flatten();
         let waiting = positions.take_while(|(state, ..)| *state == OwnerState::Waiting);
         waiting.map(|(.., task)| *task).collect()
+    }
+
+    pub fn has_waiter(&self, object: &Object) -> bool {
+        let first = self.queues.get(object).and_then(BTreeSet::first);
+        first.is_some_and(|(state, ..)| *state == OwnerState::Waiting)
     }
 
     /// Whether an overdue holder conflicts with `lock`.
@@ -334,6 +349,7 @@ impl LockTable {
                 blocker,
                 decision_delay: DecisionDelay::OnTime,
                 has_yielded,
+                will_hold: false,
             },
         );
         previous

@@ -22,7 +22,7 @@
 //! | `transaction` | The participants of cross-shard calls |
 //! | `requests` | Client requests on their origin |
 //!
-//! `backup`, `batches`, `peers` and `striped_reads` are further methods of [`Leader`].
+//! `backup`, `batches`, `peers`, `shedding` and `striped_reads` are further methods of [`Leader`].
 
 mod backup;
 mod batches;
@@ -36,6 +36,7 @@ mod requests;
 mod rules;
 mod scheduler;
 mod session;
+mod shedding;
 mod snapshot_reads;
 mod state;
 mod striped_reads;
@@ -58,12 +59,14 @@ use flushline_store::ReadToken;
 use self::exchanges::{Exchange, Exchanges};
 use self::leases::LeaseManager;
 use self::requests::RequestExecutor;
+use self::rules::rename_targets::find_target_entry;
 use self::rules::requests::refuse_request;
 use self::rules::route::find_deciding_shard;
 use self::scheduler::Scheduler;
 use self::scheduler::tasks::{RequestTask, Task};
 use self::session::eviction::Evictor;
 use self::session::release::{SweepSchedule, release_sessions};
+use self::shedding::BacklogProgress;
 pub use self::snapshot_reads::{Snapshot, SnapshotResults};
 use self::state::ExecutedState;
 use self::state::rollback::checks::PeerChecker;
@@ -99,6 +102,7 @@ pub struct Leader {
     transactions: Transactions,
     sweep_schedule: SweepSchedule,
     lookup_plan: LookupPlan,
+    backlog_progress: BacklogProgress,
     /// Whether the stored prepares hold their locks again. Nothing executes before that.
     is_loaded: bool,
     /// Each loaded block and each transaction message since the last `advance` lets one more woken task
@@ -124,6 +128,7 @@ impl Leader {
             transactions: Transactions::default(),
             sweep_schedule: SweepSchedule::default(),
             lookup_plan: LookupPlan::default(),
+            backlog_progress: BacklogProgress::default(),
             has_free_read_slots: false,
             is_loaded: false,
             extra_task_count: 0,
@@ -242,6 +247,7 @@ impl Leader {
                 _ = self.as_peer_checker(context).check_witnesses();
                 self.as_participant(context).mark_overdue_prepares();
                 self.as_participant(context).wound_blocking_prepares();
+                self.as_participant(context).expire_turns();
                 // A second's worth of decisions can exceed the reserve of a small disk.
                 if context.node.is_low_on_space() {
                     self.as_participant(context).retire_decisions();
@@ -255,6 +261,7 @@ impl Leader {
                 [self.state.cleanup_lsns[1], context.node.executed_position().lsn];
             if self.is_loaded {
                 self.as_participant(context).retire_decisions();
+                self.shed_backlog(context);
                 self.state.sessions.drop_idle(context.now);
                 self.state.changelog.request_trim();
                 self.state.file_lock_waits.expire_waits();
@@ -430,9 +437,7 @@ impl Leader {
                     }
                 })
             }
-            Task::Fetch { from, request, objects, is_retry, retried_locks, .. } => self
-                .as_participant(context)
-                .run_fetch(task_id, *from, *request, objects, *is_retry, retried_locks),
+            Task::Fetch(fetch) => self.as_participant(context).run_fetch(task_id, fetch),
             Task::Abort(id, proposal) => {
                 self.as_participant(context).abort_transaction(*id, proposal)
             }
@@ -474,7 +479,13 @@ impl Leader {
             self.scheduler.leave_lock_queues(context, task_id);
         }
         match result {
-            Ok(()) => self.finish_task(context, task_id, &task),
+            Ok(()) => {
+                if matches!(&task, Task::Request(RequestTask { prediction: Some(it), .. }) if !it.is_refused)
+                {
+                    self.backlog_progress.record_finish(task_id);
+                }
+                self.finish_task(context, task_id, &task)
+            }
             Err(Stop::Wait(Block(token)))
                 if context.node.store().find_limiting_read() == Some(token) =>
             {
@@ -498,7 +509,15 @@ impl Leader {
                 self.scheduler.parked_requests.remove(&task.request.id);
                 self.exchanges.end_exchange(Exchange::Request(task.request.id));
                 self.scheduler.wake_waiters(Wait::Completion(task_id));
-                self.scheduler.rename_targets.remove_task(task_id, &task.request.call.operation);
+                if let Some(target) = find_target_entry(&task.request.call.operation) {
+                    self.scheduler.rename_targets.remove_task(task_id, &target);
+                    self.scheduler.remove_member(
+                        context.now,
+                        &target,
+                        (task.request.id, None),
+                        None,
+                    );
+                }
             }
             Task::Participate(proposal, _) => {
                 self.scheduler.finish_proposal(context, task_id, proposal)

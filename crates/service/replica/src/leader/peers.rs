@@ -16,7 +16,7 @@ use crate::leader::locks::DecisionDelay;
 use crate::leader::rules::proposals::get_transaction_id;
 use crate::leader::rules::requests::build_reply_lock;
 use crate::leader::rules::route::{find_deciding_shard, follows_route, list_next_shards};
-use crate::leader::scheduler::tasks::{StripeTask, Task};
+use crate::leader::scheduler::tasks::{FetchTask, StripeTask, Task};
 use crate::leader::transaction::answers::{handle_fetched, handle_outdated};
 use crate::leader::transaction::participant::Participant;
 use crate::leader::wait::Wait;
@@ -81,6 +81,9 @@ impl Leader {
                 context.gate.send_when_saved(dependency, Message::Transaction(from, answer));
             }
             TransactionMessage::Pong => {}
+            TransactionMessage::Withdraw { request, attempt } => {
+                self.scheduler.withdraw_begin(request, attempt)
+            }
             TransactionMessage::StripeRequest(request) => {
                 let task = StripeTask::new(Some(from), request, context.now);
                 self.scheduler.spawn_task(Task::Stripe(task))
@@ -107,30 +110,11 @@ impl Leader {
                     self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))
                 }
             }
-            TransactionMessage::Fetch { request, objects, is_retry, retried_locks } => {
-                self.scheduler.spawn_task(Task::Fetch {
-                    from,
-                    request,
-                    objects,
-                    is_retry,
-                    retried_locks,
-                    arrival_time: context.now,
-                })
+            TransactionMessage::Fetch { .. }
+            | TransactionMessage::Fetched { .. }
+            | TransactionMessage::Outdated { .. } => {
+                self.handle_prediction_message(context, from, message)
             }
-            TransactionMessage::Fetched { request, facts, access_count, .. } => handle_fetched(
-                &mut self.scheduler,
-                &mut self.exchanges,
-                request,
-                facts,
-                access_count,
-            ),
-            TransactionMessage::Outdated { request, attempt, lacks_space } => handle_outdated(
-                &mut self.scheduler,
-                &mut self.exchanges,
-                request,
-                attempt,
-                lacks_space,
-            ),
             TransactionMessage::Begin(proposal, _)
             | TransactionMessage::Vote(proposal)
             | TransactionMessage::Wound(proposal) => {
@@ -158,6 +142,55 @@ impl Leader {
             }
         }
         self.run_spawned_tasks(context);
+    }
+
+    fn handle_prediction_message(
+        &mut self,
+        context: &ReplicaContext,
+        from: ReplicaId,
+        message: TransactionMessage,
+    ) {
+        match message {
+            TransactionMessage::Fetch {
+                request,
+                objects,
+                is_retry,
+                retried_locks,
+                replacement,
+            } => self.scheduler.spawn_task(Task::Fetch(FetchTask {
+                from,
+                request,
+                objects,
+                is_retry,
+                retried_locks,
+                replacement,
+                arrival_time: context.now,
+            })),
+            TransactionMessage::Fetched {
+                request,
+                facts,
+                access_count,
+                is_contended,
+                turn,
+                ..
+            } => handle_fetched(
+                context,
+                &mut self.scheduler,
+                &mut self.exchanges,
+                request,
+                facts,
+                (access_count, is_contended),
+                turn,
+            ),
+            TransactionMessage::Outdated { request, attempt, lacks_space } => handle_outdated(
+                &mut self.scheduler,
+                &mut self.exchanges,
+                request,
+                attempt,
+                lacks_space,
+            ),
+            _ => unreachable!("message is not part of a prediction"),
+        }
     }
 
     fn report_resolutions(&mut self, context: &mut ReplicaContext, to: ReplicaId) {

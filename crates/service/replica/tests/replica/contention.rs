@@ -236,3 +236,132 @@ fn no_call_is_prepared_for_a_shard_whose_flushes_have_stalled() {
     assert_eq!(answers.len(), 2);
     answers.chunks(1).for_each(assert_succeeded);
 }
+
+/// Creates each of `numbers` as a file in the directory of its number modulo 4.
+fn create_files(cluster: &mut Cluster, numbers: std::ops::Range<u64>) {
+    for number in numbers {
+        let create = build_create(get_directory(number % 4), &number.to_string(), number);
+        assert_succeeded(&cluster.call(build_request(number, 1, create)));
+    }
+    cluster.transaction_messages.clear();
+}
+
+fn count_inodes(cluster: &mut Cluster) -> u64 {
+    let count_shard = |shard| {
+        let answers =
+            cluster.call(build_request(2, 1, Operation::Statfs { shard: ShardId(shard) }));
+        let [Ok(Outcome::Succeeded(Success::Usage { inode_count, .. }))] = answers[..] else {
+            panic!("expected the usage: {answers:?}")
+        };
+        inode_count
+    };
+    (0..4).map(count_shard).sum()
+}
+
+/// With `is_local`, the sources are in the directory of the target, but their inodes are not.
+#[test]
+fn renames_onto_one_name_prepare_together() {
+    for is_local in [false, true] {
+        let (mut cluster, numbers) = (start_cluster(), 100..100 + RENAME_COUNT);
+        let initial_count = count_inodes(&mut cluster);
+        create_files(&mut cluster, numbers.clone());
+        let get_source = |number| get_directory(if is_local { 0 } else { number % 4 });
+        for number in numbers.clone().filter(|_| is_local) {
+            let (parent, name) = (get_directory(number % 4), build_name(&number.to_string()));
+            let (new_parent, new_name) = (get_directory(0), name.clone());
+            let rename =
+                Operation::Rename { parent, name, new_parent, new_name, no_replace: false };
+            assert_succeeded(&cluster.call(build_request(1000 + number, 1, rename)));
+        }
+        cluster.transaction_messages.clear();
+        let numbers = Vec::from_iter(numbers.filter(|number| !is_local || number % 4 != 0));
+        numbers
+            .iter()
+            .for_each(|&number| cluster.send_request(build_rename(get_source(number), number)));
+        let answers = cluster.run_for(Duration::from_millis(10));
+        assert_eq!(answers.len(), numbers.len(), "{is_local}");
+        answers.chunks(1).for_each(assert_succeeded);
+        let (attempt_count, concurrency) =
+            (count_attempts(&cluster), compute_max_concurrency(&cluster));
+        assert!(attempt_count <= RENAME_COUNT, "{is_local}: {attempt_count} attempts");
+        assert!(concurrency >= 100, "{is_local}: {concurrency} concurrent transactions");
+        let file_count = RENAME_COUNT - numbers.len() as u64 + 1;
+        assert_eq!(count_inodes(&mut cluster), initial_count + file_count);
+    }
+}
+
+/// Shard 2 stops after its renames have taken their turns, so their successors predict files that never arrive.
+#[test]
+fn rename_group_does_not_wait_for_a_stopped_member() {
+    let (mut cluster, numbers) = (start_cluster(), 100..100 + RENAME_COUNT);
+    create_files(&mut cluster, numbers.clone());
+    numbers
+        .for_each(|number| cluster.send_request(build_rename(get_directory(number % 4), number)));
+    for shard in [2, 1, 3] {
+        cluster.step_shard(shard);
+    }
+    cluster.inject_fault(2, ServerFault::Freeze);
+    let mut answers = cluster.run_for(Duration::from_secs(3));
+    answers.retain(Result::is_ok);
+    assert_eq!(answers.len() as u64, RENAME_COUNT / 4 * 3);
+    answers.chunks(1).for_each(assert_succeeded);
+}
+
+/// The links are on a higher shard than their file, which the default route would lock.
+#[test]
+fn changes_of_the_links_of_one_file_prepare_together() {
+    let (mut cluster, parent) = (start_cluster(), get_directory(1));
+    create_files(&mut cluster, 100..101);
+    for sequence in [2, 3] {
+        cluster.run_for(Duration::from_secs(10));
+        cluster.transaction_messages.clear();
+        for number in 200..200 + RENAME_COUNT {
+            let (name, inode) = (build_name(&number.to_string()), InodeId(100));
+            let operation = match sequence {
+                2 => Operation::Link { parent, name, inode },
+                _ => Operation::Unlink { parent, name },
+            };
+            cluster.send_request(build_request(number, sequence, operation));
+        }
+        let answers = cluster.run_for(Duration::from_secs(1));
+        assert_eq!(answers.len() as u64, RENAME_COUNT);
+        answers.chunks(1).for_each(assert_succeeded);
+        let concurrency = compute_max_concurrency(&cluster);
+        assert!(concurrency >= 100, "{sequence}: {concurrency} concurrent transactions");
+    }
+}
+
+/// HANG-26. Renames of directories onto one name run in turn, and here each takes 0.2 s. A mkdir on a shard that is
+/// down is the oldest request, and waits for longer than that.
+#[test]
+fn backlog_is_refused_without_effect_but_an_outage_is_not() {
+    let (mut cluster, parent, numbers) = (start_cluster(), get_directory(1), 100..300);
+    for number in numbers.clone() {
+        create_directory(&mut cluster, parent, &number.to_string(), 2, number);
+    }
+    cluster.inject_fault(3, ServerFault::Freeze);
+    let (name, id) = (build_name("late"), InodeId::new(ShardId(3), 99));
+    cluster.send_request(build_request(99, 1, Operation::Mkdir { parent, name, id, mode: 0o755 }));
+    cluster.stall_flushes(0);
+    numbers.clone().for_each(|number| cluster.send_request(build_rename(parent, number)));
+    let mut answers = Vec::new();
+    for _ in 0..120 {
+        answers.extend(cluster.run_for(Duration::from_millis(100)));
+        cluster.resume_flushes(0);
+        cluster.stall_flushes(0);
+    }
+    cluster.resume_flushes(0);
+    answers.retain(Result::is_ok);
+    let refusal_count = answers.iter().filter(|it| **it == Ok(Outcome::Refused)).count();
+    assert!(answers.len() == 200 && (1..200).contains(&refusal_count), "{answers:?}");
+    cluster.inject_fault(3, ServerFault::Thaw);
+    assert_succeeded(&cluster.run_for(Duration::from_secs(5)));
+    numbers.for_each(|number| cluster.send_request(build_rename(parent, number)));
+    let answers = cluster.run_for(Duration::from_secs(1));
+    assert_eq!(answers.iter().filter(|it| **it == Ok(Outcome::Refused)).count(), refusal_count);
+    let answers = cluster.call(build_request(2, 1, Operation::Getattr { inode: parent }));
+    let [Ok(Outcome::Succeeded(Success::Attributes(attributes)))] = answers[..] else {
+        panic!("expected attributes: {answers:?}")
+    };
+    assert_eq!(attributes.size, refusal_count as u64 + 1);
+}

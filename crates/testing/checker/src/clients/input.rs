@@ -99,6 +99,7 @@ pub(crate) enum CompletionSummary {
     Lost,
     NotSent,
     Refused,
+    RefusedByShard,
     TimedOut,
     Evicted,
 }
@@ -113,6 +114,7 @@ impl CompletionSummary {
             Completion::Lost => Self::Lost,
             Completion::NotSent => Self::NotSent,
             Completion::Refused => Self::Refused,
+            Completion::RefusedByShard => Self::RefusedByShard,
             Completion::TimedOut => Self::TimedOut,
             Completion::Evicted => Self::Evicted,
         }

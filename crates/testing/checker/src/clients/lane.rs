@@ -480,7 +480,9 @@ impl Lane {
         let Invocation { id, shard, version, lacks_id, .. } = operation.invocation;
         counts.failed += 1;
         match completion {
-            CompletionSummary::NotSent | CompletionSummary::Refused => counts.refused += 1,
+            CompletionSummary::NotSent
+            | CompletionSummary::Refused
+            | CompletionSummary::RefusedByShard => counts.refused += 1,
             CompletionSummary::Lost => {
                 counts.lost += 1;
                 counts.provisional_lost += u64::from(operation.provisional.is_some());

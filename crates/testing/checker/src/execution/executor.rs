@@ -181,7 +181,7 @@ impl Executor {
             self.mutations.unexecuted.remove(&id);
         }
         let Some(request) = self.mutations.find_request(id) else { return };
-        let is_lost = completion == Completion::Lost;
+        let is_lost = matches!(completion, Completion::Lost | Completion::RefusedByShard);
         request.completion = Some((time, completion));
         if is_lost {
             self.verdicts.count_operation(request);

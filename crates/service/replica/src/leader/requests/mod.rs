@@ -29,7 +29,7 @@ use crate::leader::scheduler::prediction::Prediction;
 use crate::leader::snapshot_reads::SnapshotRead;
 use crate::leader::state::ExecutedState;
 use crate::leader::state::changelog::EffectSource;
-use crate::leader::state::evaluation::{evaluate_attempt, evaluate_call};
+use crate::leader::state::evaluation::{evaluate_attempt, evaluate_call, evaluate_prediction};
 use crate::leader::state::sessions::Session;
 use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
@@ -244,12 +244,11 @@ impl RequestExecutor<'_> {
         let request = &attempt.request;
         let evaluation = match prediction {
             None => evaluate_attempt(self.context, &self.scheduler.locks, task_id, request)?,
+            Some(prediction) if prediction.is_refused => return self.log_refusal(task_id, attempt),
             Some(prediction) if prediction.is_awaiting_message() => {
                 return Err(Stop::Wait(Wait::Message));
             }
-            Some(prediction) => {
-                evaluate_call(self.context, request.id, &request.call, prediction.facts())?
-            }
+            Some(prediction) => evaluate_prediction(self.context, request, prediction.facts())?,
         };
         if must_succeed && evaluation.execution.as_ref().is_ok_and(|it| it.result.is_err()) {
             return refuse_request(self.context, attempt, Refusal::Overloaded);
@@ -273,6 +272,29 @@ impl RequestExecutor<'_> {
             evaluation.locks,
             evaluation.execution.ok().filter(|_| !is_lost),
         )
+    }
+
+    /// Like a cancellation, this takes the reply lock, so it precedes every transaction that this shard has not prepared.
+    fn log_refusal(&mut self, task_id: TaskId, attempt: &Attempt) -> TaskResult {
+        let (id, locks) = (attempt.request.id, [build_reply_lock(&attempt.request)]);
+        let locks =
+            LockSet::new(if Mutant::RefusalIgnoresPrepare.is_active() { &[] } else { &locks });
+        self.scheduler.acquire_locks(self.context, task_id, id, locks, Instant)?;
+        let mut draft = self.state.draft_entry(self.context, &[])?;
+        self.state.sessions.record_reply(
+            self.context,
+            &mut draft,
+            id,
+            Outcome::Refused,
+            &mut Vec::new(),
+        );
+        let position = self.state.append_entry(self.context, &EntryLabel::Lost(id), draft);
+        let reply = Reply { to: attempt, position: *position, outcome: &Outcome::Refused };
+        self.context.gate.reply_when_saved(
+            Dependency::from(position).drop_if_active(Mutant::EarlySyncReply),
+            reply,
+        );
+        Ok(())
     }
 
     /// Appends a single-shard mutation with its reply record. Without `execution` it is lost.

@@ -17,6 +17,10 @@ pub fn get_transaction_id(proposal: &Proposal) -> Option<TransactionId> {
 pub struct ProposalKey(RequestId, u32, Option<TransactionId>);
 
 impl ProposalKey {
+    pub fn for_begin(request: RequestId, attempt: u32) -> Self {
+        Self(request, attempt, None)
+    }
+
     pub fn new(proposal: &Proposal, shard: ShardId) -> Self {
         Self(
             proposal.request.id,

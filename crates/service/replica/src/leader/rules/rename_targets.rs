@@ -34,13 +34,12 @@ impl RenameTargets {
         })
     }
 
-    pub fn remove_task(&mut self, task: TaskId, operation: &Operation) {
-        if let Some(target) = find_target_entry(operation)
-            && let Some(tasks) = self.0.get_mut(&target)
+    pub fn remove_task(&mut self, task: TaskId, target: &Object) {
+        if let Some(tasks) = self.0.get_mut(target)
             && tasks.remove(&task)
             && tasks.is_empty()
         {
-            self.0.remove(&target);
+            self.0.remove(target);
         }
     }
 }

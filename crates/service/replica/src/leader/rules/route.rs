@@ -11,6 +11,9 @@ use super::striped_calls::find_time_change;
 /// Objects with fewer recent accesses rarely meet a lock.
 const MIN_CONTENDED_COUNT: u32 = 4;
 
+/// The most calls that name an entry which only one client uses: its create, its lookups and its removal.
+pub const ORDINARY_ACCESS_COUNT: u32 = 16;
+
 /// The highest shard decides later attempts, so that deadlocks cannot starve a call.
 const MAX_REORDERED_ATTEMPTS: u32 = 4;
 

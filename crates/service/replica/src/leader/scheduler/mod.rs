@@ -1,6 +1,7 @@
 //! The queues in which tasks wait, and the indexes that keep a repeated message from adding one.
 
 pub mod prediction;
+pub mod rename_groups;
 pub mod tasks;
 
 use std::cmp::Reverse;
@@ -14,7 +15,8 @@ use flushline_protocol::{
 use flushline_store::ReadToken;
 use rustc_hash::FxHashMap;
 
-use self::tasks::{RequestTask, Task};
+use self::rename_groups::RenameGroups;
+use self::tasks::{FetchTask, RequestTask, Task};
 use crate::context::ReplicaContext;
 use crate::leader::locks::{Blocker, LockDuration, LockSet, LockTable};
 use crate::leader::rules::proposals::{ProposalKey, get_transaction_id};
@@ -38,6 +40,7 @@ pub struct Scheduler {
     /// The proposals that are parked or prepared here, and when their last copy arrived.
     pub active_proposals: FxHashMap<ProposalKey, Timestamp>,
     pub rename_targets: RenameTargets,
+    pub rename_groups: RenameGroups,
     pub is_reclaiming: bool,
     pub is_releasing: bool,
     id_count: u64,
@@ -109,6 +112,9 @@ impl Scheduler {
             if wait == Wait::LogSpace {
                 // The space may not suffice for all, so the oldest calls go first.
                 ids.sort_unstable();
+            } else if let Wait::LockRelease(_) = wait {
+                // A task that takes no lock delays nobody, and would otherwise wait for the next holder too.
+                ids.sort_by_key(|id| self.locks.will_hold(*id));
             }
             self.woken.extend(ids);
         }
@@ -139,6 +145,13 @@ impl Scheduler {
     pub fn iter_parked_requests(&self) -> impl Iterator<Item = &RequestTask> {
         self.parked.values().filter_map(|task| match &**task {
             Task::Request(task) => Some(task),
+            _ => None,
+        })
+    }
+
+    pub fn iter_parked_requests_mut(&mut self) -> impl Iterator<Item = (TaskId, &mut RequestTask)> {
+        self.parked.iter_mut().filter_map(|(id, task)| match &mut **task {
+            Task::Request(task) => Some((*id, task)),
             _ => None,
         })
     }
@@ -189,7 +202,7 @@ impl Scheduler {
                     && repeated_at.is_none_or(|time| context.now - *time >= BEGIN_TIMEOUT)
             }
             // An origin that still waits has repeated its fetch by then.
-            Task::Fetch { arrival_time, .. } | Task::Lease { arrival_time, .. } => {
+            Task::Fetch(FetchTask { arrival_time, .. }) | Task::Lease { arrival_time, .. } => {
                 context.now - *arrival_time >= BEGIN_TIMEOUT
             }
             // Its sender repeats it.
@@ -236,6 +249,15 @@ impl Scheduler {
         let key = ProposalKey::new(&proposal, context.config.shard);
         if self.active_proposals.insert(key, context.now).is_none() {
             self.spawn_task(Task::Participate(proposal, Default::default()));
+        }
+    }
+
+    /// Makes a waiting begin count as one that its origin no longer repeats.
+    pub fn withdraw_begin(&mut self, request: RequestId, attempt: u32) {
+        if let Some(repeated_at) =
+            self.active_proposals.get_mut(&ProposalKey::for_begin(request, attempt))
+        {
+            *repeated_at = Timestamp(0);
         }
     }
 
@@ -294,7 +316,12 @@ impl Scheduler {
         };
         let is_starving = duration == LockDuration::Instant
             && task_id.compute_age_ms(context.now) >= STARVATION_AGE_MS;
-        self.wait_for_blocker(context, (task_id, request), locks, blocker, is_starving)
+        let result =
+            self.wait_for_blocker(context, (task_id, request), locks, blocker, is_starving);
+        if duration != LockDuration::Instant {
+            self.locks.set_will_hold(task_id);
+        }
+        result
     }
 
     fn wait_for_blocker(

@@ -1,8 +1,10 @@
 //! What the origin knows of a cross-shard request between its runs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use flushline_protocol::{Fact, InodeId, Lock, Object, ShardId};
+use flushline_namespace::value::encode_child;
+use flushline_protocol::{Child, Fact, InodeId, Lock, Object, ShardId, Turn};
 
 #[derive(Default)]
 pub struct Prediction {
@@ -15,6 +17,13 @@ pub struct Prediction {
     pub locks: Vec<Lock>,
     /// The shard of a rename's target has no space, so this attempt fails and outdates no other.
     pub is_target_full: bool,
+    /// It has a file on which transactions would queue.
+    pub contended_shard: Option<ShardId>,
+    /// How long the request has waited while older ones finished, in all attempts.
+    pub backlog_duration: Duration,
+    /// It gets [`Outcome::Refused`](flushline_protocol::Outcome::Refused), unless a transaction for it commits first.
+    pub is_refused: bool,
+    pub turn: Option<Turn>,
 }
 
 #[derive(Default, PartialEq, Eq)]
@@ -25,13 +34,46 @@ pub enum Phase {
     Proposed,
 }
 
+/// The target is the only entry among the `facts` of a rename.
+pub fn set_target_fact(facts: &mut [Fact], child: Child) {
+    for fact in facts {
+        if let Object::Entry(stripe, _) = fact.object {
+            let mut value = Vec::new();
+            encode_child(stripe, child, &mut value);
+            fact.value = Some(value.into());
+        }
+    }
+}
+
 impl Prediction {
+    /// Returns the state in which `attempt` starts.
+    pub fn restart(&self, attempt: u32) -> Self {
+        Self {
+            attempt,
+            backlog_duration: self.backlog_duration,
+            is_refused: self.is_refused,
+            ..Self::default()
+        }
+    }
+
     pub fn facts(&self) -> &[Fact] {
         &self.facts
     }
 
     pub fn is_awaiting_message(&self) -> bool {
         self.phase != Phase::Evaluating
+    }
+
+    pub fn follows_rename(&self) -> bool {
+        matches!(self.turn, Some(Turn::After(_)))
+    }
+
+    /// Replaces the fact about the target of a rename by the file of its predecessor, if `turn` has one.
+    pub fn set_turn(&mut self, turn: Turn) {
+        self.turn = Some(turn);
+        if let Turn::After(child) = turn {
+            set_target_fact(&mut self.facts, child);
+        }
     }
 
     pub fn is_proposed(&self) -> bool {

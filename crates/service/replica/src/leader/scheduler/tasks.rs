@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use flushline_namespace::key::Key;
 use flushline_protocol::{
-    ClientId, ConnectionId, Decision, Lock, Lsn, Object, PackedEntries, Proposal, ReplicaId,
-    RequestId, ShardId, StripeRequest, StripeStep, Term, Timestamp, TransactionId,
+    ClientId, ConnectionId, Decision, Lock, Lsn, Object, PackedEntries, Proposal, Replacement,
+    ReplicaId, RequestId, ShardId, StripeRequest, StripeStep, Term, Timestamp, TransactionId,
 };
 
 use super::prediction::Prediction;
@@ -28,14 +28,7 @@ pub enum Task {
     /// The skip of a new era, if damage has prevented it before the leader began to serve.
     SkipAbandonedIds,
     Request(RequestTask),
-    Fetch {
-        from: ReplicaId,
-        request: RequestId,
-        objects: Vec<Object>,
-        is_retry: bool,
-        retried_locks: Vec<Lock>,
-        arrival_time: flushline_protocol::Timestamp,
-    },
+    Fetch(FetchTask),
     /// Prepares the transaction, or decides it on its last participant.
     Participate(Proposal, AvailabilityChecks),
     /// Answers a wound on the deciding shard.
@@ -70,6 +63,17 @@ pub struct RequestTask {
     pub deadline: Timestamp,
     /// Present once the request has turned out to need another shard.
     pub prediction: Option<Box<Prediction>>,
+}
+
+/// The fields of a [`Fetch`](flushline_protocol::TransactionMessage::Fetch) message.
+pub struct FetchTask {
+    pub from: ReplicaId,
+    pub request: RequestId,
+    pub objects: Vec<Object>,
+    pub is_retry: bool,
+    pub retried_locks: Vec<Lock>,
+    pub replacement: Option<Replacement>,
+    pub arrival_time: Timestamp,
 }
 
 pub struct StripeTask {

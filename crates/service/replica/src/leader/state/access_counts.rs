@@ -1,6 +1,6 @@
 //! Estimates how many calls have named an object in about the last second.
 
-use flushline_protocol::{Object, Operation};
+use flushline_protocol::{InodeId, Object, Operation};
 
 use crate::leader::unsaved_entries::ObjectHash;
 
@@ -67,6 +67,19 @@ impl AccessCounts {
         self.record_hash(ObjectHash::new(object), 1);
     }
 
+    /// Counts a transaction that fetches the file `id`, and returns their number. Nearly all of them change it.
+    pub fn count_file_fetch(&mut self, id: InodeId) -> u32 {
+        // Files have no parent pointer, so that counter is free.
+        let hash = || ObjectHash::new(&Object::Parent(id));
+        self.record_hash(hash(), 1);
+        self.counters[get_counter_index(hash())].saturating_sub(self.estimate_noise())
+    }
+
+    /// Twice the mean of the counters, because other objects share each one.
+    fn estimate_noise(&self) -> u32 {
+        self.total / COUNTER_COUNT as u32 * 2
+    }
+
     fn record_hash(&mut self, hash: ObjectHash, weight: u32) {
         self.counters[get_counter_index(hash)] += weight;
         self.total += weight;
@@ -77,9 +90,8 @@ impl AccessCounts {
         self.total /= 2;
     }
 
-    /// Subtracts twice the mean of the counters, because other objects share each one.
     pub fn sum_counts<'a>(&self, objects: impl IntoIterator<Item = &'a Object>) -> u32 {
-        let noise = self.total / COUNTER_COUNT as u32 * 2;
+        let noise = self.estimate_noise();
         let counts = objects.into_iter().map(|object| match object {
             Object::Entry(..) | Object::Inode(_) => {
                 self.counters[get_counter_index(ObjectHash::new(object))].saturating_sub(noise)

@@ -45,7 +45,23 @@ pub fn evaluate_call(
     call: &Call,
     facts: &[Fact],
 ) -> TaskResult<Evaluation> {
-    evaluate_with_view(context, id, call, facts, None)
+    evaluate_with_view(context, id, call, (facts, None), None)
+}
+
+/// Like [`evaluate_call`], on the origin. A fact about an entry of this shard is a [later turn](flushline_protocol::Turn),
+/// and replaces its value. No result depends on that, unless it needs a transaction.
+pub fn evaluate_prediction(
+    context: &mut ReplicaContext,
+    Request { id, call, .. }: &Request,
+    facts: &[Fact],
+) -> TaskResult<Evaluation> {
+    let shard = context.config.shard;
+    let assumed_entry = facts.first().filter(|fact| fact.object.shard() == shard);
+    let evaluation = evaluate_with_view(context, *id, call, (facts, assumed_entry), None)?;
+    match assumed_entry.is_some() && evaluation.is_local(shard) {
+        true => evaluate_call(context, *id, call, facts),
+        false => Ok(evaluation),
+    }
 }
 
 /// Evaluates a request that has no facts. If it can finish now, the result may omit the locks on saved
@@ -60,7 +76,8 @@ pub fn evaluate_attempt(
     // A task that has waited will probably wait again.
     let mut lock_filter = Some(lock_table).filter(|table| table.get_blocker(task_id).is_none());
     loop {
-        let result = evaluate_with_view(context, request.id, &request.call, &[], lock_filter);
+        let result =
+            evaluate_with_view(context, request.id, &request.call, (&[], None), lock_filter);
         let needs_all_locks = result.as_ref().is_ok_and(|evaluation| {
             let set = evaluation.lock_set();
             !set.locks.is_empty()
@@ -77,12 +94,12 @@ fn evaluate_with_view(
     context: &mut ReplicaContext,
     id: RequestId,
     call: &Call,
-    facts: &[Fact],
+    (facts, assumed_entry): (&[Fact], Option<&Fact>),
     lock_filter: Option<&LockTable>,
 ) -> TaskResult<Evaluation> {
     let (shard, store) = (context.config.shard, context.node.store_mut());
     let locks = LockList { locks: Vec::new(), filter: lock_filter };
-    let mut view = ShardView { shard, store, facts, locks, range: None };
+    let mut view = ShardView { shard, store, facts, assumed_entry, locks, range: None };
     let execution = match execute_call(&mut view, id, call) {
         Ok(execution) => Ok(execution),
         Err(Interrupt::MissingFact(object)) => Err(object),
@@ -139,6 +156,7 @@ struct ShardView<'a> {
     shard: ShardId,
     store: &'a mut Store,
     facts: &'a [Fact],
+    assumed_entry: Option<&'a Fact>,
     locks: LockList<'a>,
     range: Option<Box<NameRange>>,
 }
@@ -192,7 +210,9 @@ impl View for ShardView<'_> {
         mode: LockMode,
     ) -> Result<Option<&[u8]>, Interrupt> {
         let build_object = || Object::Entry(parent, name.clone());
-        if parent.shard() != self.shard {
+        if parent.shard() != self.shard
+            || self.assumed_entry.is_some_and(|fact| fact.object == build_object())
+        {
             return self.read_fact(build_object(), mode);
         }
         self.read_local(&Key::for_entry(parent, name), build_object, mode)

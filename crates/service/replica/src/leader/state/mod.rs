@@ -9,6 +9,7 @@ pub mod evaluation;
 pub mod file_locks;
 mod indexed_queue;
 mod path_versions;
+mod rename_turns;
 pub mod rollback;
 pub mod sessions;
 mod watches;

@@ -284,6 +284,7 @@ impl Participant<'_> {
             return Ok(());
         }
         self.wait_for_peer_checks(proposal)?;
+        self.scheduler.wait_for_turn(task_id, proposal)?;
         let mut evaluation = evaluate_call(self.context, request.id, &request.call, facts)?;
         evaluation.locks.push(build_reply_lock(request));
         let shard = self.context.config.shard;
@@ -347,6 +348,7 @@ impl Participant<'_> {
             );
         }
         self.transactions.record_decision(&mut draft, decision.clone(), self.context.now);
+        self.scheduler.finish_group_member(self.context.now, proposal, decision.outcome.as_ref());
         let is_executed = decision.outcome.is_some();
         let request = request.id;
         let label =
@@ -473,6 +475,7 @@ impl Participant<'_> {
         self.exchanges.end_exchange(Exchange::Wound(transaction));
         let key = ProposalKey::new(&prepared.proposal, self.context.config.shard);
         self.scheduler.active_proposals.remove(&key);
+        self.scheduler.finish_group_member(self.context.now, &prepared.proposal, outcome);
         if prepared.proposal.route.first_shard == Some(self.context.config.shard)
             && matches!(outcome, Some(Outcome::Failed(_)))
         {

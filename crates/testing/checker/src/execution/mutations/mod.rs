@@ -178,7 +178,9 @@ pub(super) fn check_position(request: &Request, entry: &Entry) -> Result<(), Mis
     let actual = entry.position;
     let is_origin = request.call.operation.origin_shard() == entry.replica.shard;
     let (rule, claim) = match (&request.completion, request.get_acknowledgement()) {
-        (Some((_, Completion::Lost)), _) => (Rule::LostOperationExecuted, "reported lost".into()),
+        (Some((_, Completion::Lost | Completion::RefusedByShard)), _) => {
+            (Rule::LostOperationExecuted, "reported lost".into())
+        }
         (Some((_, Completion::NotSent | Completion::Refused)), _) => {
             (Rule::UnexpectedExecution, "reported as not sent".into())
         }
