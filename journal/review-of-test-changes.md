@@ -214,3 +214,10 @@ These changes came with [the checks of leases](lease-checks.md).
 | The fault `abandoned-history` isolates its shard 2.2 s longer before the first power loss. | Its precondition is that the abandoned entries hold no operation. A change that waited for a lease broke that, which made seed 139 inconclusive. |
 | The tests of mutants run those of leases on `simulation-leases.toml`. | The limit of 500 seeds and the check on several nodes are the same for them. |
 | The simulator profile "timeouts" sets `transaction_backlog_ms = 1`. | It adds refusals of transactions to the same load and faults. HANG-26's script is unchanged, and is now an ordinary test. |
+
+These changes came with the [lease cache](lease-cache.md).
+
+| Change | Finding |
+|---|---|
+| `mutation_whose_path_resolution_times_out_has_a_known_outcome`, `path_walk_takes_four_reads_per_component` and `create_and_its_open_wait_for_the_same_flush` pass `--no-leases`. | Each needs a request that a lease saves. `tests/mount/leases.rs` has lower limits for the default. |
+| `mount --cache-timeout` is removed. Tests and scripts that ran with and without it now run with and without leases, and those that always passed it use the default mount. | The two tests of an open after another client's chmod are renamed, because the kernel now refuses it before the service can. The test of `READDIRPLUS` is deleted with that code. |

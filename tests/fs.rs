@@ -124,7 +124,9 @@ fn batch_answers_every_line_and_continues_after_invalid_ones() {
 fn mutation_whose_path_resolution_times_out_has_a_known_outcome() {
     let cluster = TestCluster::start("--shards 1 --replicas 1 --disk simulated");
     cluster.run("fs mkdir /a");
-    let batch = &mut BackgroundProcess::spawn(&mut cluster.build_command("fs --timeout 2 batch"));
+    let batch = &mut BackgroundProcess::spawn(
+        &mut cluster.build_command("fs --timeout 2 --no-leases batch"),
+    );
     let is_connected = || batch.call(json!({"op": "stat", "path": "/a"}))["ok"] == true;
     wait_until("the client is connected", is_connected);
     cluster.run("fault pause --shard 0 --replica all");

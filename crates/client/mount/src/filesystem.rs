@@ -7,7 +7,6 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -36,7 +35,6 @@ use crate::file_locks::LockRequest;
 use crate::internal::aliases::{PROBE_FILE, get_internal_attributes};
 use crate::internal::move_locks::HeldLock;
 use crate::operations::open::to_access_mask;
-use crate::receivers::Receivers;
 use crate::requests::Target;
 use crate::state::{MountState, ignore_missing};
 
@@ -49,7 +47,6 @@ const ESTIMATED_BYTES_PER_INODE: u64 = 128;
 
 pub struct Filesystem {
     pub(crate) state: MountState,
-    pub(crate) receivers: Arc<Receivers>,
     /// Sends replies under load, and runs the timers.
     runtime: Runtime,
 }
@@ -70,7 +67,7 @@ impl Filesystem {
         if let Some(directory) = state.get_data_directory().cloned() {
             runtime.spawn(state.clone().collect_freed_objects(directory));
         }
-        Ok(Self { state, receivers: Arc::default(), runtime })
+        Ok(Self { state, runtime })
     }
 
     fn get_client(&self, request: &Request) -> Result<Client, Error> {
@@ -219,14 +216,12 @@ impl fuser::Filesystem for Filesystem {
             reply,
             async move { state.lookup_entry(caller, location?).await },
         );
-        self.receivers.wait_for_turn();
     }
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let (state, thread) = (self.state.clone(), request.into());
         let operation = async move { state.get_attributes(thread, node).await };
         self.spawn_attributes(request, reply, operation);
-        self.receivers.wait_for_turn();
     }
 
     fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
@@ -289,7 +284,6 @@ impl fuser::Filesystem for Filesystem {
         self.state.spawn_request(request, Target::Inode, reply, operation, |reply, target| {
             reply.data(&target)
         });
-        self.receivers.wait_for_turn();
     }
 
     fn mknod(
@@ -478,7 +472,6 @@ impl fuser::Filesystem for Filesystem {
             drop(data_user);
             reply.opened(handle, flags);
         });
-        self.receivers.wait_for_turn();
     }
 
     /// Without a data directory, every file is one hole.
@@ -615,7 +608,6 @@ impl fuser::Filesystem for Filesystem {
             (self.state.remove_handle(handle), data_user),
             reply,
         );
-        self.receivers.wait_for_turn();
     }
 
     /// Every mutation was saved before it returned.
@@ -634,7 +626,6 @@ impl fuser::Filesystem for Filesystem {
         self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
             reply.opened(handle, FopenFlags::empty());
         });
-        self.receivers.wait_for_turn();
     }
 
     fn readdir(
@@ -657,7 +648,6 @@ impl fuser::Filesystem for Filesystem {
                 reply.ok();
             },
         );
-        self.receivers.wait_for_turn();
     }
 
     fn releasedir(
@@ -714,9 +704,9 @@ impl fuser::Filesystem for Filesystem {
             _ => return reply.error(fuser::Errno::EINVAL),
         };
         let (state, client) = (self.state.clone(), self.get_client(request));
-        let (name, value) = (to_bytes(name), Bytes::copy_from_slice(value));
+        let (thread, name, value) = (request.into(), to_bytes(name), Bytes::copy_from_slice(value));
         self.spawn_empty(request, reply, async move {
-            state.set_xattr(&client?, node, name, value, mode).await
+            state.set_xattr(&client?, thread, node, name, value, mode).await
         });
     }
 
@@ -748,7 +738,6 @@ impl fuser::Filesystem for Filesystem {
             }
         };
         self.spawn_xattr(request, reply, capacity, operation);
-        self.receivers.wait_for_turn();
     }
 
     fn listxattr(&self, request: &Request, node: INodeNo, capacity: u32, reply: ReplyXattr) {
@@ -766,7 +755,6 @@ impl fuser::Filesystem for Filesystem {
             }
             Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
         });
-        self.receivers.wait_for_turn();
     }
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {

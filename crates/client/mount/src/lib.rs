@@ -13,7 +13,6 @@ mod internal;
 mod kernel;
 mod mountpoint;
 mod operations;
-mod receivers;
 mod requests;
 mod state;
 
@@ -81,9 +80,7 @@ pub fn mount_namespace(
     let mountpoint = mountpoint.canonicalize()?;
     let filesystem = Filesystem::new(client, &mountpoint, options, thread_count)?;
     let state = filesystem.state.clone();
-    let receivers = filesystem.receivers.clone();
     let session = Session::new(filesystem, &mountpoint, &config)?;
-    receivers.attach_device(session.as_fd().try_clone_to_owned()?);
     state.attach_session(
         session.notifier(),
         Mountpoint::read_current(mountpoint)?,

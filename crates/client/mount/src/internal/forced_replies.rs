@@ -41,14 +41,13 @@ impl MountState {
     /// Records `attributes` as the reply to the latest setattr or link of their inode.
     pub fn finish_forced_reply(&self, attributes: Attributes) -> Attributes {
         let nodes = &mut self.lock_tables().kernel.nodes;
-        nodes.record_attributes(attributes);
-        if let Some(node) = nodes.get_node(to_node(attributes.id))
-            && let Some(reply) = &mut node.forced_reply
-        {
+        let reply =
+            nodes.get_node(to_node(attributes.id)).and_then(|node| node.forced_reply.as_mut());
+        let thread = reply.map_or(ThreadId::UNKNOWN, |reply| {
             reply.success = Some((attributes, Instant::now()));
-            // As after its getattr, a sole reader has applied every reply that lacks this change.
-            node.attribute_copy.add_reader(reply.thread);
-        }
+            reply.thread
+        });
+        nodes.record_own_change(thread, attributes);
         attributes
     }
 

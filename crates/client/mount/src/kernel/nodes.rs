@@ -152,6 +152,15 @@ impl NodeTable {
         }
     }
 
+    /// Records the result of a mutation of `thread`. If no other thread has read the inode, the kernel has applied
+    /// every reply that lacks the change, so it needs no refresh.
+    pub fn record_own_change(&mut self, thread: ThreadId, attributes: Attributes) {
+        self.record_attributes(attributes);
+        if let Some(node) = self.get_node(to_node(attributes.id)) {
+            node.attribute_copy.add_reader(thread);
+        }
+    }
+
     /// Counts a reply that shows the kernel `attributes` at `location`.
     pub fn add_lookup(&mut self, location: Location, attributes: Attributes) -> &mut Node {
         let id = to_node(attributes.id);

@@ -320,6 +320,16 @@ fn change_needs_a_refresh_only_if_replies_can_race() {
 }
 
 #[test]
+fn own_change_needs_a_refresh_only_after_another_reader() {
+    for (reader, expected) in [(THREAD, false), (OTHER_THREAD, true)] {
+        let mut nodes = Driver::new().kernel.nodes;
+        nodes.get_node(FILE).unwrap().attribute_copy.add_reader(reader);
+        nodes.record_own_change(THREAD, Attributes { mode: 0o700, ..build_attributes(FILE) });
+        assert_eq!(nodes.get_node(FILE).unwrap().attribute_copy.needs_refresh, expected);
+    }
+}
+
+#[test]
 fn unlink_is_pending_until_its_thread_continues_or_its_reply_is_old() {
     let (mut nodes, now) = (Driver::new().kernel.nodes, Instant::now());
     let copy = &mut nodes.get_node(FILE).unwrap().attribute_copy;

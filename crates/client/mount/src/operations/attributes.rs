@@ -202,6 +202,7 @@ impl MountState {
     pub async fn set_xattr(
         &self,
         client: &Client,
+        thread: ThreadId,
         node: INodeNo,
         name: Bytes,
         value: Bytes,
@@ -209,6 +210,11 @@ impl MountState {
     ) -> Result<(), Error> {
         self.prepare_acl_change(node, &name)?;
         let result = client.setxattr(to_inode(node), name.clone(), value.clone(), mode).await;
+        // An ACL changes the mode.
+        if let Some(attributes) = result.as_ref().ok().and_then(|changed| changed.value.attributes)
+        {
+            self.lock_tables().kernel.nodes.record_own_change(thread, attributes);
+        }
         self.fall_back_to_local_xattrs(result.map(drop), node, |inode| {
             check_xattr_access(client, inode, &name, WRITE)?;
             if ACL_XATTRS.contains(&&name[..]) {
@@ -234,7 +240,9 @@ impl MountState {
     ) -> Result<(), Error> {
         let inode = to_inode(node);
         if ACL_XATTRS.contains(&&name[..]) {
-            return self.set_xattr(client, node, name, Bytes::new(), XattrMode::Replace).await;
+            return self
+                .set_xattr(client, thread, node, name, Bytes::new(), XattrMode::Replace)
+                .await;
         }
         let is_capability = name == CAPABILITY_XATTR;
         let status = if is_capability { read_status(thread)? } else { ThreadStatus::default() };
