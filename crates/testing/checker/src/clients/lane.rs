@@ -410,7 +410,12 @@ impl Lane {
         session.order.add_provisional(operation, now);
         session.fsyncs.add_unsaved(id, now, false);
         let is_grant = kind == OperationKind::GrantIds;
-        if is_grant || kind == OperationKind::Import || !is_async || !is_mutation {
+        if is_grant
+            || kind == OperationKind::Import
+            || kind.is_file_lock()
+            || !is_async
+            || !is_mutation
+        {
             let rule = if is_grant { Rule::EarlyGrant } else { Rule::EarlyReply };
             outputs.findings.report_violation(rule, now.time, shard, || {
                 let reply = operation.explain_event(now.time, "returns provisionally");

@@ -167,8 +167,7 @@ impl ChangelogAudit {
         positions.push_back((entry.position.lsn, next));
     }
 
-    /// `entry` is about to apply `effects` of `request` to `state`. Call it only for a call that has effects
-    /// on some shard, and while [`Self::has_consumers`].
+    /// `entry` is about to apply `effects` of `request` to `state`. Call it while [`Self::has_consumers`].
     pub(super) fn add_entry(
         &mut self,
         entry: &Entry,

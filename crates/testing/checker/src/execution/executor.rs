@@ -38,7 +38,7 @@ use crate::Rule;
 use crate::audit::{Entry, SentFacts};
 use crate::cluster::Horizon;
 use crate::describe::describe_inode;
-use crate::model::{Effect, Footprint, PREFETCH_CALL_COUNT, ShardState, evaluate_call};
+use crate::model::{Effect, Footprint, PREFETCH_CALL_COUNT, ShardState, StateView, evaluate_call};
 use crate::partition::END_OF_TIME;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};
 use crate::rule::Findings;
@@ -492,6 +492,11 @@ impl Executor {
                 Effect::SetEntry { parent, ref name, child } => {
                     self.notices.add_change(position, prepare_lsn, &request, parent, name, child)
                 }
+                Effect::SetLocks { inode, .. } => model.replaced_locks.push_back((
+                    lsn,
+                    inode,
+                    model.state.get_locks(inode).to_vec(),
+                )),
                 Effect::SetHandle { handle, is_open, .. } if handle != PIN_HANDLE => {
                     self.sessions.update_handles(handle.client, is_open)
                 }

@@ -158,8 +158,8 @@ fn is_valid_deleted_inode(request: &Request, expected: &Completion) -> bool {
 
 pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
     use OperationKind::{
-        Create, CreateWithXattrs, Ftruncate, Link, Open, RemoveCapability, ReportSize, Setattr,
-        Setxattr, Symlink,
+        Create, CreateWithXattrs, Ftruncate, Link, LockFile, Open, RemoveCapability, ReportSize,
+        Setattr, Setxattr, Symlink,
     };
     let is_origin = operation.origin_shard() == shard;
     match operation {
@@ -190,6 +190,7 @@ pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
                         | Setattr
                         | Ftruncate
                         | RemoveCapability
+                        | LockFile
                         | Open
                 )
         }

@@ -1,6 +1,8 @@
 //! The model of one shard, with what must be known of its recent mutations.
 
-use flushline_protocol::Lsn;
+use std::collections::VecDeque;
+
+use flushline_protocol::{HeldFileLock, InodeId, Lsn};
 
 use super::changelog::ChangelogAudit;
 use super::executions::Executions;
@@ -19,6 +21,8 @@ pub(crate) struct ShardModel {
     pub(super) path_changes: PathChanges,
     pub(super) deleted_inodes: DeletedInodes,
     pub(super) changelog: ChangelogAudit,
+    /// The locks that a file had before the entry at an LSN, in the order of those.
+    pub(super) replaced_locks: VecDeque<(Lsn, InodeId, Vec<HeldFileLock>)>,
     pub(super) versions: Versions,
     pub executions: Executions,
 }
@@ -34,6 +38,7 @@ impl ShardModel {
             may_be_full,
             path_changes,
             deleted_inodes,
+            replaced_locks: VecDeque::new(),
             changelog: ChangelogAudit::default(),
             executions,
         }
@@ -43,6 +48,7 @@ impl ShardModel {
     pub(super) fn discard_past(&mut self, lsn: Lsn, workers: &Workers) {
         self.versions.discard_through(lsn, workers);
         self.changelog.discard_through(lsn);
+        self.replaced_locks.drain(..self.replaced_locks.partition_point(|change| change.0 <= lsn));
         self.deleted_inodes.discard_oldest();
         self.executions.end_window(workers);
     }

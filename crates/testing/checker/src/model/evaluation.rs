@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use flushline_history::Completion;
 use flushline_protocol::Errno::{self, *};
 use flushline_protocol::{
     Attributes, Child, Credentials, FileKind, FileTime, Inode, InodeId, LogPosition, MAX_GRANT_IDS,
@@ -49,14 +50,22 @@ pub(super) fn reject_hidden_stripe(id: InodeId) -> Checked<()> {
 /// The fields of a result that do not follow from the namespace are zero.
 pub(crate) fn evaluate_call(
     states: &[&dyn StateView],
-    &Request { id, ref call, version, .. }: &Request,
+    &Request { id, ref call, version, ref completion, .. }: &Request,
     footprint: &mut Footprint,
 ) -> Result<OperationResult, ForeignShard> {
     footprint.reads.clear();
     footprint.page = None;
     footprint.effects.clear();
-    let mut evaluation =
-        Evaluation { states, id, caller: &call.caller, time: call.time, version, footprint };
+    let completion = completion.as_ref().map(|(_, completion)| completion);
+    let mut evaluation = Evaluation {
+        states,
+        id,
+        completion,
+        caller: &call.caller,
+        time: call.time,
+        version,
+        footprint,
+    };
     match evaluation.run_operation(&call.operation) {
         Ok(success) => Ok(Ok(success)),
         Err(Failure::Errno(errno)) => {
@@ -69,7 +78,9 @@ pub(crate) fn evaluate_call(
 
 pub(super) struct Evaluation<'a> {
     states: &'a [&'a dyn StateView],
-    id: RequestId,
+    pub id: RequestId,
+    /// Selects among the results that are equally valid.
+    pub completion: Option<&'a Completion>,
     pub caller: &'a Credentials,
     pub time: FileTime,
     pub version: HistoryVersion,
@@ -119,7 +130,9 @@ impl<'a> Evaluation<'a> {
             | GetChangelogStatus { .. } => {
                 require_condition(self.is_root(), EPERM).map(|()| Success::Done)
             }
-            LockFile { .. } | UnlockFile { .. } | TestLock { .. } => Ok(Success::Done),
+            LockFile { inode, handle, lock } => self.lock_file(*inode, *handle, *lock),
+            UnlockFile { inode, handle, range } => self.unlock_file(*inode, *handle, *range),
+            TestLock { inode, handle, lock, .. } => self.test_lock(*inode, *handle, lock),
             Unwatch { .. } | Fsync { .. } => Ok(Success::Done),
             Setattr { inode, changes } => self.setattr(*inode, changes),
             Create { parent, name, id, kind, mode, device } => self.create(
@@ -389,6 +402,7 @@ impl<'a> Evaluation<'a> {
         inode.open_count = inode.open_count.saturating_sub(1);
         self.write_inode(inode);
         self.footprint.effects.push(Effect::SetHandle { inode: id, handle, is_open: false });
+        self.release_locks(id, handle)?;
         Ok(Success::Done)
     }
 

@@ -12,6 +12,7 @@ mod data;
 mod digest;
 mod entries;
 mod evaluation;
+mod file_locks;
 mod import;
 mod name_index;
 mod pages;
@@ -24,7 +25,9 @@ mod view;
 
 use std::fmt;
 
-use flushline_protocol::{Attributes, Child, InodeId, Name, RecordKey, RequestId, ShardId};
+use flushline_protocol::{
+    Attributes, Child, HeldFileLock, InodeId, Name, RecordKey, RequestId, ShardId,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -139,6 +142,11 @@ pub(crate) enum Effect {
         shard: ShardId,
         number: u64,
     },
+    /// All locks on a file. No other record and no transaction depends on them.
+    SetLocks {
+        inode: InodeId,
+        locks: Vec<HeldFileLock>,
+    },
 }
 
 impl Effect {
@@ -149,7 +157,7 @@ impl Effect {
             Self::SetInode { id, .. } => Some(Object::Inode(*id)),
             Self::UpdateContents { directory, .. } => Some(Object::Contents(*directory)),
             Self::SetParent { directory, .. } => Some(Object::Parent(*directory)),
-            Self::SetHandle { .. } | Self::SetNextNumber { .. } => None,
+            Self::SetHandle { .. } | Self::SetNextNumber { .. } | Self::SetLocks { .. } => None,
         }
     }
 
@@ -160,7 +168,7 @@ impl Effect {
                 Some(RecordKey::Inode(id))
             }
             Self::SetParent { directory, .. } => Some(RecordKey::Parent(directory)),
-            Self::SetHandle { .. } | Self::SetNextNumber { .. } => None,
+            Self::SetHandle { .. } | Self::SetNextNumber { .. } | Self::SetLocks { .. } => None,
         }
     }
 
@@ -197,6 +205,7 @@ impl Effect {
             | Self::SetInode { id, .. }
             | Self::UpdateContents { directory: id, .. }
             | Self::SetParent { directory: id, .. }
+            | Self::SetLocks { inode: id, .. }
             | Self::SetHandle { inode: id, .. } => id.shard(),
             Self::SetNextNumber { shard, .. } => *shard,
         }

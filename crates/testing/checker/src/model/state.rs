@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use flushline_history::{EntryVisitor, InitialNamespace};
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, FileKind, Inode, InodeId, Name, NameRef, NamespaceRecord,
-    RecordKey, RequestId, ShardId,
+    Attributes, Child, DirectoryEntry, FileKind, HeldFileLock, Inode, InodeId, Name, NameRef,
+    NamespaceRecord, RecordKey, RequestId, ShardId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -89,6 +89,7 @@ pub(crate) struct ShardState {
     pub(super) hot: HotRecords,
     /// A handle is named by the request that opened it.
     pub handles: FxHashSet<(InodeId, RequestId)>,
+    pub(super) locks: FxHashMap<InodeId, Vec<HeldFileLock>>,
     pub inode_count: u64,
     pub next_number: u64,
     /// Present from the start on the nodes of a distributed check, which have no idle cores to compute it.
@@ -102,6 +103,7 @@ impl ShardState {
             cold: ColdRecords(ColdTable::new(spill)),
             hot: HotRecords::default(),
             handles: FxHashSet::default(),
+            locks: FxHashMap::default(),
             inode_count: initial.count_inodes(shard),
             next_number: initial.get_next_number(shard),
             digest: None,
@@ -323,6 +325,10 @@ impl ShardState {
                 _ = self.handles.remove(&(inode, handle))
             }
             Effect::SetNextNumber { number, .. } => self.next_number = number,
+            Effect::SetLocks { inode, ref locks } if locks.is_empty() => {
+                _ = self.locks.remove(&inode)
+            }
+            Effect::SetLocks { inode, ref locks } => _ = self.locks.insert(inode, locks.clone()),
         }
         Replaced::Nothing
     }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 
 use flushline_history::EntryVisitor;
-use flushline_protocol::{Attributes, Child, InodeId, Name, RequestId, ShardId};
+use flushline_protocol::{Attributes, Child, HeldFileLock, InodeId, Name, RequestId, ShardId};
 use rustc_hash::FxHashMap;
 
 use super::{CompactInode, Effect, EntryHash, EntryKey, ShardState};
@@ -24,6 +24,11 @@ pub(crate) trait StateView {
     /// Like [`Self::get_attributes`], but what an update of the contents changes may be of a later state.
     fn get_permissions(&self, id: InodeId) -> Option<Attributes> {
         self.get_attributes(id)
+    }
+
+    /// The views of transactions have none, because no vote depends on a lock.
+    fn get_locks(&self, _inode: InodeId) -> &[HeldFileLock] {
+        &[]
     }
 
     /// Only the views on which reads are evaluated count and list records.
@@ -53,7 +58,7 @@ pub(crate) trait StateView {
                 self.has_handle(inode, handle) == is_open
             }
             Effect::SetNextNumber { number, .. } => self.get_next_number() == number,
-            Effect::UpdateContents { .. } => false,
+            Effect::UpdateContents { .. } | Effect::SetLocks { .. } => false,
         }
     }
 }
@@ -85,6 +90,10 @@ impl StateView for ShardState {
 
     fn has_handle(&self, inode: InodeId, handle: RequestId) -> bool {
         self.handles.contains(&(inode, handle))
+    }
+
+    fn get_locks(&self, inode: InodeId) -> &[HeldFileLock] {
+        self.locks.get(&inode).map_or(&[], Vec::as_slice)
     }
 }
 
@@ -125,6 +134,7 @@ impl<'a> Overlay<'a> {
                 self.handles.insert((inode, handle), is_open);
             }
             Effect::SetNextNumber { number, .. } => self.next_number = number,
+            Effect::SetLocks { .. } => {}
         }
     }
 }

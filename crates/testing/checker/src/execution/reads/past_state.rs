@@ -3,7 +3,9 @@
 use std::hash::Hash;
 
 use flushline_history::EntryVisitor;
-use flushline_protocol::{Attributes, Child, InodeId, Lsn, Name, NameRef, RequestId, ShardId};
+use flushline_protocol::{
+    Attributes, Child, HeldFileLock, InodeId, Lsn, Name, NameRef, RequestId, ShardId,
+};
 use smallvec::SmallVec;
 
 use super::version_log::VersionLog;
@@ -118,6 +120,14 @@ impl StateView for PastState<'_> {
 
     fn has_handle(&self, _: InodeId, _: RequestId) -> bool {
         unreachable!("only a mutation reads a handle")
+    }
+
+    fn get_locks(&self, inode: InodeId) -> &[HeldFileLock] {
+        let changes = &self.model.replaced_locks;
+        let mut later = changes.range(changes.partition_point(|change| change.0 <= self.lsn)..);
+        later
+            .find(|change| change.1 == inode)
+            .map_or_else(|| self.model.state.get_locks(inode), |change| &change.2)
     }
 
     fn count_inodes(&self) -> Option<u64> {

@@ -36,8 +36,7 @@ pub(super) struct Commit {
     /// This shard's part.
     pub footprint: Footprint,
     pub latest_invocation: LatestInvocation,
-    /// Whether it changes any shard.
-    has_effects: bool,
+    has_succeeded: bool,
 }
 
 pub(super) struct OpenPrepare {
@@ -209,9 +208,7 @@ impl Executor {
 
     /// Stops re-execution and returns `None` if the model cannot reproduce the transaction.
     fn judge_transaction(&mut self, entry: &Entry, evaluation: Evaluation) -> Option<Commit> {
-        let Evaluation {
-            transaction, own_vote, is_origin, mut result, footprint, has_effects, ..
-        } = evaluation;
+        let Evaluation { transaction, own_vote, is_origin, mut result, footprint, .. } = evaluation;
         let Transaction { request_id: id, ref decision, ref votes, .. } = *transaction;
         // A write since the prepare makes the model evaluate other values than the servers did.
         if let Some(conflict) =
@@ -239,7 +236,7 @@ impl Executor {
             footprint,
             latest_invocation: latest_invocation.max((request.invoked, request.id)),
             request,
-            has_effects,
+            has_succeeded: matches!(expected, Completion::Finished { result: Ok(_), .. }),
         })
     }
 
@@ -264,8 +261,8 @@ impl Executor {
         let Some(OpenPrepare { entry: prepare, commit: Some(commit), .. }) = prepare else {
             return;
         };
-        let Commit { decision, request, footprint, latest_invocation, has_effects } = commit;
-        if has_effects && self.model.changelog.has_consumers() {
+        let Commit { decision, request, footprint, latest_invocation, has_succeeded } = commit;
+        if has_succeeded && self.model.changelog.has_consumers() {
             let foreign = ForeignPart {
                 predecessors: vec![decision],
                 is_resolution: true,
