@@ -271,7 +271,10 @@ impl TestExtension {
         let mut monitors = self.starvation_monitor.lock();
         let (processes, links) = match &mut *monitors {
             Some(monitors) => monitors,
-            None => monitors.insert((self.monitor_processes()?, LinkMonitor::start(peers)?)),
+            None => monitors.insert((
+                self.monitor_processes()?,
+                LinkMonitor::start(peers, self.config.has_external_faults)?,
+            )),
         };
         let periods = [processes.take_periods(), links.take_periods()].concat();
         Ok(StarvationReport {
