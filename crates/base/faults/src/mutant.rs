@@ -158,6 +158,16 @@ pub enum Mutant {
     RestoreKeepsOrphans,
     /// A restored cluster grants the ids that directly follow the backup's.
     RestoreReusesIds,
+    /// A writer's report replaces a greater size.
+    ReportLowersSize,
+    /// A writer's report applies although the file was truncated since.
+    ReportIgnoresTruncation,
+    /// A chmod leaves the class entries of an access ACL as they are.
+    ChmodKeepsAclMask,
+    /// The hidden stripes of a directory get no copies of its ACLs.
+    StripesLackAcls,
+    /// A change of an ACL alone leaves the entries of its directory reported as unchanged.
+    AclKeepsPathVersion,
     /// A new leader reports an entry as unchanged since a position of an earlier term.
     PathVersionIgnoresTerm,
     /// A change of a directory's permissions leaves its entries reported as unchanged.
@@ -411,6 +421,11 @@ impl Mutant {
             | Self::ReadJoinsSentRead
             | Self::SearchOutlivesCheckpoint
             | Self::SnapshotReadIgnoresUnsaved
+            | Self::ReportLowersSize
+            | Self::ReportIgnoresTruncation
+            | Self::ChmodKeepsAclMask
+            | Self::StripesLackAcls
+            | Self::AclKeepsPathVersion
             | Self::PathVersionIgnoresTerm
             | Self::ChmodKeepsPathVersion
             | Self::PathIgnoresVersion

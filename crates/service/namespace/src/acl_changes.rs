@@ -1,6 +1,7 @@
 //! Sets, updates and inherits the ACLs of an inode. They are always in its own record.
 
 use bytes::Bytes;
+use flushline_faults::Mutant;
 use flushline_protocol::{
     ACCESS_ACL_XATTR, ACL_FLAG, ACL_XATTRS, Attributes, DEFAULT_ACL_XATTR, Errno, FileKind, Inode,
     InodeId, LockMode, MAX_COPIED_ACL_BYTES, MAX_XATTR_BYTES, Success,
@@ -96,6 +97,7 @@ fn store_acl(inode: &mut Inode, name: &'static [u8], acl: Option<&Acl>) {
 pub fn change_mode(inode: &mut Inode, mode: u16) {
     inode.attributes.mode = mode | inode.attributes.mode & ACL_FLAG;
     if inode.attributes.has_acl()
+        && !Mutant::ChmodKeepsAclMask.is_active()
         && let Some(value) = inode.xattrs.get_mut(ACCESS_ACL_XATTR)
         && let Ok(Some(mut acl)) = Acl::decode(value)
     {
@@ -107,7 +109,7 @@ pub fn change_mode(inode: &mut Inode, mode: u16) {
 /// Returns the hidden stripe with `attributes`, and with copies of the ACLs of its `directory`.
 pub fn build_hidden_stripe(attributes: Attributes, directory: &Inode) -> Inode {
     let mut stripe = Inode::from(attributes);
-    if attributes.has_acl() {
+    if attributes.has_acl() && !Mutant::StripesLackAcls.is_active() {
         let acls = ACL_XATTRS.iter().filter_map(|name| directory.xattrs.get_key_value(*name));
         stripe.xattrs.extend(acls.map(|(name, value)| (name.clone(), value.clone())));
     }

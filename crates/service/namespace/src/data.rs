@@ -3,6 +3,7 @@
 //! The `device` field of a regular file is its block count, and `symlink_target` its truncation count.
 
 use bytes::Bytes;
+use flushline_faults::Mutant;
 use flushline_protocol::{
     ACL_XATTRS, Errno, Inode, InodeId, LAYOUT_XATTR, LockMode, ReportedSize, SizeReport, Success,
     to_block_count,
@@ -35,10 +36,15 @@ impl<V: View> Context<'_, V> {
         let mut inode = self.read_inode(id, LockMode::Exclusive)?;
         check_size(&inode.attributes, report.size)?;
         let stored_count = get_truncation_count(&inode);
-        let is_applied = stored_count == Some(report.truncation_count);
+        let is_applied = stored_count.is_some_and(|count| {
+            count == report.truncation_count || Mutant::ReportIgnoresTruncation.is_active()
+        });
         let truncation_count = stored_count.unwrap_or(1);
         let attributes = if is_applied {
             let attributes = &mut inode.attributes;
+            if Mutant::ReportLowersSize.is_active() {
+                attributes.size = 0;
+            }
             attributes.size = attributes.size.max(report.size);
             attributes.device = attributes.device.max(report.block_count);
             attributes.mtime = report.mtime;

@@ -91,7 +91,8 @@ pub fn changes_version(effect: &Effect, store: &mut Store) -> TaskResult<bool> {
             let previous = stored.map(|value| decode_attributes(id, value)).transpose()?;
             let previous = previous.map(Permissions::from);
             // Comparing ACLs would save few round trips, since a directory's inode is rarely rewritten.
-            (previous != Some(inode.attributes.into()) || inode.attributes.has_acl())
+            let has_acl = inode.attributes.has_acl() && !Mutant::AclKeepsPathVersion.is_active();
+            (previous != Some(inode.attributes.into()) || has_acl)
                 && !Mutant::ChmodKeepsPathVersion.is_active()
         }
         _ => false,
