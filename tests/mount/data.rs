@@ -211,6 +211,19 @@ fn concurrent_writers_of_two_mounts_lose_nothing() {
 }
 
 #[test]
+fn cached_pages_do_not_hide_a_change_that_keeps_the_size_and_the_mtime() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    mounts.run_script(
+        "for round in 1 2 3; do
+            head -c 1M /dev/urandom > expected
+            dd if=expected of=a/file conv=notrunc status=none bs=1M
+            touch -d @1 a/file
+            for _ in 1 2 3; do cmp expected a/file; cmp expected b/file; done
+        done",
+    );
+}
+
+#[test]
 fn late_report_does_not_undo_a_truncation_by_the_other_mount() {
     let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
     let file = File::create_new(mounts.path().join("a/file")).unwrap();

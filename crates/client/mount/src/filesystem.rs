@@ -442,8 +442,9 @@ impl fuser::Filesystem for Filesystem {
         let send_file = move |reply: ReplyCreate, file: Option<(Attributes, FileHandle)>| {
             let Some((attributes, handle)) = file else { return reply.error(fuser::Errno::ESTALE) };
             state.add_to_writer_count(to_node(attributes.id), flags, 1);
-            let flags =
-                state.attach_data(to_node(attributes.id), handle, flags).unwrap_or(OPEN_FLAGS);
+            let flags = state
+                .attach_data(to_node(attributes.id), handle, flags, None)
+                .unwrap_or(OPEN_FLAGS);
             let attributes = state.to_reply_attributes(attributes, request_time);
             reply.created(&KERNEL_CACHE_TIMEOUT, &attributes, GENERATION, handle, flags);
         };
@@ -463,12 +464,15 @@ impl fuser::Filesystem for Filesystem {
         };
         let (state, thread) = (self.state.clone(), request.into());
         let client = self.get_open_client(request, to_access_mask(flags));
-        let operation = async move { state.open_file(&client?, thread, node, flags).await };
+        let operation = async move {
+            let ctime = state.fetch_data_version(node).await;
+            Ok(state.open_file(&client?, thread, node, flags).await?.map(|handle| (handle, ctime)))
+        };
         let state = self.state.clone();
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, handle| {
-            let Some(handle) = handle else { return reply.error(fuser::Errno::ESTALE) };
+            let Some((handle, ctime)) = handle else { return reply.error(fuser::Errno::ESTALE) };
             state.add_to_writer_count(node, flags, 1);
-            let flags = state.attach_data(node, handle, flags).unwrap_or(OPEN_FLAGS);
+            let flags = state.attach_data(node, handle, flags, ctime).unwrap_or(OPEN_FLAGS);
             drop(data_user);
             reply.opened(handle, flags);
         });
@@ -487,7 +491,8 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyData,
     ) {
         if self.has_data() {
-            return self.state.serve_read(request, node, offset, length as usize, reply);
+            self.state.serve_read(request, node, offset, length as usize, reply);
+            return self.receivers.wait_for_turn();
         }
         let operation = self.state.clone().fetch_size(node);
         self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, size| {
@@ -527,7 +532,8 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyWrite,
     ) {
         if self.has_data() {
-            return self.state.serve_write(request, node, offset, data, write_flags, flags, reply);
+            self.state.serve_write(request, node, offset, data, write_flags, flags, reply);
+            return self.receivers.wait_for_turn();
         }
         reply.error(fuser::Errno::EOPNOTSUPP);
     }

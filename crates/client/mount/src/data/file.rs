@@ -27,6 +27,8 @@ pub(super) struct FileState {
     pub is_new: bool,
     pub is_name_synced: bool,
     pub has_timer: bool,
+    /// The kernel has no page that is older than this ctime.
+    pub cached_ctime: Option<FileTime>,
     writes: WriteLog,
 }
 
@@ -54,11 +56,16 @@ struct WriteLog {
 }
 
 /// Keeps the object of a file open.
-pub(crate) struct DataUser(pub(super) Arc<DataFile>);
+pub(crate) struct DataUser {
+    pub(super) file: Arc<DataFile>,
+    /// The file's ctime at the open. By its release, the kernel has dropped all older pages.
+    pub(super) opened_ctime: Option<FileTime>,
+}
 
 impl Drop for DataUser {
     fn drop(&mut self) {
-        let mut state = self.0.lock_state();
+        let mut state = self.file.lock_state();
+        state.cached_ctime = self.opened_ctime.or(state.cached_ctime);
         state.user_count -= 1;
         // Closing can wait for a file server, so it follows the unlock.
         let _object = if state.user_count == 0 { state.object.take() } else { None };
@@ -77,7 +84,7 @@ impl DataFile {
 
     pub(super) fn add_user(self: &Arc<Self>) -> DataUser {
         self.lock_state().user_count += 1;
-        DataUser(Arc::clone(self))
+        DataUser { file: Arc::clone(self), opened_ctime: None }
     }
 
     /// Opens the object again, which makes a network filesystem revalidate its cache.

@@ -230,7 +230,7 @@ impl MountState {
         size: u64,
         setattr: impl Future<Output = Result<Option<Attributes>, Error>>,
     ) -> Result<Option<Attributes>, DataError> {
-        let (file, found) = (&user.0, Arc::clone(&user.0));
+        let (file, found) = (&user.file, Arc::clone(&user.file));
         let mut count = file.truncation_count.lock().await;
         self.report_with_count(file, &mut count).await?;
         let object = match run_blocking(move || found.find_object()).await? {

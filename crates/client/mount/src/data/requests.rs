@@ -1,7 +1,7 @@
 //! The FUSE requests on file contents.
 //!
 //! A read or write of an existing object runs on the thread that received it. The kernel caches pages, drops
-//! them at each open, and writes through.
+//! them at an open unless the file is unchanged, and writes through.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Instant;
 
-use flushline_client::{AttributeChanges, Error, Operation};
+use flushline_client::{AttributeChanges, Error, FileTime, Operation};
 use fuser::{
     FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, ReplyData, ReplyEmpty, ReplyLseek,
     ReplyWrite, Request, Whence, WriteFlags,
@@ -28,6 +28,7 @@ thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
+const MIN_KEPT_FILE_BYTES: u64 = 256 << 10;
 const SET_ID_BITS: u16 = (libc::S_ISUID | libc::S_ISGID) as u16;
 
 impl MountState {
@@ -77,18 +78,34 @@ impl MountState {
         }
     }
 
+    /// Returns the present ctime of `node`, if the file is so large that its cached pages are worth that read.
+    pub async fn fetch_data_version(&self, node: INodeNo) -> Option<FileTime> {
+        self.get_data_directory()?;
+        let size = self.update_node(node, |node| node.last_attributes.size).ok()?;
+        if size < MIN_KEPT_FILE_BYTES {
+            return None;
+        }
+        Some(self.fetch_attributes(node).await.ok()?.ctime)
+    }
+
     /// Keeps the object open until the release of `handle`, and returns how the kernel must treat that descriptor.
     pub fn attach_data(
         &self,
         node: INodeNo,
         handle: FileHandle,
         flags: OpenFlags,
+        ctime: Option<FileTime>,
     ) -> Option<FopenFlags> {
-        let user = self.get_data_file(node)?.add_user();
+        let mut user = self.get_data_file(node)?.add_user();
+        // Each report and each truncation changes the ctime.
+        let is_unchanged = ctime.is_some() && ctime == user.file.lock_state().cached_ctime;
+        user.opened_ctime = ctime;
         self.lock_tables().data_users.insert(handle, user);
         // Only the object knows the offset of an append, so the kernel must not cache it.
-        let is_append = flags.0 & libc::O_APPEND != 0;
-        Some(if is_append { FopenFlags::FOPEN_DIRECT_IO } else { FopenFlags::empty() })
+        let mut open_flags = FopenFlags::empty();
+        open_flags.set(FopenFlags::FOPEN_DIRECT_IO, flags.0 & libc::O_APPEND != 0);
+        open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_unchanged);
+        Some(open_flags)
     }
 
     pub fn serve_read(
