@@ -19,9 +19,7 @@ use super::format::{
     encode_attributes, encode_bytes, encode_error, encode_file_lock, encode_usage,
     encode_watch_event,
 };
-use super::{
-    DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, UMASK, call_on_inode, change_attributes, create_file,
-};
+use super::{DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, UMASK, call_on_inode, change_attributes};
 use crate::exit::Exit;
 
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -305,7 +303,8 @@ async fn execute_entry_mutation(client: &Client, request: Request) -> Result<Val
     let get_file_mode = |mode: Option<Mode>| mode.map_or(DEFAULT_FILE_MODE & !UMASK, |mode| mode.0);
     Ok(match request {
         Request::Create { path, mode, xattrs } => {
-            encode_creation(create_file(client, path, get_file_mode(mode), &xattrs).await?)
+            let (mode, xattrs) = (get_file_mode(mode), xattrs.into_iter().collect());
+            encode_creation(client.create_file_with_xattrs(path, mode, xattrs).await?)
         }
         Request::Mkdir { path, mode, shard, stripes } => {
             let mode = mode.map_or(DEFAULT_DIRECTORY_MODE & !UMASK, |mode| mode.0);

@@ -13,10 +13,9 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use flushline_client::{
-    AttributeChanges, Attributes, ChangedInode, Client, DirectoryEntry, Errno, Error, FileKind,
-    FinalSymlink, InodeId, Layout, LeasePolicy, ShardId, TimeChange, WatchEvent, XattrMode,
+    AttributeChanges, ChangedInode, Client, DirectoryEntry, Errno, Error, FileKind, FinalSymlink,
+    InodeId, Layout, LeasePolicy, ShardId, TimeChange, WatchEvent, XattrMode,
 };
-use flushline_mount::has_data_directory_layout;
 
 use self::acls::{AclChange, print_acls, read_acls};
 use self::format::{
@@ -325,26 +324,13 @@ async fn create_parents(client: &Client, path: &Path, shard: Option<ShardId>) ->
     }
 }
 
-async fn create_file(
-    client: &Client,
-    path: impl AsRef<Path>,
-    mode: u16,
-    xattrs: &[(Bytes, Bytes)],
-) -> Result<flushline_client::Mutation<Attributes>, Error> {
-    if xattrs.is_empty() {
-        return client.create_file(path, mode).await;
-    }
-    let (parent, name) = client.resolve_file_parent(path).await?;
-    client.create_with_xattrs(parent, name, mode, xattrs.iter().cloned().collect()).await
-}
-
 /// Refuses to truncate a file whose contents would stay in a data directory.
 async fn change_attributes(
     client: &Client,
     inode: InodeId,
     changes: AttributeChanges,
 ) -> Result<flushline_client::Mutation<ChangedInode>, Error> {
-    if changes.size.is_some() && has_data_directory_layout(client, inode).await? {
+    if changes.size.is_some() && client.has_data_directory_layout(inode).await? {
         eprintln!(
             "the contents of inode {inode} are in a data directory; truncate it on a mount with that"
         );
@@ -568,7 +554,8 @@ impl Mutation {
                 .await?
             }
             Self::Create { mode, ref xattrs, .. } => {
-                _ = create_file(client, path, mode.unwrap_or(DEFAULT_FILE_MODE), xattrs).await?
+                let (mode, xattrs) = (mode.unwrap_or(DEFAULT_FILE_MODE), xattrs.iter().cloned());
+                client.create_file_with_xattrs(path, mode, xattrs.collect()).await?;
             }
             Self::Setfacl { ref change, .. } => {
                 call_on_inode(client, path, async |client, inode| {

@@ -5,11 +5,15 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use flushline_client_core::AUTOMATIC_ID;
 use flushline_protocol::{
-    Attributes, FileKind, InodeId, Name, Operation, ReportedSize, SizeReport, Success,
+    Attributes, Errno, FileKind, InodeId, LAYOUT_XATTR, Name, Operation, ReportedSize, SizeReport,
+    Success,
 };
 
 use crate::operations::execute_typed;
-use crate::{Client, Mutation, Result};
+use crate::{Client, Error, Mutation, Result};
+
+/// With the id of a mount's data directory, it is both the layout of its files and the name of its consumer.
+pub const DATA_DIRECTORY_PREFIX: &str = "data-directory-";
 
 /// Files whose data is elsewhere.
 impl Client {
@@ -23,6 +27,14 @@ impl Client {
         xattrs: BTreeMap<Bytes, Bytes>,
     ) -> Result<Mutation<Attributes>> {
         self.execute_for_attributes(build_create(parent, name, AUTOMATIC_ID, mode, xattrs)).await
+    }
+
+    /// Whether a data directory has the contents of `inode`. Only a mount with it should then truncate the file.
+    pub async fn has_data_directory_layout(&self, inode: InodeId) -> Result<bool> {
+        match self.getxattr(inode, LAYOUT_XATTR).await {
+            Err(Error::Errno(Errno::ENODATA | Errno::ENOENT)) => Ok(false),
+            layout => Ok(layout?.starts_with(DATA_DIRECTORY_PREFIX.as_bytes())),
+        }
     }
 
     /// Raises the size and the block count of `inode`. If the result is not applied, measure the data

@@ -61,6 +61,7 @@ mod tree_removal;
 pub use acls::AclKind;
 pub use changelog::ChangelogReader;
 pub use client::{Client, to_file_time};
+pub use data::DATA_DIRECTORY_PREFIX;
 pub use default_stripes::DEFAULT_STRIPES_XATTR;
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};
 pub use error::{ConnectError, Error, Result};

@@ -123,13 +123,23 @@ impl Client {
         path: impl AsRef<Path>,
         mode: u16,
     ) -> Result<Mutation<Attributes>> {
+        self.create_file_with_xattrs(path, mode, Default::default()).await
+    }
+
+    /// Like [`create_with_xattrs`](Self::create_with_xattrs), by path.
+    pub async fn create_file_with_xattrs(
+        &self,
+        path: impl AsRef<Path>,
+        mode: u16,
+        xattrs: std::collections::BTreeMap<Bytes, Bytes>,
+    ) -> Result<Mutation<Attributes>> {
         let path = path.as_ref().to_owned();
         self.run_call(|client| async move {
             let (parent, name) = client.resolve_parent(&path).await?;
             if to_bytes(&path).ends_with(b"/") {
                 return Err(Errno::EISDIR.into());
             }
-            client.create(parent, name, mode).await
+            client.create_with_xattrs(parent, name, mode, xattrs).await
         })
         .await
     }

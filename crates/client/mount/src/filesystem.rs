@@ -220,7 +220,11 @@ impl fuser::Filesystem for Filesystem {
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let (state, thread) = (self.state.clone(), request.into());
-        let operation = async move { state.get_attributes(thread, node).await };
+        let uid = request.uid();
+        let operation = async move {
+            let attributes = state.get_attributes(thread, node).await?;
+            Ok(attributes.inspect(|attributes| state.begin_acl_check(thread, uid, attributes)))
+        };
         self.spawn_attributes(request, reply, operation);
     }
 
@@ -726,7 +730,9 @@ impl fuser::Filesystem for Filesystem {
     ) {
         if get_internal_attributes(node).is_some() {
             return reply.error(fuser::Errno::ENODATA);
-        } else if let Some(errno) = self.state.find_acl_error(node, name.as_encoded_bytes()) {
+        } else if let Some(errno) =
+            self.state.find_acl_error(request.into(), node, name.as_encoded_bytes())
+        {
             return reply.error(fuser::Errno::from_i32(errno as i32));
         }
         let (state, name) = (self.state.clone(), to_bytes(name));

@@ -26,10 +26,7 @@ use flushline_client::Client;
 use fuser::{MountOption, Session, SessionACL};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub use self::data::{
-    CollectedObjects, Collector, DataDirectory, DataDirectoryError, DataError,
-    has_data_directory_layout,
-};
+pub use self::data::{CollectedObjects, Collector, DataDirectory, DataDirectoryError, DataError};
 pub use self::filesystem::Filesystem;
 pub use self::mountpoint::Mountpoint;
 

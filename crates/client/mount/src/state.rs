@@ -23,6 +23,7 @@ use crate::internal::InternalThread;
 use crate::internal::data_calls::DataCalls;
 use crate::kernel::{Kernel, Location, Node};
 use crate::mountpoint::Mountpoint;
+use crate::operations::acls::AclChecks;
 use crate::operations::directory::DirectoryStream;
 use crate::operations::name_log::{LogBudget, create_file_permits};
 use crate::requests::PendingRequest;
@@ -54,6 +55,7 @@ struct Shared {
 pub(crate) struct Tables {
     last_handle: u64,
     handles: FxHashMap<u64, Handle>,
+    pub acl_checks: AclChecks,
     pub data_users: FxHashMap<FileHandle, DataUser>,
     pub kernel: Kernel,
     pub requests: FxHashMap<RequestId, PendingRequest>,
@@ -151,7 +153,6 @@ impl MountState {
 
     /// Returns what a reply must say about `attributes`, which were requested at `request_time`.
     pub fn to_reply_attributes(&self, attributes: Attributes, request_time: Instant) -> FileAttr {
-        self.record_acl_evidence(&attributes, request_time);
         if self.get_data_directory().is_none() || attributes.kind != FileKind::File {
             return to_file_attr(&attributes);
         }

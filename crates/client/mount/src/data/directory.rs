@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use flushline_client::{
-    Client, Credentials, Errno, Error, InodeId, LAYOUT_XATTR, Name, generate_client_id,
+    Client, Credentials, DATA_DIRECTORY_PREFIX, Error, InodeId, Name, generate_client_id,
 };
 use flushline_protocol::{CURSOR_SHARD, ClusterId};
 use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, unlinkat};
@@ -16,8 +16,6 @@ use serde::{Deserialize, Serialize};
 
 const IDENTITY_FILE: &str = "identity.toml";
 const OBJECT_DIRECTORY: &str = "objects";
-/// With the directory's id, it is both the layout of its files and the name of its changelog consumer.
-const NAME_PREFIX: &str = "data-directory-";
 const BUCKET_COUNT: u64 = 4096;
 /// A client's consecutive ids share a bucket, so that it rarely creates one.
 const IDS_PER_BUCKET_RUN: u64 = 256;
@@ -61,17 +59,9 @@ pub struct DataDirectory {
     name: Name,
 }
 
-/// Whether a data directory has the contents of `inode`, so that only a mount with it may truncate the file.
-pub async fn has_data_directory_layout(client: &Client, inode: InodeId) -> Result<bool, Error> {
-    match client.getxattr(inode, LAYOUT_XATTR).await {
-        Err(Error::Errno(Errno::ENODATA | Errno::ENOENT)) => Ok(false),
-        layout => Ok(layout?.starts_with(NAME_PREFIX.as_bytes())),
-    }
-}
-
 impl Identity {
     fn to_name(&self) -> Result<Name, Error> {
-        Ok(Name::new(format!("{NAME_PREFIX}{}", self.id))?)
+        Ok(Name::new(format!("{DATA_DIRECTORY_PREFIX}{}", self.id))?)
     }
 }
 
@@ -79,7 +69,7 @@ async fn list_data_consumers(client: &Client) -> Result<Vec<Name>, Error> {
     let status =
         client.with_caller(Credentials::default()).get_changelog_status(CURSOR_SHARD).await?;
     let names = status.consumers.into_iter().map(|(name, _)| name);
-    Ok(names.filter(|name| name.as_bytes().starts_with(NAME_PREFIX.as_bytes())).collect())
+    Ok(names.filter(|name| name.as_bytes().starts_with(DATA_DIRECTORY_PREFIX.as_bytes())).collect())
 }
 
 fn read_identity(path: &Path) -> Result<Option<Identity>, DataDirectoryError> {

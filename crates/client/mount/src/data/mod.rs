@@ -14,7 +14,7 @@ use std::io;
 use flushline_client::Error;
 
 pub use self::collector::{CollectedObjects, Collector};
-pub use self::directory::{DataDirectory, DataDirectoryError, has_data_directory_layout};
+pub use self::directory::{DataDirectory, DataDirectoryError};
 pub(crate) use self::file::{DataFile, DataUser};
 pub(crate) use self::requests::split_io_error;
 

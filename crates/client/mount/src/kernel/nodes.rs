@@ -15,7 +15,6 @@ use super::attribute_copy::AttributeCopy;
 use crate::callers::threads::ThreadId;
 use crate::convert::to_node;
 use crate::data::DataFile;
-use crate::operations::acls::AclEvidence;
 
 /// A name in a directory node: a dentry of the kernel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -58,7 +57,8 @@ pub(crate) struct Node {
     pub creator: Option<ThreadId>,
     /// The thread whose next setattr must also remove the file's capability. It holds the inode's lock.
     pub capability_remover: Option<ThreadId>,
-    pub acl_evidence: AclEvidence,
+    /// It stays set, because replies can overtake each other.
+    pub has_shown_acl: bool,
     /// Present once a mount with a data directory has used the contents.
     pub data: Option<Arc<DataFile>>,
 }
@@ -79,13 +79,14 @@ impl Node {
             deleted: None,
             creator: None,
             capability_remover: None,
-            acl_evidence: AclEvidence::None,
+            has_shown_acl: attributes.has_acl(),
             data: None,
         }
     }
 
     fn record_attributes(&mut self, attributes: Attributes) {
         self.attribute_copy.record_change(&self.last_attributes, &attributes);
+        self.has_shown_acl |= attributes.has_acl();
         self.last_attributes = attributes;
     }
 }

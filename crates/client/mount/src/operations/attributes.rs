@@ -16,7 +16,6 @@ use fuser::{INodeNo, RequestId};
 use crate::callers::threads::{CAP_SETFCAP, ThreadId, ThreadStatus};
 use crate::callers::{read_status, report_proc_error};
 use crate::convert::to_inode;
-use crate::data::has_data_directory_layout;
 use crate::internal::aliases::get_internal_attributes;
 use crate::state::{MountState, ignore_missing};
 
@@ -140,7 +139,7 @@ impl MountState {
     /// Fails if the truncation of `node` would leave its contents in a data directory.
     pub async fn check_truncation(&self, node: INodeNo) -> Result<(), Error> {
         let is_refused = self.get_data_directory().is_none()
-            && has_data_directory_layout(&self.get_root_client(), to_inode(node)).await?;
+            && self.get_root_client().has_data_directory_layout(to_inode(node)).await?;
         if is_refused { Err(refuse_data_call(node)) } else { Ok(()) }
     }
 

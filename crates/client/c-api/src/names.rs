@@ -1,0 +1,184 @@
+//! Operations on names, and listings.
+
+use std::ffi::{CString, c_int};
+
+use flushline_client::{DirectoryEntry, FinalSymlink, InodeId, Layout, Listing};
+
+use crate::arguments::{
+    Array, CAttributes, Output, Text, Xattr, store_attributes, to_kind_bits, to_mode,
+};
+use crate::calls::{CallResult, Handle, require_pointer, run_call};
+use crate::session::ClientArgument;
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_stat(
+    client: ClientArgument,
+    path: Text,
+    follows_symlink: bool,
+    result: Output<CAttributes>,
+) -> c_int {
+    run_call(async {
+        let (client, symlink) =
+            (Handle::get_value(client)?, FinalSymlink::follow_if(follows_symlink));
+        Ok(store_attributes(result, client.stat_path(path.as_path()?, symlink).await?))
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_lookup(
+    client: ClientArgument,
+    directory: u64,
+    name: Text,
+    result: Output<CAttributes>,
+) -> c_int {
+    run_call(async {
+        let lookup =
+            Handle::get_value(client)?.lookup_attributes(InodeId(directory), name.to_name()?);
+        Ok(store_attributes(result, lookup.await?))
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn flushline_create(
+    client: ClientArgument,
+    path: Text,
+    mode: u32,
+    xattrs: Array<Xattr>,
+    xattr_count: usize,
+    result: Output<CAttributes>,
+) -> c_int {
+    run_call(async {
+        // SAFETY: The header demands `xattr_count` elements.
+        let xattrs = unsafe { xattrs.as_slice(xattr_count) }?;
+        let xattrs = xattrs.iter().map(Xattr::to_pair).collect::<CallResult<_>>()?;
+        let create = Handle::get_value(client)?.create_file_with_xattrs(
+            path.as_path()?,
+            to_mode(mode),
+            xattrs,
+        );
+        Ok(store_attributes(result, create.await?.value))
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_mkdir(
+    client: ClientArgument,
+    path: Text,
+    mode: u32,
+    stripe_count: u16,
+    result: Output<CAttributes>,
+) -> c_int {
+    run_call(async {
+        let (client, path, mode) = (Handle::get_value(client)?, path.as_path()?, to_mode(mode));
+        let layout = Layout { stripe_count, first_shard: None };
+        let created = match stripe_count {
+            0 => client.create_directory(path, mode, None).await?,
+            _ => client.create_directory_with_layout(path, mode, layout).await?,
+        };
+        Ok(store_attributes(result, created.value))
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_symlink(client: ClientArgument, target: Text, path: Text) -> c_int {
+    run_call(async {
+        Handle::get_value(client)?.create_symlink(target.to_bytes()?, path.as_path()?).await?;
+        Ok(0)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_link(client: ClientArgument, existing_path: Text, path: Text) -> c_int {
+    run_call(async {
+        Handle::get_value(client)?
+            .create_hard_link(existing_path.as_path()?, path.as_path()?)
+            .await?;
+        Ok(0)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_rename(
+    client: ClientArgument,
+    path: Text,
+    new_path: Text,
+    no_replace: bool,
+) -> c_int {
+    run_call(async {
+        Handle::get_value(client)?
+            .rename_path(path.as_path()?, new_path.as_path()?, no_replace)
+            .await?;
+        Ok(0)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_unlink(client: ClientArgument, path: Text) -> c_int {
+    run_call(async {
+        Ok(Handle::get_value(client)?.remove_file(path.as_path()?).await.map(|_| 0)?)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_rmdir(client: ClientArgument, path: Text) -> c_int {
+    run_call(async {
+        Ok(Handle::get_value(client)?.remove_directory(path.as_path()?).await.map(|_| 0)?)
+    })
+}
+
+struct OpenListing {
+    listing: Listing,
+    page: std::vec::IntoIter<DirectoryEntry>,
+    last_name: CString,
+}
+
+#[repr(C)]
+struct Entry {
+    name: Text,
+    id: u64,
+    kind: u32,
+}
+
+pub fn to_c_string(name: &[u8]) -> CString {
+    CString::new(name).expect("the service accepts no name with a NUL")
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_open_listing(
+    client: ClientArgument,
+    directory: u64,
+    result: Output<Box<Handle<OpenListing>>>,
+) -> c_int {
+    run_call(async {
+        let mut listing = Handle::get_value(client)?.list_directory(InodeId(directory));
+        let page = listing.read_page().await?.unwrap_or_default().into_iter();
+        let last_name = CString::default();
+        require_pointer(result)?.write(Handle::new(OpenListing { listing, page, last_name }));
+        Ok(0)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_read_entry(
+    listing: Option<&mut Handle<OpenListing>>,
+    entry: Output<Entry>,
+) -> c_int {
+    run_call(async {
+        let (listing, entry) = (Handle::get_value_mut(listing)?, require_pointer(entry)?);
+        loop {
+            if let Some(DirectoryEntry { name, child }) = listing.page.next() {
+                listing.last_name = to_c_string(name.as_bytes());
+                let name = Text::new(Some(&listing.last_name));
+                entry.write(Entry { name, id: child.id.0, kind: to_kind_bits(child.kind) });
+                return Ok(1);
+            }
+            let Some(page) = listing.listing.read_page().await? else { return Ok(0) };
+            listing.page = page.into_iter();
+        }
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_close_listing(listing: Option<Box<Handle<OpenListing>>>) {
+    _ = Handle::take_value(listing);
+}

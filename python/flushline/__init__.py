@@ -1,0 +1,318 @@
+"""The Flushline client. docs/bindings.md introduces it, and docs/semantics.md specifies each operation.
+
+A failure raises `OSError`. After `ETIMEDOUT` or `ESHUTDOWN`, the outcome of a mutation is unknown.
+Threads may share a client, and their calls run in parallel. A child process must connect again.
+"""
+
+import contextlib
+import ctypes
+import os
+import threading
+import time
+from collections.abc import Iterator, Mapping
+from ctypes import c_uint32, c_uint64, c_void_p
+from typing import Any, NamedTuple, Self
+
+from . import _library
+from ._library import call_function, check_range
+
+__all__ = ["ROOT", "Attributes", "Change", "ChangelogReader", "Client", "Entry", "Inode", "Path"]
+
+ROOT = 1
+Path = str | bytes | os.PathLike[str]
+#: An inode id, or a path whose final symlink is followed.
+Inode = int | Path
+
+
+class Attributes(NamedTuple):
+    id: int
+    size: int
+    atime_ns: int
+    mtime_ns: int
+    ctime_ns: int
+    mode: int  #: As `st_mode`, with the kind.
+    uid: int
+    gid: int
+    link_count: int
+    device: int
+    block_count: int  #: In units of 4 KiB.
+    has_acl: bool
+
+
+class Entry(NamedTuple):
+    name: str
+    id: int
+    kind: int  #: `stat.S_IFREG`, `stat.S_IFDIR` and so on.
+
+
+class Change(NamedTuple):
+    """A record of the changelog, with the fields of docs/changelog.md."""
+
+    operation: str
+    id: int
+    parent: int | None
+    name: str | None
+    new_parent: int | None
+    new_name: str | None
+    replaced: int | None
+    inode: Attributes | None
+    xattrs: dict[str, bytes] | None
+
+
+def _encode_text(text: Path) -> bytes:
+    encoded = os.fsencode(text)
+    if b"\0" in encoded:
+        raise ValueError(f"{text!r} contains a NUL")
+    return encoded
+
+
+def _decode_text(text: bytes | None) -> str | None:
+    return None if text is None else os.fsdecode(text)
+
+
+def _convert_attributes(attributes: _library.Attributes) -> Attributes:
+    return Attributes._make(getattr(attributes, name) for name in Attributes._fields)
+
+
+def _build_xattr(name: str, value: bytes) -> _library.Xattr:
+    buffer = (ctypes.c_char * len(value)).from_buffer_copy(value)
+    return _library.Xattr(_encode_text(name), buffer, len(value))
+
+
+class _Handle:
+    """An object of the C library. It is freed once it is closed and no call uses it."""
+
+    def __init__(self, pointer: c_void_p, close_function: str) -> None:
+        self._pointer, self._close_function = pointer, close_function
+        self._condition = threading.Condition()
+        self._call_count, self._is_closed = 0, False
+
+    def call(self, name: str, *arguments: object, subject: object = None) -> int:
+        with self._condition:
+            if self._is_closed:
+                raise ValueError(f"{name} on a closed object")
+            self._call_count += 1
+        try:
+            return call_function(name, self._pointer, *arguments, subject=subject)
+        finally:
+            with self._condition:
+                self._call_count -= 1
+                self._condition.notify_all()
+
+    def open_child(self, name: str, close_function: str, *arguments: object) -> "_Handle":
+        pointer = c_void_p()
+        self.call(name, *arguments, pointer, subject=arguments[0])
+        return _Handle(pointer, close_function)
+
+    def close(self) -> None:
+        with self._condition:
+            was_closed, self._is_closed = self._is_closed, True
+            self._condition.wait_for(lambda: self._call_count == 0)
+        if not was_closed:
+            call_function(self._close_function, self._pointer)
+
+    def __del__(self) -> None:
+        with contextlib.suppress(OSError):
+            self.close()
+
+
+class ChangelogReader:
+    """Iterating yields the changes that are saved by then. Iterate again for later ones."""
+
+    def __init__(self, handle: _Handle) -> None:
+        self._handle, self._lock = handle, threading.Lock()
+
+    def __iter__(self) -> Iterator[Change]:
+        return iter(self._read_change, None)
+
+    def _read_change(self) -> Change | None:
+        change = _library.Change()
+        with self._lock:
+            if not self._handle.call("read_change", change):
+                return None
+            xattrs = {
+                os.fsdecode(xattr.name): xattr.value[: xattr.value_size]
+                for xattr in change.xattrs[: change.xattr_count]
+            }
+            return Change(
+                operation=change.operation.decode(),
+                id=change.id,
+                parent=change.parent or None,
+                name=_decode_text(change.name),
+                new_parent=change.new_parent or None,
+                new_name=_decode_text(change.new_name),
+                replaced=change.replaced or None,
+                inode=_convert_attributes(change.inode) if change.inode.id else None,
+                xattrs=xattrs if change.xattrs else None,
+            )
+
+    def acknowledge(self) -> None:
+        """Makes later readers start after the last change that this one has yielded."""
+        with self._lock:
+            self._handle.call("acknowledge_changes")
+
+
+class Client:
+    """A session with the credentials of this process. Close it, or use it in a `with` statement.
+
+    `cluster_directory` defaults to `$FLUSHLINE_CLUSTER`. `umask` applies to new inodes unless their
+    directory has a default ACL. With `is_async`, mutations may return before they are saved.
+    """
+
+    def __init__(
+        self,
+        cluster_directory: Path | None = None,
+        *,
+        timeout_s: float = 30,
+        umask: int = 0o022,
+        is_async: bool = False,
+        uses_leases: bool = True,
+    ) -> None:
+        if timeout_s < 0.001:
+            raise ValueError(f"timeout_s {timeout_s}: expected at least 0.001")
+        timeout_ms = check_range(round(timeout_s * 1000), c_uint32)
+        options = _library.Options(timeout_ms, umask, is_async, not uses_leases)
+        directory = None if cluster_directory is None else _encode_text(cluster_directory)
+        pointer = c_void_p()
+        call_function("connect", directory, options, pointer)
+        self._handle = _Handle(pointer, "disconnect")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends the session after an `fsync`."""
+        self._handle.close()
+
+    def fsync(self) -> None:
+        """Returns once all earlier mutations are saved, or raises `EIO` and names the others."""
+        self._handle.call("fsync")
+
+    def _call_on_path(self, name: str, path: Path, *arguments: object) -> None:
+        self._handle.call(name, _encode_text(path), *arguments, subject=path)
+
+    def _call_on_inode(self, name: str, inode: Inode, *arguments: object) -> int:
+        return self._handle.call(name, self._resolve_id(inode), *arguments, subject=inode)
+
+    def _resolve_id(self, inode: Inode) -> int:
+        return inode if isinstance(inode, int) else self.stat(inode).id
+
+    def _read_bytes(self, name: str, inode: Inode, *arguments: object) -> bytes:
+        buffer = ctypes.create_string_buffer(_library.MAX_RESULT_SIZE)
+        size = self._call_on_inode(name, inode, *arguments, buffer, len(buffer))
+        return ctypes.string_at(buffer, size)
+
+    def stat(self, inode: Inode, *, follow_symlinks: bool = True) -> Attributes:
+        result = _library.Attributes()
+        if isinstance(inode, int):
+            self._call_on_inode("getattr", inode, result)
+        else:
+            self._call_on_path("stat", inode, follow_symlinks, result)
+        return _convert_attributes(result)
+
+    def lookup(self, directory: Inode, name: str) -> Attributes:
+        result = _library.Attributes()
+        self._call_on_inode("lookup", directory, _encode_text(name), result)
+        return _convert_attributes(result)
+
+    def scandir(self, directory: Inode) -> Iterator[Entry]:
+        """Yields the entries in byte order. A name that exists throughout appears exactly once."""
+        inode, entry = self._resolve_id(directory), _library.Entry()
+        listing = self._handle.open_child("open_listing", "close_listing", inode)
+        with contextlib.closing(listing):
+            while listing.call("read_entry", entry, subject=directory):
+                yield Entry(os.fsdecode(entry.name), entry.id, entry.kind)
+
+    def create(
+        self, path: Path, mode: int = 0o666, xattrs: Mapping[str, bytes] | None = None
+    ) -> Attributes:
+        """Creates a regular file that has `xattrs` from the start, such as its `system.layout`."""
+        items = [_build_xattr(name, value) for name, value in (xattrs or {}).items()]
+        array, result = (_library.Xattr * len(items))(*items), _library.Attributes()
+        self._call_on_path("create", path, mode, array, len(items), result)
+        return _convert_attributes(result)
+
+    def mkdir(self, path: Path, mode: int = 0o777, *, stripe_count: int = 0) -> Attributes:
+        result = _library.Attributes()
+        self._call_on_path("mkdir", path, mode, stripe_count, result)
+        return _convert_attributes(result)
+
+    def symlink(self, target: Path, path: Path) -> None:
+        self._handle.call("symlink", _encode_text(target), _encode_text(path), subject=path)
+
+    def link(self, existing_path: Path, path: Path) -> None:
+        self._call_on_path("link", existing_path, _encode_text(path))
+
+    def rename(self, path: Path, new_path: Path, *, no_replace: bool = False) -> None:
+        self._call_on_path("rename", path, _encode_text(new_path), no_replace)
+
+    def unlink(self, path: Path) -> None:
+        self._call_on_path("unlink", path)
+
+    def rmdir(self, path: Path) -> None:
+        self._call_on_path("rmdir", path)
+
+    def readlink(self, symlink: Inode) -> str:
+        inode = self.stat(symlink, follow_symlinks=False).id
+        return os.fsdecode(self._read_bytes("readlink", inode))
+
+    def setattr(self, inode: Inode, **changes: int) -> None:
+        """Sets any of `mode`, `uid`, `gid`, `size`, `atime_ns` and `mtime_ns`."""
+        values, fields = _library.Attributes(), 0
+        types: dict[str, Any] = {field[0]: field[1] for field in values._fields_}
+        for name, value in changes.items():
+            if name not in _library.SETATTR_FIELDS:
+                raise TypeError(f"{name}: expected one of {', '.join(_library.SETATTR_FIELDS)}")
+            setattr(values, name, check_range(value, types[name]))
+            fields |= 1 << _library.SETATTR_FIELDS.index(name)
+        self._call_on_inode("setattr", inode, fields, values)
+
+    def getxattr(self, inode: Inode, name: str) -> bytes:
+        return self._read_bytes("getxattr", inode, _encode_text(name))
+
+    def listxattr(self, inode: Inode) -> list[str]:
+        return os.fsdecode(self._read_bytes("listxattr", inode)).split("\0")[:-1]
+
+    def setxattr(self, inode: Inode, name: str, value: bytes) -> None:
+        self._call_on_inode("setxattr", inode, _build_xattr(name, value))
+
+    def removexattr(self, inode: Inode, name: str) -> None:
+        self._call_on_inode("removexattr", inode, _encode_text(name))
+
+    @contextlib.contextmanager
+    def open(self, inode: Inode, access: int = os.R_OK) -> Iterator[int]:
+        """Keeps `inode` from being freed during a `with` statement, and yields its id."""
+        inode_id = self._resolve_id(inode)
+        with contextlib.closing(self._handle.open_child("open", "close", inode_id, access)):
+            yield inode_id
+
+    def report_size(
+        self,
+        inode: Inode,
+        size: int,
+        block_count: int,
+        truncation_count: int = 0,
+        mtime_ns: int | None = None,
+    ) -> tuple[bool, int]:
+        """Returns whether the report applied, and the truncation count for the next (docs/data.md)."""
+        count = c_uint64(check_range(truncation_count, c_uint64))
+        mtime_ns = time.time_ns() if mtime_ns is None else mtime_ns
+        is_applied = self._call_on_inode("report_size", inode, size, block_count, mtime_ns, count)
+        return bool(is_applied), count.value
+
+    def register_consumer(self, consumer: str) -> None:
+        self._call_on_path("register_consumer", consumer)
+
+    def unregister_consumer(self, consumer: str) -> None:
+        self._call_on_path("unregister_consumer", consumer)
+
+    @contextlib.contextmanager
+    def open_changelog(self, consumer: str) -> Iterator[ChangelogReader]:
+        """Yields a reader that starts after the last acknowledged change of `consumer`."""
+        name = _encode_text(consumer)
+        handle = self._handle.open_child("open_changelog", "close_changelog", name)
+        with contextlib.closing(handle):
+            yield ChangelogReader(handle)
