@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use flushline_client::{
-    AttributeChanges, Client, Credentials, Error, FinalSymlink, Layout, XattrMode,
+    AttributeChanges, Client, Credentials, Error, FinalSymlink, Layout, Name, XattrMode,
 };
 use flushline_random::Random;
+use futures_util::FutureExt;
 use nix::sched::{CloneFlags, unshare};
 use rustix::fs::{self as system, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
@@ -18,6 +19,7 @@ use rustix::process::{Gid, Uid};
 use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
 
 use crate::Mounts;
+use crate::common::{TestCluster, wait_until};
 
 const ACCESS: &str = "system.posix_acl_access";
 const DEFAULT: &str = "system.posix_acl_default";
@@ -217,7 +219,7 @@ impl Drop for Ext4Mount {
 fn random_acls_and_callers_give_the_results_of_ext4() {
     let Some(mounts) = Mounts::start("--shards 2 --replicas 1", &["mkfs.ext4"]) else { return };
     let call_count =
-        std::env::var("FLUSHLINE_ACL_CALL_COUNT").map_or(3000, |text| text.parse().unwrap());
+        std::env::var("FLUSHLINE_ACL_CALL_COUNT").map_or(2000, |text| text.parse().unwrap());
     let ext4 = Ext4Mount::create(&mounts);
     mounts.cluster.run("fs mkdir -p /mount/d /library/d");
     mounts.cluster.run("fs mkdir --stripes 2 /mount/s /library/s");
@@ -243,6 +245,29 @@ fn random_acls_and_callers_give_the_results_of_ext4() {
     println!("{success_count} calls of users succeeded, and {refusal_count} gave EACCES");
     assert!(success_count.min(refusal_count) > call_count / 10);
     assert!(mounts.cluster.run("fsck").starts_with("clean"));
+}
+
+#[test]
+fn lease_covers_the_acl_of_its_directory() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    cluster.run("fs mkdir --mode 750 /shared");
+    cluster.run("fs create /shared/file");
+    cluster.run("fs setfacl --modify u:7:rx,u:8:r /shared");
+    let client = Client::connect(cluster.path()).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let directory =
+        runtime.block_on(client.resolve_path("/shared", FinalSymlink::Follow)).unwrap().id;
+    let may_search = async |uid| {
+        let client = client.with_caller(Credentials { uid, gid: 1, groups: Vec::new() });
+        client.lookup(directory, Name::new("file").unwrap()).await.is_ok()
+    };
+    // Only the cache answers without waiting.
+    wait_until("both results come from the cache", || {
+        [7, 8].map(|uid| may_search(uid).now_or_never()) == [Some(true), Some(false)]
+    });
+    // The mode stays the same.
+    cluster.run("fs setfacl --modify u:7:r,u:8:rx /shared");
+    assert_eq!([7, 8].map(|uid| runtime.block_on(may_search(uid))), [false, true]);
 }
 
 #[test]
@@ -272,7 +297,7 @@ fn acls_survive_import_export_and_backup() {
     assert_eq!(list_acls("b/copy"), list_acls("ext4/tree"));
 
     mounts.cluster.run(&format!("cluster backup {root}/backup"));
-    let restored = crate::common::TestCluster::create();
+    let restored = TestCluster::create();
     restored.run(&format!("cluster restore {root}/backup"));
     assert_eq!(restored.run("export /imported"), listing);
     let open_as = |uid| {

@@ -344,6 +344,18 @@ impl Mutant {
         )
     }
 
+    /// Whether only a load with size reports or ACLs executes it.
+    pub fn needs_data_or_acl_calls(self) -> bool {
+        matches!(
+            self,
+            Self::ReportLowersSize
+                | Self::ReportIgnoresTruncation
+                | Self::ChmodKeepsAclMask
+                | Self::StripesLackAcls
+                | Self::AclKeepsPathVersion
+        )
+    }
+
     /// The promise that the checker must report as violated.
     #[allow(clippy::too_many_lines, reason = "it has one line for each mutant")]
     pub fn violated_promise(self) -> Promise {

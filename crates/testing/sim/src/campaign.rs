@@ -19,6 +19,8 @@ pub const EMBEDDED_CAMPAIGN: &str = include_str!("../simulation.toml");
 pub fn select_campaign(mutant: Mutant) -> Campaign {
     let text = if mutant.needs_leases() {
         include_str!("../simulation-leases.toml")
+    } else if mutant.needs_data_or_acl_calls() {
+        include_str!("../simulation-data-and-acls.toml")
     } else {
         EMBEDDED_CAMPAIGN
     };

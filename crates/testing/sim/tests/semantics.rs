@@ -59,6 +59,16 @@ fn servers_and_model_agree_on_the_calls_of_a_mount() {
 }
 
 #[test]
+fn servers_and_model_agree_on_size_reports_and_acls() {
+    let text = include_str!("../simulation-data-and-acls.toml");
+    let reports: Vec<_> = (0..20).into_par_iter().map(|seed| run_campaign(text, seed)).collect();
+    for kind in OperationKind::iter().filter(|kind| kind.is_data_or_acl_call()) {
+        let success_count: u64 = reports.iter().map(|report| count_successes(report, kind)).sum();
+        assert!(success_count >= 200, "only {success_count} of {kind} succeeded");
+    }
+}
+
+#[test]
 fn nest_job_moves_a_directory_to_both_sides_of_the_depth_limit() {
     let report = run_campaign("phases = [{ duration_s = 15, ops_per_s = 0, jobs.nest = 1 }]", 1);
     let errnos = &report.measurements.operations.errnos[&OperationKind::Rename];
