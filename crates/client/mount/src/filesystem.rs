@@ -495,8 +495,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyData,
     ) {
         if self.has_data() {
-            self.state.serve_read(request, node, offset, length as usize, reply);
-            return self.receivers.wait_for_turn();
+            return self.state.serve_read(request, node, offset, length as usize, reply);
         }
         let operation = self.state.clone().fetch_size(node);
         self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, size| {
@@ -536,8 +535,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyWrite,
     ) {
         if self.has_data() {
-            self.state.serve_write(request, node, offset, data, write_flags, flags, reply);
-            return self.receivers.wait_for_turn();
+            return self.state.serve_write(request, node, offset, data, write_flags, flags, reply);
         }
         reply.error(fuser::Errno::EOPNOTSUPP);
     }
