@@ -165,6 +165,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Baseline](baseline.md)
 - [The acceptance runs](acceptance.md)
 - [Campaigns on separate machines](real-machines.md)
+- [Sixteen times the customer's size](scale-out.md)
 - [Earlier measurements](earlier-measurements.md)
 - [Measurements of releases 0.1.0 and 0.2.0](release-measurements.md)
 - [The audit after the correctness fixes](audit.md)

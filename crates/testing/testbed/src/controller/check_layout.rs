@@ -13,6 +13,10 @@ use crate::parcel::to_node;
 
 /// Each round of votes waits for the slowest of these nodes, so more of them gain nothing.
 const MAX_SHARD_NODES: usize = 64;
+const MIN_SHARD_NODES: usize = 8;
+/// The operations per second for which a spare core is planned: a quarter of what it re-executes, because
+/// machines differ and their own processes come first.
+const PLANNED_CORE_RATE: f64 = 25_000.0;
 /// What a server or a load process leaves for the checker is the machine's cores less these, and at least
 /// [`MIN_SPARE_CORES`].
 const BUSY_CORES: f64 = 1.5;
@@ -35,11 +39,14 @@ impl Testbed {
         let followers =
             followers.flat_map(|follower| self.find_agent(follower)).filter(is_available);
         let (core_counts, mut listed_agents) = (self.count_cores(), BTreeSet::new());
-        let hosts = followers.chain(loads.clone()).filter(|&agent| listed_agents.insert(agent));
+        let hosts = followers
+            .chain(loads.clone())
+            .chain(agents.clone())
+            .filter(|&agent| listed_agents.insert(agent));
         let hosts = hosts.map(|agent| (agent, core_counts[agent])).collect();
-        // Without the campaign, assume its default skew.
+        // A run that has ended needs all cores. Without its campaign, assume the default skew.
         let get_rate =
-            |shard| self.expected_rates.get(shard).copied().unwrap_or(1.0 / (shard + 1) as f64);
+            |shard| self.expected_rates.get(shard).copied().unwrap_or(1e12 / (shard + 1) as f64);
         let rates = Vec::from_iter((0..usize::from(shard_count)).map(get_rate));
         let shard_agents = assign_shards(&rates, checkers, hosts);
         Layout {
@@ -58,15 +65,23 @@ fn assign_shards(
     mut hosts: Vec<(usize, usize)>,
 ) -> Vec<Option<usize>> {
     hosts.sort_by_key(|&(_, core_count)| Reverse(core_count));
-    hosts.truncate(MAX_SHARD_NODES);
+    let count_spare_cores = |core_count: usize| MIN_SPARE_CORES.max(core_count as f64 - BUSY_CORES);
+    let mut missing_cores = rates.iter().sum::<f64>() / PLANNED_CORE_RATE;
+    let needed_count = hosts.iter().position(|&(_, core_count)| {
+        missing_cores -= count_spare_cores(core_count);
+        missing_cores <= 0.0
+    });
+    hosts.truncate(
+        needed_count
+            .map_or(MAX_SHARD_NODES, |index| (index + 1).clamp(MIN_SHARD_NODES, MAX_SHARD_NODES)),
+    );
     let mut shards = Vec::from_iter(0..rates.len());
     shards.sort_by(|&first, &second| rates[second].total_cmp(&rates[first]));
     let (mut host_rates, mut agents) = (vec![0.0; hosts.len()], vec![None; rates.len()]);
     for shard in shards {
         agents[shard] = checkers.next().or_else(|| {
             let compute_core_rate = |&index: &usize| {
-                let spare_cores = MIN_SPARE_CORES.max(hosts[index].1 as f64 - BUSY_CORES);
-                (host_rates[index] + rates[shard]) / spare_cores
+                (host_rates[index] + rates[shard]) / count_spare_cores(hosts[index].1)
             };
             let index = (0..hosts.len()).min_by(|first, second| {
                 compute_core_rate(first).total_cmp(&compute_core_rate(second))
@@ -83,4 +98,13 @@ fn the_busiest_shards_go_to_checkers_and_then_to_the_largest_hosts() {
     let rates = [1.0, 40.0, 1.0, 90.0, 20.0, 1.0];
     let agents = assign_shards(&rates, [7].into_iter(), vec![(0, 2), (1, 8), (2, 4), (3, 2)]);
     assert_eq!(agents, [0, 1, 3, 7, 2, 0].map(Some));
+}
+
+#[test]
+fn small_hosts_get_shards_only_if_the_large_ones_do_not_suffice() {
+    let hosts = Vec::from_iter((0..100).map(|agent| (agent, if agent < 90 { 2 } else { 8 })));
+    for (shard_rate, uses_small_hosts) in [(5_000.0, false), (20_000.0, true)] {
+        let agents = assign_shards(&[shard_rate; 256], [].into_iter(), hosts.clone());
+        assert_eq!(agents.iter().any(|&agent| agent < Some(90)), uses_small_hosts);
+    }
 }
