@@ -419,6 +419,13 @@ impl Campaign {
             min_full_sector,
             hop_time,
             max_backlog_time: self.compute_max_backlog_time(),
+            has_early_refusals: self.limits.contains_key(&LimitName::TransactionBacklogMs)
+                || self.faults.iter().any(|fault| {
+                    matches!(
+                        fault.kind,
+                        crate::Fault::JumpClock { .. } | crate::Fault::ClockJump { .. }
+                    )
+                }),
             has_lock_records: !self.schedule.external_faults,
             may_drop_sessions: self.limits.contains_key(&LimitName::CachedSessions),
         }

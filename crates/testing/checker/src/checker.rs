@@ -48,6 +48,9 @@ pub struct Config {
     pub max_backlog_time: Option<Duration>,
     /// Whether the cache of a leader can be too small for the sessions of the run.
     pub may_drop_sessions: bool,
+    /// Whether shards may refuse a transaction before it has waited for the documented time, because of a
+    /// shrunk limit or a jump of their clocks.
+    pub has_early_refusals: bool,
     /// Whether the servers record each wait for a lock.
     pub has_lock_records: bool,
 }

@@ -46,6 +46,7 @@ pub(super) enum LaneEvent {
     Expired(Box<PendingOperation>),
     /// An operation was refused after a long wait, during which its shard served a backlog.
     RefusedLate(Box<PendingOperation>),
+    RefusedByShard(Box<PendingOperation>),
     /// A client died while its fsync waited for a shard of this fault.
     WaiterKilled(u32),
     /// The load process with this index was stopped or behind its schedule.
@@ -485,9 +486,11 @@ impl Lane {
         let Invocation { id, shard, version, lacks_id, .. } = operation.invocation;
         counts.failed += 1;
         match completion {
-            CompletionSummary::NotSent
-            | CompletionSummary::Refused
-            | CompletionSummary::RefusedByShard => counts.refused += 1,
+            CompletionSummary::NotSent | CompletionSummary::Refused => counts.refused += 1,
+            CompletionSummary::RefusedByShard => {
+                counts.refused += 1;
+                outputs.events.push((time, LaneEvent::RefusedByShard(operation.into())));
+            }
             CompletionSummary::Lost => {
                 counts.lost += 1;
                 counts.provisional_lost += u64::from(operation.provisional.is_some());

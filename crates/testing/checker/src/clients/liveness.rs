@@ -17,11 +17,14 @@ pub(super) const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
 const MAX_SERVICE_HOPS: u32 = 30;
 /// From this p99 of a flush and a message on, their worst cases exceed the failure timeout.
 pub const UNSTABLE_HOP_TIME: Duration = Duration::from_millis(50);
+/// The 8 s of `docs/protocol.md`, less the drift of a clock.
+const MIN_SHARD_REFUSAL_WAIT: Duration = Duration::from_millis(7500);
 
 #[derive(Default)]
 pub(super) struct LivenessAudit {
     pub hop_time: Duration,
     pub max_backlog_time: Option<Duration>,
+    pub has_early_refusals: bool,
     pub has_lock_records: bool,
     /// By load process.
     pub last_starvations: BTreeMap<u32, Timestamp>,
@@ -31,6 +34,32 @@ pub(super) struct LivenessAudit {
 }
 
 impl LivenessAudit {
+    /// The origin of `operation` has refused it as a transaction behind a backlog.
+    pub fn check_shard_refusal(
+        &self,
+        operation: &PendingOperation,
+        time: Timestamp,
+        findings: &mut Findings,
+    ) {
+        let super::Invocation { shard, scheduled, is_mutation, .. } = operation.invocation;
+        let is_early = time - scheduled < MIN_SHARD_REFUSAL_WAIT && !self.has_early_refusals;
+        let reason = if operation.provisional.is_some() || !is_mutation {
+            "although it is a replay or a read"
+        } else if is_early {
+            "before it had waited for 8 s"
+        } else {
+            return;
+        };
+        let step = operation.explain_event(time, "is refused by its shard");
+        findings.report_step(
+            Rule::UnjustifiedRefusal,
+            shard,
+            step,
+            reason,
+            [operation.explain_invocation()],
+        );
+    }
+
     /// `operation` has no result at `time`.
     pub fn check_operation(
         &self,

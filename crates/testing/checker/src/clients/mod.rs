@@ -82,10 +82,22 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub fn new(
-        &Config { shard_count, hop_time, max_backlog_time, has_lock_records, .. }: &Config,
+        &Config {
+            shard_count,
+            hop_time,
+            max_backlog_time,
+            has_lock_records,
+            has_early_refusals,
+            ..
+        }: &Config,
     ) -> Self {
-        let liveness =
-            LivenessAudit { hop_time, max_backlog_time, has_lock_records, ..Default::default() };
+        let liveness = LivenessAudit {
+            hop_time,
+            max_backlog_time,
+            has_lock_records,
+            has_early_refusals,
+            ..Default::default()
+        };
         let (faults, max_reply_counts) =
             (FaultTimeline::new(shard_count), vec![0; shard_count.into()]);
         Self { faults, max_reply_counts, liveness, ..Self::default() }
@@ -166,6 +178,9 @@ impl Clients {
             }
             LaneEvent::RefusedLate(operation) => {
                 liveness.check_late_refusal(&operation, time, faults, findings)
+            }
+            LaneEvent::RefusedByShard(operation) => {
+                liveness.check_shard_refusal(&operation, time, findings)
             }
             LaneEvent::WaiterKilled(fault_id) => {
                 self.fault_coverage.entry(fault_id).or_default().killed_waiters += 1

@@ -383,6 +383,7 @@ impl History {
             max_backlog_time: self.max_backlog_time,
             min_full_sector: MIN_FULL_SECTOR,
             may_drop_sessions: false,
+            has_early_refusals: false,
             has_lock_records: true,
         }
     }

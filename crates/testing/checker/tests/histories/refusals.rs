@@ -134,3 +134,15 @@ fn violation_lists_the_process_and_the_shard_of_its_timeouts() {
     let actual = Vec::from_iter(expiries.iter().map(|expiry| (expiry.load_process, expiry.shard)));
     assert_eq!(actual, [(19, Some(S0)), (19, None)]);
 }
+
+#[test]
+fn shard_refuses_a_transaction_only_after_a_long_wait() {
+    for (wait_s, expected) in [(8, &[][..]), (7, &[Rule::UnjustifiedRefusal])] {
+        let mut history = History::new();
+        let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+        history.advance_time(Duration::from_secs(wait_s));
+        history.commit_entry(S0, flushline_history::EntryLabel::Lost(id));
+        history.complete_operation(id, Completion::RefusedByShard);
+        assert_eq!(history.list_broken_rules(), expected, "after {wait_s} s");
+    }
+}
