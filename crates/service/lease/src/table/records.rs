@@ -92,7 +92,7 @@ impl LeaseTable {
         let now = self.now;
         self.index.retain_cached_listings(|build_time| now - build_time < LISTING_INTERVAL);
         self.forget_silent_holders();
-        self.recall_largest_holders();
+        self.free_table_space();
         self.expire_histories();
 
         let has_earlier_leases = self.has_earlier_leases();
@@ -137,20 +137,77 @@ impl LeaseTable {
         }
     }
 
-    /// Recalls everything from a holder with half of the table's objects, and from the largest one of a
-    /// full table.
-    fn recall_largest_holders(&mut self) {
-        if self.index.object_count() < MAX_OBJECTS.get() / 2 && !self.is_full()
-            || self.index.has_garbage()
+    /// Takes all leases from a holder with half of the table's objects. In a full table it does so until an
+    /// eighth is free, first from the lapsed holders and then from the largest.
+    fn free_table_space(&mut self) {
+        let max_count = MAX_OBJECTS.get();
+        if self.index.object_count() < max_count / 2 && !self.is_full() || self.index.has_garbage()
         {
             return;
         }
-        let candidates = self.holders.iter().filter(|(_, holder)| !holder.has_pending_recall());
-        let largest = candidates.map(|(&id, _)| (self.index.count_leases(id), id)).max();
-        if let Some((lease_count, id)) = largest
-            && (lease_count >= MAX_OBJECTS.get() / 2 || lease_count > 0 && self.is_full())
-        {
-            self.add_recall(id, None);
+        let mut candidates = Vec::from_iter(self.holders.iter().map(|(&id, holder)| {
+            let is_unused = self.now >= holder.expiry && !holder.may_have_opens;
+            (is_unused, self.index.count_leases(id), id)
+        }));
+        candidates.sort_unstable();
+        let mut remaining_count = if self.is_full() { max_count.div_ceil(8) } else { 0 };
+        for (is_unused, lease_count, id) in candidates.into_iter().rev() {
+            if lease_count == 0 || remaining_count == 0 && lease_count < max_count / 2 {
+                continue;
+            } else if is_unused {
+                self.release_holder(id);
+            } else if self.holders[&id].has_pending_recall() {
+                continue;
+            } else {
+                self.add_recall(id, None);
+            }
+            remaining_count = remaining_count.saturating_sub(lease_count);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use flushline_faults::LimitName;
+    use flushline_protocol::{ClientId, ConnectionId, InodeId, LeaseAction, LeaseRequest, Term};
+
+    use super::*;
+
+    fn grant_inodes(table: &mut LeaseTable, holder: HolderId, inode_count: u64) {
+        let (acknowledged, sent_at) = Default::default();
+        let request = LeaseRequest { holder, acknowledged, sent_at, action: LeaseAction::Renew };
+        table.handle_request(ConnectionId(holder.0), ClientId(holder.0), &request);
+        let ids = (0..inode_count).map(|index| InodeId(100 * holder.0 + index));
+        let objects = Vec::from_iter(ids.map(LeaseObject::Inode));
+        for change in table.list_missing_records(holder, objects.iter()) {
+            table.apply_record_change(change, Lsn(1));
+        }
+        table.add_leases(holder, objects);
+        table.renew_holder(holder);
+    }
+
+    #[test]
+    fn full_table_frees_the_leases_of_lapsed_holders_and_then_of_the_largest() {
+        let limits = [(LimitName::LeasedObjects, 40.try_into().unwrap())].into();
+        LimitName::shrink_during(&limits, || {
+            let mut table = LeaseTable::new(Term(1), Timestamp(0));
+            table.finish_loading();
+            grant_inodes(&mut table, HolderId(1), 2);
+            (1..=50).for_each(|step| {
+                table.advance_clock(Timestamp(0) + step * Duration::from_millis(50))
+            });
+            for (holder, inode_count) in [(2, 12), (3, 14), (4, 12)] {
+                grant_inodes(&mut table, HolderId(holder), inode_count);
+            }
+            assert!(table.is_full());
+            table.run_cleanup(0);
+            let (_, recall) = table.poll_recall().unwrap();
+            assert_eq!((recall.holder, recall.previous), (HolderId(3), recall.stamp));
+            assert_eq!(table.poll_recall(), None);
+            table.handle_tick();
+            assert_eq!(table.get_counts().object_count, 38);
+        });
     }
 }
