@@ -182,7 +182,7 @@ The simulator needs three more faults: a client whose clock is up to 4% slow, a 
 a locked object from its prepare on. Recalls and acknowledgements can be lost, repeated and reordered, and every step can be delayed for any number of ticks.
 
 Ten searches cover two failovers, an era, clock faults, two clients, two objects with a transaction, frequent changes, a provisional mutation, opens, and own changes with and without a second holder. They have 5 million states, and
-each of the 42 variants has a counterexample. With one more read or one more change, the first eight have 61 million states and pass too:
+each of the 42 variants has a counterexample. With one more read or one more change, they have 128 million states and pass too:
 
 ```text
 cargo test -p flushline-models --test leases -- --include-ignored --nocapture
