@@ -82,7 +82,8 @@ impl Deployment {
             None if directory.has_secrets() => {}
             None => directory.store_secrets(&Secrets::generate(None))?,
         }
-        if inventory.is_some() {
+        // With fewer machines, each has a replica of every shard.
+        if manifest.agents.len() > usize::from(manifest.config.cluster.replicas) {
             let state = manifest.load_state(directory)?;
             let probe = Self::connect(directory, manifest.clone(), state, Identity::Admin)?;
             let core_counts = probe.call_all(CountCores {})?;
