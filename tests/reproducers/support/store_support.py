@@ -24,7 +24,9 @@ def print_event(*values):
 
 class Session(BatchProcess):
     def __init__(self, cluster, timeout_s=30, concurrency=64):
-        super().__init__(BINARY, cluster.directory, f"--timeout {timeout_s} --concurrency {concurrency}")
+        # The end of a lease is a log entry, which would postpone the checkpoint of an idle replica.
+        options = f"--timeout {timeout_s} --concurrency {concurrency} --no-leases"
+        super().__init__(BINARY, cluster.directory, options)
         cluster.sessions.append(self)
 
 
