@@ -15,6 +15,10 @@ pub(super) const MAX_FRAMES: usize = 128;
 /// Sparse traffic is not a closed loop, so only the system calls count.
 pub(super) const MAX_SPARSE_FRAMES: usize = 1024;
 const MAX_BACKLOG_FRAMES: usize = 1024;
+/// A backlog of this length is an overload. It is read faster than a leader executes it, so that it waits
+/// where jobs take turns, and not in the sockets.
+const MIN_OVERLOAD_FRAMES: usize = 4096;
+const MAX_OVERLOAD_FRAMES: usize = 8192;
 /// What a frame may have on average, unless the budget is small.
 const BYTES_PER_FRAME: usize = 256;
 const MIN_BYTES: usize = 64 << 10;
@@ -49,7 +53,10 @@ impl ClientBudget {
 
     /// A long queue fills the pipeline with larger batches too, which need fewer system calls.
     pub fn extend_for_backlog(&mut self, queued_count: usize) {
-        self.frame_count = self.frame_count.max((queued_count / 2).min(MAX_BACKLOG_FRAMES));
+        self.frame_count = self.frame_count.max(match queued_count {
+            ..MIN_OVERLOAD_FRAMES => (queued_count / 2).min(MAX_BACKLOG_FRAMES),
+            _ => queued_count.min(MAX_OVERLOAD_FRAMES),
+        });
     }
 
     pub fn is_exhausted(&mut self) -> bool {
