@@ -1,5 +1,4 @@
 # Bug: HANG-98
-# Expected failure: is already another machine of this cluster
 # Seconds: 25
 # Cores: 0.5
 """A forced drain misses the addition of a machine, and the next new machine gets its index. The first then returns.

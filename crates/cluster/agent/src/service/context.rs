@@ -30,6 +30,8 @@ pub struct MachineContext {
     /// fails must leave no state behind.
     pub(super) stores_state: Mutex<bool>,
     pub(super) has_unstored_state: AtomicBool,
+    /// A forced decision has abandoned this machine, and another one has got its index.
+    pub(super) is_displaced: AtomicBool,
     pub is_detached: AtomicBool,
     /// A campaign has lost another machine, and leaves its repair to the agents.
     pub manages_campaign: AtomicBool,
@@ -53,6 +55,7 @@ impl MachineContext {
         self.is_detached.load(Ordering::Relaxed)
             && !self.is_ending.load(Ordering::Relaxed)
             && !self.extension.requires_controller()
+            && !self.is_displaced.load(Ordering::Relaxed)
             && self.get_state().machines[self.machine_index].is_server()
     }
 
@@ -73,7 +76,8 @@ impl MachineContext {
     }
 
     pub(super) fn is_removed(&self) -> bool {
-        self.get_state().machines[self.machine_index].status == MachineStatus::Removed
+        self.is_displaced.load(Ordering::Relaxed)
+            || self.get_state().machines[self.machine_index].status == MachineStatus::Removed
     }
 
     /// If the result cannot be stored it is used anyway: a full disk must not stop a rebuild, and
@@ -82,7 +86,13 @@ impl MachineContext {
         let stores_state = self.stores_state.lock();
         let mut state = (*self.get_state()).clone();
         update(&mut state);
-        if state != *self.get_state() {
+        let index = self.machine_index;
+        if state.machines[index].id != self.get_state().machines[index].id {
+            // With that state, this machine would take the other's members for its own.
+            if !self.is_displaced.swap(true, Ordering::Relaxed) {
+                tracing::warn!("a forced drain has abandoned this machine; see `cluster add-machine`");
+            }
+        } else if state != *self.get_state() {
             if *stores_state && let Err(error) = state_files::store_state(&state, &self.directory) {
                 tracing::error!(%error, "cannot store the cluster state");
                 self.has_unstored_state.store(true, Ordering::Relaxed);

@@ -242,6 +242,7 @@ impl Agent {
             state: Arc::new(state).into(),
             stores_state: false.into(),
             has_unstored_state: false.into(),
+            is_displaced: false.into(),
             is_detached: false.into(),
             manages_campaign: false.into(),
             is_ending: false.into(),
