@@ -90,7 +90,9 @@ impl MachineContext {
         if state.machines[index].id != self.get_state().machines[index].id {
             // With that state, this machine would take the other's members for its own.
             if !self.is_displaced.swap(true, Ordering::Relaxed) {
-                tracing::warn!("a forced drain has abandoned this machine; see `cluster add-machine`");
+                tracing::warn!(
+                    "a forced drain has abandoned this machine; see `cluster add-machine`"
+                );
             }
         } else if state != *self.get_state() {
             if *stores_state && let Err(error) = state_files::store_state(&state, &self.directory) {

@@ -163,6 +163,18 @@ impl ManagedServer {
 }
 
 impl Machine {
+    /// The members of a displaced machine run until their shards serve, because restarted peers wait for them.
+    pub(super) fn is_needed_after_displacement(&self) -> anyhow::Result<bool> {
+        if self.context.is_displaced.load(std::sync::atomic::Ordering::Relaxed) {
+            for (replica, _) in self.list_placed_replicas() {
+                if self.context.find_serving_leader(replica.shard)?.is_none() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Deletes the disks of this machine's removed members, as far as the serving leaders of their
     /// shards confirm the removals. Returns whether a disk awaits that confirmation.
     pub(super) fn delete_removed_disks(&self) -> anyhow::Result<bool> {

@@ -29,7 +29,9 @@ impl Machine {
         })?;
         self.start_managed_task("reconcile", TASK_INTERVAL, |machine| machine.reconcile_servers())?;
         self.start_task("delete", |machine| {
-            if machine.context.is_removed() {
+            if machine.is_needed_after_displacement()? {
+                return Ok(ERROR_DELAY);
+            } else if machine.context.is_removed() {
                 let result = machine.delete_removed_disks();
                 machine.has_completed_removal.store(true, Ordering::Relaxed);
                 return result.map(|_| ERROR_DELAY);
