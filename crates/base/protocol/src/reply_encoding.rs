@@ -15,6 +15,9 @@ const PAGE_TAG: u8 = 3;
 pub trait EncodeOutcome {
     fn get_class(&self) -> ReplyClass;
 
+    /// Returns about the size of the encoding if that is large, and otherwise any small number.
+    fn estimate_size(&self) -> usize;
+
     fn append_encoding(&self, buffer: &mut Vec<u8>);
 }
 
@@ -27,6 +30,14 @@ impl EncodeOutcome for Outcome {
             Self::Succeeded(_) | Self::StripedRead(_) => ReplyClass::Succeeded,
             Self::Failed(_) => ReplyClass::Failed,
             Self::Lost | Self::Refused => ReplyClass::Lost,
+        }
+    }
+
+    #[inline]
+    fn estimate_size(&self) -> usize {
+        match self {
+            Self::Succeeded(Success::Page { entries, .. }) => entries.as_bytes().len(),
+            _ => 0,
         }
     }
 
@@ -98,6 +109,11 @@ impl EncodeOutcome for EncodedOutcome<'_> {
     #[inline]
     fn get_class(&self) -> ReplyClass {
         self.class
+    }
+
+    #[inline]
+    fn estimate_size(&self) -> usize {
+        self.bytes.len()
     }
 
     #[inline]

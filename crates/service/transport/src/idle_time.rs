@@ -27,6 +27,7 @@ pub(crate) struct IdleMonitor {
     /// The time and the total of the previous measurement.
     previous: Option<(Timestamp, Duration)>,
     idle_fraction: f64,
+    core_count: u32,
 }
 
 impl IdleMonitor {
@@ -35,6 +36,7 @@ impl IdleMonitor {
         let now = read_clock();
         if self.previous.is_none_or(|(time, _)| now - time >= MIN_SAMPLE_INTERVAL) {
             let cores = sched_getaffinity(None).unwrap_or_default();
+            self.core_count = cores.count();
             let total = read_idle_time(&cores).unwrap_or_default();
             if let Some((start, start_total)) = self.previous.replace((now, total)) {
                 self.idle_fraction = total
@@ -43,5 +45,10 @@ impl IdleMonitor {
             }
         }
         self.idle_fraction
+    }
+
+    /// Like [`Self::measure_idle_fraction`], as a number of cores.
+    pub fn measure_idle_cores(&mut self) -> f64 {
+        self.measure_idle_fraction() * f64::from(self.core_count)
     }
 }

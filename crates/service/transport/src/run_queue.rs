@@ -15,6 +15,9 @@ pub(crate) const LONG_INTERVAL: Duration = Duration::from_millis(9);
 /// With this share of the cores idle, the interval stays at `LONG_INTERVAL`. On a machine with few cores, a
 /// thread also waits for the work that its own batch has started on others, and longer batches do not shorten that.
 const SPARE_IDLE_FRACTION: f64 = 0.2;
+/// With this many idle cores, the CPU time that a longer interval would save is of no use to anybody.
+const AMPLE_IDLE_CORE_COUNT: f64 = 10.0;
+const SHORT_INTERVAL: Duration = Duration::from_millis(2);
 /// Work alone causes an interval just below `LONG_INTERVAL` at most, because longer batches would not reduce it.
 const MAX_WEIGHTED_BUSY_FRACTION: f64 = 0.195;
 /// The bounds of the factor by which a sample changes the interval.
@@ -97,6 +100,13 @@ impl BatchInterval {
         }
     }
 
+    /// Like [`Self::limit_interval`], for a large machine.
+    pub(crate) fn use_idle_cores(&mut self, measure_idle_cores: impl FnOnce() -> f64) {
+        if self.interval > SHORT_INTERVAL && measure_idle_cores() >= AMPLE_IDLE_CORE_COUNT {
+            self.interval = SHORT_INTERVAL;
+        }
+    }
+
     pub(crate) fn shorten_interval(&mut self, max_interval: Duration) {
         self.interval = self.interval.min(max_interval);
     }
@@ -139,6 +149,16 @@ mod tests {
             let mut batches = BatchInterval::default();
             run_samples(&mut batches, |_| 0.4);
             batches.limit_interval(|| idle_fraction);
+            assert_eq!(batches.get_server_interval(), expected);
+        }
+    }
+
+    #[test]
+    fn batches_are_short_while_many_cores_are_idle() {
+        for (idle_core_count, expected) in [(3.0, MAX_INTERVAL), (15.0, SHORT_INTERVAL)] {
+            let mut batches = BatchInterval::default();
+            run_samples(&mut batches, |_| 0.4);
+            batches.use_idle_cores(|| idle_core_count);
             assert_eq!(batches.get_server_interval(), expected);
         }
     }

@@ -21,6 +21,18 @@ pub struct HotDirectories {
 #[serde(transparent)]
 pub struct HotSets(pub Vec<HotDirectories>);
 
+impl HotSets {
+    /// Returns over how many of `shard_count` shards an even load would give each the share of the hottest.
+    pub(crate) fn count_busy_shards(&self, shard_count: u64) -> u64 {
+        let counts = self.0.iter().map(|hot| {
+            let used_count =
+                if hot.shards.is_empty() { shard_count } else { hot.shards.len() as u64 };
+            (used_count.min(hot.count.into()) as f64 * 100.0 / hot.percent).ceil() as u64
+        });
+        counts.fold(shard_count, u64::min)
+    }
+}
+
 /// An untagged enum would not name the key of an error, and postcard could not decode it.
 impl<'de> Deserialize<'de> for HotSets {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

@@ -363,7 +363,9 @@ impl Workload {
         if self.start_time.is_none() || !self.workers.is_empty() {
             return Duration::ZERO;
         }
-        compute_poll_interval(ops_per_s, self.generator.targets.shard_count)
+        let shard_count =
+            self.config().hot_directories.count_busy_shards(self.generator.targets.shard_count);
+        compute_poll_interval(ops_per_s, shard_count)
     }
 
     /// Ignores the outputs that are for the driver: messages and records.

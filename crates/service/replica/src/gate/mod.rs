@@ -41,6 +41,8 @@ use crate::{Output, WAITER_TIMEOUT};
 /// the search for a reply by its LSN.
 const BUFFER_LSN_COUNT: u64 = 256;
 const MAX_OPEN_BUFFERS: usize = 8;
+/// A reply of this size gets its own buffer, because each growth of a shared one would copy it.
+const MIN_UNSHARED_BYTES: usize = 2048;
 
 /// Something that must not happen before a log entry is saved.
 #[derive(Debug)]
@@ -233,6 +235,9 @@ impl Gate {
                 self.find_batch_start(lsn).max(Lsn(lsn.0 - lsn.0 % BUFFER_LSN_COUNT)),
             ),
         };
+        if reply.outcome.estimate_size() >= MIN_UNSHARED_BYTES {
+            return self.add_large_reply(round, dependency, reply);
+        }
         let key =
             BufferKey { connection: reply.to.connection, round, dependency: shared_dependency };
         let index = self.open_buffers.iter().position(|open| open.key == key);
@@ -241,6 +246,23 @@ impl Gate {
         open.dependency = open.dependency.max(dependency);
         open.replies.push_reply(reply, self.grants);
         self.waiter_count += 1;
+    }
+
+    #[inline(never)]
+    fn add_large_reply(
+        &mut self,
+        round: Option<ReadRound>,
+        dependency: Dependency,
+        reply: Reply<impl EncodeOutcome>,
+    ) {
+        let mut replies =
+            ReplyBuffer::with_capacity(reply.to.connection, reply.outcome.estimate_size());
+        replies.push_reply(reply, self.grants);
+        self.waiter_count += 1;
+        self.admit_waiter(
+            round,
+            Waiter { message: Message::Replies(replies), dependency, deadline: None },
+        );
     }
 
     /// Returns the first entry of the batch of the unsaved entry `lsn`.
@@ -258,7 +280,7 @@ impl Gate {
         if self.open_buffers.len() == MAX_OPEN_BUFFERS {
             self.close_buffers();
         }
-        let replies = ReplyBuffer::new(key.connection);
+        let replies = ReplyBuffer::with_capacity(key.connection, 0);
         self.open_buffers.push(OpenBuffer { key, dependency: Dependency::None, replies });
         self.open_buffers.len() - 1
     }
@@ -542,7 +564,7 @@ impl Gate {
     pub fn answer_fsync_while_frozen(&mut self, to: &Attempt, position: LogPosition) {
         if Mutant::SuccessWhileFrozen.is_active() {
             let (mut buffer, outcome) =
-                (ReplyBuffer::new(to.connection), &Outcome::Succeeded(Success::Done));
+                (ReplyBuffer::with_capacity(to.connection, 0), &Outcome::Succeeded(Success::Done));
             buffer.push_reply(Reply { to, position, outcome }, self.grants);
             self.outbox.push_even_if_frozen(Output::Replies(buffer));
         }

@@ -46,7 +46,8 @@ impl Outbox {
                 buffer.push_reply(reply, grants)
             }
             _ => {
-                let mut buffer = ReplyBuffer::new(reply.to.connection);
+                let mut buffer =
+                    ReplyBuffer::with_capacity(reply.to.connection, reply.outcome.estimate_size());
                 buffer.push_reply(reply, grants);
                 self.push(Output::Replies(buffer));
             }

@@ -43,10 +43,11 @@ pub struct ReplyBuffer {
 }
 
 impl ReplyBuffer {
-    pub(super) fn new(connection: ConnectionId) -> Self {
+    /// Has room for an outcome of `outcome_bytes`.
+    pub(super) fn with_capacity(connection: ConnectionId, outcome_bytes: usize) -> Self {
         Self {
             connection,
-            bytes: Vec::with_capacity(INITIAL_CAPACITY_BYTES),
+            bytes: Vec::with_capacity(INITIAL_CAPACITY_BYTES + outcome_bytes),
             summaries: Vec::new(),
         }
     }

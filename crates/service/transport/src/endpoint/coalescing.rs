@@ -12,6 +12,7 @@ use flushline_protocol::Timestamp;
 use rustc_hash::FxBuildHasher;
 
 use super::budget::MAX_SPARSE_FRAMES;
+use crate::idle_time::IdleMonitor;
 use crate::run_queue::{BatchInterval, LONG_INTERVAL};
 
 /// Other shards are polled twice per batch, because a transaction waits for a poll at each hop. An
@@ -71,8 +72,9 @@ impl Coalescer {
     }
 
     /// Call it after [`Self::start_iteration`].
-    pub fn limit_interval(&mut self, measure_idle_fraction: impl FnOnce() -> f64) {
-        self.batches.limit_interval(measure_idle_fraction);
+    pub fn limit_interval(&mut self, monitor: &mut IdleMonitor) {
+        self.batches.limit_interval(|| monitor.measure_idle_fraction());
+        self.batches.use_idle_cores(|| monitor.measure_idle_cores());
     }
 
     /// Returns whether this iteration reads clients. `has_backlog` says that the last one read only

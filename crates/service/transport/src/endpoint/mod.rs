@@ -400,7 +400,7 @@ impl Endpoint {
             }
         }
         self.coalescer.start_iteration(read_clock(), read_run_queue_time);
-        self.coalescer.limit_interval(|| self.idle_monitor.measure_idle_fraction());
+        self.coalescer.limit_interval(&mut self.idle_monitor);
         self.serve_listener(is_listener_ready);
         let reads_clients = self.coalescer.admit_clients(has_client_backlog);
         self.input.start_iteration(reads_clients, self.coalescer.is_sparse());

@@ -109,9 +109,13 @@ impl RequestExecutor<'_> {
             if let Some(record) = session.get_reply(id.sequence) {
                 let reply =
                     Reply { to: attempt, position: record.position, outcome: &record.outcome };
-                self.context
-                    .gate
-                    .reply_once_when_saved(Dependency::Entry(record.position.lsn), reply);
+                let (gate, dependency) =
+                    (&mut self.context.gate, Dependency::Entry(record.position.lsn));
+                // The copies of a request that has waited for its transaction have only renewed its task.
+                match prediction {
+                    Some(_) => gate.reply_when_saved(dependency, reply),
+                    None => gate.reply_once_when_saved(dependency, reply),
+                }
                 return Ok(());
             } else if session.is_acknowledged(id.sequence) && !Mutant::LateCopyExecutes.is_active()
             {
