@@ -27,6 +27,8 @@ const MAX_CACHED_BYTES: usize = 256 << 20;
 const RECORD_OVERHEAD_BYTES: usize = 64;
 /// At least this many reads count as recent under [`LeasePolicy::OnRepeat`].
 const MIN_RECENT_READS: usize = 1 << 15;
+/// After this many misses of one read, [`LeasePolicy::OnRepeat`] asks only whenever their number has doubled.
+const MAX_ASKING_MISSES: u32 = 4;
 
 /// A request that the cache needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,8 +48,8 @@ pub(crate) struct LeaseCache {
     /// Whether the core has yet to learn of a task or a deadline.
     needs_notification: bool,
     shards: BTreeMap<ShardId, Box<ShardLeases>>,
-    /// The hashes of recent reads that missed.
-    recent_reads: RecentKeys<u32, ()>,
+    /// The hashes of recent reads that missed, each with the number of its misses in about one lease duration.
+    recent_reads: RecentKeys<u32, u32>,
     /// Until this time, reads also ask for the right to open what they find.
     open_demand_time: Timestamp,
     /// The sessions that are evicted or have a provisional mutation, for readers on other threads.
@@ -179,11 +181,19 @@ impl LeaseCache {
         let with_listing = match operation {
             Operation::Lookup { .. } | Operation::Traverse { .. } if is_eager => !is_listed,
             Operation::Readdir { .. } if is_eager => true,
-            Operation::Traverse { .. } => !is_listed && self.add_recent_read(now, inode),
+            Operation::Traverse { .. } => !is_listed && self.count_miss(now, inode).0,
             Operation::TraverseParent { .. } | Operation::Readlink { .. } => false,
-            Operation::GetPermissions { .. } | Operation::Getattr { .. } if is_known => false,
-            _ if is_eager || self.add_recent_read(now, operation) => false,
-            _ => return None,
+            _ if is_eager => false,
+            _ => {
+                let (is_repeated, miss_count) = self.count_miss(now, operation);
+                let is_attribute_read = matches!(
+                    operation,
+                    Operation::GetPermissions { .. } | Operation::Getattr { .. }
+                );
+                // A read that keeps missing gets no lease, and asking for one costs its leader more than the read.
+                let is_due = miss_count <= MAX_ASKING_MISSES || miss_count.is_power_of_two();
+                (is_due && (is_repeated || is_attribute_read && is_known)).then_some(false)?
+            }
         };
         Some(LeaseAction::Acquire { with_listing, with_existence: now < self.open_demand_time })
     }
@@ -356,10 +366,12 @@ impl LeaseCache {
         self.shards.get(&inode.shard()).map(|leases| &leases.records)
     }
 
-    /// Returns whether `read` repeats a recent one.
-    fn add_recent_read(&mut self, now: Timestamp, read: impl Hash) -> bool {
+    /// Returns whether `read` repeats a recent one, and the number of its misses.
+    fn count_miss(&mut self, now: Timestamp, read: impl Hash) -> (bool, u32) {
         let hash = FxBuildHasher.hash_one(read) as u32;
-        self.recent_reads.insert(now, hash, (), MIN_RECENT_READS).is_some()
+        let (count, is_repeated) = self.recent_reads.open_entry(now, hash, MIN_RECENT_READS);
+        *count = count.saturating_add(1);
+        (is_repeated, *count)
     }
 
     fn add_task(&mut self, task: LeaseTask) {
@@ -458,4 +470,15 @@ impl LeaseCache {
             objects.push(LeaseObject::Existence(id));
         }
     }
+}
+
+#[test]
+fn read_that_keeps_missing_rarely_asks_for_a_lease() {
+    let mut cache = LeaseCache::new(HolderId::default(), LeasePolicy::OnRepeat);
+    let operation = Operation::Getattr { inode: InodeId::ROOT };
+    let mut list_asking_misses = |now: Timestamp| {
+        Vec::from_iter((1..=40).filter(|_| cache.select_read_action(now, &operation).is_some()))
+    };
+    assert_eq!(list_asking_misses(Timestamp(0)), [2, 3, 4, 8, 16, 32]);
+    assert_eq!(list_asking_misses(Timestamp(0) + LEASE_DURATION), [1, 2, 3, 4, 8, 16, 32]);
 }
