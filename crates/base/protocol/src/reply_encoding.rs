@@ -2,8 +2,8 @@
 //! those that are encoded already.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use crate::cpu_cache::prefetch_value;
 use crate::{CreditGrant, LogPosition, Outcome, ReplyClass, RequestId, Success, codec};
 
 // The indexes of the variants `ServerMessage::Reply`, `Outcome::Succeeded` and `Success::Page`.
@@ -15,10 +15,16 @@ const PAGE_TAG: u8 = 3;
 pub trait EncodeOutcome {
     fn get_class(&self) -> ReplyClass;
 
-    /// Returns about the size of the encoding if that is large, and otherwise any small number.
+    /// Returns about the number of bytes that a reply must copy if that is large, and otherwise any small number.
     fn estimate_size(&self) -> usize;
 
     fn append_encoding(&self, buffer: &mut Vec<u8>);
+
+    /// Returns where the encoding is, if a reply can keep it there.
+    #[inline]
+    fn as_shared(&self) -> Option<SharedOutcome<'_>> {
+        None
+    }
 }
 
 impl EncodeOutcome for Outcome {
@@ -69,39 +75,59 @@ impl<'a> EncodedOutcome<'a> {
     }
 }
 
-/// Many outcomes in one buffer.
-#[derive(Default)]
-pub struct EncodedOutcomes {
-    bytes: Vec<u8>,
-    items: Vec<(ReplyClass, Range<usize>)>,
+/// An outcome in a buffer with others.
+#[derive(Clone, Copy)]
+pub struct OutcomeLocation {
+    pub class: ReplyClass,
+    start: u32,
+    end: u32,
 }
 
-impl EncodedOutcomes {
-    pub fn with_capacity(outcome_count: usize) -> Self {
-        const TYPICAL_OUTCOME_BYTES: usize = 80;
-        let bytes = Vec::with_capacity(outcome_count * TYPICAL_OUTCOME_BYTES);
-        Self { bytes, items: Vec::with_capacity(outcome_count) }
-    }
-
-    /// Returns the index of `outcome`.
-    pub fn push(&mut self, outcome: &Outcome) -> usize {
-        let start = self.bytes.len();
-        outcome.append_encoding(&mut self.bytes);
-        self.items.push((outcome.get_class(), start..self.bytes.len()));
-        self.items.len() - 1
-    }
-
-    /// Loads the start of the outcomes into the CPU cache.
-    pub fn prefetch_contents(&self) {
-        const MAX_PREFETCHED_BYTES: usize = 2048;
-        prefetch_value(&self.items[..]);
-        prefetch_value(&self.bytes[..self.bytes.len().min(MAX_PREFETCHED_BYTES)]);
+impl OutcomeLocation {
+    /// Appends the encoding of `outcome` to `buffer`.
+    #[inline]
+    pub fn append(outcome: &impl EncodeOutcome, buffer: &mut Vec<u8>) -> Self {
+        let start = buffer.len() as u32;
+        outcome.append_encoding(buffer);
+        Self { class: outcome.get_class(), start, end: buffer.len() as u32 }
     }
 
     #[inline]
-    pub fn get(&self, index: usize) -> EncodedOutcome<'_> {
-        let (class, range) = self.items[index].clone();
-        EncodedOutcome { class, bytes: &self.bytes[range] }
+    pub fn to_range(self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+
+    #[inline]
+    pub fn get_outcome(self, buffer: &[u8]) -> EncodedOutcome<'_> {
+        EncodedOutcome { class: self.class, bytes: &buffer[self.to_range()] }
+    }
+}
+
+/// An outcome that one thread has encoded and another sends. The thread in between need not load its bytes.
+#[derive(Clone, Copy)]
+pub struct SharedOutcome<'a> {
+    pub buffer: &'a Arc<Vec<u8>>,
+    pub location: OutcomeLocation,
+}
+
+impl EncodeOutcome for SharedOutcome<'_> {
+    #[inline]
+    fn get_class(&self) -> ReplyClass {
+        self.location.class
+    }
+
+    #[inline]
+    fn estimate_size(&self) -> usize {
+        0
+    }
+
+    fn append_encoding(&self, buffer: &mut Vec<u8>) {
+        self.location.get_outcome(self.buffer).append_encoding(buffer);
+    }
+
+    #[inline]
+    fn as_shared(&self) -> Option<SharedOutcome<'_>> {
+        Some(*self)
     }
 }
 

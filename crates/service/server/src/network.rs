@@ -66,6 +66,8 @@ pub(crate) struct Network {
     peer_budget: ClientBudget,
     datagrams: DatagramListener,
     datagram_reader: DatagramReader,
+    /// Reused for each reply in a datagram.
+    payload_buffer: Vec<u8>,
     /// What this thread has read from clients in this iteration.
     endpoint_inputs: InputQueue,
     /// The requests of a batch that `filter` has let pass.
@@ -118,6 +120,7 @@ impl Network {
             offered_peers: FxHashMap::default(),
             peer_budget: ClientBudget::default(),
             datagram_reader: DatagramReader::default(),
+            payload_buffer: Vec::new(),
             endpoint_inputs: InputQueue::default(),
             filtered_inputs: VecDeque::new(),
             thread_budget: ClientBudget::default(),
@@ -315,7 +318,11 @@ impl Network {
         let parent = get_channel_parent(id);
         if parent.is_some() {
             // Those that remain are too large for a datagram.
-            replies.retain_replies(|_, payload| self.datagrams.send_encoded(id, payload).is_some());
+            replies.retain_replies(|replies, index| {
+                self.payload_buffer.clear();
+                replies.encode_message(index, &mut self.payload_buffer);
+                self.datagrams.send_encoded(id, &self.payload_buffer).is_some()
+            });
         }
         if !replies.is_empty() {
             let output = ClientOutput::Replies(replies);

@@ -20,9 +20,14 @@ pub(crate) struct Frame<'a> {
 }
 
 pub(crate) fn append_message<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) {
+    append_frame(buffer, |buffer| codec::encode_into(message, buffer));
+}
+
+#[inline]
+pub(crate) fn append_frame(buffer: &mut Vec<u8>, encode_payload: impl FnOnce(&mut Vec<u8>)) {
     let header_offset = buffer.len();
     buffer.extend([0; HEADER_BYTES]);
-    codec::encode_into(message, buffer);
+    encode_payload(buffer);
     let length = (buffer.len() - header_offset - HEADER_BYTES) as u32;
     buffer[header_offset..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
 }

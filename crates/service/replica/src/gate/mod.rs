@@ -5,7 +5,7 @@
 //! hints), what the consensus layer has already held for the local flush, or a provisional reply
 //! together with the proof that it is allowed.
 //!
-//! A reply is encoded when it enters, into the buffer of its connection and its dependency. The
+//! An outcome is encoded when it enters, if not before, and joins the buffer of its connection and its dependency. The
 //! entries of one batch are saved together, so they count as one dependency. A reply that depends on
 //! less goes into another buffer, and does not wait for them.
 //!
@@ -255,8 +255,7 @@ impl Gate {
         dependency: Dependency,
         reply: Reply<impl EncodeOutcome>,
     ) {
-        let mut replies =
-            ReplyBuffer::with_capacity(reply.to.connection, reply.outcome.estimate_size());
+        let mut replies = ReplyBuffer::new(reply.to.connection);
         replies.push_reply(reply, self.grants);
         self.waiter_count += 1;
         self.admit_waiter(
@@ -280,7 +279,7 @@ impl Gate {
         if self.open_buffers.len() == MAX_OPEN_BUFFERS {
             self.close_buffers();
         }
-        let replies = ReplyBuffer::with_capacity(key.connection, 0);
+        let replies = ReplyBuffer::new(key.connection);
         self.open_buffers.push(OpenBuffer { key, dependency: Dependency::None, replies });
         self.open_buffers.len() - 1
     }
@@ -363,7 +362,9 @@ impl Gate {
                 return true;
             };
             let (connection, previous_count) = (buffer.connection(), buffer.summaries().len());
-            buffer.retain_replies(|id, _| requesters.insert((connection, id)));
+            buffer.retain_replies(|buffer, index| {
+                requesters.insert((connection, buffer.summaries()[index].id))
+            });
             self.waiter_count -= previous_count - buffer.summaries().len();
             !buffer.is_empty()
         });
@@ -564,7 +565,7 @@ impl Gate {
     pub fn answer_fsync_while_frozen(&mut self, to: &Attempt, position: LogPosition) {
         if Mutant::SuccessWhileFrozen.is_active() {
             let (mut buffer, outcome) =
-                (ReplyBuffer::with_capacity(to.connection, 0), &Outcome::Succeeded(Success::Done));
+                (ReplyBuffer::new(to.connection), &Outcome::Succeeded(Success::Done));
             buffer.push_reply(Reply { to, position, outcome }, self.grants);
             self.outbox.push_even_if_frozen(Output::Replies(buffer));
         }

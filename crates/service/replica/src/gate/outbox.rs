@@ -46,8 +46,7 @@ impl Outbox {
                 buffer.push_reply(reply, grants)
             }
             _ => {
-                let mut buffer =
-                    ReplyBuffer::with_capacity(reply.to.connection, reply.outcome.estimate_size());
+                let mut buffer = ReplyBuffer::new(reply.to.connection);
                 buffer.push_reply(reply, grants);
                 self.push(Output::Replies(buffer));
             }

@@ -6,6 +6,7 @@
 //! that the read has observed.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
@@ -13,8 +14,8 @@ use flushline_namespace::value::MalformedRecord;
 use flushline_namespace::{View, execute_call};
 use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
-    EncodedOutcome, EncodedOutcomes, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object,
-    PackedEntries, Request, ShardId,
+    InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object, Outcome, OutcomeLocation,
+    PackedEntries, Request, ShardId, SharedOutcome,
 };
 use flushline_store::{BatchLookup, LookupBatch, ReadCounts, ReadJob, Reader, Undecided};
 
@@ -25,6 +26,8 @@ use crate::leader::locks::{LockDuration, LockSet, LockTable, NameRange};
 use crate::leader::wait::TaskId;
 use crate::lock_filter::LockFilter;
 use crate::lookup_plan::LookupPlan;
+
+const TYPICAL_OUTCOME_BYTES: usize = 64;
 
 /// It is shared by consecutive batches of requests, and dropped before any other input.
 pub struct Snapshot {
@@ -51,14 +54,15 @@ pub struct SnapshotResults {
     origin: SnapshotOrigin,
     /// One for each request.
     items: Vec<Option<ResultItem>>,
-    outcomes: EncodedOutcomes,
+    /// Present unless `items` is empty.
+    outcomes: Option<Arc<Vec<u8>>>,
     locks: Vec<Lock>,
     /// Has the keys of the requests without a result, so that the leader need not search for them.
     pub lookups: Option<(LookupBatch, ReadCounts)>,
 }
 
 struct ResultItem {
-    outcome_index: u32,
+    outcome: OutcomeLocation,
     /// Its part of [`SnapshotResults::locks`]: those that a holder may have blocked.
     lock_indexes: Range<u32>,
     /// The later of the frontier and the last entry that the read has observed.
@@ -82,7 +86,6 @@ impl SnapshotResults {
     /// Another core has written them.
     pub fn prefetch_reads(&self) {
         prefetch_value(&self.items[..]);
-        self.outcomes.prefetch_contents();
     }
 
     pub fn has_read(&self, index: usize) -> bool {
@@ -97,8 +100,9 @@ impl<'a> SnapshotRead<'a> {
     }
 
     #[inline]
-    pub fn outcome(self) -> EncodedOutcome<'a> {
-        self.results.outcomes.get(self.item.outcome_index as usize)
+    pub fn outcome(self) -> SharedOutcome<'a> {
+        let buffer = self.results.outcomes.as_ref().expect("the results have an item");
+        SharedOutcome { buffer, location: self.item.outcome }
     }
 
     /// Whether the snapshot has the effects of the entry at `lsn`.
@@ -164,7 +168,7 @@ impl Snapshot {
         planner.search_keys();
         let mut view =
             SnapshotView { snapshot: self, job, locks: Vec::new(), lsn: Lsn(0), name_range: None };
-        let mut outcomes = EncodedOutcomes::with_capacity(attempts.len());
+        let mut outcomes = Vec::with_capacity(attempts.len() * TYPICAL_OUTCOME_BYTES);
         let execute_read = |(index, request): (usize, &Request)| {
             view.job.lookups_mut().select_group(index);
             let first_lock = view.locks.len() as u32;
@@ -173,7 +177,10 @@ impl Snapshot {
                 .then(|| execute_call(&mut view, request.id, &request.call))?;
             let name_range = view.name_range.take();
             Some(ResultItem {
-                outcome_index: outcomes.push(&execution.ok()?.result.into()) as u32,
+                outcome: OutcomeLocation::append(
+                    &Outcome::from(execution.ok()?.result),
+                    &mut outcomes,
+                ),
                 lock_indexes: first_lock..view.locks.len() as u32,
                 lsn: view.lsn,
                 name_range,
@@ -181,7 +188,7 @@ impl Snapshot {
         };
         let items = Vec::from_iter(requests.map(execute_read));
         let lookups = view.job.finish((0..items.len()).filter(|index| items[*index].is_none()));
-        let (origin, locks) = (self.origin, view.locks);
+        let (origin, locks, outcomes) = (self.origin, view.locks, Some(Arc::new(outcomes)));
         SnapshotResults { origin, items, outcomes, locks, lookups: Some(lookups) }
     }
 }

@@ -57,7 +57,8 @@ impl Recorder {
         match output {
             Output::Replies(replies) => {
                 counters.reply_count += replies.summaries().len() as u64;
-                let summaries = replies.summaries().iter().map(|it| (it.id, it.position, it.class));
+                let summaries =
+                    replies.summaries().iter().map(|it| (it.id, it.position, it.outcome.class));
                 self.record_event(|| ServerEvent::RepliesSent(summaries.collect()));
             }
             Output::Client { message, .. } => {

@@ -111,7 +111,9 @@ impl ServerCore {
         self.load_cost +=
             self.admission.charge_replies(replies.connection(), reply_count, size_bytes);
         let counters = &mut self.recorder.counters;
-        for reply in replies.summaries().iter().filter(|it| it.class != ReplyClass::Provisional) {
+        for reply in
+            replies.summaries().iter().filter(|it| it.outcome.class != ReplyClass::Provisional)
+        {
             let histogram = match reply.is_mutation {
                 true => &mut counters.mutation_latency,
                 false => &mut counters.read_latency,
@@ -123,11 +125,8 @@ impl ServerCore {
         if !ServerRelay::is_relayed(replies.connection()) {
             return self.recorder.push_output(Output::Replies(replies));
         }
-        for payload in replies.iter_payloads() {
-            self.relay_to_client(
-                replies.connection(),
-                RelayPayload::Message(payload.to_vec().into()),
-            );
+        for payload in replies.encode_messages() {
+            self.relay_to_client(replies.connection(), RelayPayload::Message(payload.into()));
         }
     }
 

@@ -41,7 +41,11 @@ pub(crate) enum ClientOutput {
 impl ClientOutput {
     pub(super) fn send(self, endpoint: &mut Endpoint, connection: ConnectionId) {
         match self {
-            Self::Replies(replies) => endpoint.send_payloads(connection, replies.iter_payloads()),
+            Self::Replies(replies) => {
+                endpoint.send_encoded(connection, replies.reply_count(), |index, buffer| {
+                    replies.encode_message(index, buffer)
+                })
+            }
             Self::Message(message) => endpoint.send(connection, &message),
             Self::Peer(message) => endpoint.send(connection, &message),
             Self::Close => endpoint.close(connection),

@@ -249,6 +249,20 @@ impl Endpoint {
         });
     }
 
+    /// Like [`Self::send`], for `message_count` messages. `encode_message` appends the one with an index.
+    pub fn send_encoded(
+        &mut self,
+        id: ConnectionId,
+        message_count: usize,
+        encode_message: impl Fn(usize, &mut Vec<u8>),
+    ) {
+        self.append_output(id, |output| {
+            for index in 0..message_count {
+                frame::append_frame(output, |buffer| encode_message(index, buffer));
+            }
+        });
+    }
+
     fn append_output(&mut self, id: ConnectionId, append_frames: impl FnOnce(&mut Vec<u8>)) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let is_overflow = if connection.origin.is_client() {

@@ -80,7 +80,9 @@ pub fn evaluate_attempt(
             evaluate_with_view(context, request.id, &request.call, (&[], None), lock_filter);
         let needs_all_locks = result.as_ref().is_ok_and(|evaluation| {
             let set = evaluation.lock_set();
+            // A call that lacks a fact runs again before it needs its locks.
             !set.locks.is_empty()
+                && evaluation.execution.is_ok()
                 && (!evaluation.is_local(context.config.shard)
                     || lock_table.find_blocker(task_id, set, LockDuration::Instant).is_some())
         });
