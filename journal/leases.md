@@ -99,6 +99,9 @@ The client counts 2 s on `CLOCK_BOOTTIME` (`ClientClockStopsInPause`), from befo
 The leader counts 2.2 s, on a clock that advances by at most 50 ms in one step (`UnlimitedClockStep`). That limit also covers a leader that is paused between reading the time and
 receiving a request. The margin pays for two such steps (`NoMarginForClockStep`) and for a client's clock that is 4.7% slower (`NoMarginForDrift`). Only cached reads depend on these assumptions.
 
+At first every long step counted as 50 ms. The simulator then found a stale read in one of 1,500 seeds: four jumps within one lease had used up the margin, and the model had allowed only as many as the margin covers.
+A step of over 250 ms now counts as nothing (`LongClockStepCounts`). Doing that for every step of over 50 ms would keep the leases of a busy leader from ever expiring.
+
 ### Failovers
 
 1. All leases end with their term. A client that learns of a new term drops the shard's cache, and acknowledges the stamp with the number 0.
@@ -182,7 +185,7 @@ The simulator needs three more faults: a client whose clock is up to 4% slow, a 
 a locked object from its prepare on. Recalls and acknowledgements can be lost, repeated and reordered, and every step can be delayed for any number of ticks.
 
 Ten searches cover two failovers, an era, clock faults, two clients, two objects with a transaction, frequent changes, a provisional mutation, opens, and own changes with and without a second holder. They have 5 million states, and
-each of the 42 variants has a counterexample. With one more read or one more change, they have 128 million states and pass too:
+each of the 43 variants has a counterexample. With one more read or one more change, they have 128 million states and pass too:
 
 ```text
 cargo test -p flushline-models --test leases -- --include-ignored --nocapture

@@ -25,8 +25,12 @@ use crate::holder::Holder;
 use crate::objects::{CachedListing, LeaseIndex, ListingKey};
 use crate::stored::Marker;
 
-/// The clock advances by at most this much in one step, so neither a jump nor a pause expires a lease.
+/// The clock advances by at most this much in one step. The margin of a lease covers two such steps that
+/// were jumps.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(50);
+/// A longer step is a jump or a pause, and does not count at all. Any number of those is then harmless, and
+/// the leases of a leader with slow iterations still expire.
+const MAX_SLOW_ITERATION: Duration = Duration::from_millis(250);
 
 const MAX_HOLDERS: usize = 1 << 18;
 /// With this many leased objects, or [`PAIRS_PER_OBJECT`] times as many pairs, grants only renew.
@@ -75,8 +79,12 @@ impl LeaseTable {
     #[inline]
     pub fn advance_clock(&mut self, now: Timestamp) {
         let step = now - std::mem::replace(&mut self.leader_time, now);
-        let is_unlimited = Mutant::ClockJumpExpiresLease.is_active();
-        self.now = self.now + if is_unlimited { step } else { step.min(MAX_CLOCK_STEP) };
+        if step <= MAX_CLOCK_STEP || !self.is_active() || Mutant::ClockJumpExpiresLease.is_active()
+        {
+            self.now = self.now + step;
+        } else if step <= MAX_SLOW_ITERATION {
+            self.now = self.now + MAX_CLOCK_STEP;
+        }
     }
 
     /// While it is false, a change need not call the table.

@@ -253,6 +253,7 @@ fn each_condition_is_necessary() {
         (NoMarginForDrift, CLOCKS, FRESHNESS),
         (NoMarginForClockStep, CLOCKS, FRESHNESS),
         (UnlimitedClockStep, CLOCKS, FRESHNESS),
+        (LongClockStepCounts, CLOCKS, FRESHNESS),
         (NewLeaderIgnoresHolders, FAILOVERS, FRESHNESS),
         (MarkerRemovedUnderLapsedHolder, FAILOVERS, FRESHNESS),
         (MarkerRemovedUnderInheritedHolder, FAILOVERS, FRESHNESS),

@@ -137,6 +137,8 @@ pub enum Variant {
     NoMarginForClockStep,
     /// The leader's clock counts a forward jump in full.
     UnlimitedClockStep,
+    /// Each long jump, of which there can be any number, counts as one limited step.
+    LongClockStepCounts,
 
     NewLeaderIgnoresHolders,
     MarkerRemovedUnderLapsedHolder,

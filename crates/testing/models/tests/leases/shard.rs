@@ -60,7 +60,7 @@ pub struct Budget {
     pub eras: u8,
     /// Ticks that the first client's clock misses.
     pub drift_ticks: u8,
-    /// Forward jumps of the leader's clock.
+    /// Short forward jumps of the leader's clock. Long ones do not advance it.
     pub clock_jumps: u8,
 }
 
@@ -322,7 +322,9 @@ impl Shard {
                 self.advance_time(state, Some(0));
             }
             Action::JumpLeaderClock => {
-                spend_budget(&mut state.budget.clock_jumps)?;
+                if self.variant != Variant::LongClockStepCounts {
+                    spend_budget(&mut state.budget.clock_jumps)?;
+                }
                 let is_unlimited = self.variant == Variant::UnlimitedClockStep;
                 state.table.advance_clock(if is_unlimited { u8::MAX } else { 1 });
             }
