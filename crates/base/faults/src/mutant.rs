@@ -274,6 +274,20 @@ pub enum Mutant {
     ClockJumpExpiresLease,
     /// The last unlink deletes a file that a silent holder may have open.
     UnlinkDoesNotPin,
+    /// A page of the changelog includes the entries that are executed but not saved.
+    EarlyChangelogEntry,
+    /// The changelog entry of a decision does not name the prepares that precede it.
+    ChangelogOmitsPrepares,
+    /// A close that deletes an inode adds no `free` record.
+    CloseOmitsFreeRecord,
+    /// A consumer gets no gap for the entries that its shard has deleted at the limit.
+    ChangelogHidesGap,
+    /// A file lock or an unlock is confirmed at execution.
+    EarlyFileLockReply,
+    /// An exclusive file lock is granted although another handle has a shared one.
+    LockIgnoresSharedHolder,
+    /// The locks of a closed handle remain.
+    CloseKeepsFileLocks,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -356,10 +370,31 @@ impl Mutant {
         )
     }
 
+    /// Whether only the jobs `consume` and `lock` execute it.
+    pub fn needs_jobs(self) -> bool {
+        matches!(
+            self,
+            Self::EarlyChangelogEntry
+                | Self::ChangelogOmitsPrepares
+                | Self::CloseOmitsFreeRecord
+                | Self::ChangelogHidesGap
+                | Self::EarlyFileLockReply
+                | Self::LockIgnoresSharedHolder
+                | Self::CloseKeepsFileLocks
+        )
+    }
+
     /// The promise that the checker must report as violated.
     #[allow(clippy::too_many_lines, reason = "it has one line for each mutant")]
     pub fn violated_promise(self) -> Promise {
         match self {
+            Self::EarlyChangelogEntry => Promise::Dependency,
+            Self::EarlyFileLockReply => Promise::Durability,
+            Self::ChangelogOmitsPrepares
+            | Self::CloseOmitsFreeRecord
+            | Self::ChangelogHidesGap
+            | Self::LockIgnoresSharedHolder
+            | Self::CloseKeepsFileLocks => Promise::Linearizability,
             Self::EarlySyncReply
             | Self::FrontierAtFlushCompletion
             | Self::AcknowledgeBeforeFlush

@@ -73,6 +73,13 @@ fn clock_beyond_the_assumed_drift_gives_stale_reads() {
 }
 
 #[test]
+fn consumers_and_lock_holders_agree_with_the_model_under_faults() {
+    let campaign = read_campaign("simulation-changelog-and-locks", &[]);
+    let sweep = run_seeds(&campaign, 0..20, &RunOptions::default(), |_| {}).unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
+}
+
+#[test]
 fn shards_with_witnesses_survive_faults() {
     let campaign = read_campaign("simulation-witnesses", &[]);
     let sweep = run_seeds(&campaign, 0..12, &RunOptions::default(), |_| {}).unwrap();

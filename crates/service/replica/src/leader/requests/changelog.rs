@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 
 use flushline_consensus::ProposalPriority;
+use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     ChangelogPage, ChangelogPosition, ChangelogStatus, ConnectionId, Consumer, EntryLabel, Errno,
@@ -152,7 +153,11 @@ fn read_page(
     after: ChangelogPosition,
     max_bytes: u32,
 ) -> TaskResult<OperationResult> {
-    let frontier = context.node.store().applied_position();
+    let reads_unsaved = Mutant::EarlyChangelogEntry.is_active();
+    let frontier = match reads_unsaved {
+        true => *context.node.executed_position(),
+        false => context.node.store().applied_position(),
+    };
     let (era, store) = (frontier.term.era(), context.node.store_mut());
     let Some(consumer) = read_saved_record::<Consumer>(store, &Key::for_consumer(name))? else {
         return Ok(Err(Errno::ENOENT));
@@ -180,7 +185,10 @@ fn read_page(
     };
     let start = build_entry_key(after).into_successor();
     let end = build_entry_key(ChangelogPosition { era, lsn: Lsn(u64::MAX) });
-    let scan_result = store.scan(&start, Some(&end), visit_entry);
+    let scan_result = match reads_unsaved {
+        true => store.scan_executed(&start, Some(&end), visit_entry),
+        false => store.scan(&start, Some(&end), visit_entry),
+    };
     let last_position = last_position?;
     let through = match scan_result {
         Err(miss) if entries.is_empty() => return Err(miss.into()),

@@ -1,11 +1,12 @@
 //! Requests on records that no transaction touches: the changelog's consumers, and file locks. They take no
 //! locks and have no effects, so their replies are never provisional.
 
+use flushline_faults::Mutant;
 use flushline_protocol::{EntryLabel, Errno, Outcome, Success};
 
 use super::RequestExecutor;
 use crate::attempt::Attempt;
-use crate::gate::Reply;
+use crate::gate::{Dependency, Reply};
 use crate::leader::state::draft::DraftEntry;
 use crate::leader::state::evaluation::evaluate_call;
 use crate::leader::wait::{TaskId, TaskResult};
@@ -36,6 +37,7 @@ impl RequestExecutor<'_> {
             self.state.sessions.record_reply(self.context, &mut draft, id, outcome, &mut buffer);
         let position = self.state.append_entry(self.context, &EntryLabel::Executed(id), draft);
         let reply = Reply { to: attempt, position: *position, outcome: &outcome };
-        self.context.gate.reply_when_saved(position.into(), reply);
+        let dependency = Dependency::from(position).drop_if_active(Mutant::EarlyFileLockReply);
+        self.context.gate.reply_when_saved(dependency, reply);
     }
 }

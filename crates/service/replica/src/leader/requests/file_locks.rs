@@ -5,6 +5,7 @@
 
 use std::ops::ControlFlow;
 
+use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     Errno, FileLock, HeldFileLock, InodeId, LockRange, MAX_LOCK_WAIT, MAX_LOCKS_PER_BUCKET,
@@ -127,7 +128,8 @@ fn find_conflict(
             start = Key::from(key).into_successor();
             conflicts = codec::decode::<Vec<HeldFileLock>>(value)?;
             conflicts.retain(|held| {
-                let excludes = held.lock.is_exclusive || lock.is_exclusive;
+                let excludes = held.lock.is_exclusive
+                    || lock.is_exclusive && !Mutant::LockIgnoresSharedHolder.is_active();
                 excludes && has_overlap(held.lock.range, lock.range) && !is_owned_by(held, owner)
             });
             Ok(if conflicts.is_empty() {
@@ -141,7 +143,9 @@ fn find_conflict(
         }
         // `discard-damage` can remove a handle, whose locks nothing would release then.
         for held in conflicts {
-            if read_value(store, &build_handle_key(inode, held.client, held.handle))?.is_some() {
+            if read_value(store, &build_handle_key(inode, held.client, held.handle))?.is_some()
+                || Mutant::CloseKeepsFileLocks.is_active()
+            {
                 return Ok(Some(held));
             }
         }

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ops::ControlFlow;
 
 use flushline_consensus::ProposalPriority;
-use flushline_faults::{Limit, LimitName};
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table, decode_consumer, decode_integer};
 use flushline_namespace::overflow::{attach_overflow, find_overflow_bytes};
 use flushline_namespace::value::decode_inode;
@@ -181,8 +181,8 @@ fn build_entry<C>(source: EffectSource, changes: C) -> ChangelogEntry<C> {
         EffectSource::Internal => (None, Vec::new()),
         EffectSource::Call(request) => (Some(summarize(request)), Vec::new()),
         EffectSource::Decision(request, prepares) => {
-            let predecessors =
-                prepares.iter().map(|prepare| (prepare.shard, prepare.position.into()));
+            let prepares = prepares.iter().filter(|_| !Mutant::ChangelogOmitsPrepares.is_active());
+            let predecessors = prepares.map(|prepare| (prepare.shard, prepare.position.into()));
             (Some(summarize(request)), predecessors.collect())
         }
         EffectSource::Resolution(shard, position) => (None, vec![(shard, position.into())]),
@@ -235,6 +235,11 @@ fn list_changes<'a>(
                 Change::Contents(InodeState { attributes, symlink_target, xattrs: None })
             }
             Effect::DeleteInode(id) if id.stripe_index() > 0 => continue,
+            Effect::DeleteInode(_)
+                if changes_handle && Mutant::CloseOmitsFreeRecord.is_active() =>
+            {
+                continue;
+            }
             Effect::DeleteInode(id) if id.shard() == shard => {
                 let Some(value) = read_value(store, &Key::for_inode(id))? else { continue };
                 let mut inode = decode_inode(id, value)?;
@@ -315,7 +320,9 @@ impl ExecutedState {
             draft.delete(&build_entry_key(position));
             retention.deleted_through = position;
         }
-        retention.lost_through = retention.lost_through.max(retention.deleted_through);
+        if !Mutant::ChangelogHidesGap.is_active() {
+            retention.lost_through = retention.lost_through.max(retention.deleted_through);
+        }
         draft.put(&Key::new(Table::Changelog), &retention);
         self.append_entry(context, &EntryLabel::Internal, draft);
         Ok(result.is_err() || positions.len() == MAX_TRIMMED_PER_ENTRY)

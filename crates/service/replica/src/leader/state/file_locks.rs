@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{ClientId, HeldFileLock, InodeId, LOCK_BUCKET_COUNT, Object, Sequence};
 use flushline_store::Store;
@@ -44,7 +45,8 @@ impl DraftEntry {
         handle: Sequence,
     ) -> TaskResult {
         let value = read_value(store, &build_handle_key(inode, client, handle))?;
-        if value.is_some_and(|value| !value.is_empty()) {
+        if value.is_some_and(|value| !value.is_empty()) && !Mutant::CloseKeepsFileLocks.is_active()
+        {
             let mut locks: Vec<HeldFileLock> =
                 read_record(store, &build_bucket_key(inode, client))?.unwrap_or_default();
             locks.retain(|held| (held.client, held.handle) != (client, handle));
