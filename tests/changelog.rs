@@ -106,7 +106,7 @@ fn sample_request(random: &mut Random) -> Value {
     let [file, other_file] = [(); 2].map(|()| sample_path(&["e", "f"]));
     let path = sample_path(&["a", "b", "c", "e", "f"]);
     let value = "x".repeat(random.sample_choice(&[1, 20, 2000]));
-    let mut request = match random.sample_below(16) {
+    let mut request = match random.sample_below(17) {
         0..2 => {
             json!({"op": "mkdir", "path": directory, "shard": random.sample_below(SHARD_COUNT)})
         }
@@ -120,6 +120,7 @@ fn sample_request(random: &mut Random) -> Value {
         11..13 => json!({"op": "unlink", "path": file}),
         13 => json!({"op": "setattr", "path": path, "gid": random.sample_below(9), "mtime_ns": 7}),
         14 => json!({"op": "setxattr", "path": path, "name": "user.a", "value": value}),
+        15 => json!({"op": "report_size", "path": file, "size": value.len(), "block_count": 1, "truncation_count": 1}),
         _ => json!({"op": "removexattr", "path": path, "name": "user.a"}),
     };
     request["durability"] = random.sample_choice(&["sync", "async"]).into();
@@ -134,12 +135,33 @@ fn consume_records(cluster: &TestCluster, copy: &mut NamespaceCopy) -> usize {
     records.len()
 }
 
+/// Takes the nightly's kinds of power loss in turn, other than those at crash points.
+fn inject_power_loss(cluster: &TestCluster, index: u64) {
+    let (replicas, preparation, shard_count) = [
+        ("leader", None, 1),
+        ("leader", Some(("freeze", None)), 1),
+        ("all", Some(("stall-flush", Some("resume-flush"))), 1),
+        ("all", None, 2),
+        ("all", None, SHARD_COUNT),
+    ][index as usize % 5];
+    let shards = Vec::from_iter((index..index + shard_count).map(|shard| shard % SHARD_COUNT));
+    let leaders = shards.iter().map(|&shard| cluster.wait_until_healthy(shard as usize));
+    let targets = Vec::from_iter(shards.iter().zip(leaders).map(|(shard, leader)| match replicas {
+        "leader" => format!("--shard {shard} --replica {leader}"),
+        _ => format!("--shard {shard} --replica all"),
+    }));
+    let (before, after) = preparation.unzip();
+    for action in [before, Some("power-off"), after.flatten(), Some("power-on")].iter().flatten() {
+        targets.iter().for_each(|target| _ = cluster.run(&format!("fault {action} {target}")));
+    }
+}
+
 /// `FLUSHLINE_CHANGELOG_FAULTS` sets the number of power losses.
 #[test]
 fn copy_from_the_changelog_equals_export_after_power_losses_and_growth() {
     let Some(cluster) = start_cluster("--shards 3 --disk simulated") else { return };
     let fault_count =
-        std::env::var("FLUSHLINE_CHANGELOG_FAULTS").map_or(6, |text| text.parse().unwrap());
+        std::env::var("FLUSHLINE_CHANGELOG_FAULTS").map_or(5, |text| text.parse().unwrap());
     let (is_stopped, success_count) = (AtomicBool::new(false), AtomicU64::new(0));
     let run_client = |seed| {
         let (mut client, mut random) = (cluster.start_batch_client(), Random::new(seed));
@@ -164,10 +186,7 @@ fn copy_from_the_changelog_equals_export_after_power_losses_and_growth() {
         cluster.run("cluster add-shards 1");
         for index in 0..fault_count {
             consume_under_load();
-            let (shard, replica) = (index % SHARD_COUNT, ["leader", "all"][index as usize % 3 / 2]);
-            cluster.wait_until_healthy(shard as usize);
-            cluster.run(&format!("fault power-off --shard {shard} --replica {replica}"));
-            cluster.run(&format!("fault power-on --shard {shard} --replica all"));
+            inject_power_loss(&cluster, index);
         }
         consume_under_load();
     });

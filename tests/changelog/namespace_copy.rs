@@ -146,6 +146,7 @@ impl NamespaceCopy {
             ("size", state.get("size").filter(|_| state["kind"] == "file").cloned()),
             ("target", state.get("target").map(|target| decode_bytes(target).into())),
             ("device", state.get("device").cloned()),
+            ("block_count", state.get("block_count").cloned()),
             ("stripes", state["stripe"].get("count").cloned()),
             ("xattrs", Some(state["xattrs"].clone()).filter(|xattrs| *xattrs != json!([]))),
         ];
