@@ -120,7 +120,9 @@ fn sample_request(random: &mut Random) -> Value {
         11..13 => json!({"op": "unlink", "path": file}),
         13 => json!({"op": "setattr", "path": path, "gid": random.sample_below(9), "mtime_ns": 7}),
         14 => json!({"op": "setxattr", "path": path, "name": "user.a", "value": value}),
-        15 => json!({"op": "report_size", "path": file, "size": value.len(), "block_count": 1, "truncation_count": 1}),
+        15 => {
+            json!({"op": "report_size", "path": file, "size": value.len(), "block_count": 1, "truncation_count": 1})
+        }
         _ => json!({"op": "removexattr", "path": path, "name": "user.a"}),
     };
     request["durability"] = random.sample_choice(&["sync", "async"]).into();
@@ -146,10 +148,11 @@ fn inject_power_loss(cluster: &TestCluster, index: u64) {
     ][index as usize % 5];
     let shards = Vec::from_iter((index..index + shard_count).map(|shard| shard % SHARD_COUNT));
     let leaders = shards.iter().map(|&shard| cluster.wait_until_healthy(shard as usize));
-    let targets = Vec::from_iter(shards.iter().zip(leaders).map(|(shard, leader)| match replicas {
-        "leader" => format!("--shard {shard} --replica {leader}"),
-        _ => format!("--shard {shard} --replica all"),
-    }));
+    let targets =
+        Vec::from_iter(shards.iter().zip(leaders).map(|(shard, leader)| match replicas {
+            "leader" => format!("--shard {shard} --replica {leader}"),
+            _ => format!("--shard {shard} --replica all"),
+        }));
     let (before, after) = preparation.unzip();
     for action in [before, Some("power-off"), after.flatten(), Some("power-on")].iter().flatten() {
         targets.iter().for_each(|target| _ = cluster.run(&format!("fault {action} {target}")));

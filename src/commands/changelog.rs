@@ -1,5 +1,6 @@
 //! `changelog`: the consumers of the changelog, and its records as JSON Lines.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::{BufWriter, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -10,7 +11,7 @@ use flushline_client::{
     InodeId, InodeState, Name, ShardId,
 };
 use flushline_namespace::decode_import_count;
-use flushline_protocol::{CURSOR_SHARD, ClusterId, MAX_CONSUMER_COUNT};
+use flushline_protocol::{ClusterId, MAX_CONSUMER_COUNT};
 use futures_util::future::try_join_all;
 use serde::{Serialize, Serializer};
 use serde_json::json;
@@ -126,12 +127,13 @@ impl Command {
 }
 
 async fn print_status(client: &Client) -> anyhow::Result<()> {
-    let consumers = client.get_changelog_status(CURSOR_SHARD).await?.consumers;
     let shards = (0..client.shard_count()).map(|shard| client.get_changelog_status(ShardId(shard)));
-    let shards = try_join_all(shards).await?.into_iter().map(
+    let statuses = try_join_all(shards).await?;
+    let consumers = statuses.iter().flat_map(|status| &status.consumers).map(|(name, _)| name);
+    let consumers = BTreeSet::from_iter(consumers);
+    let shards = statuses.iter().map(
         |status| json!({"retained_bytes": status.retained_bytes, "max_bytes": status.max_bytes}),
     );
-    let consumers = Vec::from_iter(consumers.into_iter().map(|(name, _)| name));
     println!("{}", json!({"consumers": consumers, "shards": Vec::from_iter(shards)}));
     Ok(())
 }

@@ -54,11 +54,17 @@ impl Client {
         let unregister = |shard| {
             self.execute_saved(Operation::UnregisterConsumer { shard, consumer: consumer.clone() })
         };
+        let unregister_elsewhere = || {
+            let shards = (1..self.shard_count()).map(ShardId);
+            try_join_all(shards.map(|shard| ignore_absence(unregister(shard))))
+        };
         self.get_changelog_status(CURSOR_SHARD).await?;
-        let shards = (1..self.shard_count()).map(ShardId);
-        try_join_all(shards.map(|shard| ignore_absence(unregister(shard)))).await?;
-        // After an interruption, the consumer is thus still listed.
-        unregister(CURSOR_SHARD).await
+        unregister_elsewhere().await?;
+        // After an interruption up to here, the consumer is still listed.
+        let result = unregister(CURSOR_SHARD).await;
+        // `cluster add-shards` may have copied it meanwhile.
+        unregister_elsewhere().await?;
+        result
     }
 
     pub async fn get_changelog_status(&self, shard: ShardId) -> Result<ChangelogStatus> {
