@@ -33,6 +33,8 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [A default stripe count](default-stripes.md)
 - [Paths in one round trip](paths.md)
 - [One server core, and re-execution](server-core.md)
+- [The changelog](changelog.md)
+- [File locks](file-locks.md)
 
 ## Storage and integrity
 
