@@ -33,7 +33,10 @@ pub enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
-    /// Reject a client id permanently, and release its reply records and open files
+    /// Reject a client id permanently, and release its reply records, open files and locks
+    ///
+    /// This does not fence a machine: a mount continues under a new id. To lock a machine out,
+    /// rotate the secrets with `cluster rotate-secrets` and withhold the new ones from it.
     Evict {
         #[arg(long, value_name = "ID")]
         client: u64,
