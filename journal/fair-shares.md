@@ -23,13 +23,20 @@ reaching a busy one. The virtual time therefore also advances by a departing mem
 a lone busy job would fall behind it with each light request, and then go before all of them.
 
 The queue no longer ranks by the age that a client states. A client already sends its oldest calls first, and each connection gets its turn. The simulated overloads
-in `sim/tests/overload.rs` pass unchanged.
+in `sim/tests/overload.rs` pass unchanged. Four simulated shards near saturation (`cpu.slowdown = 14`, 11,500 operations/s, 200 clients in 8 processes, 16 power losses of leaders)
+had no timeout or refusal with either queue, for seeds 1 to 3:
+
+| Queue | Healthy p99, ms | p99 of all operations, ms | Maximum, ms |
+|---|---|---|---|
+| By age (0b00fd29) | 100, 62, 101 | 705, 684, 729 | 1,681, 1,276, 1,659 |
+| Fair (301e4fec) | 46, 38, 45 | 746, 721, 729 | 2,004, 1,651, 1,946 |
 
 ## What fair queuing alone does not fix
 
 - **The queue must be in the core.** The driver read at most 1,024 frames in an iteration that executes 2,048, so a flood of cheap requests stood in the sockets, where every
   connection has an equal turn. A saturated core now only queues its input, and a driver with a lasting backlog reads up to 8,192 frames.
 - **A mount's jobs share its credits.** A limited job would have held them all. Each job of such a process has 16 credits of its own.
-- **The mount must not read a caller's environment itself.** The read waits for locks that an `execve` or a page fault on the mount holds. A thread reads it in the background.
+- **A mount knows only its callers' uids.** Commit efdb01e7 read each caller's tag from `/proc/PID/environ`, on a thread of its own because an `execve` holds the lock of that file. It worked, but
+  broke the promise that the mount reads only `status` and `uid_map` of other processes (OTHER-30), and was removed.
 
 Disk reads and locks still go to the oldest call.

@@ -29,4 +29,7 @@ Preferred leaders spread the count of leaders, so two hot shards can still share
 | The preferred leader | Move the preference; keep it | Kept, but a busy shard returns only if that raises the load per core by at most 10%. The mutant without this check moves a leader every 30 s. |
 
 A replica costs a copy of the shard and one of its 256 member indexes, so it moves only after five minutes, and only with the first 64 indexes.
-Campaigns still balance nothing: they are shorter than these delays, and place their shards by expected rate at the start. The gain across real machines has not been measured.
+Campaigns still balance nothing: they are shorter than these delays, and place their shards by expected rate at the start.
+
+One run each, with agents on loopback: two hot leaders of one machine were apart after 35 s. A hot shard whose three machines had one core each was led by a fourth
+with two cores after 343 s. The gain across real machines has not been measured.

@@ -1,19 +1,14 @@
 //! The job to which a process belongs, according to its environment.
 
 use std::env::var_os;
-use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 
 use flushline_protocol::JobTag;
 
-/// Returns the name of the environment variable that holds the job tag: the value of
-/// `FLUSHLINE_JOB_VARIABLE`, or else `SLURM_JOB_ID`.
-pub fn get_job_variable() -> OsString {
-    let name = var_os("FLUSHLINE_JOB_VARIABLE").filter(|name| !name.is_empty());
-    name.unwrap_or_else(|| "SLURM_JOB_ID".into())
-}
-
-/// Returns the value of [`get_job_variable`] in this process, which is empty if it is not set.
+/// Returns the value of the variable that `FLUSHLINE_JOB_VARIABLE` names, or else of `SLURM_JOB_ID`. The tag is
+/// empty if that variable is not set.
 pub fn read_job_tag() -> JobTag {
-    JobTag::from_bytes_lossy(var_os(get_job_variable()).unwrap_or_default().as_bytes())
+    let name = var_os("FLUSHLINE_JOB_VARIABLE").filter(|name| !name.is_empty());
+    let value = var_os(name.unwrap_or_else(|| "SLURM_JOB_ID".into()));
+    JobTag::from_bytes_lossy(value.unwrap_or_default().as_bytes())
 }

@@ -82,7 +82,7 @@ pub use flushline_protocol::{
 pub use flushline_protocol::{ChangelogCursor, ChangelogStatus, InodeState};
 pub use flushline_protocol::{FileLock, HeldFileLock, LockFamily, LockRange};
 pub use handles::{OpenFile, Watcher};
-pub use job::{get_job_variable, read_job_tag};
+pub use job::read_job_tag;
 pub use operations::{ChangedInode, Listing, Mutation, Page, Usage};
 pub use paths::FinalSymlink;
 pub use stripes::Layout;

@@ -14,7 +14,6 @@ use fuser::{
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 
-use crate::callers::jobs::REQUEST_JOB;
 use crate::callers::threads::ThreadId;
 use crate::internal::move_locks::HeldLock;
 use crate::state::{MountState, Tables};
@@ -25,6 +24,11 @@ const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A reply wakes its caller, which takes longer than the rest of a request. With more pending requests
 /// than this, the client's I/O thread leaves that to the runtime's threads.
 const MAX_PENDING_FOR_INLINE_REPLY: usize = 8;
+
+tokio::task_local! {
+    /// The job of the FUSE request that the task serves.
+    pub(crate) static REQUEST_JOB: flushline_client::JobTag;
+}
 
 thread_local! {
     static IS_RECEIVING_THREAD: Cell<bool> = const { Cell::new(false) };

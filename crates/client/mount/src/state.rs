@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::runtime;
 
 use crate::MountOptions;
-use crate::callers::jobs::{CallerJobs, REQUEST_JOB};
+use crate::callers::OVERFLOW_ID;
 use crate::callers::threads::{ThreadId, ThreadStatus};
 use crate::convert::{PREFERRED_IO_BYTES, to_file_attr};
 use crate::data::{DataDirectory, DataUser};
@@ -26,7 +26,7 @@ use crate::mountpoint::Mountpoint;
 use crate::operations::acls::AclChecks;
 use crate::operations::directory::DirectoryStream;
 use crate::operations::name_log::{LogBudget, create_file_permits};
-use crate::requests::PendingRequest;
+use crate::requests::{PendingRequest, REQUEST_JOB};
 
 pub(crate) enum Handle {
     /// `None` if the service deleted the file before it was opened or reopened, or has not opened it yet.
@@ -44,7 +44,8 @@ struct Shared {
     /// One for each temporary file that the listings may have.
     log_budget: Arc<LogBudget>,
     can_open_nodes: bool,
-    caller_jobs: CallerJobs,
+    /// The tag of the mount's own process.
+    job: flushline_client::JobTag,
     data_calls: DataCalls,
     file_locks: FileLocks,
     client: Mutex<Client>,
@@ -73,7 +74,7 @@ impl MountState {
         options: MountOptions,
         runtime: runtime::Handle,
     ) -> Self {
-        let caller_jobs = CallerJobs::start(client.job().clone());
+        let job = client.job().clone();
         let (client, tables) = (Mutex::new(client), Mutex::default());
         Self(Arc::new(Shared {
             options,
@@ -81,7 +82,7 @@ impl MountState {
             session: OnceLock::new(),
             log_budget: LogBudget::new(create_file_permits(mountpoint)),
             can_open_nodes: ThreadStatus::read_own().can_open_by_handle(),
-            caller_jobs,
+            job,
             data_calls: DataCalls::default(),
             file_locks: FileLocks::default(),
             client,
@@ -160,8 +161,9 @@ impl MountState {
         FileAttr { blksize: PREFERRED_IO_BYTES, ..to_file_attr(&attributes) }
     }
 
+    /// The mount reads as root for most callers, so it states their jobs itself.
     pub fn find_job(&self, request: &fuser::Request) -> flushline_client::JobTag {
-        self.0.caller_jobs.find_job(request.into())
+        self.0.job.resolve(request.uid().unwrap_or(OVERFLOW_ID))
     }
 
     /// In the task of a FUSE request, the client has the job of that request.

@@ -1,6 +1,5 @@
 //! The credentials with which the service checks a request.
 
-pub mod jobs;
 pub mod rechecks;
 mod restricted_root;
 pub mod threads;
