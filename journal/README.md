@@ -74,6 +74,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [The kernel's copies of attributes and parents](mount-kernel-state.md)
 - [One state machine for the mount's view of the kernel](mount-state-machine.md)
 - [Leases](leases.md)
+- [The lease cache](lease-cache.md)
 - [Path walks on the mount](mount-paths.md). **Superseded** by [mount-kernel-state.md](mount-kernel-state.md), which removed the prefetch.
 - [POSIX results across two mounts](mount-races.md). **Partly superseded** by [mount-kernel-state.md](mount-kernel-state.md), which replaced the second node ids and the reading of stacks.
 - [Import and export](import.md)
