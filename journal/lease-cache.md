@@ -15,6 +15,8 @@
 | | Those within 2 s after an open (chosen) | The first open of a file that a listing has cached takes one read. |
 | Who holds the handle of a long open? | The holder's own session | `cluster evict` of the mount would not release it. |
 | | The opener's session, one for all its opens of the inode (chosen) | An eviction and a keepalive work as before. |
+| Who acknowledges a new term? | Every holder that has asked within 60 s | With 30% of the nightly's faults, the clients sent 49,000 `statfs` for leases, 2.3% of their operations. |
+| | Unless the shard has saved a mutation from 5 s after its last request (chosen) | The removal of its record is then saved too. A holder that may have `Existence` always answers. A wrong guess delays a writer, and makes nothing stale. |
 | Does a single `fs stat` ask? | Yes, and returns the leases | It logs markers and a record on each shard of its path, and waits for one more round trip, without any hit. |
 | | Only a command with several paths (chosen) | |
 | Do leases replace the `PathCache`? | No | It predicts the steps after the first miss, so a path after a lapse still takes one round trip and not one for each shard. Those steps bypass the lease cache, because only a leader's `is_unchanged` orders them. |
@@ -27,8 +29,6 @@ record with its attributes had been refused because of another own change. Names
 `--cache-timeout` is removed, with `READDIRPLUS` and every branch that guessed which requests a caching kernel had omitted. It made a warm `stat` a call without any FUSE
 request, which leases cannot match, but it showed stale results. The relocation of moved directories remains. A recall announces a move only while the mount holds that lease,
 so a lapse, a failover, a backoff and `--no-leases` would still need all of it.
-
-MEASUREMENTS
 
 ## What stands in the way
 

@@ -25,7 +25,7 @@ three calls, because no request shows where a call ends.
 | A getattr of the root does not ask for its parent. | One request less for each absolute path. |
 | A listing asks for the parent and the first page together. | One round trip less for each directory. |
 
-Of these, only the create's gain is [measurable](leases.md#measurements) for root: from 5.1 to 4.3 ms with two components. Each FUSE request still waits for the service.
+Of these, only the create's gain is [measurable](leases.md#measurements-of-the-first-implementation) for root: from 5.1 to 4.3 ms with two components. Each FUSE request still waits for the service.
 
 Two ideas gain nothing. FUSE's `READDIRPLUS` is useless while the kernel's timeouts are zero, because the kernel looks up each name again; the attributes
 of a listing must go to a cache in the mount instead. And the permissions in the reply to a directory's lookup cannot be omitted, because `chmod` and the

@@ -63,6 +63,8 @@ pub(crate) struct LeaderTracker {
     /// A saved LSN, and a time at which the frontier was not above it. The time is the driver's,
     /// because the shard goes on while this process is paused.
     saved_lsn: Option<(Lsn, Timestamp)>,
+    /// When the latest mutation that is known to be saved was submitted, on the driver's clock.
+    pub(crate) saved_mutation_time: Timestamp,
     /// One for each member.
     probes: Vec<ProbeState>,
     last_member_query: Timestamp,

@@ -322,6 +322,9 @@ impl<T> Session<T> {
         let CallParameters { shard, latency_class, submission_time, .. } = operation.parameters;
         let (now, leader) = (shared.now, shared.leader_mut(shard));
         leader.record_saved_lsn(position.lsn, submission_time);
+        if operation.parameters.is_mutation {
+            leader.saved_mutation_time = leader.saved_mutation_time.max(submission_time);
+        }
         if let Some(&Attempts { latest_time: Some(time), is_repeated: false, .. }) =
             operation.stage.attempts()
         {

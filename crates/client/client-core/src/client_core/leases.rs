@@ -257,9 +257,11 @@ impl<T> ClientCore<T> {
 
     /// All leases of `shard` have ended with their term.
     pub(super) fn start_lease_term(&mut self, shard: ShardId) {
-        let term = self.shared.leader_mut(shard).term();
+        let leader = self.shared.leader_mut(shard);
+        let (term, saved_time) = (leader.term(), leader.saved_mutation_time);
         for group in Vec::from_iter(self.shared.leases.holders.keys().copied()) {
-            self.shared.update_cache(group, |cache, now| cache.start_term(now, shard, term));
+            self.shared
+                .update_cache(group, |cache, now| cache.start_term(now, (shard, term), saved_time));
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use flushline_protocol::{
     Call, Child, ClientId, FileKind, HANDLE_LOG_DELAY, HolderId, InodeId, LEASE_DURATION,
     LeaseAction, LeaseGrant, LeaseObject, LeaseRecall, LeaseRequest, LeaseStamp, LogPosition, Name,
-    Operation, OperationResult, RequestId, SESSION_TIMEOUT, Sequence, ShardId, Term, Timestamp,
+    Operation, OperationResult, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
@@ -21,6 +21,8 @@ use super::shard::ShardLeases;
 const RENEWAL_MARGIN: Duration = Duration::from_millis(LEASE_DURATION.as_millis() as u64 / 2);
 /// Applies if a renewal brings no grant.
 const RENEWAL_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader has deleted the record of a holder that has been idle for this long, with a margin of over 2 s.
+const RECORD_REMOVAL_DELAY: Duration = Duration::from_secs(5);
 /// The cache discards its records after it has received this many bytes since it last did.
 const MAX_CACHED_BYTES: usize = 256 << 20;
 /// What the maps need for a record, or for 16 bytes of a page, beside its encoding.
@@ -147,7 +149,7 @@ impl LeaseCache {
     pub fn has_leases(&self) -> bool {
         self.shards.values().any(|leases| match self.is_closed {
             true => leases.needs_acknowledgement || leases.pending_report_count > 0,
-            false => leases.request_time.is_some(),
+            false => leases.record_time.is_some(),
         }) || self.tasks.iter().any(|task| matches!(task, LeaseTask::Report(_)))
     }
 
@@ -283,7 +285,11 @@ impl LeaseCache {
             leases.acknowledged = leases.stamp;
         }
         if asks_for_grant {
-            leases.request_time = Some(now);
+            leases.record_time = Some(now);
+            leases.may_have_existence |= matches!(
+                action,
+                LeaseAction::Change { .. } | LeaseAction::Acquire { with_existence: true, .. }
+            );
         }
         let acknowledged = leases.acknowledged;
         Some(LeaseRequest { holder, acknowledged, sent_at: now, action: action.clone() })
@@ -315,14 +321,23 @@ impl LeaseCache {
         self.update_shard(shard, files);
     }
 
-    /// The leader of `term` waits for each holder that the earlier ones have recorded.
-    pub fn start_term(&mut self, now: Timestamp, shard: ShardId, term: Term) {
+    /// The leader of `term` waits for each holder that the earlier ones have recorded. The shard has saved a
+    /// mutation that was submitted at `saved_time`.
+    pub fn start_term(
+        &mut self,
+        now: Timestamp,
+        (shard, term): (ShardId, Term),
+        saved_time: Timestamp,
+    ) {
         let stamp = LeaseStamp { term, number: 0 };
         let Some(leases) = self.shards.get_mut(&shard).filter(|leases| leases.stamp < stamp) else {
             return;
         };
-        leases.needs_acknowledgement |= leases.stamp.number > 0
-            || leases.request_time.is_some_and(|time| now - time < SESSION_TIMEOUT);
+        if std::mem::take(&mut leases.may_have_existence)
+            || leases.record_time.is_some_and(|time| saved_time < time + RECORD_REMOVAL_DELAY)
+        {
+            (leases.needs_acknowledgement, leases.record_time) = (true, Some(now));
+        }
         let files = leases.apply_recall(stamp, stamp, &[]);
         self.update_shard(shard, files);
     }
@@ -333,7 +348,7 @@ impl LeaseCache {
         }
         for shard in Vec::from_iter(self.shards.keys().copied()) {
             let leases = self.get_shard(shard);
-            leases.needs_acknowledgement |= leases.request_time.is_some();
+            leases.needs_acknowledgement |= leases.record_time.is_some();
             leases.reported = LeaseStamp::default();
             let files = leases.end_leases();
             self.update_shard(shard, files);

@@ -22,8 +22,10 @@ pub(super) struct ShardLeases {
     pub records: Records,
     pub suspensions: Suspensions,
     pub opens: Opens,
-    /// When the holder last asked for a grant.
-    pub request_time: Option<Timestamp>,
+    /// When a leader last had a reason to keep the holder's record, or `None` if it never had.
+    pub record_time: Option<Timestamp>,
+    /// Whether a request of this term could bring `Existence`, which keeps that record after a lapse.
+    pub may_have_existence: bool,
     /// No hit asks for a renewal before this time.
     pub next_renewal_time: Timestamp,
     pub needs_renewal: bool,

@@ -215,6 +215,21 @@ fn later_stamp_or_term_ends_all_leases() {
 }
 
 #[test]
+fn idle_holder_acknowledges_a_term_unless_the_removal_of_its_record_is_saved() {
+    for (idle_ms, expected_count) in [(4999, 1), (5000, 0)] {
+        let mut fixture = Fixture::with_policy(LeasePolicy::OnRepeat);
+        let [_, read] = [(); 2].map(|()| fixture.execute_read());
+        fixture.send_grant(&read, 1, Vec::new());
+        fixture.advance_ms(idle_ms);
+        fixture.submit_sync(build_mutation(0));
+        let [unlink] = fixture.take_requests();
+        fixture.send_success(&unlink);
+        fixture.fail_over(0);
+        assert_eq!(fixture.take_all_requests().len(), expected_count);
+    }
+}
+
+#[test]
 fn session_misses_while_it_has_a_provisional_mutation_and_after_its_eviction() {
     let (mut fixture, _) = Fixture::with_leases(build_listing());
     let cache = fixture.core.share_cache(ConnectionGroup::default()).unwrap();
