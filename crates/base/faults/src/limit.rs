@@ -84,6 +84,8 @@ pub enum LimitName {
     OverflowXattrBytes,
     /// The milliseconds for which a transaction waits while older ones finish.
     TransactionBacklogMs,
+    /// The recent calls on a directory from which on its transactions skip their fetches.
+    PopularDirectoryCalls,
     /// The unanswered fetches of a leader to one other shard.
     FetchWindow,
     /// The bytes in the admission queue of a leader.

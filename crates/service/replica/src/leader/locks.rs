@@ -109,9 +109,17 @@ pub struct Blocker {
     object: Object,
 }
 
+/// The holders and waiters of one object.
+#[derive(Default)]
+struct Queue {
+    positions: BTreeSet<(OwnerState, u8, TaskId)>,
+    /// By state and mode. They spare most calls the search of `positions`.
+    counts: [[u32; 3]; 2],
+}
+
 #[derive(Default)]
 pub struct LockTable {
-    queues: FxHashMap<Object, BTreeSet<(OwnerState, u8, TaskId)>>,
+    queues: FxHashMap<Object, Queue>,
     owners: FxHashMap<TaskId, Owner>,
     release_count: u64,
     held_counts: LockCounts,
@@ -163,7 +171,7 @@ impl LockTable {
         {
             return Some(blocker.clone());
         }
-        let find_last_before = |state, end: TaskId| {
+        let find_last_before = |state: OwnerState, end: TaskId| {
             set.locks.iter().find_map(|lock| {
                 let queue = self.queues.get(&lock.object)?;
                 let modes = list_conflicting_modes(lock.mode).iter().map(|mode| *mode as u8);
@@ -171,8 +179,11 @@ impl LockTable {
                     let other = self.owners[other].lock_set();
                     !set.is_disjoint(other, &lock.object) && !other.is_disjoint(set, &lock.object)
                 };
+                let modes =
+                    modes.filter(|&mode| queue.counts[state as usize][usize::from(mode)] > 0);
                 let candidates = modes.filter_map(|mode| {
-                    let positions = queue.range((state, mode, TaskId::MIN)..(state, mode, end));
+                    let positions =
+                        queue.positions.range((state, mode, TaskId::MIN)..(state, mode, end));
                     positions.map(|(_, _, task)| *task).rfind(has_conflict)
                 });
                 let task = candidates.max()?;
@@ -259,13 +270,13 @@ impl LockTable {
 
     /// Returns the tasks that have a queue position for `object`.
     pub fn list_waiters(&self, object: &Object) -> Vec<TaskId> {
-        let positions = self.queues.get(object).into_iter().flatten();
+        let positions = self.queues.get(object).into_iter().flat_map(|queue| &queue.positions);
         let waiting = positions.take_while(|(state, ..)| *state == OwnerState::Waiting);
         waiting.map(|(.., task)| *task).collect()
     }
 
     pub fn has_waiter(&self, object: &Object) -> bool {
-        let first = self.queues.get(object).and_then(BTreeSet::first);
+        let first = self.queues.get(object).and_then(|queue| queue.positions.first());
         first.is_some_and(|(state, ..)| *state == OwnerState::Waiting)
     }
 
@@ -280,7 +291,8 @@ impl LockTable {
         let holders = queues.flat_map(|(lock, queue)| {
             list_conflicting_modes(lock.mode).iter().flat_map(move |&mode| {
                 let to_position = |task| (OwnerState::Holding, mode as u8, task);
-                let holders = queue.range(to_position(TaskId::MIN)..to_position(TaskId::MAX));
+                let holders =
+                    queue.positions.range(to_position(TaskId::MIN)..to_position(TaskId::MAX));
                 holders.map(move |&(.., task)| (task, &self.owners[&task], &lock.object))
             })
         });
@@ -331,11 +343,9 @@ impl LockTable {
             self.held_counts.add_holder(locks);
         }
         for lock in locks {
-            self.queues.entry(lock.object.clone()).or_default().insert((
-                state,
-                lock.mode as u8,
-                task,
-            ));
+            let queue = self.queues.entry(lock.object.clone()).or_default();
+            let is_new = queue.positions.insert((state, lock.mode as u8, task));
+            queue.counts[state as usize][lock.mode as usize] += u32::from(is_new);
         }
         let has_yielded =
             locks.is_empty() || previous.as_ref().is_some_and(|attempt| attempt.has_yielded);
@@ -362,8 +372,9 @@ impl LockTable {
         }
         for lock in &owner.locks {
             if let Some(queue) = self.queues.get_mut(&lock.object) {
-                queue.remove(&(owner.state, lock.mode as u8, task));
-                if queue.is_empty() {
+                let is_removed = queue.positions.remove(&(owner.state, lock.mode as u8, task));
+                queue.counts[owner.state as usize][lock.mode as usize] -= u32::from(is_removed);
+                if queue.positions.is_empty() {
                     self.queues.remove(&lock.object);
                 }
             }

@@ -32,8 +32,11 @@ const RETIREMENT_OVERDUE_AGE: Duration = Duration::from_secs(2);
 
 /// Whether `proposal` has visited the right shards, and this one is next or, for a wound, last.
 fn is_valid_proposal(context: &ReplicaContext, proposal: &Proposal, is_wound: bool) -> bool {
-    let receivers =
-        if is_wound { vec![find_deciding_shard(proposal)] } else { list_next_shards(proposal) };
+    let receivers = if is_wound {
+        smallvec::smallvec![find_deciding_shard(proposal)]
+    } else {
+        list_next_shards(proposal)
+    };
     follows_route(proposal)
         && receivers.contains(&context.config.shard)
         && !(is_wound && proposal.prepares.is_empty())

@@ -49,7 +49,7 @@ pub enum Exchange {
 struct Unanswered {
     shard: ShardId,
     dependency: Dependency,
-    message: Box<TransactionMessage>,
+    message: TransactionMessage,
     started_at: Timestamp,
     sent_at: Timestamp,
     retransmit_at: Timestamp,
@@ -69,7 +69,7 @@ pub struct Exchanges {
     last_message_times: FxHashMap<ShardId, Timestamp>,
     next_probe_times: BTreeMap<ReplicaId, Timestamp>,
     /// At most one for each parked request, and a vote and a wound for each prepared transaction.
-    unanswered: BTreeMap<Exchange, Unanswered>,
+    unanswered: BTreeMap<Exchange, Box<Unanswered>>,
     fetch_windows: FetchWindows<(Dependency, TransactionMessage)>,
 }
 
@@ -118,14 +118,14 @@ impl Exchanges {
         let retransmit_at = started_at + context.config.relay_delay + MIN_RETRANSMIT_DELAY;
         self.unanswered.insert(
             exchange,
-            Unanswered {
+            Box::new(Unanswered {
                 shard,
                 dependency,
-                message: Box::new(message),
+                message,
                 started_at,
                 sent_at: started_at,
                 retransmit_at,
-            },
+            }),
         );
     }
 
@@ -142,6 +142,10 @@ impl Exchanges {
         if let Some((_, fetch)) = self.fetch_windows.admit_fetch(shard_count, shard, call, fetch) {
             self.send_until_answered(context, Exchange::Request(request), shard, dependency, fetch);
         }
+    }
+
+    pub fn count_unanswered(&self) -> usize {
+        self.unanswered.len()
     }
 
     pub fn has_sendable_fetch(&self) -> bool {
@@ -293,7 +297,7 @@ impl Exchanges {
             let saved = Dependency::Entry(context.node.frontier().lsn);
             // A copy that still waits at the gate after this long is enough.
             if age < MIN_RETRANSMIT_DELAY || unanswered.dependency <= saved {
-                let mut message = unanswered.message.clone();
+                let mut message = Box::new(unanswered.message.clone());
                 if let TransactionMessage::Begin(proposal, _) | TransactionMessage::Vote(proposal) =
                     &mut *message
                 {

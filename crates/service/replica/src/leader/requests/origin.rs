@@ -1,9 +1,10 @@
 //! The origin shard's part in a transaction: predict the lock set, begin, and begin again after an
 //! abort. None of this is stored. If it is lost, the client's retry starts it anew.
 
+use flushline_faults::{Limit, LimitName};
 use flushline_namespace::{Execution, list_named_objects};
 use flushline_protocol::{
-    Errno, Lock, LockMode, Lsn, Object, Proposal, Refusal, ReplyMode, Request, Route,
+    Errno, Lock, LockMode, Lsn, Object, Operation, Proposal, Refusal, ReplyMode, Request, Route,
     TransactionMessage, Turn,
 };
 
@@ -28,6 +29,11 @@ const FETCHING_ATTEMPT_INTERVAL: u32 = 3;
 
 /// The first member of a rename group has no rival among the renames, so only from this attempt on does it lock the name first.
 const MAX_UNLOCKED_ATTEMPTS: u32 = 2;
+
+/// The recent calls on a directory from which on its shard skips the fetches of its transactions.
+const MIN_POPULAR_COUNT: Limit<u32> = Limit::new(LimitName::PopularDirectoryCalls, 4096);
+/// No window limits such begins, so beyond this many unanswered messages the transactions fetch again.
+const MAX_UNFETCHED_BEGINS: usize = 512;
 
 impl RequestExecutor<'_> {
     /// Fetches the fact that `evaluation` lacks, or else proposes the transaction. `predecessor` is
@@ -57,7 +63,13 @@ impl RequestExecutor<'_> {
             }
         }
         if let Err(missing) = &execution {
-            return self.fetch_fact(task_id, task, prediction, missing, dependency);
+            if is_contended || !self.may_skip_fetch(request, prediction, missing, &locks)? {
+                return self.fetch_fact(task_id, task, prediction, missing, dependency);
+            }
+            // The other shard may not get this far in its correction, if the replaced inode is elsewhere.
+            if let Some(Object::Entry(stripe, _)) = target {
+                locks.push(Lock { object: Object::Contents(stripe), mode: LockMode::Update });
+            }
         }
 
         locks.push(build_reply_lock(request));
@@ -90,6 +102,9 @@ impl RequestExecutor<'_> {
         proposal.route = match prediction.turn {
             Some(Turn::After(_)) => {
                 Route { deciding_shard: target.as_ref().map(Object::shard), ..Route::default() }
+            }
+            _ if execution.is_err() => {
+                Route { deciding_shard: Some(self.context.config.shard), ..Route::default() }
             }
             turn => execution
                 .ok()
@@ -139,6 +154,39 @@ impl RequestExecutor<'_> {
         }
         prediction.phase = Phase::Proposed;
         Err(Stop::Wait(Wait::Message))
+    }
+
+    /// In a very popular directory, the origin decides whatever a fetch would show. The other shard then adds its own locks
+    /// to the begin, which saves the origin a third of its work. If the call needs a third shard, it aborts, and then fetches.
+    fn may_skip_fetch(
+        &mut self,
+        request: &Request,
+        prediction: &Prediction,
+        missing: &Object,
+        locks: &[Lock],
+    ) -> TaskResult<bool> {
+        let is_possible = prediction.attempt == 0
+            && prediction.facts.is_empty()
+            && missing.shard().0 < self.context.config.shard_count
+            && !matches!(request.mode, ReplyMode::Replay { .. })
+            && self.exchanges.count_unanswered() < MAX_UNFETCHED_BEGINS;
+        let directories = locks.iter().map(|lock| &lock.object).filter(
+            |object| matches!(object, Object::Inode(id) if id.shard() == self.context.config.shard),
+        );
+        if !is_possible
+            || self.state.access_counts.sum_counts(directories) < MIN_POPULAR_COUNT.get()
+        {
+            return Ok(false);
+        }
+        Ok(match (&request.call.operation, missing) {
+            (Operation::Mkdir { id, .. } | Operation::MkdirWithUmask { id, .. }, _)
+            | (Operation::Rmdir { .. }, Object::Inode(id)) => !id.is_striped(),
+            (Operation::Rename { new_parent, new_name, .. }, &Object::Inode(id)) => {
+                id == new_parent.find_stripe(new_name)
+                    && self.state.build_replacement(self.context, request, 0)?.is_some()
+            }
+            _ => false,
+        })
     }
 
     fn fetch_fact(

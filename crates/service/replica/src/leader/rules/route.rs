@@ -5,8 +5,14 @@
 use std::collections::BTreeMap;
 
 use flushline_protocol::{Lock, Object, Proposal, Route, ShardId};
+use smallvec::SmallVec;
 
 use super::striped_calls::find_time_change;
+
+pub type ShardList = SmallVec<[ShardId; 8]>;
+
+/// Nearly all duplicates are dropped before the sort.
+const MAX_COMPARED_SHARDS: usize = 4;
 
 /// Objects with fewer recent accesses rarely meet a lock.
 const MIN_CONTENDED_COUNT: u32 = 4;
@@ -46,8 +52,13 @@ pub fn choose_route(proposal: &Proposal, access_counts: &BTreeMap<ShardId, u32>)
 }
 
 /// Returns the shards of `proposal` in ascending order, except for the first and the deciding one of its route.
-pub fn list_participants(proposal: &Proposal) -> Vec<ShardId> {
-    let mut shards: Vec<_> = proposal.locks.iter().map(|lock| lock.object.shard()).collect();
+pub fn list_participants(proposal: &Proposal) -> ShardList {
+    let mut shards = ShardList::new();
+    for shard in proposal.locks.iter().map(|lock| lock.object.shard()) {
+        if !shards.iter().rev().take(MAX_COMPARED_SHARDS).any(|other| *other == shard) {
+            shards.push(shard);
+        }
+    }
     let Route { deciding_shard, first_shard, .. } = proposal.route;
     shards.sort_unstable_by_key(|&shard| {
         (Some(shard) == deciding_shard, Some(shard) != first_shard, shard)
@@ -80,20 +91,20 @@ pub fn count_remaining_stages(proposal: &Proposal) -> usize {
 }
 
 /// Returns the receivers of `proposal`.
-pub fn list_next_shards(proposal: &Proposal) -> Vec<ShardId> {
+pub fn list_next_shards(proposal: &Proposal) -> ShardList {
     let next = iter_stages(proposal).filter(|(stage, _)| *stage == proposal.prepares.len());
     next.map(|(_, shard)| shard).collect()
 }
 
 /// Returns the shards that `proposal` visits after the one that has received it.
-pub fn list_later_shards(proposal: &Proposal) -> Vec<ShardId> {
+pub fn list_later_shards(proposal: &Proposal) -> ShardList {
     let later = iter_stages(proposal).filter(|(stage, _)| *stage > proposal.prepares.len());
     later.map(|(_, shard)| shard).collect()
 }
 
 /// Whether `proposal` has a possible route, and one prepare from each of its first stages.
 pub fn follows_route(proposal: &Proposal) -> bool {
-    let stages = Vec::from_iter(iter_stages(proposal));
+    let stages = SmallVec::<[_; 4]>::from_iter(iter_stages(proposal));
     let mut visited = proposal.prepares.iter().map(|prepare| prepare.shard).enumerate();
     stages.len() >= if proposal.route.is_parallel { MIN_PARALLEL_PARTICIPANTS } else { 2 }
         && stages.last().is_some_and(|&(stage, shard)| {

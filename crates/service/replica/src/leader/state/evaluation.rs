@@ -8,8 +8,8 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::MalformedRecord;
 use flushline_namespace::{Execution, View, execute_call};
 use flushline_protocol::{
-    Call, Fact, InodeId, Lock, LockMode, Lsn, Name, Object, PackedEntries, Request, RequestId,
-    ShardId,
+    Call, Fact, InodeId, Lock, LockMode, Lsn, Name, Object, Operation, PackedEntries, Request,
+    RequestId, ShardId,
 };
 use flushline_store::Store;
 
@@ -74,7 +74,10 @@ pub fn evaluate_attempt(
     request: &Request,
 ) -> TaskResult<Evaluation> {
     // A task that has waited will probably wait again.
-    let mut lock_filter = Some(lock_table).filter(|table| table.get_blocker(task_id).is_none());
+    let mut lock_filter = Some(lock_table).filter(|table| {
+        table.get_blocker(task_id).is_none()
+            && !names_other_shard(&request.call.operation, context.config.shard)
+    });
     loop {
         let result =
             evaluate_with_view(context, request.id, &request.call, (&[], None), lock_filter);
@@ -89,6 +92,17 @@ pub fn evaluate_attempt(
         if !needs_all_locks || lock_filter.take().is_none() {
             return result;
         }
+    }
+}
+
+#[inline]
+fn names_other_shard(operation: &Operation, shard: ShardId) -> bool {
+    match operation {
+        Operation::Rename { new_parent: id, .. }
+        | Operation::Link { inode: id, .. }
+        | Operation::Mkdir { id, .. }
+        | Operation::MkdirWithUmask { id, .. } => id.shard() != shard && !id.is_striped(),
+        _ => false,
     }
 }
 

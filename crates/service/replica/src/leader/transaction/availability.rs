@@ -41,11 +41,12 @@ impl Participant<'_> {
         let list_silent_shards = |start: Timestamp| {
             let mut shards = list_later_shards(proposal);
             let is_stale = |time| start - time > max_silence;
-            shards
-                .retain(|&shard| self.exchanges.get_last_message_time(shard).is_none_or(is_stale));
+            shards.retain(|&mut shard| {
+                self.exchanges.get_last_message_time(shard).is_none_or(is_stale)
+            });
             shards
         };
-        let mut silent_shards = checks.last_start.map_or(Vec::new(), list_silent_shards);
+        let mut silent_shards = checks.last_start.map_or(Default::default(), list_silent_shards);
         // While the task waited for one shard or for a lock, another shard may have failed.
         if silent_shards.is_empty()
             && checks.count < MAX_CHECK_COUNT

@@ -288,13 +288,15 @@ impl Participant<'_> {
         let mut evaluation = evaluate_call(self.context, request.id, &request.call, facts)?;
         evaluation.locks.push(build_reply_lock(request));
         let shard = self.context.config.shard;
-        let (local_locks, remote_locks): (Vec<_>, Vec<_>) =
-            evaluation.locks.into_iter().partition(|lock| lock.object.shard() == shard);
+        let mut local_locks = evaluation.locks;
+        let mut remote_locks = local_locks.extract_if(.., |lock| lock.object.shard() != shard);
+        let has_remote_locks = remote_locks.all(|lock| is_covered(&proposal.locks, &lock));
+        remote_locks.for_each(drop);
         self.acquire_or_wound(task_id, proposal, &local_locks, Instant)?;
 
         let may_execute = !is_settled
             && !facts.iter().any(|fact| matches!(fact.object, Object::Reply(..)))
-            && remote_locks.iter().all(|lock| is_covered(&proposal.locks, lock));
+            && has_remote_locks;
         let mut execution = evaluation
             .execution
             .ok()
@@ -327,7 +329,7 @@ impl Participant<'_> {
         if is_out_of_space {
             self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }
-        effects.retain(|effect| effect.to_object().shard() != shard);
+        effects.retain(|effect| effect.shard() != shard);
         let decision = Decision {
             transaction,
             request: request.id,
