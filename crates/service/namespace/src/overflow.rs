@@ -8,11 +8,12 @@
 //!
 //! Attributes in the `system.` namespace always stay inline, because permission checks read them.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use flushline_faults::{Limit, LimitName};
-use flushline_protocol::{Inode, NamespaceRecord, codec};
+use flushline_protocol::{Inode, NamespaceRecord};
 
 use crate::key::Key;
 use crate::value::MalformedRecord;
@@ -35,18 +36,60 @@ pub fn is_always_inline(name: &[u8]) -> bool {
     name.starts_with(b"system.")
 }
 
-/// Decodes an overflow record into its names and values, in the order of the names.
-pub fn decode_pairs(value: &[u8]) -> Result<Vec<XattrPair<'_>>, MalformedRecord> {
-    Ok(codec::decode(value)?)
+/// The value of an overflow record: the number of attributes, the end offset of each name and of its value, and
+/// then those names and values, in the order of the names. The integers have 16 bits and are little-endian.
+pub struct OverflowRecord<'a> {
+    end_offsets: &'a [[u8; 2]],
+    bytes: &'a [u8],
 }
 
-pub fn encode_pairs(pairs: &[XattrPair]) -> Bytes {
-    let mut value = Vec::new();
-    codec::encode_into(&pairs.len(), &mut value);
-    for part in pairs.iter().flat_map(|&(name, value)| [name, value]) {
-        codec::encode_into(&part.len(), &mut value);
-        value.extend_from_slice(part);
+impl<'a> OverflowRecord<'a> {
+    pub fn new(value: &'a [u8]) -> Result<Self, MalformedRecord> {
+        let (count, rest) = value.split_first_chunk().ok_or(MalformedRecord)?;
+        let table_bytes = 4 * usize::from(u16::from_le_bytes(*count));
+        let (table, bytes) = rest.split_at_checked(table_bytes).ok_or(MalformedRecord)?;
+        Ok(Self { end_offsets: table.as_chunks().0, bytes })
     }
+
+    fn get_pair(&self, index: usize) -> Result<XattrPair<'a>, MalformedRecord> {
+        let get_end = |index: usize| usize::from(u16::from_le_bytes(self.end_offsets[index]));
+        let (start, middle) = ((2 * index).checked_sub(1).map_or(0, get_end), get_end(2 * index));
+        let value = self.bytes.get(middle..get_end(2 * index + 1));
+        self.bytes.get(start..middle).zip(value).ok_or(MalformedRecord)
+    }
+
+    /// A binary search, so reading each of many attributes does not take quadratic time.
+    pub fn find_value(&self, name: &[u8]) -> Result<Option<&'a [u8]>, MalformedRecord> {
+        let mut indexes = 0..self.end_offsets.len() / 2;
+        while !indexes.is_empty() {
+            let index = indexes.start.midpoint(indexes.end);
+            let (other, value) = self.get_pair(index)?;
+            match other.cmp(name) {
+                Ordering::Less => indexes.start = index + 1,
+                Ordering::Equal => return Ok(Some(value)),
+                Ordering::Greater => indexes.end = index,
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Decodes an [`OverflowRecord`] into its names and values.
+pub fn decode_pairs(value: &[u8]) -> Result<Vec<XattrPair<'_>>, MalformedRecord> {
+    let record = OverflowRecord::new(value)?;
+    (0..record.end_offsets.len() / 2).map(|index| record.get_pair(index)).collect()
+}
+
+/// Returns an [`OverflowRecord`]. A call with over 64 KiB of `pairs` fails before it stores them.
+pub fn encode_pairs(pairs: &[XattrPair]) -> Bytes {
+    let parts = pairs.iter().flat_map(|&(name, value)| [name, value]);
+    let (mut value, mut end_offset) = ((pairs.len() as u16).to_le_bytes().to_vec(), 0);
+    for part in parts.clone() {
+        end_offset += part.len();
+        value.extend((end_offset as u16).to_le_bytes());
+    }
+    value.reserve(end_offset);
+    parts.for_each(|part| value.extend_from_slice(part));
     value.into()
 }
 

@@ -9,8 +9,8 @@ use flushline_protocol::{
 use crate::context::{Context, StepResult, View};
 use crate::data::add_layout;
 use crate::overflow::{
-    XattrMap, XattrPair, build_stub, collect_pairs, count_stored_xattr_bytes, decode_pairs,
-    encode_pairs, find_overflow_bytes, is_always_inline, needs_overflow,
+    OverflowRecord, XattrMap, XattrPair, build_stub, collect_pairs, count_stored_xattr_bytes,
+    decode_pairs, encode_pairs, find_overflow_bytes, is_always_inline, needs_overflow,
 };
 use crate::permissions::{READ, WRITE, require};
 use crate::stripes::WholeInode;
@@ -131,10 +131,12 @@ impl<V: View> Context<'_, V> {
         if is_always_inline(name) {
             return Ok(inode.xattrs.get(name).cloned());
         }
-        self.visit_xattrs(inode, |pairs| {
-            let index = pairs.binary_search_by_key(&name, |pair| pair.0).ok()?;
-            Some(Bytes::copy_from_slice(pairs[index].1))
-        })
+        if is_always_inline(name) || find_overflow_bytes(inode).is_none() {
+            return Ok(inode.xattrs.get(name).cloned());
+        }
+        let value = self.read_object(Object::Xattrs(inode.attributes.id), LockMode::Shared)?;
+        let found = value.map(|value| OverflowRecord::new(value)?.find_value(name)).transpose()?;
+        Ok(found.flatten().map(Bytes::copy_from_slice))
     }
 
     /// Sets the attribute `name` of the exclusively locked `inode`, or without `value` removes it. Returns

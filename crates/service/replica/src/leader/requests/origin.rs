@@ -88,17 +88,7 @@ impl RequestExecutor<'_> {
             fact.value.is_none() || proposal.locks.iter().any(|lock| lock.object == fact.object)
         });
         let local_locks = list_local_locks(self.context, &proposal.locks);
-        let access_count =
-            self.state.access_counts.sum_counts(local_locks.iter().map(|lock| &lock.object));
-        prediction.access_counts.insert(self.context.config.shard, access_count);
-        // Transactions exclude each other on a file, but not on a directory, however popular that is.
-        if let Some(shard) = prediction.contended_shard {
-            let objects = local_locks.iter().map(|lock| &lock.object);
-            let entries = objects.filter(|object| matches!(object, Object::Entry(..)));
-            if self.state.access_counts.sum_counts(entries) <= ORDINARY_ACCESS_COUNT {
-                prediction.access_counts.insert(shard, u32::MAX);
-            }
-        }
+        self.add_access_counts(prediction, &local_locks);
         proposal.route = match prediction.turn {
             Some(Turn::After(_)) => {
                 Route { deciding_shard: target.as_ref().map(Object::shard), ..Route::default() }
@@ -154,6 +144,20 @@ impl RequestExecutor<'_> {
         }
         prediction.phase = Phase::Proposed;
         Err(Stop::Wait(Wait::Message))
+    }
+
+    fn add_access_counts(&self, prediction: &mut Prediction, local_locks: &[Lock]) {
+        let access_count =
+            self.state.access_counts.sum_counts(local_locks.iter().map(|lock| &lock.object));
+        prediction.access_counts.insert(self.context.config.shard, access_count);
+        // Transactions exclude each other on a file, but not on a directory, however popular that is.
+        if let Some(shard) = prediction.contended_shard {
+            let objects = local_locks.iter().map(|lock| &lock.object);
+            let entries = objects.filter(|object| matches!(object, Object::Entry(..)));
+            if self.state.access_counts.sum_counts(entries) <= ORDINARY_ACCESS_COUNT {
+                prediction.access_counts.insert(shard, u32::MAX);
+            }
+        }
     }
 
     /// In a very popular directory, the origin decides whatever a fetch would show. The other shard then adds its own locks
