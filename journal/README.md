@@ -108,6 +108,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [A checker and a history that work on batches](checker-batches.md)
 - [The checker under faults and a backlog](checker-under-faults.md)
 - [A checker on the agents](distributed-checker.md)
+- [The checks of leases](lease-checks.md)
 - [Rules for protocol steps, snapshots and backups](step-rules.md)
 - [Checks of the store, the backup and the agents](store-and-control-checks.md)
 - [Checking a history whose faults come from outside](external-faults.md)

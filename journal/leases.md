@@ -154,30 +154,7 @@ such reads. The records are in `Table::LeaseMarker`, which a backup does not rea
 
 ## The history and the promise
 
-| Event | Meaning |
-|---|---|
-| `ClientEvent::CachedRead { id, call, completion }` | A read or an open that was answered from the cache. Its time is when the client read its clock. |
-| `Sent::LeaseGrant { holder, position }` | Recorded like a reply to a read. |
-| `EntryLabel::InodePinned(inode)` | Opens the inode for the client `u64::MAX`, until its `HandleReclaimed`. |
-| `ClientEvent::CachedClose { id }` | Ends an open that has no handle. |
-
-The rules need no knowledge of stamps, markers or timers.
-
-1. **`stale-cached-read`.** The result equals the model's at a saved position of its shard. That position includes every mutation that had returned to any client before the event,
-   provisionally or not, unless it was lost or is being replayed, and every state that an earlier read had returned. A transaction counts on all its shards from its decision on.
-2. **`client-order`.** It also includes each provisional mutation of its own session that is not lost.
-3. **`early-grant`.** A grant's position is saved, and its leadership was confirmed after the request arrived, as for a reply. `barrier` covers grants and recalls.
-4. **`open-file-deleted`.** A file exists from a cached open until its close, unless the client was silent for 60 s in between.
-5. **`liveness`.** At the end of a run, no pin remains.
-
-The simulator needs three more faults: a client whose clock is up to 4% slow, a paused client whose clock runs, and the loss or delay of only `lease-grant` or `lease-recall` messages.
-
-| Mutant | Detected by |
-|---|---|
-| `early-lease-grant`, `unconfirmed-lease-grant` | `early-grant` |
-| `overtaken-grant-accepted`, `lease-counts-from-reply`, `lapsed-holder-not-recalled`, `prepare-ignores-leases`, `new-leader-ignores-holders`, `grant-ignores-marker`, `clock-jump-expires-lease` | `stale-cached-read` |
-| `cache-hides-provisional-mutation` | `client-order` |
-| `unlink-does-not-pin`, `acknowledgement-precedes-handle` | `open-file-deleted` |
+[The checks of leases](lease-checks.md) has the events, the rules and the mutants.
 
 ## The model
 

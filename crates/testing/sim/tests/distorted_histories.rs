@@ -31,11 +31,11 @@ fn record_history(campaign: &Campaign, seed: u64) -> Vec<(Source, Record)> {
     std::iter::from_fn(|| history.read_record().unwrap()).collect()
 }
 
-fn skew_clocks(records: &mut [(Source, Record)], seed: u64) {
+fn skew_clocks(records: &mut [(Source, Record)], seed: u64, uncertainty: Duration) {
     for (source, record) in records.iter_mut() {
         let machine = get_machine(*source).to_string();
         let hash = machine.bytes().map(u64::from).fold(seed, derive_seed);
-        record.time.0 += hash % CLOCK_UNCERTAINTY.as_nanos() as u64;
+        record.time.0 += hash % uncertainty.as_nanos() as u64;
     }
     records.sort_by_key(|(_, record)| record.time);
 }
@@ -43,9 +43,10 @@ fn skew_clocks(records: &mut [(Source, Record)], seed: u64) {
 fn feed_checker(
     campaign: &Campaign,
     records: &[(Source, Record)],
+    uncertainty: Duration,
     is_kept: impl Fn(usize, Source) -> bool,
 ) -> Checker {
-    let config = campaign.build_checker_config(CLOCK_UNCERTAINTY);
+    let config = campaign.build_checker_config(uncertainty);
     let dataset = Dataset::new(&campaign.namespace, config.initial_shard_count, campaign.seed);
     let mut checker = Checker::new(config, Arc::new(dataset), SpillConfig::new(None));
     for (index, (source, record)) in records.iter().enumerate() {
@@ -59,17 +60,30 @@ fn feed_checker(
 #[test]
 fn skewed_clocks_real_disks_and_lost_machines_cause_no_violation() {
     let embedded = Campaign::parse_text("embedded", EMBEDDED_CAMPAIGN, &[]).unwrap();
-    for seed in 0..SEED_COUNT {
-        let campaign = embedded.resolve(seed).unwrap();
-        let mut records = record_history(&embedded, seed);
-        skew_clocks(&mut records, seed);
+    assert_distortions_pass(&embedded, CLOCK_UNCERTAINTY);
+}
 
-        let skewed = feed_checker(&campaign, &records, |_, _| true);
-        let real_disks =
-            feed_checker(&campaign, &records, |_, source| !matches!(source, Source::Disk(_)));
+/// A cached read is judged by its time alone, so this skew exceeds a recall and a flush.
+#[test]
+fn skewed_clocks_make_no_cached_read_stale() {
+    let leases =
+        Campaign::parse_text("leases", include_str!("../simulation-leases.toml"), &[]).unwrap();
+    assert_distortions_pass(&leases, 50 * CLOCK_UNCERTAINTY);
+}
+
+fn assert_distortions_pass(template: &Campaign, uncertainty: Duration) {
+    for seed in 0..SEED_COUNT {
+        let campaign = template.resolve(seed).unwrap();
+        let mut records = record_history(template, seed);
+        skew_clocks(&mut records, seed, uncertainty);
+
+        let skewed = feed_checker(&campaign, &records, uncertainty, |_, _| true);
+        let real_disks = feed_checker(&campaign, &records, uncertainty, |_, source| {
+            !matches!(source, Source::Disk(_))
+        });
         let first_lost = Random::new(seed).sample_index(records.len());
         let lost_machine = get_machine(records[first_lost].0);
-        let mut truncated = feed_checker(&campaign, &records, |index, source| {
+        let mut truncated = feed_checker(&campaign, &records, uncertainty, |index, source| {
             index < first_lost || get_machine(source) != lost_machine
         });
         truncated.mark_incomplete("an agent was lost".into());

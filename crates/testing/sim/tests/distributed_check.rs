@@ -70,8 +70,18 @@ impl History {
 
 #[test]
 fn passing_runs_pass_on_nodes_with_the_same_counts() {
-    (0..SEED_COUNT).into_par_iter().for_each(|seed| {
-        let history = History::record(&parse_campaign(), seed, None);
+    assert_nodes_agree(&parse_campaign(), SEED_COUNT);
+}
+
+#[test]
+fn cached_reads_pass_on_nodes_with_the_same_counts() {
+    let text = include_str!("../simulation-leases.toml");
+    assert_nodes_agree(&Campaign::parse_text("leases", text, &[]).unwrap(), SEED_COUNT / 2);
+}
+
+fn assert_nodes_agree(campaign: &Campaign, seed_count: u64) {
+    (0..seed_count).into_par_iter().for_each(|seed| {
+        let history = History::record(campaign, seed, None);
         let expected = history.check_locally(|_| false).measurements;
         for window in WINDOWS {
             // A wrong digest would add a window after the last record, to read a scan again.

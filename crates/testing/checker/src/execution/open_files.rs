@@ -105,13 +105,14 @@ impl OpenFileAudit {
 
     /// Whether the shard may have given up the client of `open` by the time of `entry`.
     fn may_have_ended(&self, open: &CachedOpen, entry: &Entry, sessions: &SessionAudit) -> bool {
+        let latest = entry.time + self.clock_uncertainty;
         let is_recent = |time: Timestamp| time + MAX_SILENCE_BEFORE_OPEN >= open.opened;
         let jumps =
-            sessions.clock_jumps.iter().filter(|jump| is_recent(jump.0) && jump.0 <= entry.time);
+            sessions.clock_jumps.iter().filter(|jump| is_recent(jump.0) && jump.0 <= latest);
         let silence =
             jumps.map(|jump| jump.2).fold(entry.time - open.opened, Duration::saturating_add);
         silence >= SESSION_TIMEOUT - MAX_SILENCE_BEFORE_OPEN
-            || sessions.evicted_clients.get(&open.id.client).is_some_and(|&time| time <= entry.time)
+            || sessions.evicted_clients.get(&open.id.client).is_some_and(|&time| time <= latest)
             || self.last_forced_start.is_some_and(is_recent)
     }
 
