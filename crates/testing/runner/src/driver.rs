@@ -348,7 +348,7 @@ impl Driver for ProcessDriver<'_, '_> {
         index: usize,
         function: impl FnOnce(Timestamp, &mut Core) -> R,
     ) -> R {
-        function(read_clock(), self.get_clients().drivers[index].core_mut())
+        self.get_clients().call_core(index, function)
     }
 
     fn close_connections(&mut self, core_index: usize) {

@@ -6,6 +6,7 @@ use flushline_campaign::{ClusterEvent, Core};
 use flushline_client::{Cluster, Driver};
 use flushline_client_core::Config;
 use flushline_history::{RunDirectory, Source, StreamWriter};
+use flushline_protocol::Timestamp;
 use flushline_transport::read_clock;
 use flushline_workload::Context;
 
@@ -47,6 +48,21 @@ impl ScriptedClients {
         }
         self.stream.advance_watermark(start_time);
         Ok(results.into_iter().collect::<Result<(), _>>()?)
+    }
+
+    /// A cached read is recorded with the time that `function` gets. The next poll commits that record.
+    pub fn call_core<R>(
+        &mut self,
+        index: usize,
+        function: impl FnOnce(Timestamp, &mut Core) -> R,
+    ) -> R {
+        let (now, core) = (read_clock(), self.drivers[index].core_mut());
+        let (result, records) = (function(now, core), core.get_records());
+        if records.has_cached_reads() {
+            self.stream.add_encoded_events(now, records.event_count(), records.as_bytes());
+            records.clear();
+        }
+        result
     }
 
     pub fn finish(self) -> anyhow::Result<()> {

@@ -11,7 +11,8 @@ use crate::statement::{ClusterCommand, ReplicaCommand, Statement, StatementParse
 
 const FILE_EXTENSION: &str = "scenario";
 /// What `set` lines change.
-const BASE_CAMPAIGN: &str = "cluster.shards = 1\nnamespace.files = 0\nstore.preset = 'tiny'";
+const BASE_CAMPAIGN: &str =
+    "cluster.shards = 1\nnamespace.files = 0\nstore.preset = 'tiny'\nload.leases = 'never'";
 
 /// Invalid input. `location` is a path or `FILE:LINE`.
 #[derive(Debug, thiserror::Error)]

@@ -7,7 +7,7 @@ use flushline_protocol::{Attributes, Errno, InodeId, Success};
 
 /// Other than errnos. Those that end in `=` take a value.
 const RESULT_WORDS: &str = "ok saved provisional lost evicted timeout unavailable both neither \
-    first second ascending consecutive kind= shard= stripes= created= mode= uid= gid= links= \
+    first second ascending consecutive cached kind= shard= stripes= created= mode= uid= gid= links= \
     size= names= count= value= gaps=";
 
 #[derive(derive_more::Display)]

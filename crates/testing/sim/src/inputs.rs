@@ -46,6 +46,11 @@ impl InputTrace {
                 }
                 RunInput::Operation { id, operation, durability }
             }
+            Event::Client(ClientEvent::CachedRead { id, ref call, .. }) => RunInput::Operation {
+                id,
+                operation: call.operation.clone(),
+                durability: Durability::Sync,
+            },
             Event::Client(ClientEvent::FsyncInvoked { id, .. }) => RunInput::Fsync(id.client),
             Event::Client(ClientEvent::IdAssigned { id, inode }) => {
                 let placeholder = self.0.iter_mut().rev().find_map(|(_, input)| match input {

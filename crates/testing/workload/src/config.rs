@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_client_core::LeasePolicy;
 use flushline_dataset::{ConfigError, check_percent_sum, check_range};
 use flushline_protocol::JobTag;
 use serde::{Deserialize, Serialize};
@@ -114,7 +115,7 @@ pub enum ConnectionMode {
     Isolated,
 }
 
-/// The [`LeasePolicy`](flushline_client_core::LeasePolicy) of the clients.
+/// The [`LeasePolicy`] of the clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum LeaseMode {
@@ -123,6 +124,16 @@ pub enum LeaseMode {
     OnRepeat,
     /// Like a mount.
     Always,
+}
+
+impl From<LeaseMode> for LeasePolicy {
+    fn from(mode: LeaseMode) -> Self {
+        match mode {
+            LeaseMode::Never => Self::Never,
+            LeaseMode::OnRepeat => Self::OnRepeat,
+            LeaseMode::Always => Self::Always,
+        }
+    }
 }
 
 #[derive(

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_client_core::{
-    CachedResult, Config, ConnectionGroup, Failure, LeasePolicy, Output, PREFETCH_GROUP_SIZE,
-    Response, WatchEvent,
+    CachedResult, Config, ConnectionGroup, Failure, Output, PREFETCH_GROUP_SIZE, Response,
+    WatchEvent,
 };
 use flushline_dataset::Dataset;
 use flushline_protocol::{
@@ -26,8 +26,8 @@ use crate::schedule_lag::ScheduleLagMonitor;
 use crate::targets::Targets;
 use crate::workers::{RETRY_DELAY, Workers};
 use crate::{
-    ConnectionMode, LeaseMode, LoadConfig, LoadRequest, LoadResults, LoadStatus, PatternCounts,
-    PhaseConfig, RecordedCore,
+    ConnectionMode, LoadConfig, LoadRequest, LoadResults, LoadStatus, PatternCounts, PhaseConfig,
+    RecordedCore,
 };
 
 /// While the client core has this many unresolved operations, arrivals are dropped and counted. These are over 3 s
@@ -199,11 +199,7 @@ impl Workload {
                 .iter()
                 .find(|group| !group.clients.is_empty())
                 .map_or_else(Default::default, |group| group.schedule.config().job_tag.clone()),
-            lease_policy: match self.config().leases {
-                LeaseMode::Never => LeasePolicy::Never,
-                LeaseMode::OnRepeat => LeasePolicy::OnRepeat,
-                LeaseMode::Always => LeasePolicy::Always,
-            },
+            lease_policy: self.config().leases.into(),
             // The margin is for the core's own id grants.
             max_pending_operations: 2 * MAX_PENDING_OPERATIONS,
             ..Config::new(shard_count, replica_count, self.get_client_id(0))

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_campaign::Driver;
-use flushline_client_core::{Config, ConnectionGroup, Failure, Output, WatchEvent};
+use flushline_client_core::{
+    CachedResult, Config, ConnectionGroup, Failure, Output, Response, WatchEvent,
+};
 use flushline_protocol::{AdminRequest, ClientId, Errno, RequestId, ShardId, Success, Timestamp};
 use flushline_workload::LoadRequest;
 
@@ -68,6 +70,19 @@ impl Clients {
             }
             _ => {}
         }
+    }
+
+    pub fn add_cached_result(
+        &mut self,
+        now: Timestamp,
+        CachedResult { id, result, position }: CachedResult,
+    ) {
+        let result = result.map(|success| Response { success, position, is_saved: true });
+        self.handle_output(
+            now,
+            Output::Returned { id, result: result.map_err(Failure::Errno), context: () },
+        );
+        self.outcomes.entry(id).and_modify(|outcome| outcome.0.push("cached".to_owned()));
     }
 
     fn add_outcome(&mut self, now: Timestamp, id: RequestId, outcome: Outcome) {
@@ -196,6 +211,7 @@ impl<D: Driver> Interpreter<'_, D> {
         let (grant_id, cluster) = (ClientId(id.0 + CLIENT_ID_STRIDE), self.campaign.cluster);
         let core_index = self.driver.add_core(Config {
             operation_timeout: Duration::from_secs_f64(self.campaign.load.operation_deadline_s),
+            lease_policy: self.campaign.load.leases.into(),
             ..Config::new(cluster.shards, cluster.replicas, grant_id)
         })?;
         self.driver.call_core(core_index, |now, core| {
@@ -212,6 +228,7 @@ impl<D: Driver> Interpreter<'_, D> {
         self.driver.call_core(client.core_index, |_, core| {
             core.abandon_session(client.id);
             core.abandon_session(client.grant_id);
+            core.abandon_cache(ConnectionGroup::default());
         });
         self.driver.close_connections(client.core_index);
     }

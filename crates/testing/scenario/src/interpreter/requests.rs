@@ -139,10 +139,16 @@ impl<D: Driver> Interpreter<'_, D> {
     ) -> RequestId {
         let time = FileTime(self.get_wall_time().0 + i64::from(client.clock_offset_ms) * 1_000_000);
         let call = Call { caller: Credentials::default(), time, operation };
-        let id = self.driver.call_core(client.core_index, |now, core| {
-            core.submit(now, client.id, call, durability, Default::default())
+        let (id, cached) = self.driver.call_core(client.core_index, |now, core| {
+            match core.read_cache(now, client.id, &call) {
+                Some(cached) => (cached.id, Some(cached)),
+                None => (core.submit(now, client.id, call, durability, Default::default()), None),
+            }
         });
         self.clients.name_changes.extend(change.map(|change| (id, change)));
+        if let Some(cached) = cached {
+            self.clients.add_cached_result(self.driver.now(), cached);
+        }
         id
     }
 }

@@ -45,7 +45,16 @@ impl Minimizer {
         else {
             return Ok(None);
         };
-        Ok(Some(transcribe::transcribe_inputs(&campaign.resolve(seed)?, inputs, violation.time)))
+        let campaign = campaign.resolve(seed)?;
+        let mut script = transcribe::transcribe_inputs(&campaign, inputs, violation.time);
+        let is_lease_rule = matches!(
+            self.rule,
+            Rule::StaleCachedRead | Rule::EarlyLeaseGrant | Rule::OpenFileDeleted
+        );
+        if is_lease_rule || self.mutant.is_some_and(Mutant::needs_leases) {
+            script.enable_leases();
+        }
+        Ok(Some(script))
     }
 
     fn has_timed_out(&self) -> bool {

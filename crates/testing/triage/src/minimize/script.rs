@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use flushline_campaign::ClusterConfig;
-use flushline_protocol::{ClientId, InodeId, Name, ReplicaId};
+use flushline_protocol::{ClientId, InodeId, LEADER_LEASE_DURATION, Name, ReplicaId};
 
 const DAMAGING_WORDS: &[&str] =
     &["--empty-disk", "--old-disk", "corrupt-block", "flip-bit", "fail-read"];
@@ -75,6 +75,16 @@ impl Script {
             let damaged_count = self.cluster.list_shard_replicas(shard).filter(is_damaged).count();
             damaged_count > usize::from(self.cluster.replicas / 2)
         })
+    }
+
+    /// The setup is followed by a delay, because a new object gets no lease.
+    pub(crate) fn enable_leases(&mut self) {
+        self.settings.push("load.leases='always'".to_owned());
+        let first_step =
+            self.steps.iter_mut().find(|step| !matches!(*step.command, Command::Setup(_)));
+        first_step
+            .into_iter()
+            .for_each(|step| step.delay_us += LEADER_LEASE_DURATION.as_micros() as u64);
     }
 
     fn format_steps(&self) -> Vec<String> {
