@@ -34,16 +34,30 @@ can hide a stale read and cannot create one. `skewed_clocks_make_no_cached_read_
 
 ## Mutants
 
-The table counts the seeds of `simulation-leases.toml` that detect each mutant. The first column is from before the campaign had profiles.
+The table counts the seeds of `simulation-leases.toml` that detect each mutant. A seed that breaks several rules counts only if it breaks the one that is named.
 
-MUTANTS
+| Mutant | Rule | Of 50 seeds |
+|---|---|---|
+| `early-lease-grant` | `early-lease-grant` | 50 |
+| `unconfirmed-lease-grant` | `early-lease-grant` | 40 |
+| `overtaken-grant-accepted` | `stale-cached-read` | 36 |
+| `prepare-ignores-leases` | `stale-cached-read` | 25 |
+| `lapsed-holder-not-recalled` | `stale-cached-read` | 5 |
+| `clock-jump-expires-lease` | `stale-cached-read` | 5 |
+| `acknowledgement-precedes-handle` | `open-file-deleted` | 5 |
+| `new-leader-ignores-holders` | `open-file-deleted` | 4 |
+| `lease-counts-from-reply` | `stale-cached-read` | 3 |
+| `grant-ignores-marker` | `stale-cached-read` | 3 |
+| `cache-hides-provisional-mutation` | `client-order` | 3 |
+| `unlink-does-not-pin` | `open-file-deleted` | 3 |
 
-`grant-ignores-marker` needs a grant while a cross-shard change has prepared and not committed. Random faults never held that state long enough, and neither did a
-degraded network. Its profile stalls the disks from the start of the load and pauses a leader through another shard.
+Before the campaign had profiles, none of 30 seeds detected `cache-hides-provisional-mutation` or `grant-ignores-marker`. The latter needs a holder whose first grant
+precedes any saved record, and that does not hear of the next leader. A degraded network and a power loss of the cluster did not produce that. Its profile stalls the
+root's disks from the start of the load, and then pauses a client.
 
 ## Sweeps
 
-SWEEPS
+Seeds 0 to 1,499 of `simulation-leases.toml` have about 20 million operations. One was inconclusive, with 86 cached operations, and the minimum is now 20.
 
 | Finding | Seed | Resolution |
 |---|---|---|

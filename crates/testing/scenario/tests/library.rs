@@ -61,6 +61,7 @@ fn scenario_fails_with_the_mutant_of_its_bug() {
         ("cross-shard/rename-without-client", HopChecksExecutedLsn),
         ("cross-shard/vote-to-deposed-leader", UnsavedRetirement),
         ("locks/abandoned-waiter", WaiterLeaksLock),
+        ("leases/clock-jumps", ClockJumpExpiresLease),
         ("leases/failover", NewLeaderIgnoresHolders),
         ("leases/open-file", AcknowledgementPrecedesHandle),
         ("leases/open-file", UnlinkDoesNotPin),
