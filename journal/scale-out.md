@@ -78,3 +78,7 @@ Neither had a timeout, and both replayed every crash. This is the time table of 
 - **The checker's shards ran on 60 busy servers with two cores,** at the idle priority, and each of a window's exchanges waits for the slowest. They now use only as many of the largest machines as the rate needs.
 
 The twelve shards with the worst p99 nearly all had a replica on a machine that lost a quarter or more of its time to its host.
+
+### Without the probes
+
+The question for a second cluster of the same sizes: how much of the refusals, the latency and the checker's lag did those two cause?
