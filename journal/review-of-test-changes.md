@@ -222,8 +222,9 @@ These changes came with the [lease cache](lease-cache.md).
 | `mutation_whose_path_resolution_times_out_has_a_known_outcome`, `path_walk_takes_four_reads_per_component` and `create_and_its_open_wait_for_the_same_flush` pass `--no-leases`. | Each needs a request that a lease saves. `tests/mount/leases.rs` has lower limits for the default. |
 | `mount --cache-timeout` is removed. Tests and scripts that ran with and without it now run with and without leases, and those that always passed it use the default mount. | The two tests of an open after another client's chmod are renamed, because the kernel now refuses it before the service can. The test of `READDIRPLUS` is deleted with that code. |
 
-This change came with the first full run of the tests with leases.
+These changes came with the first full run of the tests with leases.
 
 | Change | Finding |
 |---|---|
 | The sessions of the store's reproducers pass `--no-leases`. | That keeps their workloads as they were. HANG-86's script had missed its trigger twice, because it waits 3 s for an idle replica's checkpoint. |
+| In `file_that_a_paused_mount_has_open_survives_its_unlink`, a child process holds the descriptor. | The test hung: each command that it started closed an inherited copy, and a close now waits for the mount, because it releases locks. The assertions are the same. |

@@ -82,3 +82,29 @@ The twelve shards with the worst p99 nearly all had a replica on a machine that 
 ### Without the probes
 
 The question for a second cluster of the same sizes: how much of the refusals, the latency and the checker's lag did those two cause?
+`8e8370ad` ran on them. The hosts took 2% of the median machine's time and 55% of the worst one's, so the two clusters are not alike, and each row is one run.
+
+| Rate; seed | Verdict | Refused | Healthy p50; p99, ms | From the load's end to the verdict, s |
+|---|---|---:|---|---:|
+| 1,000,000/s; 35 | `inconclusive` after 94 s | 0.45% | 61; 1,638 | 10 |
+| 600,000/s; 36 | `inconclusive` after 52 s, on the first run's images | 480 operations | 44; 241 | 12 |
+
+The first had no timeout and 3 spurious elections. Its servers used 69 µs of CPU time for each operation. This is its time table.
+
+| Phase | Duration, s | Limit, s | Half, 90% and all finished after, s | Servers' cores: computing, kernel, network, disk, stolen, idle, % | Why the last were last |
+|---|---:|---:|---|---|---|
+| Bulk load | 44.7 | 6.9 | 18.7, 25.7, 39.9 | 41, 14, 1, 6, 2, 37 | They waited for their disks or their hosts. |
+| Startup | 3.9 | 0 | | | Not examined |
+| Load and faults | 35.5 | 27 | | 14, 18, 3, 25, 5, 36 | All wait for the schedule. |
+| Drain | 3.2 | 0 | | | Not examined |
+| Final scan | 5.5 | 0.2 | 1.7, 2.1, 5.4 | | Not examined |
+| Check | below 1 | 0 | | | The checker kept up with the load. |
+
+## What stands in the way
+
+A quarter does not pass, so 1,000 machines were not tried.
+
+- **The hottest shard.** At 1,000,000/s, shard 0 received about 55,000 operations/s, and its main thread was saturated for 29.9 of the load's 35.5 s, and shard 1's for 16 s. The profile is flat. At full size that
+  leader would need more than 190,000/s, with reserves to drain a failover's backlog.
+- **Machines that lose half of their time to their hosts.** At 600,000/s the worst shards each had a replica on one that lost 43 to 50%. A leader hands over when it waits for a core, but stolen time is no wait that the
+  guest's scheduler sees.

@@ -113,14 +113,20 @@ fn sole_writer_of_a_directory_sends_only_its_mutations() {
 fn file_that_a_paused_mount_has_open_survives_its_unlink() {
     let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
     let (path, pid) = (mounts.path().join("a/file"), mounts.processes[0].id().into());
-    let file = File::create_new(&path).unwrap();
+    // Another process holds the descriptor. A child of this one would close its copy, which waits for the mount.
+    let mut holder = Command::new("sleep")
+        .arg("infinity")
+        .stdin(File::create_new(&path).unwrap())
+        .spawn()
+        .unwrap();
     send_signal(pid, Signal::STOP);
     mounts.cluster.run("fs rm /file");
     let inode_count = mounts.count_inodes();
     send_signal(pid, Signal::CONT);
     assert_eq!(inode_count, 2);
     assert!(!path.try_exists().unwrap());
-    assert_eq!(file.metadata().unwrap().nlink(), 0);
-    drop(file);
+    assert_eq!(fs::metadata(format!("/proc/{}/fd/0", holder.id())).unwrap().nlink(), 0);
+    holder.kill().unwrap();
+    holder.wait().unwrap();
     wait_until("the file is reclaimed", || mounts.count_inodes() == 1);
 }
