@@ -197,7 +197,7 @@ These changes came with the [leader's lookup batches](leader-batches.md).
 | The test of killed commands accepts that a repeated `add-shards` reports that another command opened the shards. It now requires more shards than before, all open. | It failed once that way, with the shard open. A killed command's accepted proposal cannot be told from that of a running one, and two commands must not both report the same shards. A second reader found it weaker in one case, and stricter in the count. A script that repeats `add-shards` can get exit code 4 although its shards are open, and a third attempt then adds more. |
 | HANG-92's script treats a missing `rotation.toml` as a missed race. | It once killed its machine before the rotation had begun, and ended with an exception. Its other precondition is unchanged. A second reader accepted this: it changes only a precondition. |
 | `file_locks_are_refused_unless_they_are_declared_local` is replaced by `tests/mount/file_locks.rs`. | **The promise has changed:** [locks](file-locks.md) now work across mounts, and `--local-locks` is gone. The new tests compare 1,500 random lock calls with a local filesystem. |
-| The tests and the simulator profile of large prepares set the limit `overflow_xattr_bytes`, and the backup tests expect version 2. | Large extended attributes have left the inode's record, so only that limit still gives these workloads their large prepares. No assertion on prepares changed. |
+| The tests and the simulator profile of large prepares set the limit `overflow_xattr_bytes`, and the backup tests expect version 2. | Large extended attributes have left the inode's record, so only that limit still gives these workloads their large prepares. No assertion on prepares changed. A second reader accepted the reproducer's change (read). |
 
 This change came with [leases](leases.md).
 
@@ -209,8 +209,8 @@ These changes came with [the checks of leases](lease-checks.md).
 
 | Change | Finding |
 |---|---|
-| The promise audit's check of `barrier` allows a client with leases to answer a read, or on a path interface to fail, during the first 2 s of an outage. | **The promise has changed** for cached reads only. Half of the library's sessions now use no leases and keep the old check. Three new negative controls show that it still rejects their reads, a later cached read and a failed create. A new test freezes a shard and requires both mounts to stop answering after one lease. |
-| `clients_replace_a_dead_relay_within_one_second` and `delete_job_removes_every_file_across_failovers_and_client_deaths` set `load.leases = "never"`. | Loads now use leases by default, so this keeps their workloads and limits as they were. With leases, the slowest operation of the first took 1.4 s, and the dead holders of the second delayed its job by 2.2 s. |
+| The promise audit's check of `barrier` allows a client with leases to answer a read, or on a path interface to fail, during the first 2 s of an outage. | **The promise has changed** for cached reads only. Half of the library's sessions now use no leases and keep the old check. Three new negative controls show that it still rejects their reads, a later cached read and a failed create. A new test freezes a shard and requires both mounts to stop answering after one lease. A second reader accepted this (read). |
+| `clients_replace_a_dead_relay_within_one_second` and `delete_job_removes_every_file_across_failovers_and_client_deaths` set `load.leases = "never"`. | Loads now use leases by default, so this keeps their workloads and limits as they were. With leases, the slowest operation of the first took 1.4 s, and the dead holders of the second delayed its job by 2.2 s. A second reader accepted this, and noted that no test now bounds those two times for the default. |
 | The fault `abandoned-history` isolates its shard 2.2 s longer before the first power loss. | Its precondition is that the abandoned entries hold no operation. A change that waited for a lease broke that, which made seed 139 inconclusive. |
 | The tests of mutants run those of leases on `simulation-leases.toml`. | The limit of 500 seeds and the check on several nodes are the same for them. |
 | The simulator profile "timeouts" sets `transaction_backlog_ms = 1`. | It adds refusals of transactions to the same load and faults. HANG-26's script is unchanged, and is now an ordinary test. |
