@@ -24,6 +24,9 @@
 One review on paper found a stale read in the rules for own changes. A grant's `Name` record counted as a new lease on the directory, although the
 record with its attributes had been refused because of another own change. Names now count only after their grant's own `Inode` record was accepted.
 
+The simulator found a second one, in 2 of 1,000 seeds with `load.leases = "always"`. The grant for an own `setxattr` of a directory lacked its contents, and the cache
+then kept the old inode, because such a record may precede an own create. It now drops the contents instead if the inode itself is suspended. The model has neither bug, because its objects share no record.
+
 ## The mount
 
 `--cache-timeout` is removed, with `READDIRPLUS` and every branch that guessed which requests a caching kernel had omitted. It made a warm `stat` a call without any FUSE

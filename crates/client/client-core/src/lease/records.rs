@@ -126,10 +126,12 @@ impl Records {
     }
 
     /// Adds those objects of `record` for which `accept_object` returns true. `leased_contents` collects the
-    /// directories whose contents the records of one grant have brought.
+    /// directories whose contents the records of one grant have brought. With `is_inode_suspended`, an own
+    /// mutation may have changed the inode of `record`.
     pub fn add_record(
         &mut self,
         record: LeaseRecord,
+        is_inode_suspended: bool,
         leased_contents: &mut Vec<InodeId>,
         mut accept_object: impl FnMut(LeaseObject) -> bool,
     ) {
@@ -139,6 +141,9 @@ impl Records {
                     return;
                 }
                 let with_contents = with_contents && accept_object(LeaseObject::Contents(id));
+                if is_inode_suspended && !with_contents {
+                    self.remove_object(&LeaseObject::Contents(id));
+                }
                 // Without the contents, `value` may precede an own change of them.
                 let keeps_value = !with_contents && self.get_contents(id).is_some();
                 let inode = self.0.entry(id).or_default();

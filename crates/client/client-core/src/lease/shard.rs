@@ -3,7 +3,7 @@
 use flushline_faults::Mutant;
 use flushline_namespace::execute_call;
 use flushline_protocol::{
-    Call, LEASE_DURATION, LeaseGrant, LeaseObject, LeaseStamp, LogPosition, Operation,
+    Call, LEASE_DURATION, LeaseGrant, LeaseObject, LeaseRecord, LeaseStamp, LogPosition, Operation,
     OperationResult, RequestId, Timestamp,
 };
 
@@ -79,7 +79,9 @@ impl ShardLeases {
                 break;
             };
             record_count += 1;
-            self.records.add_record(record, &mut leased_contents, |object| {
+            let is_inode_suspended = matches!(record, LeaseRecord::Inode { id, .. }
+                if self.suspensions.contains(|| LeaseObject::Inode(id)));
+            self.records.add_record(record, is_inode_suspended, &mut leased_contents, |object| {
                 self.suspensions.accept_object(grant.request, grant.sent_at, &object)
             });
         }

@@ -3,10 +3,10 @@
 use flushline_client_core::{ConnectionGroup, LeasePolicy};
 use flushline_namespace::value::encode_inode;
 use flushline_protocol::{
-    Attributes, Call, Child, Credentials, DirectoryEntry, Errno, FileKind, FileTime, InodeId,
-    LeaseAction, LeaseGrant, LeaseObject, LeaseRecall, LeaseRecord, LeaseRequest, LeaseStamp,
-    LogPosition, Name, Operation, OperationResult, Outcome, Refusal, ReplyMode, Request, Sequence,
-    ServerMessage, ShardId, Success, Term,
+    AttributeChanges, Attributes, Call, Child, Credentials, DirectoryEntry, Errno, FileKind,
+    FileTime, InodeId, LeaseAction, LeaseGrant, LeaseObject, LeaseRecall, LeaseRecord,
+    LeaseRequest, LeaseStamp, LogPosition, Name, Operation, OperationResult, Outcome, Refusal,
+    ReplyMode, Request, Sequence, ServerMessage, ShardId, Success, Term,
 };
 
 use crate::fixture::{CLIENT, Fixture, build_mutation, build_name, build_read};
@@ -289,6 +289,28 @@ fn own_change_keeps_a_directory_only_with_its_grant() {
             );
         }
     }
+}
+
+#[test]
+fn own_chmod_replaces_a_directory_whose_contents_its_grant_omits() {
+    let (mut fixture, _) = Fixture::with_leases(build_listing());
+    let changes = AttributeChanges { mode: Some(0o555), ..AttributeChanges::default() };
+    fixture.submit_sync(Operation::Setattr { inode: DIRECTORY, changes });
+    let [chmod] = fixture.take_requests();
+    let (attributes, mut value) =
+        (Attributes { mode: 0o555, ..build_attributes(DIRECTORY, 1) }, Vec::new());
+    encode_inode(&attributes.into(), &mut value);
+    let record = LeaseRecord::Inode {
+        id: DIRECTORY,
+        value: value.into(),
+        with_contents: false,
+        with_existence: false,
+    };
+    fixture.send_grant(&chmod, 1, vec![record]);
+    fixture.send_success(&chmod);
+    let result = fixture.read_cache(Operation::GetPermissions { inode: DIRECTORY });
+    assert_eq!(result, Some(Ok(Success::Permissions(attributes.into()))));
+    assert_eq!(fixture.read_cached_size(DIRECTORY), None);
 }
 
 #[test]
