@@ -36,3 +36,5 @@ The kernel releases a process's locks with a `FLUSH` request, so each `close` on
 
 A leader's `close` reads the handle's record once more, to find out whether it has locks. For a load of only opens and closes that is 2.5% more instructions
 (2,166.8 M and 2,221.7 M, by the method of [the changelog](changelog.md#measurements)), and for the nightly's mix at most 0.06%.
+
+Two mounts that wrote one SQLite database kept all 274 committed rows across 20 power losses (`FLUSHLINE_POWER_LOSS_COUNT=20`, `tests/mount/file_locks.rs`).

@@ -164,6 +164,35 @@ fn full_shard_can_be_emptied_and_reports_every_free_to_a_prompt_consumer() {
 }
 
 #[test]
+fn pinned_inode_is_freed_only_at_the_end_of_its_pin() {
+    let mut fixture = Fixture::start(32 << 20);
+    let inode = InodeId(100);
+    fixture.call(build_create(InodeId::ROOT, "file", inode.0)).unwrap();
+    let mut request = fixture.cluster.build_recent_request(2, 1, Operation::Getattr { inode });
+    // Only an inode with an old ctime is leased.
+    request.call.time = FileTime(1 << 50);
+    request.mode = ReplyMode::Leased(Box::new(LeaseRequest {
+        holder: HolderId(2),
+        acknowledged: LeaseStamp::default(),
+        sent_at: Timestamp(1),
+        action: LeaseAction::Acquire { with_listing: false, with_existence: true },
+    }));
+    fixture.cluster.call(request);
+    fixture.call(Operation::Unlink { parent: InodeId::ROOT, name: build_name("file") }).unwrap();
+
+    for (duration_s, expected) in [(50, &[][..]), (20, &[inode])] {
+        fixture.cluster.run_for(Duration::from_secs(duration_s));
+        let entries = fixture.read_page("prompt").decode_entries().unwrap();
+        let changes = entries.iter().flat_map(|(_, entry)| &entry.changes);
+        let freed_ids = changes.filter_map(|change| match change {
+            Change::Freed(state) => Some(state.id),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(freed_ids), expected);
+    }
+}
+
+#[test]
 fn new_era_gives_a_gap_and_drops_the_earlier_entries() {
     let mut fixture = Fixture::start(32 << 20);
     fixture.call(build_create(InodeId::ROOT, "earlier", 100)).unwrap();
