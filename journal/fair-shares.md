@@ -35,6 +35,8 @@ had no timeout or refusal with either queue, for seeds 1 to 3:
 
 - **The queue must be in the core.** The driver read at most 1,024 frames in an iteration that executes 2,048, so a flood of cheap requests stood in the sockets, where every
   connection has an equal turn. A saturated core now only queues its input, and a driver with a lasting backlog reads up to 8,192 frames.
+- **An overload must not be indexed.** Credits hold the queue at 100 ms, so the old threshold of 50 ms for dropping duplicates always applied. Under a flood of `statfs` from 32 clients, its
+  hash table was 12% of the leader's profile. The threshold is now 300 ms, which is still below the first retransmission.
 - **A mount's jobs share its credits.** A limited job would have held them all. Each job of such a process has 16 credits of its own.
 - **A mount knows only its callers' uids.** Commit efdb01e7 read each caller's tag from `/proc/PID/environ`, on a thread of its own because an `execve` holds the lock of that file. It worked, but
   broke the promise that the mount reads only `status` and `uid_map` of other processes (OTHER-30), and was removed.

@@ -228,3 +228,9 @@ These changes came with the first full run of the tests with leases.
 |---|---|
 | The sessions of the store's reproducers pass `--no-leases`. | That keeps their workloads as they were. HANG-86's script had missed its trigger twice, because it waits 3 s for an idle replica's checkpoint. |
 | In `file_that_a_paused_mount_has_open_survives_its_unlink`, a child process holds the descriptor. | The test hung: each command that it started closed an inherited copy, and a close now waits for the mount, because it releases locks. The assertions are the same. |
+
+## The admission queue
+
+| Change | Finding |
+|---|---|
+| A duplicate takes no room after 300 ms instead of 50 ms ([fair-shares.md](fair-shares.md)). `long_backlog_keeps_its_order_and_drops_duplicates_and_closed_connections` queues 5,000 lookups instead of 2,000. | It has the same 100 duplicates and closed requests, and requires the same exact order. |

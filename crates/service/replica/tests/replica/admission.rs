@@ -171,17 +171,17 @@ fn only_replies_that_depend_on_a_batch_wait_for_its_flush() {
     assert_eq!((&server.answered_clients[2..], server.buffer_count), (&[3, 1, 4][..], 3));
 }
 
-/// An iteration admits 256 lookups, so these outlast the backlog and move to the admission queue.
+/// An iteration admits 256 lookups, so the last of these wait for over 300 ms.
 #[test]
 fn long_backlog_keeps_its_order_and_drops_duplicates_and_closed_connections() {
     let mut server = Server::start();
     let build_lookups = |clients: std::ops::Range<u64>| {
         clients.map(|client| (client, build_lookup(InodeId::ROOT, "missing")))
     };
-    for (connection, clients) in [(1, 0..2000), (2, 3000..3100), (1, 1900..2100)] {
+    for (connection, clients) in [(1, 0..5000), (2, 6000..6100), (1, 4900..5100)] {
         server.send_batch(connection, build_lookups(clients));
     }
     server.core.handle_input(server.now, Input::ConnectionClosed(ConnectionId(2)).into());
-    server.run_iterations(15);
-    assert_eq!(server.answered_clients, Vec::from_iter(0..2100));
+    server.run_iterations(27);
+    assert_eq!(server.answered_clients, Vec::from_iter(0..5100));
 }

@@ -10,8 +10,9 @@ use smallvec::SmallVec;
 use super::fair_set::Queue;
 use crate::Attempt;
 
-/// Far below a client's retransmission timeout.
-const MAX_UNINDEXED_DELAY: Duration = Duration::from_millis(50);
+/// Below a client's retransmission timeout, and above the delay at which credits hold an overload. An index
+/// at that delay would take an eighth of the leader's time for cheap reads.
+const MAX_UNINDEXED_DELAY: Duration = Duration::from_millis(300);
 /// A client that still waits for a request has repeated it within this time.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(5);
 /// An empty queue with room for more batches frees its memory.
@@ -144,9 +145,10 @@ impl BatchQueue {
     }
 
     fn drop_duplicates(&mut self, now: Timestamp) {
-        let is_overdue =
-            self.get_oldest_time().is_some_and(|time| now - time > MAX_UNINDEXED_DELAY);
-        if is_overdue && self.copy_times.is_empty() {
+        let delay = self.get_oldest_time().map_or(Duration::ZERO, |time| now - time);
+        if delay < MAX_UNINDEXED_DELAY / 2 && !self.copy_times.is_empty() {
+            self.copy_times = FxHashMap::default();
+        } else if delay > MAX_UNINDEXED_DELAY && self.copy_times.is_empty() {
             self.size_bytes = 0;
             for batch in std::mem::take(&mut self.batches) {
                 self.append_batch(batch, true);
