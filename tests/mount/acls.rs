@@ -17,6 +17,7 @@ use rustix::fs::{self as system, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
 use rustix::process::{Gid, Uid};
 use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
+use serde_json::{Value, json};
 
 use crate::Mounts;
 use crate::common::{TestCluster, wait_until};
@@ -247,6 +248,33 @@ fn random_acls_and_callers_give_the_results_of_ext4() {
     assert!(mounts.cluster.run("fsck").starts_with("clean"));
 }
 
+/// As on ext4, where the random calls found it.
+#[test]
+fn one_group_entry_must_grant_both_write_and_search() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    for command in [
+        "mkdir -m 777 /open",
+        "mkdir /split",
+        "create /open/file /split/file",
+        "setfacl -m g:7:w,g:8:x /split",
+    ] {
+        cluster.run(&format!("fs {command}"));
+    }
+    let mut client = cluster.start_batch_client();
+    let mut call_as_member = |mut request: Value| {
+        request["caller"] = json!({"uid": 1, "gid": 7, "groups": [8]});
+        client.call(request)["error"].take()
+    };
+    assert_eq!(call_as_member(json!({"op": "stat", "path": "/split/file"})), Value::Null);
+    for request in [
+        json!({"op": "create", "path": "/split/new"}),
+        json!({"op": "unlink", "path": "/split/file"}),
+        json!({"op": "rename", "path": "/open/file", "to": "/split/new"}),
+    ] {
+        assert_eq!(call_as_member(request), "EACCES");
+    }
+}
+
 #[test]
 fn lease_covers_the_acl_of_its_directory() {
     let cluster = TestCluster::start("--shards 1 --replicas 1");
@@ -301,8 +329,8 @@ fn acls_survive_import_export_and_backup() {
     restored.run(&format!("cluster restore {root}/backup"));
     assert_eq!(restored.run("export /imported"), listing);
     let open_as = |uid| {
-        let caller = serde_json::json!({"uid": uid, "gid": 1, "groups": []});
-        let request = serde_json::json!({"op": "readdir", "path": "/imported", "caller": caller});
+        let caller = json!({"uid": uid, "gid": 1, "groups": []});
+        let request = json!({"op": "readdir", "path": "/imported", "caller": caller});
         restored.start_batch_client().call(request)["ok"].take()
     };
     assert_eq!([7, 6].map(open_as), [true, false]);

@@ -9,7 +9,7 @@ use flushline_protocol::{
 
 use crate::context::{Context, StepResult, Stop, View};
 use crate::permissions::{
-    EXECUTE, MODE_MASK, PERMISSION_MASK, READ, SETGID, STICKY, WRITE, require,
+    EXECUTE, MODE_MASK, PERMISSION_MASK, READ, SETGID, STICKY, WRITE_AND_SEARCH, require,
 };
 use crate::value;
 
@@ -170,7 +170,7 @@ impl<V: View> Context<'_, V> {
     fn check_absent(&mut self, parent: InodeId, name: &Name) -> StepResult<Permissions, V> {
         let (directory, child) = self.search_directory(parent, name, Exclusive)?;
         require(child.is_none(), Errno::EEXIST)?;
-        self.check_access(&directory, WRITE)?;
+        self.check_access(&directory, WRITE_AND_SEARCH)?;
         Ok(directory)
     }
 
@@ -187,7 +187,7 @@ impl<V: View> Context<'_, V> {
     }
 
     pub fn check_removable(&mut self, directory: &Permissions, child: Child) -> StepResult<(), V> {
-        self.check_access(directory, WRITE)?;
+        self.check_access(directory, WRITE_AND_SEARCH)?;
         if directory.mode & STICKY != 0 && !self.caller.is_owner_or_root(directory) {
             let attributes = self.read_attributes(child.id)?;
             require(self.caller.is_owner_or_root(&attributes), Errno::EPERM)?;

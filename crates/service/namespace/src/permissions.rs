@@ -7,6 +7,8 @@ use crate::acl::{AclTag, iter_entries};
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
 pub const EXECUTE: u16 = 1;
+/// For adding or removing a name. One entry of an ACL must have both.
+pub const WRITE_AND_SEARCH: u16 = WRITE | EXECUTE;
 
 pub const MODE_MASK: u16 = 0o7777;
 pub const PERMISSION_MASK: u16 = 0o777;

@@ -6,7 +6,7 @@ use flushline_protocol::{Errno, FileKind, InodeId, MAX_DIRECTORY_DEPTH, Name, Su
 
 use crate::context::{Context, StepResult, View};
 use crate::entries::check_kind;
-use crate::permissions::{WRITE, require};
+use crate::permissions::{WRITE, WRITE_AND_SEARCH, require};
 
 impl<V: View> Context<'_, V> {
     pub fn execute_rename(
@@ -29,7 +29,7 @@ impl<V: View> Context<'_, V> {
             self.check_ancestors(source.id, parent, new_parent)?;
         }
         self.check_removable(&directory, source)?;
-        self.check_access(&new_directory, WRITE)?;
+        self.check_access(&new_directory, WRITE_AND_SEARCH)?;
         if let Some(target) = target {
             self.check_removable(&new_directory, target)?;
             check_kind(target, is_directory)?;
