@@ -212,6 +212,8 @@ These changes came with [the checks of leases](lease-checks.md).
 | The promise audit's check of `barrier` allows a client with leases to answer a read, or on a path interface to fail, during the first 2 s of an outage. | **The promise has changed** for cached reads only. Half of the library's sessions now use no leases and keep the old check. Three new negative controls show that it still rejects their reads, a later cached read and a failed create. A new test freezes a shard and requires both mounts to stop answering after one lease. A second reader accepted this (read). |
 | `clients_replace_a_dead_relay_within_one_second` and `delete_job_removes_every_file_across_failovers_and_client_deaths` set `load.leases = "never"`. | Loads now use leases by default, so this keeps their workloads and limits as they were. With leases, the slowest operation of the first took 1.4 s, and the dead holders of the second delayed its job by 2.2 s. A second reader accepted this, and noted that no test now bounds those two times for the default. |
 | The fault `abandoned-history` isolates its shard 2.2 s longer before the first power loss. | Its precondition is that the abandoned entries hold no operation. A change that waited for a lease broke that, which made seed 139 inconclusive. |
+| A scenario's load uses no leases unless it sets `load.leases`. | That keeps the existing scenarios as they were. Those in `scenarios/leases/` set it. |
+| The model requires write and search permission from one entry of an ACL to add or remove a name. | The service, the manual and the model all accepted them from two group entries, and ext4 refused that. The model was changed from the manual, by a reader who wrote neither the service's fix nor its test. |
 | The tests of mutants run those of leases on `simulation-leases.toml`. | The limit of 500 seeds and the check on several nodes are the same for them. |
 | The simulator profile "timeouts" sets `transaction_backlog_ms = 1`. | It adds refusals of transactions to the same load and faults. HANG-26's script is unchanged, and is now an ordinary test. |
 

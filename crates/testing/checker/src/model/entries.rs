@@ -12,7 +12,7 @@ use flushline_protocol::{
 use super::Effect;
 use super::acls::{check_xattr_size, inherit_permissions};
 use super::data::start_truncation_count;
-use super::evaluation::{Checked, Evaluation, SETGID, STICKY, WRITE, require_condition};
+use super::evaluation::{Checked, EXECUTE, Evaluation, SETGID, STICKY, WRITE, require_condition};
 
 fn is_directory(child: Child) -> bool {
     child.kind == FileKind::Directory
@@ -123,7 +123,7 @@ impl Evaluation<'_> {
             self.check_ancestors(source.id, parent, new_parent)?;
         }
         self.check_removable(&directory, source)?;
-        self.check_access(&new_directory, WRITE)?;
+        self.check_access(&new_directory, WRITE | EXECUTE)?;
         if let Some(target) = target {
             self.check_removable(&new_directory, target)?;
             require_condition(is_directory(target) || !is_directory(source), ENOTDIR)?;
@@ -166,7 +166,7 @@ impl Evaluation<'_> {
     fn check_absent(&mut self, parent: InodeId, name: &Name) -> Checked<Attributes> {
         let directory = self.search_directory(parent, name)?;
         require_condition(self.read_entry(parent, name)?.is_none(), EEXIST)?;
-        self.check_access(&directory, WRITE)?;
+        self.check_access(&directory, WRITE | EXECUTE)?;
         Ok(directory)
     }
 
@@ -178,7 +178,7 @@ impl Evaluation<'_> {
     }
 
     fn check_removable(&mut self, directory: &Attributes, child: Child) -> Checked<()> {
-        self.check_access(directory, WRITE)?;
+        self.check_access(directory, WRITE | EXECUTE)?;
         if directory.mode & STICKY == 0 || self.is_root() || self.caller.uid == directory.uid {
             return Ok(());
         }
