@@ -13,6 +13,8 @@ use flushline_faults::{CrashPoint, Limit, LimitName, Mutant};
 
 use crate::block::BlockBuilder;
 use crate::cursors::{Cursor, merge_cursors};
+use crate::filter::GROUP_BYTES;
+use crate::key::count_shared_bytes;
 use crate::memtable::{Memtable, Visibility};
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
@@ -34,6 +36,8 @@ const MAX_LAZY_RUN_COUNT: usize = 14;
 const SPACE_AMPLIFICATION_DIVISOR: u64 = 8;
 /// The newer runs of a growing tree may reach this multiple of the cache, of which their filters then take a fifth.
 const MAX_GROWTH_CACHE_FACTOR: u64 = 4;
+/// In a tree of up to this multiple of the cache, the filters of a directory with all its files take at most half of that.
+const MAX_FILTERED_CACHE_FACTOR: u64 = 24;
 /// Below this many checkpoints' worth of newer runs, reclaiming space is not worth the writes.
 const MIN_RECLAIMED_CHECKPOINTS: u64 = 32;
 /// From this run count on, compaction precedes checkpoints, so the log fills and writers wait.
@@ -201,9 +205,12 @@ impl Compactor {
         };
         let is_oldest_run = inputs.end == tree.runs.len();
         let is_resident = inputs.end <= count_fitting_runs(config.cache_bytes, &tree.runs);
+        let needs_filter = matches!(kind, JobKind::Compaction { output_index }
+            if is_in_large_group(&tree.runs[output_index]) && self.can_afford_filters(config, tree, volume));
         let inputs = &tree.runs[inputs];
         let progress = Box::new(MergeProgress {
             builder: TableBuilder::new(*config, &mut volume.allocator, is_oldest_run)
+                .with_filter(needs_filter)
                 .with_residency(is_resident),
             next_key: inputs.first().map(|run| run.start_key.clone()).unwrap_or_default(),
         });
@@ -258,6 +265,14 @@ impl Compactor {
             && newer_bytes <= max_bytes.min(oldest_bytes)
             && tree.delete_count * DELETED_RECORD_BYTES
                 <= oldest_bytes / SPACE_AMPLIFICATION_DIVISOR
+    }
+
+    /// Whether the disk and the cache have room for filters in the oldest run.
+    fn can_afford_filters(&self, config: &StoreConfig, tree: &Tree, volume: &Volume) -> bool {
+        let tree_bytes: u64 = tree.runs.iter().map(|run| run.size_bytes()).sum();
+        !self.needs_space
+            && tree_bytes / SPACE_AMPLIFICATION_DIVISOR <= volume.allocator.spare_bytes()
+            && tree_bytes <= MAX_FILTERED_CACHE_FACTOR * config.cache_bytes as u64
     }
 
     fn lacks_space(&self, volume: &Volume) -> bool {
@@ -464,6 +479,13 @@ impl Job {
         }
         table_count
     }
+}
+
+/// Whether one key group fills the last table of `output`, and so probably the next. That is a huge directory, in
+/// which each create would read a block of the oldest run to find its name absent.
+fn is_in_large_group(output: &Run) -> bool {
+    let [.., previous, last] = &output.tables[..] else { return false };
+    count_shared_bytes(previous.last_key.as_bytes(), last.last_key.as_bytes()) >= GROUP_BYTES
 }
 
 /// Counts the newest runs that have no damaged block. Only those can be compacted.

@@ -109,6 +109,10 @@ impl PrefixedKey {
         self.prefix
     }
 
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub fn to_vec(&self) -> Vec<u8> {
         self.bytes.to_vec()
     }

@@ -204,7 +204,7 @@ impl Rewrite {
             return Ok(RewriteProgress::Skipped);
         }
         let builder = self.builder.get_or_insert_with(|| {
-            let is_oldest_run = input.iter().all(|table| table.filter.is_none());
+            let is_oldest_run = input.iter().any(|table| table.filter.is_none());
             TableBuilder::new(*config, &mut volume.allocator, is_oldest_run)
         });
         while let Some((key, value)) =

@@ -130,6 +130,7 @@ pub struct BuiltTable {
 pub struct TableBuilder {
     config: StoreConfig,
     is_oldest_run: bool,
+    has_filter: bool,
     extent_id: u64,
     table_bytes: u64,
     /// The largest free range when the table was started.
@@ -158,6 +159,7 @@ impl TableBuilder {
         Self {
             config,
             is_oldest_run,
+            has_filter: !is_oldest_run,
             extent_id: allocator.generate_id(),
             table_bytes: allocator.table_bytes(),
             max_bytes: allocator.find_largest_free_bytes(),
@@ -174,6 +176,11 @@ impl TableBuilder {
             has_omitted_record: false,
             is_resident: false,
         }
+    }
+
+    /// Gives the tables filters even in the oldest run.
+    pub fn with_filter(self, needs_filter: bool) -> Self {
+        Self { has_filter: self.has_filter || needs_filter, ..self }
     }
 
     pub fn with_residency(self, is_resident: bool) -> Self {
@@ -226,7 +233,7 @@ impl TableBuilder {
         let block_bytes = self.config.block_bytes;
         let has_space =
             self.size_bytes + 2 * block_bytes as u64 <= self.table_bytes.min(self.max_bytes);
-        if !has_space || !self.is_oldest_run || self.is_resident {
+        if !has_space || self.has_filter || self.is_resident {
             return 0;
         }
         let count = self.block.add_series(series, max_count, block_bytes);
@@ -255,13 +262,13 @@ impl TableBuilder {
         let shared_length = self
             .block
             .compare_with_last_key(key, if follows_omitted { 0 } else { min_shared_length });
-        if !self.is_oldest_run
+        if self.has_filter
             && key.len() > GROUP_BYTES
             && (shared_length < GROUP_BYTES || self.hashes.is_empty())
         {
             self.group_hashes.push(KeyHash::new(&key[..GROUP_BYTES]));
         }
-        if !self.is_oldest_run || self.is_resident {
+        if self.has_filter || self.is_resident {
             self.hashes.push(KeyHash::new(key));
         }
         (self.has_records, self.size_bytes) = (true, size_bytes);
@@ -278,7 +285,7 @@ impl TableBuilder {
         let digest_bytes = compute_digest_bytes(self.handles.len() + 1, key_count) + CHECKSUM_BYTES;
         let hash_count = key_count + self.group_hashes.len() + usize::from(key.len() > GROUP_BYTES);
         let filter_bytes =
-            if self.is_oldest_run { 0 } else { compute_filter_bytes(hash_count) + digest_bytes };
+            if self.has_filter { compute_filter_bytes(hash_count) + digest_bytes } else { 0 };
         let block_bytes = self.data.len()
             + self.block.compute_encoded_bytes(key)
             + self.index.compute_encoded_bytes(key);
@@ -307,7 +314,7 @@ impl TableBuilder {
         }
         self.block.finish_into(&mut self.data);
         let handle = self.seal_block();
-        if !self.is_oldest_run {
+        if self.has_filter {
             let first = std::mem::replace(&mut self.first_block_key, self.hashes.len());
             append_key_digests(&mut self.key_digests, handle.offset, &self.hashes[first..]);
         }
@@ -336,7 +343,7 @@ impl TableBuilder {
             return None;
         }
         let data_block_count = self.handles.len();
-        let filter = (!self.is_oldest_run).then(|| {
+        let filter = self.has_filter.then(|| {
             append_filter(&mut self.data, &self.hashes, &self.group_hashes);
             self.seal_block()
         });

@@ -251,3 +251,23 @@ fn merges_keep_only_the_tombstones_that_hide_a_record() {
     });
     assert_eq!((result, keys), (Ok(()), Vec::from_iter(400..2000)));
 }
+
+#[test]
+fn absent_keys_of_a_large_group_need_few_blocks_of_the_oldest_run() {
+    let config = StoreConfig { cache_bytes: 48 << 10, ..build_config() };
+    let mut store = BlockingStore::open(load_image(0), config).unwrap();
+    let build_key = |number: u64| [&[1; 9][..], &number.to_be_bytes()].concat();
+    for step in 0..200 {
+        let mut batch = WriteBatchBuilder::default();
+        (0..20).for_each(|index| batch.put(&build_key(2 * (200 * index + step)), &[0; 100]));
+        apply_batch(&mut store.store, batch);
+        store.run_until_idle().unwrap();
+    }
+    let mut miss_count = 0;
+    for number in (0..4000).map(|index| index * 1237 % 4000 * 2 + 1) {
+        let read =
+            |store: &mut Store| store.get(&build_key(number)).inspect_err(|_| miss_count += 1);
+        assert_eq!(store.retry_read(read).unwrap(), None);
+    }
+    assert!(miss_count < 1000, "{miss_count} misses");
+}
