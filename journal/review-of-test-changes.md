@@ -236,3 +236,9 @@ These changes came with the first full run of the tests with leases.
 | Change | Finding |
 |---|---|
 | A duplicate takes no room after 300 ms instead of 50 ms ([fair-shares.md](fair-shares.md)). `long_backlog_keeps_its_order_and_drops_duplicates_and_closed_connections` queues 5,000 lookups instead of 2,000. | It has the same 100 duplicates and closed requests, and requires the same exact order. |
+
+## Readers on the executed state
+
+| Change | Finding |
+|---|---|
+| `a_reader_keeps_its_state_while_another_thread_proposes_entries` and `check_reader` of the store's simulation follow the new `Reader` ([hot-directory-leader.md](hot-directory-leader.md)). | A reader used to decline unsaved keys. The tests now require their executed values, their LSNs and scans. Only the author has read this change. |
