@@ -66,7 +66,7 @@ fair shares, leases and the changelog. The table is of seed 303, the only pair f
 | Million refused | 17.0, 16.9, 16.6 | 13.5, 12.8, 11.1 |
 | Thousand not offered by the load | | 0, 678, 228 |
 | Stall after a power loss, p50, ms | 188, 218, 154 | 174, 200, 176 |
-| p50 of the other shards, ms | 6.7, 8.4, 6.1 | 4.7, 4.8, 3.4 |
+| p50 of the group `others`, ms | 6.7, 8.4, 6.1 | 4.7, 4.8, 3.4 |
 | The nightly with a tenth of its faults: healthy p50, ms | 8.0, 8.2, 3.5 | 6.5, 2.8, 2.9 |
 | Its p99, ms | 46, 54, 27 | 56, 29, 35 |
 | Its CPU time, s | 160, 149, 133 | 180, 144, 161 |
