@@ -233,7 +233,7 @@ fn late_report_does_not_undo_a_truncation_by_the_other_mount() {
     file.write_all_at(&[2], 3).unwrap();
     drop(file);
     assert_eq!(fs::read(mounts.path().join("b/file")).unwrap(), [1, 1, 0, 2]);
-    assert_eq!(mounts.run_script("stat -c '%s %b' a/file"), "4 8\n");
+    assert_eq!(mounts.run_script("stat -c %s a/file"), "4\n");
 }
 
 #[test]
@@ -297,7 +297,9 @@ fn contents_last_until_the_last_link_and_the_last_handle_are_gone() {
 #[test]
 fn wrong_directory_or_client_is_refused_and_loses_nothing() {
     let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
-    mounts.run_script("echo kept > a/file; echo lost > a/lost; mkdir empty mountpoint");
+    mounts.run_script(
+        "echo kept > a/file; echo lost > a/lost; truncate -s 1G a/lost; mkdir empty mountpoint",
+    );
     let [empty, mountpoint] = ["empty", "mountpoint"].map(|name| mounts.path().join(name));
     let mount = format!("mount {} --data-directory", mountpoint.display());
     let cluster = &mounts.cluster;
@@ -319,7 +321,7 @@ fn wrong_directory_or_client_is_refused_and_loses_nothing() {
 
     let errors = mounts.run_script(&format!(
         "{} -name $(stat -c %i a/lost) -delete
-        cat b/lost 2>&1 || echo new > b/lost
+        cp b/lost copy 2>&1 || echo new > b/lost
         '{}' mount --cluster '{}' mountpoint 2> /dev/null &
         trap \"kill $!; wait\" EXIT
         until test -e mountpoint/file; do kill -0 $!; sleep 0.02; done

@@ -40,9 +40,10 @@ pub enum DataDirectoryError {
     ForeignCluster,
     #[error(
         "is not the data directory that the cluster already has; pass that one, or give it up with \
-         `flushline changelog unregister {0}`"
+         `flushline changelog unregister {}`",
+        .0.as_bytes().escape_ascii()
     )]
-    SecondDirectory(String),
+    SecondDirectory(Name),
     #[error("was not the data directory of the cluster that this one was restored from")]
     UnrelatedCluster,
     #[error(transparent)]
@@ -110,10 +111,7 @@ impl DataDirectory {
             match list_data_consumers(client).await?.first() {
                 // Another mount may have initialized `path` meanwhile.
                 Some(_) if read_identity(path)?.is_some() => {}
-                Some(name) => {
-                    let name = name.as_bytes().escape_ascii().to_string();
-                    return Err(DataDirectoryError::SecondDirectory(name));
-                }
+                Some(name) => return Err(DataDirectoryError::SecondDirectory(name.clone())),
                 None => {
                     DirBuilder::new()
                         .mode(0o700)
@@ -140,8 +138,10 @@ impl DataDirectory {
         let name = identity.to_name()?;
         let objects = File::open(path.join(OBJECT_DIRECTORY))?;
         // A registration needs every shard. A reader completes an interrupted one.
-        if !list_data_consumers(client).await?.contains(&name) {
-            client.with_caller(Credentials::default()).register_consumer(&name).await?;
+        match &list_data_consumers(client).await?[..] {
+            [] => client.with_caller(Credentials::default()).register_consumer(&name).await?,
+            consumers if consumers.contains(&name) => {}
+            [other, ..] => return Err(DataDirectoryError::SecondDirectory(other.clone())),
         }
         Ok(Self { path: path.canonicalize()?, objects, name })
     }

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Instant;
 
-use flushline_client::{AttributeChanges, Error, FileTime, Operation};
+use flushline_client::{AttributeChanges, Attributes, Error, FileTime, Operation};
 use fuser::{
     FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, ReplyData, ReplyEmpty, ReplyLseek,
     ReplyWrite, Request, Whence, WriteFlags,
@@ -120,7 +120,9 @@ impl MountState {
             return reply.error(fuser::Errno::EIO);
         }
         let file = self.get_data_file(node).expect("the mount has a data directory");
-        let size = self.update_node(node, |node| node.last_attributes.size).unwrap_or(0);
+        // Once a file has blocks, its object is shorter only during a truncation, and zeros would be wrong.
+        let get_hole_size = |last: &Attributes| if last.block_count() == 0 { last.size } else { 0 };
+        let size = self.update_node(node, |node| get_hole_size(&node.last_attributes)).unwrap_or(0);
         READ_BUFFER.with_borrow_mut(|buffer| {
             buffer.resize(buffer.len().max(length), 0);
             match read_object(&file, offset, &mut buffer[..length]) {
@@ -136,7 +138,7 @@ impl MountState {
         });
     }
 
-    /// The file has been truncated, or its end is a hole that the object does not have.
+    /// The file is a hole that its object does not cover yet, or has lost its object.
     async fn read_beyond_object(
         self,
         file: Arc<DataFile>,

@@ -36,7 +36,10 @@ fn check_xattr_access(
 }
 
 fn refuse_data_call(node: INodeNo) -> Error {
-    tracing::warn!(inode = node.0, "the file has contents, but this mount has no --data-directory");
+    tracing::warn!(
+        inode = node.0,
+        "the file has contents that are in no --data-directory of this mount"
+    );
     Errno::EOPNOTSUPP.into()
 }
 
@@ -54,7 +57,7 @@ impl MountState {
     /// For a file that is one hole.
     pub async fn fetch_size(self, node: INodeNo) -> Result<u64, Error> {
         let attributes = self.fetch_attributes(node).await?;
-        if attributes.block_count() > 0 && self.get_data_directory().is_none() {
+        if attributes.block_count() > 0 {
             return Err(refuse_data_call(node));
         }
         Ok(attributes.size)
