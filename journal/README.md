@@ -35,6 +35,8 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [One server core, and re-execution](server-core.md)
 - [The changelog](changelog.md)
 - [File locks](file-locks.md)
+- [A contract for data servers, and a data directory](data-directory.md)
+- [POSIX ACLs](acls.md)
 
 ## Storage and integrity
 
@@ -80,6 +82,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Import and export](import.md)
 - [Imports of live trees and foreign listings](import-live-sources.md)
 - [Integers in JSON](json-integers.md)
+- [The C library and the Python package](bindings.md)
 
 ## Agents and operations
 
