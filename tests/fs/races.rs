@@ -94,3 +94,21 @@ fn removal_of_a_deep_tree_needs_a_bounded_number_of_reads_for_each_entry() {
     assert!(read_count < 300.0 * DEPTH as f64, "{read_count} reads");
     assert_eq!(cluster.list_names("/"), json!([]));
 }
+
+/// Small leaves are removed together. The others have too many entries, or a subdirectory.
+#[test]
+fn removal_of_a_wide_tree_removes_leaves_and_branches() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    let paths = (0..100).flat_map(|index| match index % 10 {
+        0 => Vec::from_iter((0..70).map(|file| format!("{index}/{file}"))),
+        1 => vec![format!("{index}/a/file"), format!("{index}/b/file")],
+        _ => vec![format!("{index}/file")],
+    });
+    let listing =
+        String::from_iter(paths.map(|path| format!("{}\n", json!({"path": path, "kind": "file"}))));
+    std::fs::write(cluster.path().join("listing"), listing).unwrap();
+    cluster.run(&format!("import {}/listing /tree", cluster.path().display()));
+    cluster.run("fs rm -r /tree");
+    assert_eq!(cluster.list_names("/"), json!([]));
+    cluster.run("fsck");
+}

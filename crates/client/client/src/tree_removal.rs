@@ -7,13 +7,17 @@
 use std::ops::Range;
 
 use flushline_protocol::{DirectoryEntry, Errno, FileKind, InodeId, Name};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 
 use crate::paths::to_preparation_error;
 use crate::{Client, Error, Listing, Result};
 
 /// The most lookups of ancestors for each listed name or removed directory.
 const LEVELS_PER_STEP: usize = 16;
+
+/// This many subdirectories are removed together, if each has at most this many entries and no subdirectory.
+const MAX_LEAF_COUNT: usize = 32;
+const MAX_LEAF_ENTRIES: u32 = 64;
 
 /// A directory that the removal has entered.
 struct Directory {
@@ -30,6 +34,8 @@ struct Level {
     listing: Listing,
     /// The directories of the last page that may not be empty.
     subdirectories: Vec<DirectoryEntry>,
+    /// Those of them that have turned out not to be small leaves.
+    branches: Vec<DirectoryEntry>,
 }
 
 enum Step {
@@ -61,9 +67,14 @@ impl<'a> TreeRemoval<'a> {
     }
 
     pub async fn remove_all(mut self) -> Result<()> {
-        while let Some(level) = self.levels.last_mut() {
+        while let depth @ 1.. = self.levels.len() {
+            let level = &mut self.levels[depth - 1];
             let (parent, number) = (level.directory.id, level.directory.numbers.start);
-            if let Some(entry) = level.subdirectories.pop() {
+            if level.subdirectories.len() > 1 + depth / LEVELS_PER_STEP {
+                self.remove_leaves(parent, number).await?;
+                continue;
+            } else if let Some(entry) = level.subdirectories.pop().or_else(|| level.branches.pop())
+            {
                 self.enter_directory(parent, entry);
                 continue;
             }
@@ -84,6 +95,53 @@ impl<'a> TreeRemoval<'a> {
         self.execute_steps().await
     }
 
+    /// Lists some subdirectories of the current directory `parent`, which has `number`, and removes the small leaves
+    /// among them concurrently. One at a time, each would take three commits.
+    async fn remove_leaves(&mut self, parent: InodeId, number: u64) -> Result<()> {
+        let (client, count) =
+            (self.client, MAX_LEAF_COUNT.max(self.levels.len() / LEVELS_PER_STEP));
+        let level = self.levels.last_mut().expect("a directory was entered");
+        let entries =
+            level.subdirectories.split_off(level.subdirectories.len().saturating_sub(count));
+        let pages =
+            join_all(entries.iter().map(|it| client.readdir(it.child.id, None, MAX_LEAF_ENTRIES)))
+                .await;
+        let mut leaves = Vec::new();
+        for (entry, page) in entries.into_iter().zip(pages) {
+            let is_file = |entry: &DirectoryEntry| entry.child.kind != FileKind::Directory;
+            match page {
+                Ok(page) if page.is_last && page.entries.iter().all(is_file) => {
+                    leaves.push((entry, page.entries))
+                }
+                _ => level.branches.push(entry),
+            }
+        }
+        self.execute_steps().await?;
+        if self.get_current_level(number).is_none() {
+            return Ok(());
+        }
+        let removal = &*self;
+        let remove_leaf = |(leaf, files): (DirectoryEntry, Vec<DirectoryEntry>)| async move {
+            if !removal.is_moved(parent, &leaf.name, leaf.child.id).await? {
+                try_join_all(files.into_iter().map(|file| client.unlink(leaf.child.id, file.name)))
+                    .await?;
+                if !removal.is_moved(parent, &leaf.name, leaf.child.id).await? {
+                    client.rmdir(parent, leaf.name).await?;
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        try_join_all(leaves.into_iter().map(remove_leaf)).await.map(drop)
+    }
+
+    /// Whether `name` no longer leads to the directory `id`.
+    async fn is_moved(&self, parent: InodeId, name: &Name, id: InodeId) -> Result<bool> {
+        match self.client.lookup(parent, name.clone()).await {
+            Err(Error::Errno(Errno::ENOENT)) => Ok(true),
+            result => Ok(result.map_err(to_preparation_error)?.id != id),
+        }
+    }
+
     fn is_check_due(&self) -> bool {
         self.planned_count * LEVELS_PER_STEP >= self.levels.len()
     }
@@ -97,7 +155,12 @@ impl<'a> TreeRemoval<'a> {
         let directory =
             Directory { parent, name, id: child.id, numbers: self.entered_count..u64::MAX };
         let listing = self.client.list_directory(child.id);
-        self.levels.push(Level { directory, listing, subdirectories: Vec::new() });
+        self.levels.push(Level {
+            directory,
+            listing,
+            subdirectories: Vec::new(),
+            branches: Vec::new(),
+        });
         self.entered_count += 1;
     }
 
@@ -158,10 +221,7 @@ impl<'a> TreeRemoval<'a> {
         for directory in self.levels.iter().map(|level| &level.directory).chain(left) {
             lookups.push(async move {
                 let is_moved =
-                    match self.client.lookup(directory.parent, directory.name.clone()).await {
-                        Err(Error::Errno(Errno::ENOENT)) => true,
-                        result => result.map_err(to_preparation_error)?.id != directory.id,
-                    };
+                    self.is_moved(directory.parent, &directory.name, directory.id).await?;
                 Ok::<_, Error>(is_moved.then(|| directory.numbers.clone()))
             });
         }
