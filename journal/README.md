@@ -64,6 +64,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Overload between shards](transaction-overload.md)
 - [Woken tasks and new requests](woken-tasks.md)
 - [Transactions on one name or one file](one-name.md)
+- [Costs that grew faster than the work](linear-costs.md)
 - [Hot directories in a large cluster](hot-directories.md)
 
 ## Clients and the mount
