@@ -90,7 +90,8 @@ A directory that a process writes has a young ctime, so it had no lease, and Lin
 3. A single-shard mutation has a grant of its own, with the new inodes and only the changed names. Its saved entry replaces the read round, and the reply follows it. The holder drops what that grant has not
    brought (`SuspensionEndsWithoutGrant`), and what two of its mutations had suspended at once (`OverlappingChangesKeepLease`).
 4. The leader ends the suspended leases when the mutation executes, and not at its first attempt. Otherwise another client's change could pass unrecalled while it waits, and the grant would lack that name.
-5. A young directory is leased to the holder that has it already, that created it, or that made its last two changes. One change is not enough: each mount that writes into a busy directory would take a lease that the next
+5. That grant renews the holder from the arrival of its latest request. At first it counted from the execution, and the simulator showed two waits in turn: a mutation that had waited for one lease renewed its dead holder for another.
+6. A young directory is leased to the holder that has it already, that created it, or that made its last two changes. One change is not enough: each mount that writes into a busy directory would take a lease that the next
    writer has to recall.
 
 ### Clocks

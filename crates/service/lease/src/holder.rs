@@ -25,6 +25,8 @@ pub struct Holder {
     /// `None` until a holder from an earlier term has acknowledged the end of that term.
     pub acknowledged: Option<u64>,
     pub expiry: Timestamp,
+    /// The arrival of its latest request, which follows the `sent_at` of every grant.
+    pub request_time: Timestamp,
     /// When it is forgotten, unless it sends a request.
     pub silence_deadline: Timestamp,
     pub connection: Option<ConnectionId>,

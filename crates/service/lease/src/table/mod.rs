@@ -135,7 +135,7 @@ impl LeaseTable {
             return self.release_holder(id);
         }
         let Some(holder) = self.holders.get_mut(&id) else { return };
-        holder.silence_deadline = self.now + SESSION_TIMEOUT;
+        (holder.request_time, holder.silence_deadline) = (self.now, self.now + SESSION_TIMEOUT);
         holder.add_session(client);
         let has_moved = holder.connection.replace(connection) != Some(connection);
         if !holder.has_pending_recall() {
@@ -234,10 +234,10 @@ impl LeaseTable {
 
     /// Returns the stamp of the grant, and the entry that wrote the holder's record.
     pub fn renew_holder(&mut self, id: HolderId) -> (LeaseStamp, Lsn) {
-        let (term, expiry) = (self.term, self.now + LEADER_LEASE_DURATION);
-        let holder = self.get_holder(id);
+        let (term, holder) = (self.term, self.get_holder(id));
         assert!(!holder.has_pending_recall(), "holder {id} has a pending recall");
-        holder.expiry = expiry;
+        // A mutation may have waited since its holder died.
+        holder.expiry = holder.request_time + LEADER_LEASE_DURATION;
         (LeaseStamp { term, number: holder.number }, holder.record_lsn)
     }
 

@@ -426,6 +426,20 @@ fn a_sole_holder_keeps_its_lease_across_its_own_change() {
 }
 
 #[test]
+fn an_own_change_that_has_waited_renews_its_holder_only_from_its_arrival() {
+    let mut fixture = Fixture::start(1);
+    fixture.acquire(1, Operation::Getattr { inode: ROOT });
+    let change = LeaseAction::Change { suspended: vec![Contents(ROOT)] };
+    assert_eq!(
+        fixture.call_leased(2, LeaseStamp::default(), change, build_create(ROOT, "new", 101)),
+        []
+    );
+    assert_succeeded(&fixture.cluster.run_for(LEADER_LEASE_DURATION + 30 * MILLISECOND));
+    assert!(list_objects(&fixture.take_grant().unwrap()).contains(&Inode(InodeId(101))));
+    assert_succeeded(&fixture.call(build_chmod(InodeId(101))));
+}
+
+#[test]
 fn only_consecutive_own_changes_lease_a_busy_directory() {
     let mut fixture = Fixture::start(1);
     fixture.time = FileTime(2);
