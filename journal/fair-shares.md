@@ -41,4 +41,17 @@ had no timeout or refusal with either queue, for seeds 1 to 3:
 - **A mount knows only its callers' uids.** Commit efdb01e7 read each caller's tag from `/proc/PID/environ`, on a thread of its own because an `execve` holds the lock of that file. It worked, but
   broke the promise that the mount reads only `status` and `uid_map` of other processes (OTHER-30), and was removed.
 
+## Measurements
+
+[Performance](../docs/performance.md#overload) has the campaign. These runs alternate on three cores of a busy machine, so they show only large differences. One client
+keeps 8,000 `readdir` calls outstanding, and another calls `stat`:
+
+| Code | p50 of `stat`, ms | p99, ms |
+|---|---|---|
+| 0b00fd29 | 69, 37, 35 | 95, 91, 86 |
+| 7e7488cc | 2.2, 1.8, 3.1 | 16, 13, 11 |
+
+With 64,000 `statfs` calls of 32 clients against a server on one core, another job's p50 fell from 105 and 114 ms to 3.3 and 3.7 ms, but the flood's rate fell by a third, from 668,000 and 604,000/s.
+That was before the change of the index, after which the admission queue is 5% of that profile. The rate was not compared again, and the larger reads were not measured by themselves.
+
 Disk reads and locks still go to the oldest call.
