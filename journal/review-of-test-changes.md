@@ -229,7 +229,8 @@ These changes came with the first full run of the tests with leases.
 | Change | Finding |
 |---|---|
 | The sessions of the store's reproducers pass `--no-leases`. | That keeps their workloads as they were. HANG-86's script had missed its trigger twice, because it waits 3 s for an idle replica's checkpoint. |
-| In `file_that_a_paused_mount_has_open_survives_its_unlink`, a child process holds the descriptor. | The test hung: each command that it started closed an inherited copy, and a close now waits for the mount, because it releases locks. The assertions are the same. |
+| In `file_that_a_paused_mount_has_open_survives_its_unlink`, a child process holds the descriptor. | The test hung: each command that it started closed an inherited copy, and a close now waits for the mount, because it releases locks. The assertions are the same. A second reader found it as strict. |
+| VERDICT-18's script sets `load.leases = "never"`. | That keeps its workload as it was, and the mutant is then detected in 16 of 16 seeds. With leases, four of them pass. In the one that was examined, operations time out at the overload's end, and the mutant refuses all later ones, so the documented excuse of a failure never ends. |
 
 ## The admission queue
 
@@ -241,4 +242,4 @@ These changes came with the first full run of the tests with leases.
 
 | Change | Finding |
 |---|---|
-| `a_reader_keeps_its_state_while_another_thread_proposes_entries` and `check_reader` of the store's simulation follow the new `Reader` ([hot-directory-leader.md](hot-directory-leader.md)). | A reader used to decline unsaved keys. The tests now require their executed values, their LSNs and scans. Only the author has read this change. |
+| `a_reader_keeps_its_state_while_another_thread_proposes_entries` and `check_reader` of the store's simulation follow the new `Reader` ([hot-directory-leader.md](hot-directory-leader.md)). | A reader used to decline unsaved keys. The tests now require their executed values, their LSNs and scans. Only the author has read this change. A second reader accepted this (read). |

@@ -16,7 +16,7 @@ cluster = { shards = 1, replicas = 1 }
 cpu.slowdown = 55
 network.client_processes = 1
 namespace.files = 100
-load = { clients = 4, ops_per_s = 20, operation_deadline_s = 2 }
+load = { clients = 4, ops_per_s = 20, operation_deadline_s = 2, leases = "never" }
 phases = [{ duration_s = 5 }, { duration_s = 3, ops_per_s = 20000 }, { duration_s = 15 }]
 require = { offered_load_percent = 1, max_timeouts = 100000 }
 """
