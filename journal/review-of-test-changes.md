@@ -242,4 +242,4 @@ These changes came with the first full run of the tests with leases.
 
 | Change | Finding |
 |---|---|
-| `a_reader_keeps_its_state_while_another_thread_proposes_entries` and `check_reader` of the store's simulation follow the new `Reader` ([hot-directory-leader.md](hot-directory-leader.md)). | A reader used to decline unsaved keys. The tests now require their executed values, their LSNs and scans. Only the author has read this change. A second reader accepted this (read). |
+| `a_reader_keeps_its_state_while_another_thread_proposes_entries` and `check_reader` of the store's simulation follow the new `Reader` ([hot-directory-leader.md](hot-directory-leader.md)). | A reader used to decline unsaved keys. The tests now require their executed values, their LSNs and scans. A second reader accepted this (read). |
