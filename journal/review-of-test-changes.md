@@ -236,7 +236,7 @@ These changes came with the first full run of the tests with leases.
 
 | Change | Finding |
 |---|---|
-| A duplicate takes no room after 300 ms instead of 50 ms ([fair-shares.md](fair-shares.md)). `long_backlog_keeps_its_order_and_drops_duplicates_and_closed_connections` queues 5,000 lookups instead of 2,000. | It has the same 100 duplicates and closed requests, and requires the same exact order. |
+| A duplicate takes no room after 300 ms instead of 50 ms ([fair-shares.md](fair-shares.md)). `long_backlog_keeps_its_order_and_drops_duplicates_and_closed_connections` queues 5,000 lookups instead of 2,000. | It has the same 100 duplicates and closed requests, and requires the same exact order. A second reader accepted this (read). |
 
 ## Readers on the executed state
 
