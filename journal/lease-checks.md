@@ -57,11 +57,12 @@ root's disks from the start of the load, and then pauses a client.
 
 ## Sweeps
 
-Seeds 0 to 1,499 of `simulation-leases.toml` have about 20 million operations. One was inconclusive, with 86 cached operations, and the minimum is now 20.
+Seeds 0 to 2,099 of `simulation-leases.toml` have about 28 million operations. One was inconclusive, with 86 cached operations, and the minimum is now 20.
 
 | Finding | Seed | Resolution |
 |---|---|---|
 | Several jumps of a leader's clock in one lease, each short enough to count as elapsed time, expired the lease of a slow holder | 1063 | The leader counts no step above 250 ms. `scenarios/leases/clock-jumps.scenario` reproduces it. |
+| A cache kept a directory's old extended attributes after its own change | 2043 | Found and fixed independently in [the cache](lease-cache.md), with a scripted test. |
 | A dead relay delays a recall, by 1.4 s in that run | | Within the bound, and documented. |
 
 No verdict was false.
@@ -100,5 +101,8 @@ has since gained a backoff for them, which this table does not include.
 
 ## Next
 
+- Shorten the minimizer's scripts. It reduced `early-lease-grant` from 372 steps to 1, but left a stale read of `prepare-ignores-leases` long after 50 s, and did not
+  reproduce seed 2043 or two seeds of `lapsed-holder-not-recalled`. It does not transcribe a client's pause.
+- Give own changes of directories a profile. One seed of 2,100 found their bug.
 - Measure the whole nightly against the commit before leases.
 - Record a series of equal reads as one event with a count. It would shorten both the load and the checker at a job's start.

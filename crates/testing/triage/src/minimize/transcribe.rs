@@ -1,7 +1,7 @@
 //! Translates the inputs of a simulated run into the steps of a scenario.
 //!
-//! Credentials, client clocks, attribute values, page limits, replacements of members and the faults
-//! of new members are not translated.
+//! Credentials, client clocks and pauses, attribute values, page limits, replacements of members and
+//! the faults of new members are not translated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -360,14 +360,15 @@ fn translate_network_rules(rules: &[NetworkRule]) -> BTreeSet<NetworkFault> {
     faults.chain(rules.iter().filter_map(translate_typed_rule)).collect()
 }
 
-/// Returns `None` unless `rule` drops or duplicates one type of message that its targets send.
+/// Returns `None` unless `rule` drops, duplicates or delays one type of message that its targets send.
 fn translate_typed_rule(rule: &NetworkRule) -> Option<NetworkFault> {
     let EndpointSet::Replicas(targets) = &rule.from else { return None };
     let message_type = rule.message_type.as_ref()?;
     let text = if rule.loss_percent > 0 {
         format!("drop {message_type}{}", format_option("count", rule.max_message_count))
     } else {
-        format!("duplicate {message_type} --max-delay-ms {}", rule.max_delay.as_millis())
+        let command = if rule.duplicate_percent > 0 { "duplicate" } else { "delay" };
+        format!("{command} {message_type} --max-delay-ms {}", rule.max_delay.as_millis())
     };
     Some((targets.clone(), text, rule.id))
 }
