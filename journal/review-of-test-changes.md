@@ -231,6 +231,7 @@ These changes came with the first full run of the tests with leases.
 | The sessions of the store's reproducers pass `--no-leases`. | That keeps their workloads as they were. HANG-86's script had missed its trigger twice, because it waits 3 s for an idle replica's checkpoint. |
 | In `file_that_a_paused_mount_has_open_survives_its_unlink`, a child process holds the descriptor. | The test hung: each command that it started closed an inherited copy, and a close now waits for the mount, because it releases locks. The assertions are the same. A second reader found it as strict. |
 | VERDICT-18's script sets `load.leases = "never"`. | That keeps its workload as it was, and the mutant is then detected in 16 of 16 seeds. With leases, four of them pass. In the one that was examined, operations time out at the overload's end, and the mutant refuses all later ones, so the documented excuse of a failure never ends. |
+| LOSS-8's script fills the log with `setxattr` instead of `chmod`. | It missed its trigger in every run: a `chmod` no longer logs the file's 15,000 bytes of attributes, so the replica needed no snapshot. The log has its old size again. |
 
 ## The admission queue
 

@@ -45,8 +45,9 @@ def main():
         ), "replicas 3 and 4 were not excluded"
         assert not create_files(session, range(FILE_COUNT), prefix="/saved"), "a create failed"
         # The leader archives no more log than the size of its tree.
-        changes = [{"op": "setattr", "path": "/saved0", "mode": "600"}] * (2 * FILE_COUNT)
-        assert all(reply["ok"] for reply in session.execute_requests(changes)), "a chmod failed"
+        change = {"op": "setxattr", "path": "/saved0", "name": "user.a"}
+        changes = [{**change, "value": f"{index:015000}"} for index in range(2 * FILE_COUNT)]
+        assert all(reply["ok"] for reply in session.execute_requests(changes)), "a setxattr failed"
         session.kill_process()
         time.sleep(2)
         cluster.inject_fault("power-loss", 1)
