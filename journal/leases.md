@@ -128,7 +128,7 @@ An unlink therefore takes two more log entries while an idle holder has that lea
 ## What leases cost a leader
 
 `cargo run --release -p flushline-replica --example lease_costs` drives one replica without a network, on 100 directories of 20 files. The counts are callgrind's, and include the
-example's own work and that of the store.
+example's own work and that of the store. They precede the change under "Long steps", which adds a hash lookup to most operations of the table.
 
 | Work | Instructions | Of those, for leases |
 |---|---|---|
