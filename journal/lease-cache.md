@@ -23,6 +23,7 @@
 
 One review on paper found a stale read in the rules for own changes. A grant's `Name` record counted as a new lease on the directory, although the
 record with its attributes had been refused because of another own change. Names now count only after their grant's own `Inode` record was accepted.
+It missed a second one, which the checker found in 2 of 1,000 seeds: after an own `chmod` of a directory whose grant lacked `Contents`, the cache kept the old inode, to protect the size and times in it.
 
 The simulator found a second one, in 2 of 1,000 seeds with `load.leases = "always"`. The grant for an own `setxattr` of a directory lacked its contents, and the cache
 then kept the old inode, because such a record may precede an own create. It now drops the contents instead if the inode itself is suspended. The model has neither bug, because its objects share no record.
@@ -33,8 +34,53 @@ then kept the old inode, because such a record may precede an own create. It now
 request, which leases cannot match, but it showed stale results. The relocation of moved directories remains. A recall announces a move only while the mount holds that lease,
 so a lapse, a failover, a backoff and `--no-leases` would still need all of it.
 
+## Measurements
+
+[Performance](../docs/performance.md#the-mount) has the comparison with ceph-fuse. These request counts are from the servers' metrics, on 4 shards:
+
+| Calls | Reads | Mutations |
+|---|---|---|
+| 300 warm `stat` calls, or missing names, at depth 12 | 0 | 0 |
+| First `ls -lR` of an imported tree with 95 directories and 1,501 entries | 146 | 0 |
+| First open of each of its 1,406 files | 1,408 | 14 |
+| 300 creates, renames or unlinks in a new directory | 0 or 1 | One each, since creates open under a lease; before, three for a create |
+| A repeated `stat` at depth 12 through `fs batch` | 0.1 each, against 12 before | 0 |
+
+Each change was switched off by itself in one build, which still polled. The cells are medians of three alternating runs of `scripts/measure-mount` on 32 idle cores. The library's
+calls took 1.4 ms there.
+
+| | All on | No polling | No leases across own changes | A logged open with each create |
+|---|---|---|---|---|
+| `stat`, nine components, µs | 822 | 743 | 811 | 801 |
+| Create, two components, ms | 1.89 | 1.81 | 3.99 | 2.31 |
+| Rename and unlink, ms | 2.14, 1.81 | 2.03, 1.82 | 4.23, 3.17 | 1.99, 1.72 |
+| `cp -a --attributes-only`, s | 8.2 | 8.6 | 14.2 | 9.1 |
+| First `ls -lR`, s | 2.82 | 2.76 | 2.81 | 2.59 |
+
+- **Polling failed.** In `ed282d27`, one thread polled the device for 100 µs after a reply, and the others stayed parked until there was a backlog. It gained nothing, and is removed. The caller's
+  own wakeup on an idle core remains, and a bare filesystem is hardly faster with one polling thread than with 16 sleeping ones.
+- **Other thread counts failed.** That `stat` took 737, 666, 802 and 754 µs with 8, 16, 32 and 64 threads.
+- **The first `ls -lR` after a copy refreshed every file.** The mount took the copy's own change of the mode for one that a late reply could hide, and made two internal `fstat` calls. A sole reader
+  has applied all its earlier replies, so its own change needs none. Our first fix covered only `setattr` and gained nothing, because `cp` sets the mode through an ACL. With `setxattr` too, the FUSE replies fell from 44,140 to
+  37,125, and the time from 1.1 to 0.7 times that of ceph-fuse.
+
+mdtest 4.2.0+dev ran as `mpirun -np P mdtest -F -n $((1280/P)) [-u] -d DIR`, with everything on four cores of an overloaded machine, so only the ratios mean something. The cells are creates, `stat` calls and
+removals per second, as medians of three alternating runs.
+
+| Directory, P | Flushline | ceph-fuse |
+|---|---|---|
+| Private, 1 | 587, 8,354, 682 | 948, 2,777, 1,006 |
+| Private, 4 | 997, 7,626, 1,127 | 1,434, 3,740, 1,265 |
+| Shared, 1 | 615, 9,710, 619 | 1,077, 2,752, 991 |
+| Shared, 4 | 508, 5,519, 512 | 925, 3,978, 870 |
+
 ## What stands in the way
 
+- **FUSE round trips.** A `stat` of nine components takes 19, and the `ls -lR` 37,125. ceph-fuse answers 10 and 14,500, because its kernel checks no permissions. The example `bare_round_trips` needs 22.6 µs
+  for one, so it would take 0.43 ms and 0.84 s. That is 60% of the mount's time, but it does not exclude twice the speed of ceph-fuse, which those rows miss. The mount needs 37 µs. With its threads and the caller
+  on one core it needs 13.8 µs against a bare 10.8, so its own code takes 3 µs. We infer that the other 11 µs are cache misses, as the kernel wakes 16 threads in turn. Serving each request on its caller's core, as
+  FUSE over io_uring does, is the next thing to try: on one core that `stat` took 0.26 ms, and the `ls -lR` 0.68 s.
+- **ACLs** add a third request for each directory on a path that the caller does not own. No row above has that.
 - **A young object gets no lease.** For 2 s after another client's change, each call on it is a request. An `ls -l` of 1,000 files directly after their import sent 8,209 reads, and
   2 s later none. A lower age for the mount would end the promise that a busy directory never waits for its readers.
 - **Mutations wait for their flush,** where ceph-fuse replies before it. `cp -a` makes three for each file.

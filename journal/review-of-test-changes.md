@@ -221,8 +221,8 @@ These changes came with the [lease cache](lease-cache.md).
 
 | Change | Finding |
 |---|---|
-| `mutation_whose_path_resolution_times_out_has_a_known_outcome`, `path_walk_takes_four_reads_per_component` and `create_and_its_open_wait_for_the_same_flush` pass `--no-leases`. | Each needs a request that a lease saves. `tests/mount/leases.rs` has lower limits for the default. |
-| `mount --cache-timeout` is removed. Tests and scripts that ran with and without it now run with and without leases, and those that always passed it use the default mount. | The two tests of an open after another client's chmod are renamed, because the kernel now refuses it before the service can. The test of `READDIRPLUS` is deleted with that code. |
+| `mutation_whose_path_resolution_times_out_has_a_known_outcome`, `path_walk_takes_four_reads_per_component` and `create_and_its_open_wait_for_the_same_flush` pass `--no-leases`. | Each needs a request that a lease saves. `tests/mount/leases.rs` has lower limits for the default. A second reader accepted this. |
+| `mount --cache-timeout` is removed. Tests and scripts that ran with and without it now run with and without leases, and those that always passed it use the default mount. | The two tests of an open after another client's chmod are renamed, because the kernel now refuses it before the service can. The test of `READDIRPLUS` is deleted with that code. A second reader accepted this. |
 
 These changes came with the first full run of the tests with leases.
 
