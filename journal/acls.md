@@ -37,7 +37,7 @@ So another user's path costs the mount 5 to 43% more even without an ACL. That m
 
 ## What the comparison with ext4 found
 
-`tests/mount/acls.rs` makes the same random calls on ext4, on two mounts and in the library.
+`tests/mount/acls.rs` makes the same random calls on ext4, on two mounts and in the library. After the first correction below, 60,000 calls agree, of which 17,710 give `EACCES`.
 
 - **Call 25,855:** the library let a caller unlink a name with write permission from one group entry and search permission from another. Linux demands both from one.
   The service, the documents and the checker's model all had this error, so 1,500 simulated seeds had passed. On a mount, the kernel's own check hid it.

@@ -34,7 +34,7 @@ A truncation by a client without the directory would leave old bytes that a late
   ended also gets that report's size, or it could hide a completed write.
 - The kernel's write-back cache would make it ignore other mounts' sizes. FUSE passthrough would hide writes from the mount, which needs them for the mtime and to refuse
   the holder of a lost lock. Neither was built.
-- A file of 256 KiB or more keeps its pages across opens while its ctime is unchanged. A second read is then two to three times as fast as the first (below).
+- A file of 256 KiB or more keeps its pages across opens while its ctime is unchanged. A second read is then 1.8 times as fast as the first (below).
 - Polling for the next request after a write gained nothing: 138 MiB/s against 140 with 4 KiB.
 - The first version filled a short object with zeros up to the size. During another mount's truncation that shows bytes which nobody wrote, so the read now ends there.
 
@@ -48,30 +48,29 @@ A cluster that uses neither this nor [ACLs](acls.md), by `scripts/count-instruct
 | The nightly's mix | 16,298 to 16,364 | 16,365 to 16,466 |
 | lookup | 14,259 to 14,337 | 14,211 to 14,435 |
 
-`scripts/measure-data` on ext4 and on a mount over it, with four shards of three replicas. These are the ranges of three runs of a development build on three
-cores of a busy machine, so only large differences count.
+`scripts/measure-data` on ext4 and on a mount over it, with four shards of three replicas. This is a single run of the release build of `03f0d85b` on 32 idle cores.
 
 | Work | The bare directory | The mount |
 |---|---|---|
-| Create a file of 4 KiB | 49 to 111 µs | 6.6 to 9.4 ms |
-| Overwrite it | 53 to 82 µs | 5.6 to 7.5 ms |
-| Read it | 15 to 22 µs | 323 to 332 µs |
-| Such creates by 16 threads | 10,900 to 17,600/s | 440 to 600/s |
-| Write 1 GiB in calls of 1 MiB | 343 to 444 MiB/s | 234 to 399 MiB/s |
-| Read it | 8,800 to 19,300 MiB/s | 530 to 1,390 MiB/s |
-| Read it again | 12,600 to 17,400 MiB/s | 1,780 to 3,230 MiB/s |
-| Write in calls of 4 KiB | 650 to 780 MiB/s | 150 to 240 MiB/s |
+| Create a file of 4 KiB | 73 µs | 3,816 µs |
+| Overwrite it | 122 µs | 4,244 µs |
+| Read it | 18 µs | 483 µs |
+| Such creates by 16 Python threads | 4,330/s | 1,777/s |
+| Write 1 GiB in calls of 1 MiB | 530 MiB/s | 522 MiB/s |
+| Read it | 2,569 MiB/s | 1,087 MiB/s |
+| Read it again | 2,579 MiB/s | 1,971 MiB/s |
+| Write in calls of 4 KiB | 940 MiB/s | 94 MiB/s |
 
-An empty file's create took 2.3 to 3.1 ms with its layout, and 3.0 to 3.6 ms on a mount without a data directory.
+In three runs of a development build on a busy machine, an empty file's create took 2.3 to 3.1 ms with its layout, and 3.0 to 3.6 ms on a mount without a data directory.
 
-A small file needs two saved mutations in turn, its create and its report, each of about 3 ms here. Only a provisional create would
+A small file needs two saved mutations in turn, its create and its report,. Only a provisional create would
 remove one, and the mount has none.
 
 ## Checks
 
 | Check | Result |
 |---|---|
-| `tar x`, `git clone`, `commit` and `fsck` of `crates/` on two mounts, across 20 power losses | Passed, and 5,282 objects were exactly the live files. The losses ended within the first of two rounds. |
+| `tar x`, `git clone`, `commit` and `fsck` of `crates/` on two mounts, across 20 power losses | Passed, and 5,282 objects were exactly the live files. The losses ended within the first of two rounds. A small tree passed four rounds across 20 more. |
 | pjdfstest with a data directory | The 12 cases that write or allocate data pass. |
 | `campaigns/simulation-data-and-acls.toml`, seeds 100 to 1,599 | Passed, with 8,358 failovers. Each of the two mutants of reports failed 15 of 15 seeds. |
 
