@@ -63,7 +63,7 @@ A cluster that uses neither this nor [ACLs](acls.md), by `scripts/count-instruct
 
 In three runs of a development build on a busy machine, an empty file's create took 2.3 to 3.1 ms with its layout, and 3.0 to 3.6 ms on a mount without a data directory.
 
-A small file needs two saved mutations in turn, its create and its report,. Only a provisional create would
+A small file needs two saved mutations in turn, its create and its report. Only a provisional create would
 remove one, and the mount has none.
 
 ## Checks
