@@ -272,6 +272,55 @@ END
 }
 
 #[test]
+fn synchronous_append_returns_once_its_size_is_saved() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["python3"]) else { return };
+    let output = mounts.run_script(
+        r#"python3 - <<'END'
+import os
+for flag in os.O_SYNC, os.O_DSYNC:
+    descriptor = os.open("a/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND | flag)
+    for _ in range(2):
+        os.write(descriptor, b"x")
+        print(os.stat("b/log").st_size)
+END"#,
+    );
+    assert_eq!(output, "1\n2\n3\n4\n");
+}
+
+#[test]
+fn append_under_a_lock_starts_after_that_of_the_other_mount() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["python3"]) else { return };
+    let output = mounts.run_script(
+        r#"python3 - <<'END'
+import fcntl, os
+for name, open_flags, write_flags in ("log", os.O_APPEND, 0), ("file", 0, os.RWF_APPEND):
+    descriptors = [os.open(f"{mount}/{name}", os.O_WRONLY | os.O_CREAT | open_flags) for mount in "ab"]
+    for index, descriptor in enumerate(descriptors * 2):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.pwritev(descriptor, [b"%d" % index], -1, write_flags)
+        print(os.lseek(descriptor, 0, os.SEEK_CUR), end=" ")
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+    print(open(f"a/{name}").read())
+END"#,
+    );
+    assert_eq!(output, "1 2 3 4 0123\n".repeat(2));
+}
+
+#[test]
+fn fallocate_clears_setuid_unless_the_caller_has_cap_fsetid() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["setpriv", "fallocate"]) else { return };
+    let output = mounts.run_script(
+        "echo data > a/program
+        for wrapper in '' 'setpriv --reuid 7 --regid 7 --clear-groups' 'setpriv --bounding-set -fsetid'; do
+            chmod 6777 a/program
+            $wrapper fallocate --length 8192 b/program
+            stat -c %a a/program
+        done",
+    );
+    assert_eq!(output, "6777\n777\n777\n");
+}
+
+#[test]
 fn contents_last_until_the_last_link_and_the_last_handle_are_gone() {
     let Some(mounts) = DataMounts::start("--shards 1 --replicas 1 --disk simulated", &[]) else {
         return;

@@ -76,6 +76,29 @@ fn locks_survive_power_losses_and_end_with_an_eviction() {
     lock_file(&file).unwrap();
 }
 
+#[test]
+fn evicted_holder_can_neither_truncate_nor_punch_a_hole() {
+    let Some(mounts) = DataMounts::start("--shards 1 --replicas 1", &[]) else { return };
+    let file = fs::File::create(mounts.path().join("a/file")).unwrap();
+    rustix::fs::flock(&file, rustix::fs::FlockOperation::LockExclusive).unwrap();
+    file.write_all_at(b"data", 0).unwrap();
+    file.sync_all().unwrap();
+    let request = json!({"op": "test_lock", "path": "/file", "flock": true});
+    let holder = mounts.cluster.start_batch_client().call(request);
+    let holder_id = holder["conflict"]["client"].as_str().unwrap();
+    mounts.cluster.run(&format!("cluster evict --client {holder_id}"));
+    wait_until("the evicted holder can no longer write", || {
+        rustix::io::pwrite(&file, b"data", 0) == Err(rustix::io::Errno::IO)
+    });
+    // The first call that meets the eviction can fail with `ESHUTDOWN` instead.
+    for _ in 0..2 {
+        let mode = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+        assert!(rustix::fs::fallocate(&file, mode, 0, 4).is_err());
+        assert!(file.set_len(0).is_err());
+    }
+    assert_eq!(fs::read(mounts.path().join("b/file")).unwrap(), b"data");
+}
+
 /// `FLUSHLINE_POWER_LOSS_COUNT=20` gives the full run.
 #[test]
 fn sqlite_on_two_mounts_keeps_every_committed_row_across_power_losses() {

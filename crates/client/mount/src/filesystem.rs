@@ -526,7 +526,7 @@ impl fuser::Filesystem for Filesystem {
         &self,
         request: &Request,
         node: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         data: &[u8],
         write_flags: WriteFlags,
@@ -535,7 +535,16 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyWrite,
     ) {
         if self.has_data() {
-            return self.state.serve_write(request, node, offset, data, write_flags, flags, reply);
+            return self.state.serve_write(
+                request,
+                node,
+                handle,
+                offset,
+                data,
+                write_flags,
+                flags,
+                reply,
+            );
         }
         reply.error(fuser::Errno::EOPNOTSUPP);
     }

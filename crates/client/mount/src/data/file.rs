@@ -60,6 +60,8 @@ pub(crate) struct DataUser {
     pub(super) file: Arc<DataFile>,
     /// The file's ctime at the open. By its release, the kernel has dropped all older pages.
     pub(super) opened_ctime: Option<FileTime>,
+    /// Whether the descriptor has `FOPEN_DIRECT_IO`.
+    pub(super) is_direct: bool,
 }
 
 impl Drop for DataUser {
@@ -84,7 +86,7 @@ impl DataFile {
 
     pub(super) fn add_user(self: &Arc<Self>) -> DataUser {
         self.lock_state().user_count += 1;
-        DataUser { file: Arc::clone(self), opened_ctime: None }
+        DataUser { file: Arc::clone(self), opened_ctime: None, is_direct: false }
     }
 
     /// Opens the object again, which makes a network filesystem revalidate its cache.

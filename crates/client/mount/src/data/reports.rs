@@ -61,11 +61,21 @@ impl MountState {
         self.get_runtime().spawn(task).await.map_err(io::Error::from)?
     }
 
-    /// Makes later reads of `node` see what other mounts have flushed.
+    /// Makes later reads and appends of `node` see what other mounts have flushed.
     pub async fn revalidate_data(&self, node: INodeNo) -> Result<(), DataError> {
         let (Some(file), state) = (self.find_data_file(node), self.clone()) else { return Ok(()) };
-        let revalidate = move || file.reopen_object().map(|_| state.discard_pages(node));
-        self.run_data_task(async { Ok(run_blocking(revalidate).await?) }).await
+        self.run_data_task(async move {
+            let object = run_blocking(move || file.reopen_object()).await?;
+            let discarder = state.clone();
+            tokio::task::spawn_blocking(move || discarder.discard_pages(node))
+                .await
+                .map_err(io::Error::from)?;
+            if object.is_some() {
+                state.refresh_kernel_size(node).await;
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Returns once other mounts can see all writes to `node`, those through a shared mapping too.
@@ -240,6 +250,9 @@ impl MountState {
                 object => object?,
             },
         };
+        if self.has_doubtful_locks(to_node(file.inode)) {
+            return Err(io::Error::from_raw_os_error(libc::EIO).into());
+        }
         let truncated = Arc::clone(&object);
         run_blocking(move || truncated.set_len(size)).await?;
         let Some(mut attributes) = setattr.await? else { return Ok(None) };

@@ -99,11 +99,12 @@ impl MountState {
         let mut user = self.get_data_file(node)?.add_user();
         // Each report and each truncation changes the ctime.
         let is_unchanged = ctime.is_some() && ctime == user.file.lock_state().cached_ctime;
-        user.opened_ctime = ctime;
-        self.lock_tables().data_users.insert(handle, user);
         // Only the object knows the offset of an append, so the kernel must not cache it.
+        let is_direct = flags.0 & libc::O_APPEND != 0;
+        (user.opened_ctime, user.is_direct) = (ctime, is_direct);
+        self.lock_tables().data_users.insert(handle, user);
         let mut open_flags = FopenFlags::empty();
-        open_flags.set(FopenFlags::FOPEN_DIRECT_IO, flags.0 & libc::O_APPEND != 0);
+        open_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_unchanged);
         Some(open_flags)
     }
@@ -161,6 +162,7 @@ impl MountState {
         &self,
         request: &Request,
         node: INodeNo,
+        handle: FileHandle,
         offset: u64,
         data: &[u8],
         write_flags: WriteFlags,
@@ -179,19 +181,32 @@ impl MountState {
         let (mode, size) = last.unwrap_or_default();
         let clears_set_id =
             write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) && mode & SET_ID_BITS != 0;
+        // The kernel sends no fsync for `O_SYNC` or `O_DSYNC` if the descriptor has `FOPEN_DIRECT_IO`.
+        let must_sync = flags.0 & libc::O_DSYNC != 0
+            && self.lock_tables().data_users.get(&handle).is_some_and(|user| user.is_direct);
         let is_new = file.lock_state().is_new && size == 0;
         let object = if is_new { file.create_object().map(Some) } else { file.find_object() };
         let result = match object {
-            Ok(Some(object)) if !clears_set_id => self.write_object(&file, &object, offset, data),
-            Ok(_) => {
+            Ok(Some(object)) if !clears_set_id && !must_sync => {
+                self.write_object(&file, &object, offset, data)
+            }
+            Ok(object) => {
                 let (state, data) = (self.clone(), data.to_vec());
                 let task = async move {
                     if clears_set_id {
                         state.clear_set_id_bits(node).await?;
                     }
-                    let object = state.prepare_object(&file, false).await?;
-                    Ok(run_blocking(move || state.write_object(&file, &object, offset, &data))
-                        .await?)
+                    let object = match object {
+                        Some(object) => object,
+                        None => state.prepare_object(&file, false).await?,
+                    };
+                    let (writer, written) = (state.clone(), Arc::clone(&file));
+                    let write = move || writer.write_object(&written, &object, offset, &data);
+                    let count = run_blocking(write).await?;
+                    if must_sync {
+                        state.sync_data(file).await?;
+                    }
+                    Ok(count)
                 };
                 return self.spawn_data_request(request, reply, task, ReplyWrite::written);
             }
@@ -245,9 +260,18 @@ impl MountState {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
+        if self.has_doubtful_locks(node) {
+            return reply.error(fuser::Errno::EIO);
+        }
         let (state, file) =
             (self.clone(), self.get_data_file(node).expect("the mount has a data directory"));
+        let (is_root, thread) = (request.uid() == Some(0), request.into());
         let task = async move {
+            // The kernel leaves setuid and setgid to the filesystem, without reporting `CAP_FSETID`.
+            let root = state.get_root_client();
+            if !is_root || state.get_restricted_truncation_client(&root, thread, false)?.is_some() {
+                state.clear_set_id_bits(node).await?;
+            }
             let object = state.prepare_object(&file, false).await?;
             let allocate = move || {
                 let flags = rustix::fs::FallocateFlags::from_bits_retain(mode.bits() as u32);
@@ -318,12 +342,15 @@ impl MountState {
         let (Some(file), state) = (self.find_data_file(node), self.clone()) else {
             return reply.ok();
         };
-        let task = async move {
-            let synced = Arc::clone(&file);
-            run_blocking(move || sync_object(&synced)).await?;
-            state.report_writes(&file).await
-        };
+        let task = async move { state.sync_data(file).await };
         self.spawn_data_request(request, reply, task, |reply, ()| reply.ok());
+    }
+
+    /// Returns once the contents and the size of all completed writes to `file` are durable.
+    async fn sync_data(&self, file: Arc<DataFile>) -> Result<(), DataError> {
+        let synced = Arc::clone(&file);
+        run_blocking(move || sync_object(&synced)).await?;
+        self.report_writes(&file).await
     }
 }
 

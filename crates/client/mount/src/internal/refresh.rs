@@ -153,6 +153,12 @@ impl MountState {
         self.refresh_kernel_attributes(thread, node).await;
     }
 
+    /// Updates the kernel's size of the file `node`. An append and `copy_file_range` use it without a getattr.
+    pub async fn refresh_kernel_size(&self, node: INodeNo) {
+        self.replace_needs_refresh(node, true);
+        self.refresh_kernel_attributes(ThreadId::UNKNOWN, node).await;
+    }
+
     /// Returns the recorded attributes of the root if `thread` only opens the mountpoint to refresh
     /// another inode, which must not wait for the shards of the root.
     pub fn get_root_for_refresh(&self, thread: ThreadId) -> Option<Attributes> {

@@ -1,0 +1,35 @@
+# Bug: WRONG-80
+# Expected failure: size: 100|mtime is replaced: True
+# Race: the other mount's calls end within 1 s after the write
+# Seconds: 5
+# Cores: 1
+"""A mount's unreported write hides another mount's truncation from `fstat`, and its report replaces a later mtime.
+
+Expected: the size 10, and the mtime that the other mount has set. With --control an fsync follows the write.
+"""
+
+import os
+import tempfile
+
+from mount_support import Cluster
+from reproducer import IS_CONTROL, run_reproducer
+
+
+def main():
+    with tempfile.TemporaryDirectory() as data_directory, Cluster(replica_count=1) as cluster:
+        options = f"--data-directory {data_directory}"
+        paths = [f"{cluster.start_mount(options)}/s0/file" for _ in range(2)]
+        descriptor = os.open(paths[0], os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, bytes(100))
+        if IS_CONTROL:
+            os.fsync(descriptor)
+        os.truncate(paths[1], 10)
+        os.utime(paths[1], (5, 5))
+        size = os.fstat(descriptor).st_size
+        os.close(descriptor)
+        is_replaced = os.stat(paths[1]).st_mtime != 5
+        print(f"size: {size}, mtime is replaced: {is_replaced}")
+        return size != 10 or is_replaced
+
+
+run_reproducer(main)
