@@ -57,7 +57,8 @@ root's disks from the start of the load, and then pauses a client.
 
 ## Sweeps
 
-Seeds 0 to 2,099 of `simulation-leases.toml` have about 28 million operations. One was inconclusive, with 86 cached operations, and the minimum is now 20.
+Seeds 0 to 3,599 of `simulation-leases.toml` have about 49 million operations. The last 1,500 ran after both fixes below, and passed.
+Seed 1155 was inconclusive, with 86 cached operations, and the minimum is now 20.
 
 | Finding | Seed | Resolution |
 |---|---|---|
