@@ -45,6 +45,9 @@ Wall times are from single runs on four cores of a busy shared machine, so only 
 | `rm -r` of 1,000 links of one remote file, with delays of up to 10 ms | Timeout at 30 s | 0.4 s | Fetches count as accesses |
 | The first 3 s of `hot-directory.toml` with 500,000 files, simulated with `cpu.slowdown = 0.01`, seed 1: slowest call and p99 | 2,383 and 30 ms | 152 and 26 ms | All changes above, with the first version of the rule for files |
 
+The whole `hot-directory.toml`, simulated with `cpu.slowdown = 0.01` and seed 1, has no timeout and no refusal. Its slowest call takes 965 ms, during a failover,
+and the steady phase has a p99 of 27 ms. The verdict is `inconclusive`, only because that run measured no replayed crashes.
+
 ## CPU time
 
 The profile of an origin that decides is flat. A recorded leader ran 36,000 operations, of which 17,300 were transactions, under callgrind.

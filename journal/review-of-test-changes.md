@@ -230,8 +230,8 @@ These changes came with the first full run of the tests with leases.
 |---|---|
 | The sessions of the store's reproducers pass `--no-leases`. | That keeps their workloads as they were. HANG-86's script had missed its trigger twice, because it waits 3 s for an idle replica's checkpoint. |
 | In `file_that_a_paused_mount_has_open_survives_its_unlink`, a child process holds the descriptor. | The test hung: each command that it started closed an inherited copy, and a close now waits for the mount, because it releases locks. The assertions are the same. A second reader found it as strict. |
-| VERDICT-18's script sets `load.leases = "never"`. | That keeps its workload as it was, and the mutant is then detected in 16 of 16 seeds. With leases, four of them pass. In the one that was examined, operations time out at the overload's end, and the mutant refuses all later ones, so the documented excuse of a failure never ends. |
-| LOSS-8's script fills the log with `setxattr` instead of `chmod`. | It missed its trigger in every run: a `chmod` no longer logs the file's 15,000 bytes of attributes, so the replica needed no snapshot. The log has its old size again. |
+| VERDICT-18's script sets `load.leases = "never"`. | That keeps its workload as it was, and the mutant is then detected in 16 of 16 seeds. With leases, four of them pass. In the one that was examined, operations time out at the overload's end, and the mutant refuses all later ones, so the documented excuse of a failure never ends. A second reader accepted this from the diff: the seed, the limits and the verdict are unchanged. With leases, the rule keeps that blind spot, and no test tracks it. |
+| LOSS-8's script fills the log with `setxattr` instead of `chmod`. | It missed its trigger in every run: a `chmod` no longer logs the file's 15,000 bytes of attributes, so the replica needed no snapshot. The log has its old size again. A second reader accepted this from the diff: the number of calls and the verdict are unchanged, and the script still requires the snapshot. |
 
 ## The admission queue
 
@@ -244,3 +244,4 @@ These changes came with the first full run of the tests with leases.
 | Change | Finding |
 |---|---|
 | `a_reader_keeps_its_state_while_another_thread_proposes_entries` and `check_reader` of the store's simulation follow the new `Reader` ([hot-directory-leader.md](hot-directory-leader.md)). | A reader used to decline unsaved keys. The tests now require their executed values, their LSNs and scans. A second reader accepted this (read). |
+| `waiting-rename-accumulates-oversized-prepare.py` and `import-prepare-crash-loop.py` are unchanged. | They are weaker, because their large attributes no longer enter a prepare. `prepare_sizes.rs` still covers both cases, but without real processes. |
