@@ -41,6 +41,16 @@ the calls into the changelog and the [file locks](file-locks.md).
 
 Of a create's further instructions, about 4,100 write the entry, 1,200 read it and 1,200 delete it. The store's writes and merges take the rest.
 
+`scripts/measure-changelog-and-locks` gave these medians and ranges in six runs on 32 idle cores, with one shard of three replicas and 2 million creates for each row.
+
+| Measurement | Per second |
+|---|---|
+| Creates without a consumer | 310,000 (275,000 to 337,000) |
+| Further creates, with a consumer that does not read yet | 190,000 (182,000 to 213,000) |
+| `changelog read` of their records, afterwards | 258,000 (225,000 to 266,000) |
+
+So one reader is faster than one saturated shard, but not than two. Reading during a saturating load was not timed. The second row has a larger store than the first.
+
 ## The copy after a campaign
 
 `tests/changelog.rs` builds a copy of the namespace from `changelog read`, requires that each record is a valid operation on it, and compares it with `export`.

@@ -32,6 +32,14 @@ The test that expected `ENOLCK` without `--local-locks` went with the option.
 
 ## Measurements
 
+`scripts/measure-changelog-and-locks` gave these medians and ranges in six runs on 32 idle cores, with one shard of three replicas and two mounts with a data directory.
+
+| Measurement | Milliseconds |
+|---|---|
+| `flock` and its release, by one process | 5.0 (4.8 to 5.2) |
+| The same by 16 processes on one file, for each handover | 3.1 (2.8 to 3.2) |
+| A SQLite commit, on alternating mounts | 29.5 (28.9 to 30.8) |
+
 The kernel releases a process's locks with a `FLUSH` request, so each `close` on the mount now costs one more round trip to the mount's process. It reaches a server only if that process has locks.
 
 A leader's `close` reads the handle's record once more, to find out whether it has locks. For a load of only opens and closes that is 2.5% more instructions
