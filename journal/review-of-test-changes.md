@@ -196,8 +196,8 @@ These changes came with the [leader's lookup batches](leader-batches.md).
 | The simulator's CPU costs are lower, so `cpu.slowdown` rose in three campaigns of `sim/tests/overload.rs`, three reproducers and `long-rename-storm.toml`. Each new value gives its mix the old [saturated rate](leader-batches.md#the-simulator) within 3%. | A second reader accepted this. The slow shard of `overload.rs` completes 69,860 operations of an overload before and 70,392 after (ran). Nobody has rerun the reproducers without their fixes. |
 | The test of killed commands accepts that a repeated `add-shards` reports that another command opened the shards. It now requires more shards than before, all open. | It failed once that way, with the shard open. A killed command's accepted proposal cannot be told from that of a running one, and two commands must not both report the same shards. A second reader found it weaker in one case, and stricter in the count. A script that repeats `add-shards` can get exit code 4 although its shards are open, and a third attempt then adds more. |
 | HANG-92's script treats a missing `rotation.toml` as a missed race. | It once killed its machine before the rotation had begun, and ended with an exception. Its other precondition is unchanged. A second reader accepted this: it changes only a precondition. |
-| `file_locks_are_refused_unless_they_are_declared_local` is replaced by `tests/mount/file_locks.rs`. | **The promise has changed:** [locks](file-locks.md) now work across mounts, and `--local-locks` is gone. The new tests compare 1,500 random lock calls with a local filesystem. |
-| The tests and the simulator profile of large prepares set the limit `overflow_xattr_bytes`, and the backup tests expect version 2. | Large extended attributes have left the inode's record, so only that limit still gives these workloads their large prepares. No assertion on prepares changed. A second reader accepted the reproducer's change (read). |
+| `file_locks_are_refused_unless_they_are_declared_local` is replaced by `tests/mount/file_locks.rs`. | **The promise has changed:** [locks](file-locks.md) now work across mounts, and `--local-locks` is gone. The new tests compare 1,500 random lock calls with a local filesystem. A second reader found them stricter: each result must equal the local one, and each kind of lock must both succeed and conflict (read). |
+| The tests and the simulator profile of large prepares set the limit `overflow_xattr_bytes`, and the backup tests expect version 2. | Large extended attributes have left the inode's record, so only that limit still gives these workloads their large prepares. No assertion on prepares changed. A second reader accepted the reproducer's change (read). Another found the rest as strict: `prepare_sizes.rs` runs its imports with and without the limit, and the golden manifest of version 1 must still load (read). |
 
 This change came with [leases](leases.md).
 
@@ -211,11 +211,11 @@ These changes came with [the checks of leases](lease-checks.md).
 |---|---|
 | The promise audit's check of `barrier` allows a client with leases to answer a read, or on a path interface to fail, during the first 2 s of an outage. | **The promise has changed** for cached reads only. Half of the library's sessions now use no leases and keep the old check. Three new negative controls show that it still rejects their reads, a later cached read and a failed create. A new test freezes a shard and requires both mounts to stop answering after one lease. A second reader accepted this (read). |
 | `clients_replace_a_dead_relay_within_one_second` and `delete_job_removes_every_file_across_failovers_and_client_deaths` set `load.leases = "never"`. | Loads now use leases by default, so this keeps their workloads and limits as they were. With leases, the slowest operation of the first took 1.4 s, and the dead holders of the second delayed its job by 2.2 s. A second reader accepted this, and noted that no test now bounds those two times for the default. |
-| The fault `abandoned-history` isolates its shard 2.2 s longer before the first power loss. | Its precondition is that the abandoned entries hold no operation. A change that waited for a lease broke that, which made seed 139 inconclusive. |
-| A scenario's load uses no leases unless it sets `load.leases`. | That keeps the existing scenarios as they were. Those in `scenarios/leases/` set it. |
-| The model requires write and search permission from one entry of an ACL to add or remove a name. | The service, the manual and the model all accepted them from two group entries, and ext4 refused that. The model was changed from the manual, by a reader who wrote neither the service's fix nor its test. |
-| The tests of mutants run those of leases on `simulation-leases.toml`. | The limit of 500 seeds and the check on several nodes are the same for them. |
-| The simulator profile "timeouts" sets `transaction_backlog_ms = 1`. | It adds refusals of transactions to the same load and faults. HANG-26's script is unchanged, and is now an ordinary test. |
+| The fault `abandoned-history` isolates its shard 2.2 s longer before the first power loss. | Its precondition is that the abandoned entries hold no operation. A change that waited for a lease broke that, which made seed 139 inconclusive. A second reader found it as strict for its purpose: the later steps and the checks are unchanged (read). It never abandons a change that waited for a lease. |
+| A scenario's load uses no leases unless it sets `load.leases`. | That keeps the existing scenarios as they were. Those in `scenarios/leases/` set it. A second reader found them as strict: only the base campaign changed (read). Only those four scenarios run with leases. |
+| The model requires write and search permission from one entry of an ACL to add or remove a name. | The service, the manual and the model all accepted them from two group entries, and ext4 refused that. The model was changed from the manual, by a reader who wrote neither the service's fix nor its test. A second reader found it stricter with an ACL, and equivalent without one (read). |
+| The tests of mutants run those of leases on `simulation-leases.toml`. | The limit of 500 seeds and the check on several nodes are the same for them. A second reader found them as strict: only new mutants use a campaign of their own, including those of ACLs, size reports, the changelog and locks (read). |
+| The simulator profile "timeouts" sets `transaction_backlog_ms = 1`. | It adds refusals of transactions to the same load and faults. HANG-26's script is unchanged, and is now an ordinary test. A second reader found it **slightly weaker**: a parked transaction that used to time out can now be refused first, at one check in each 500 ms, and the limit turns off the rule against early refusals (read). |
 
 These changes came with the [lease cache](lease-cache.md).
 
@@ -228,7 +228,7 @@ These changes came with the first full run of the tests with leases.
 
 | Change | Finding |
 |---|---|
-| The sessions of the store's reproducers pass `--no-leases`. | That keeps their workloads as they were. HANG-86's script had missed its trigger twice, because it waits 3 s for an idle replica's checkpoint. |
+| The sessions of the store's reproducers pass `--no-leases`. | That keeps their workloads as they were. HANG-86's script had missed its trigger twice, because it waits 3 s for an idle replica's checkpoint. A second reader found them as strict: no assertion or limit changed (read). |
 | In `file_that_a_paused_mount_has_open_survives_its_unlink`, a child process holds the descriptor. | The test hung: each command that it started closed an inherited copy, and a close now waits for the mount, because it releases locks. The assertions are the same. A second reader found it as strict. |
 | VERDICT-18's script sets `load.leases = "never"`. | That keeps its workload as it was, and the mutant is then detected in 16 of 16 seeds. With leases, four of them pass. In the one that was examined, operations time out at the overload's end, and the mutant refuses all later ones, so the documented excuse of a failure never ends. A second reader accepted this from the diff: the seed, the limits and the verdict are unchanged. With leases, the rule keeps that blind spot, and no test tracks it. |
 | LOSS-8's script fills the log with `setxattr` instead of `chmod`. | It missed its trigger in every run: a `chmod` no longer logs the file's 15,000 bytes of attributes, so the replica needed no snapshot. The log has its old size again. A second reader accepted this from the diff: the number of calls and the verdict are unchanged, and the script still requires the snapshot. |
@@ -244,4 +244,22 @@ These changes came with the first full run of the tests with leases.
 | Change | Finding |
 |---|---|
 | `a_reader_keeps_its_state_while_another_thread_proposes_entries` and `check_reader` of the store's simulation follow the new `Reader` ([hot-directory-leader.md](hot-directory-leader.md)). | A reader used to decline unsaved keys. The tests now require their executed values, their LSNs and scans. A second reader accepted this (read). |
-| `waiting-rename-accumulates-oversized-prepare.py` and `import-prepare-crash-loop.py` are unchanged. | They are weaker, because their large attributes no longer enter a prepare. `prepare_sizes.rs` still covers both cases, but without real processes. |
+| `waiting-rename-accumulates-oversized-prepare.py` and `import-prepare-crash-loop.py` are unchanged. | They are weaker, because their large attributes no longer enter a prepare. `prepare_sizes.rs` still covers both cases, but without real processes. A second reader confirmed that they are **weaker**: neither can now reach the size of a log entry, and in `prepare_sizes.rs` the records grow on a participant, never on the origin as in the second script (read). |
+
+## Other changes since `0b00fd29`
+
+A second reader found these in the diff, and ran none of them.
+
+| Change | Finding |
+|---|---|
+| The checker accepts a shard's refusal of a mutation after 7.5 s, and at any time in a campaign with clock jumps or `transaction_backlog_ms`. | **Weaker.** It does not require the backlog that `protocol.md` names. A mutation that is stuck without a fault used to be an `unexplained-timeout`, and now passes if the shard refuses it. |
+| `simulation.toml` has the profile "backlogs of transactions", with 0.6% of the seeds. | **Slightly weaker.** The profiles now sum to 100%, so no seed runs the campaign without one. The other profiles keep their seeds. |
+| The seeds select among 15 component simulations instead of 14, and 10 simulations of limits instead of 9. | **Slightly weaker.** The existing ones keep their checks, but get other seeds, and 7% and 10% fewer. |
+| Campaigns, mounts and `fs` commands use leases unless they turn them off. | The assertions and limits are the same, but each seed gives another run, and a cached read does not reach a server. The checker judges cached reads too. The loss of reads at the servers was not measured. |
+| Three sets of `limits` in `simulation.toml` also shrink `inline_xattr_bytes`, `paced_subscriptions`, `popular_directory_calls` or `leased_objects`. `campaign-only-faults.toml` adds `client-pause`, and the matrix of actions adds `delay`. | As strict: every earlier limit and fault remains. |
+| `servers_and_model_agree_on_random_calls` and the coverage groups omit the operations of the changelog, locks, size reports and ACLs. The coverage of errors omits `EAGAIN` and `ENOLCK`. | As strict: all of these are new, and have their own campaigns. |
+| `two_lookups_are_no_rename_if_the_walk_cannot_be_followed` has lost its case of a caching kernel. | That mode is removed. The other case is unchanged. |
+| The pacer's two tests pass an idle fraction of 0. The test of a saturated leader's handover has three more cases, and the model of leases has two more bounds and seven more variants. | As strict: the earlier cases keep their inputs and limits. |
+| `most_simulations_of_the_register_detect_each_of_its_mutants` names its two mutants. The tests of replica assignment and of the stable follower have moved. | As strict: the mutants, inputs and expected values are the same. |
+| HANG-98's script is no longer an expected failure. | Stricter: its steps are unchanged, and it must pass. |
+| `damage_marker` of the store's reproducers maps the whole file, and searches its allocated part. | As strict: it damages the same bytes, and still requires a match. |
