@@ -307,6 +307,25 @@ END"#,
 }
 
 #[test]
+fn append_removes_the_capability() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["python3"]) else { return };
+    let output = mounts.run_script(
+        r#"python3 - <<'END'
+import os
+NAME, VALUE = "security.capability", bytes.fromhex("0100000200200000") + bytes(12)
+descriptor = os.open("a/file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+for target in descriptor, descriptor, "b/file":
+    os.setxattr(target, NAME, VALUE)
+    if target != descriptor:
+        os.fstat(descriptor)
+    os.write(descriptor, b"data")
+    print(NAME in os.listxattr("b/file"))
+END"#,
+    );
+    assert_eq!(output, "False\n".repeat(3));
+}
+
+#[test]
 fn fallocate_clears_setuid_unless_the_caller_has_cap_fsetid() {
     let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["setpriv", "fallocate"]) else { return };
     let output = mounts.run_script(

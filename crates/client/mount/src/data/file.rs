@@ -29,6 +29,8 @@ pub(super) struct FileState {
     pub has_timer: bool,
     /// The kernel has no page that is older than this ctime.
     pub cached_ctime: Option<FileTime>,
+    /// The file had no `security.capability` at this ctime, and this mount has set none since.
+    pub capability_check_ctime: Option<FileTime>,
     writes: WriteLog,
 }
 

@@ -176,18 +176,22 @@ impl MountState {
         let is_append =
             flags.0 & libc::O_APPEND != 0 && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
         let offset = (!is_append).then_some(offset);
-        let last =
-            self.update_node(node, |node| (node.last_attributes.mode, node.last_attributes.size));
-        let (mode, size) = last.unwrap_or_default();
+        let last = self.update_node(node, |node| node.last_attributes);
+        let (mode, size, ctime) =
+            last.map(|last| (last.mode, last.size, last.ctime)).unwrap_or_default();
+        let is_direct = !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
+            && self.lock_tables().data_users.get(&handle).is_some_and(|user| user.is_direct);
         let clears_set_id =
             write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) && mode & SET_ID_BITS != 0;
         // The kernel sends no fsync for `O_SYNC` or `O_DSYNC` if the descriptor has `FOPEN_DIRECT_IO`.
-        let must_sync = flags.0 & libc::O_DSYNC != 0
-            && self.lock_tables().data_users.get(&handle).is_some_and(|user| user.is_direct);
+        let must_sync = is_direct && flags.0 & libc::O_DSYNC != 0;
+        // Nor does it remove `security.capability`.
+        let checks_capability =
+            is_direct && file.lock_state().capability_check_ctime != Some(ctime);
         let is_new = file.lock_state().is_new && size == 0;
         let object = if is_new { file.create_object().map(Some) } else { file.find_object() };
         let result = match object {
-            Ok(Some(object)) if !clears_set_id && !must_sync => {
+            Ok(Some(object)) if !clears_set_id && !must_sync && !checks_capability => {
                 self.write_object(&file, &object, offset, data)
             }
             Ok(object) => {
@@ -195,6 +199,10 @@ impl MountState {
                 let task = async move {
                     if clears_set_id {
                         state.clear_set_id_bits(node).await?;
+                    }
+                    if checks_capability {
+                        state.remove_capability(node).await?;
+                        file.lock_state().capability_check_ctime = Some(ctime);
                     }
                     let object = match object {
                         Some(object) => object,
@@ -238,6 +246,13 @@ impl MountState {
         let (count, end_offset) = *result.as_ref().unwrap_or(&(0, 0));
         self.record_write(file, object, end_offset, count as u64);
         result.map(|_| count as u32)
+    }
+
+    /// Makes the next write to `node` with `FOPEN_DIRECT_IO` look for `security.capability` again.
+    pub fn reset_capability_check(&self, node: INodeNo) {
+        if let Some(file) = self.find_data_file(node) {
+            file.lock_state().capability_check_ctime = None;
+        }
     }
 
     /// The writer may not be the owner, so root does it.

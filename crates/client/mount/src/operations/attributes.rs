@@ -211,6 +211,9 @@ impl MountState {
         mode: XattrMode,
     ) -> Result<(), Error> {
         self.prepare_acl_change(node, &name)?;
+        if name == CAPABILITY_XATTR {
+            self.reset_capability_check(node);
+        }
         let result = client.setxattr(to_inode(node), name.clone(), value.clone(), mode).await;
         // An ACL changes the mode.
         if let Some(attributes) = result.as_ref().ok().and_then(|changed| changed.value.attributes)
@@ -280,6 +283,23 @@ impl MountState {
             inode.xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
         })
         .await
+    }
+
+    /// Removes `security.capability` from `node` as root. Without that attribute, it costs only a read.
+    pub async fn remove_capability(&self, node: INodeNo) -> Result<(), Error> {
+        let (client, name) = (self.get_root_client(), Bytes::from(CAPABILITY_XATTR));
+        let removal = async {
+            self.get_xattr(&client, node, name.clone()).await?;
+            let result = client.removexattr(to_inode(node), name.clone()).await.map(drop);
+            self.fall_back_to_local_xattrs(result, node, |inode| {
+                inode.xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
+            })
+            .await
+        };
+        match removal.await {
+            Err(Error::Errno(Errno::ENODATA)) => Ok(()),
+            result => result,
+        }
     }
 
     async fn fall_back_to_local_xattrs<T>(
