@@ -326,6 +326,27 @@ END"#,
 }
 
 #[test]
+fn unreported_write_does_not_hide_a_truncation_by_the_other_mount() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["python3"]) else { return };
+    let output = mounts.run_script(
+        r#"python3 - <<'END'
+import os
+descriptor = os.open("a/file", os.O_WRONLY | os.O_CREAT)
+for get_size in lambda: os.fstat(descriptor).st_size, lambda: os.lseek(descriptor, 0, os.SEEK_END):
+    os.pwrite(descriptor, bytes(100), 0)
+    print(get_size())
+    os.truncate("b/file", 10)
+    print(get_size())
+    os.pwrite(descriptor, b"x", 19)
+    print(get_size())
+os.close(descriptor)
+print(os.stat("b/file").st_size)
+END"#,
+    );
+    assert_eq!(output, "100\n10\n20\n100\n10\n20\n20\n");
+}
+
+#[test]
 fn fallocate_clears_setuid_unless_the_caller_has_cap_fsetid() {
     let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["setpriv", "fallocate"]) else { return };
     let output = mounts.run_script(

@@ -1,11 +1,11 @@
 # Bug: WRONG-80
-# Expected failure: size: 100|mtime is replaced: True
-# Race: the other mount's calls end within 1 s after the write
+# Expected failure: mtime is replaced: True
+# Race: the other mount's call ends within 1 s after the write
 # Seconds: 5
 # Cores: 1
-"""A mount's unreported write hides another mount's truncation from `fstat`, and its report replaces a later mtime.
+"""The report of a write replaces an mtime that another mount has set after that write.
 
-Expected: the size 10, and the mtime that the other mount has set. With --control an fsync follows the write.
+Expected: the mtime that the other mount has set. With --control an fsync follows the write.
 """
 
 import os
@@ -23,13 +23,11 @@ def main():
         os.write(descriptor, bytes(100))
         if IS_CONTROL:
             os.fsync(descriptor)
-        os.truncate(paths[1], 10)
         os.utime(paths[1], (5, 5))
-        size = os.fstat(descriptor).st_size
         os.close(descriptor)
         is_replaced = os.stat(paths[1]).st_mtime != 5
-        print(f"size: {size}, mtime is replaced: {is_replaced}")
-        return size != 10 or is_replaced
+        print(f"mtime is replaced: {is_replaced}")
+        return is_replaced
 
 
 run_reproducer(main)

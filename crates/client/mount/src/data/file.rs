@@ -6,6 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Instant, SystemTime};
 
 use flushline_client::{Attributes, FileTime, InodeId, to_block_count, to_file_time};
+use rustix::fs::{SeekFrom, seek};
+use tokio::runtime::Handle;
 
 use super::DataDirectory;
 use crate::state::lock_mutex;
@@ -16,6 +18,8 @@ pub(crate) struct DataFile {
     state: Mutex<FileState>,
     /// At most the service's count. Its lock serializes this mount's reports and truncations.
     pub(super) truncation_count: tokio::sync::Mutex<u64>,
+    /// The service's ctime at the last [`Self::apply_truncations`]. Its lock serializes those calls.
+    length_check_ctime: tokio::sync::Mutex<Option<FileTime>>,
 }
 
 #[derive(Default)]
@@ -55,6 +59,8 @@ struct WriteLog {
     unreported: Option<UnreportedWrites>,
     /// The result of the last report, and when it arrived.
     reported: Option<(Attributes, Instant)>,
+    /// The greatest end offset of a write since the last length check began.
+    recent_end_offset: u64,
 }
 
 /// Keeps the object of a file open.
@@ -79,7 +85,13 @@ impl Drop for DataUser {
 
 impl DataFile {
     pub(super) fn new(inode: InodeId, directory: Arc<DataDirectory>) -> Self {
-        Self { inode, directory, state: Mutex::default(), truncation_count: 0.into() }
+        Self {
+            inode,
+            directory,
+            state: Mutex::default(),
+            truncation_count: 0.into(),
+            length_check_ctime: None.into(),
+        }
     }
 
     pub(super) fn lock_state(&self) -> MutexGuard<'_, FileState> {
@@ -114,6 +126,27 @@ impl DataFile {
         }
     }
 
+    /// Lowers the end offset of the unreported writes to the object's length, which another mount may have
+    /// truncated. `attributes` are the service's, whose ctime changes with each truncation.
+    pub(super) async fn apply_truncations(
+        &self,
+        attributes: &Attributes,
+        runtime: &Handle,
+    ) -> io::Result<()> {
+        let mut check_ctime = self.length_check_ctime.lock().await;
+        if *check_ctime == Some(attributes.ctime) {
+            return Ok(());
+        }
+        let Some(object) = self.lock_state().writes.begin_length_check(attributes.size) else {
+            return Ok(());
+        };
+        // Unlike `fstat`, a seek does not make NFS send its cached writes.
+        let length = runtime.spawn_blocking(move || seek(&object, SeekFrom::End(0))).await??;
+        self.lock_state().writes.finish_length_check(length);
+        *check_ctime = Some(attributes.ctime);
+        Ok(())
+    }
+
     /// Returns `attributes`, which were requested at `request_time`, with this mount's later writes.
     pub(super) fn add_writes(&self, attributes: Attributes, request_time: Instant) -> Attributes {
         self.lock_state().writes.apply(attributes, request_time)
@@ -123,6 +156,7 @@ impl DataFile {
 impl FileState {
     /// Records a change of `byte_count` bytes that makes the file at least `end_offset` long.
     pub fn record_write(&mut self, object: &Arc<File>, end_offset: u64, byte_count: u64) {
+        self.writes.recent_end_offset = self.writes.recent_end_offset.max(end_offset);
         let mtime = to_file_time(SystemTime::now());
         let extent = Extent { end_offset, byte_count: 0, mtime, write_count: 0 };
         let build_writes = || UnreportedWrites { object: Arc::clone(object), extent };
@@ -145,7 +179,7 @@ impl FileState {
 
     /// `attributes` include the writes of `extent`. They are `None` if nobody has the file's attributes any more.
     pub fn finish_report(&mut self, extent: Extent, attributes: Option<Attributes>) {
-        self.writes.unreported.take_if(|writes| writes.extent == extent);
+        self.writes.unreported.take_if(|writes| writes.extent.write_count == extent.write_count);
         if let Some(writes) = &mut self.writes.unreported {
             writes.extent.byte_count -= extent.byte_count;
         }
@@ -154,6 +188,20 @@ impl FileState {
 }
 
 impl WriteLog {
+    /// Returns the object to measure, if an unreported write ends beyond `size`.
+    fn begin_length_check(&mut self, size: u64) -> Option<Arc<File>> {
+        self.recent_end_offset = 0;
+        let writes = self.unreported.as_ref().filter(|writes| writes.extent.end_offset > size)?;
+        Some(Arc::clone(&writes.object))
+    }
+
+    /// `length` may precede the writes since [`Self::begin_length_check`].
+    fn finish_length_check(&mut self, length: u64) {
+        if let Some(UnreportedWrites { extent, .. }) = &mut self.unreported {
+            extent.end_offset = extent.end_offset.min(length.max(self.recent_end_offset));
+        }
+    }
+
     fn apply(&self, mut attributes: Attributes, request_time: Instant) -> Attributes {
         // The request may have been answered before a report that has ended since.
         if let Some((Attributes { size, device, mtime, ctime, .. }, reply_time)) = self.reported
@@ -199,6 +247,17 @@ mod tests {
             mtime,
             ctime,
         }
+    }
+
+    #[test]
+    fn length_check_keeps_a_concurrent_write() {
+        let (mut state, object) = (FileState::default(), Arc::new(tempfile::tempfile().unwrap()));
+        state.record_write(&object, 5000, 10);
+        assert!(state.writes.begin_length_check(5000).is_none());
+        assert!(state.writes.begin_length_check(10).is_some());
+        state.record_write(&object, 30, 10);
+        state.writes.finish_length_check(10);
+        assert_eq!(state.writes.apply(build_attributes(10, 1), Instant::now()).size, 30);
     }
 
     #[test]

@@ -53,6 +53,16 @@ impl MountState {
         }
     }
 
+    /// Keeps this mount's unreported writes from hiding a truncation that the service's `attributes` include.
+    pub async fn apply_remote_truncations(&self, attributes: &Attributes) {
+        let is_file = attributes.kind == FileKind::File;
+        if let Some(file) = is_file.then(|| self.find_data_file(to_node(attributes.id))).flatten()
+            && let Err(error) = file.apply_truncations(attributes, self.get_runtime()).await
+        {
+            tracing::warn!(inode = %file.inode, %error, "cannot read the length of the object");
+        }
+    }
+
     /// Runs `task` to its end, even if its request is aborted.
     pub(super) async fn run_data_task<T: Send + 'static>(
         &self,
