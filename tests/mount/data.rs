@@ -347,6 +347,26 @@ END"#,
 }
 
 #[test]
+fn cached_page_does_not_hide_an_append_after_a_truncation_by_the_other_mount() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["python3"]) else { return };
+    let output = mounts.run_script(
+        r#"python3 - <<'END'
+import os
+appender = os.open("a/file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+reader = os.open("a/file", os.O_RDONLY)
+for data in b"one", b"two":
+    os.write(appender, bytes(16384))
+    os.fsync(appender)
+    os.pread(reader, 3, 0)
+    os.truncate("b/file", 0)
+    os.write(appender, data)
+    print(os.pread(reader, 3, 0))
+END"#,
+    );
+    assert_eq!(output, "b'one'\nb'two'\n");
+}
+
+#[test]
 fn fallocate_clears_setuid_unless_the_caller_has_cap_fsetid() {
     let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["setpriv", "fallocate"]) else { return };
     let output = mounts.run_script(

@@ -35,6 +35,8 @@ pub(super) struct FileState {
     pub cached_ctime: Option<FileTime>,
     /// The file had no `security.capability` at this ctime, and this mount has set none since.
     pub capability_check_ctime: Option<FileTime>,
+    /// Whether the kernel may have cached a page since an append last discarded them all.
+    pub has_cached_pages: bool,
     writes: WriteLog,
 }
 

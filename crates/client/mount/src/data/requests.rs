@@ -121,6 +121,7 @@ impl MountState {
             return reply.error(fuser::Errno::EIO);
         }
         let file = self.get_data_file(node).expect("the mount has a data directory");
+        file.lock_state().has_cached_pages = true;
         // Once a file has blocks, its object is shorter only during a truncation, and zeros would be wrong.
         let get_hole_size = |last: &Attributes| if last.block_count() == 0 { last.size } else { 0 };
         let size = self.update_node(node, |node| get_hole_size(&node.last_attributes)).unwrap_or(0);
@@ -175,7 +176,7 @@ impl MountState {
         let file = self.get_data_file(node).expect("the mount has a data directory");
         let is_append =
             flags.0 & libc::O_APPEND != 0 && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
-        let offset = (!is_append).then_some(offset);
+        let (kernel_offset, offset) = (offset, (!is_append).then_some(offset));
         let last = self.update_node(node, |node| node.last_attributes);
         let (mode, size, ctime) =
             last.map(|last| (last.mode, last.size, last.ctime)).unwrap_or_default();
@@ -188,6 +189,14 @@ impl MountState {
         // Nor does it remove `security.capability`.
         let checks_capability =
             is_direct && file.lock_state().capability_check_ctime != Some(ctime);
+        file.lock_state().has_cached_pages |= !is_direct;
+        // The kernel drops only the pages at `kernel_offset`, but after another mount's truncation an append
+        // starts before it. Without `FOPEN_DIRECT_IO`, the writer holds a page lock that a discard would wait for.
+        let must_discard_pages = move |file: &DataFile, start_offset: u64| {
+            is_direct
+                && start_offset < kernel_offset
+                && std::mem::take(&mut file.lock_state().has_cached_pages)
+        };
         let is_new = file.lock_state().is_new && size == 0;
         let object = if is_new { file.create_object().map(Some) } else { file.find_object() };
         let result = match object {
@@ -209,7 +218,14 @@ impl MountState {
                         None => state.prepare_object(&file, false).await?,
                     };
                     let (writer, written) = (state.clone(), Arc::clone(&file));
-                    let write = move || writer.write_object(&written, &object, offset, &data);
+                    let write = move || {
+                        let (start_offset, count) =
+                            writer.write_object(&written, &object, offset, &data)?;
+                        if must_discard_pages(&written, start_offset) {
+                            writer.discard_pages(node);
+                        }
+                        Ok(count)
+                    };
                     let count = run_blocking(write).await?;
                     if must_sync {
                         state.sync_data(file).await?;
@@ -221,19 +237,28 @@ impl MountState {
             Err(error) => Err(error),
         };
         match result {
-            Ok(count) => reply.written(count),
+            Ok((start_offset, count)) if must_discard_pages(&file, start_offset) => {
+                let state = self.clone();
+                // The discard waits for pending reads, which this thread may have to serve.
+                self.get_runtime().spawn_blocking(move || {
+                    state.discard_pages(node);
+                    reply.written(count);
+                });
+            }
+            Ok((_, count)) => reply.written(count),
             Err(error) => reply.error(self.handle_data_error(&error.into())),
         }
     }
 
-    /// Without `offset`, it appends.
+    /// Without `offset`, it appends. It returns the start offset and the byte count. After a concurrent append of
+    /// another mount, that offset is too high.
     fn write_object(
         &self,
         file: &Arc<DataFile>,
         object: &Arc<File>,
         offset: Option<u64>,
         data: &[u8],
-    ) -> io::Result<u32> {
+    ) -> io::Result<(u64, u32)> {
         let result = match offset {
             Some(offset) => {
                 object.write_at(data, offset).map(|count| (count, offset + count as u64))
@@ -245,7 +270,7 @@ impl MountState {
         // After a failure too, only a report shows whether a new object belongs to a freed file.
         let (count, end_offset) = *result.as_ref().unwrap_or(&(0, 0));
         self.record_write(file, object, end_offset, count as u64);
-        result.map(|_| count as u32)
+        result.map(|_| (end_offset.saturating_sub(count as u64), count as u32))
     }
 
     /// Makes the next write to `node` with `FOPEN_DIRECT_IO` look for `security.capability` again.
