@@ -9,7 +9,6 @@ Five workloads took quadratic time or unbounded memory. Times are from single ru
 | Reads of `rm -r` at depth 1,500 | 2,253,001 | 72,157 | Steps share a check of the ancestors |
 | Memory of an idle watcher | 1,932 KiB | 3 KiB | A queue that grows, instead of a preallocated channel |
 | Growth of a mount with 100 open listings of 200,000 names | 761 MiB | 99 MiB | A common budget, beyond which listings move to files |
-| Server CPU time of a create with 100 watchers, two runs each; 9.5 µs without any | 36, 37 µs | 24, 25 µs | Notices are sent at an interval |
 
 ## Extended attributes
 
@@ -36,4 +35,6 @@ The server's CPU time grew by at most 15 times, except in the removal of links (
 load rose. A repetition of one of those loops showed no dependence on the earlier work. The worst absolute cost was `rm -r` of many small directories, with three commits for each
 in turn. It now removes 32 at once. The mount was not surveyed.
 
-100 watchers still cut the creates of four cores to a fifth, because the watching processes need 170 µs for each create.
+100 watchers still cut the creates of four cores to a fifth, because the watching processes need 170 µs for each create. The server needs 36 µs, against 9.5 µs without watchers.
+Commit a0ae83b2 lowered that to 24 µs by sending a directory's notices at an interval of up to 20 ms, and was reverted. A repeated `watch` must count every change that was saved before it,
+and its count lacked the paused ones. The checker reported `skipped-notice` for 200 watchers. Sending them before each such reply would be correct, but was not measured.

@@ -23,8 +23,6 @@ pub enum LimitName {
     BackupReads,
     /// The subscriptions of a leader.
     Subscriptions,
-    /// The subscriptions to a directory from which on its notices are sent at an interval.
-    PacedSubscriptions,
     /// The changes whose notices wait for a transaction.
     DelayedChanges,
     /// The entries or attributes in the results of one snapshot of a striped directory, while no

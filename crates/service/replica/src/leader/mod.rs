@@ -298,7 +298,7 @@ impl Leader {
         rollback_detector.send_final_answers(context);
         self.exchanges.send_queued_fetches(context);
         self.advance_stripes(context);
-        self.state.watches.send_notices(&mut context.gate, context.now);
+        self.state.watches.send_notices(&mut context.gate);
         if self.state.leases.has_output() {
             self.as_lease_manager(context).send_outputs();
         }
@@ -325,8 +325,7 @@ impl Leader {
         } else {
             self.cleanup_deadline
         };
-        let others = [self.state.stripes.next_deadline(now), self.state.watches.next_deadline()];
-        others.into_iter().flatten().fold(deadline, Timestamp::min)
+        self.state.stripes.next_deadline(now).map_or(deadline, |other| other.min(deadline))
     }
 
     fn is_overloaded(&self, context: &ReplicaContext) -> bool {

@@ -7,12 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{
     ClientId, ConnectionId, EntryChange, InodeId, Lock, LogPosition, Lsn, NoticeBatch, Object,
-    Success, Timestamp,
+    Success,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -26,12 +25,6 @@ const MAX_SUBSCRIPTIONS: Limit<usize> = Limit::new(LimitName::Subscriptions, 1 <
 const MAX_DELAYED_CHANGES: Limit<usize> = Limit::new(LimitName::DelayedChanges, 1 << 16);
 
 const MAX_BATCH_CHANGES: usize = 256;
-
-/// A message costs as much as dozens of its notices. So after the messages for a directory with many subscriptions,
-/// its next ones wait this long for each subscription.
-const INTERVAL_PER_SUBSCRIPTION: Duration = Duration::from_micros(200);
-const MAX_NOTICE_INTERVAL: Duration = Duration::from_millis(20);
-const MIN_PACED_SUBSCRIPTIONS: Limit<u32> = Limit::new(LimitName::PacedSubscriptions, 8);
 
 struct Subscription {
     connection: ConnectionId,
@@ -53,8 +46,6 @@ pub struct Watches {
     delayed_count: usize,
     /// The directories that may have notices to send, each with the last entry on which those depend.
     changed_directories: BTreeMap<InodeId, Dependency>,
-    /// The directories that send no notices before the given time.
-    paused_directories: BTreeMap<InodeId, Timestamp>,
 }
 
 fn iter_directories(locks: &[Lock]) -> impl Iterator<Item = InodeId> {
@@ -183,14 +174,8 @@ impl Watches {
 
     /// Sends the notices that no prepare precedes. A subscription gets those of a whole iteration in one
     /// message, because a hot directory has both many changes and many subscribers.
-    pub fn send_notices(&mut self, gate: &mut Gate, now: Timestamp) {
-        self.paused_directories.retain(|_, end_time| now < *end_time);
-        let is_due =
-            |directory: &InodeId, _: &mut _| !self.paused_directories.contains_key(directory);
-        for (directory, last_entry) in
-            Vec::from_iter(self.changed_directories.extract_if(.., is_due))
-        {
-            let mut subscription_count = 0;
+    pub fn send_notices(&mut self, gate: &mut Gate) {
+        while let Some((directory, last_entry)) = self.changed_directories.pop_first() {
             let end = self.find_oldest_prepare(directory).unwrap_or(Lsn(u64::MAX));
             let Some(delayed) = self.delayed_changes.get_mut(&directory) else { continue };
             let change_count = delayed.partition_point(|(lsn, _)| *lsn < end);
@@ -203,7 +188,6 @@ impl Watches {
             for (&(_, client), subscription) in
                 self.subscriptions.range_mut(get_key_range(directory))
             {
-                subscription_count += 1;
                 let Subscription { connection, since, ref mut notice_count, .. } = *subscription;
                 for changes in changes.chunks(MAX_BATCH_CHANGES) {
                     let mut changes = changes.to_vec();
@@ -216,20 +200,7 @@ impl Watches {
                     }
                 }
             }
-            if subscription_count >= MIN_PACED_SUBSCRIPTIONS.get() && !changes.is_empty() {
-                let interval =
-                    (INTERVAL_PER_SUBSCRIPTION * subscription_count).min(MAX_NOTICE_INTERVAL);
-                self.paused_directories.insert(directory, now + interval);
-            }
         }
-    }
-
-    pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.changed_directories
-            .keys()
-            .filter_map(|id| self.paused_directories.get(id))
-            .min()
-            .copied()
     }
 }
 
@@ -256,34 +227,8 @@ mod tests {
             let change = EntryChange { position, name: name.clone(), child: None };
             watches.report_changes(Dependency::Entry(lsn), lsn, vec![(directory, change)]);
         }
-        watches.send_notices(gate, Timestamp(0));
+        watches.send_notices(gate);
         assert_eq!([in_doubt, other].map(|id| watches.is_watched(id)), [false, true]);
         assert_eq!((watches.delayed_count, gate.waiter_count()), (MAX_DELAYED_CHANGES.get(), 1));
-    }
-
-    #[test]
-    fn many_subscriptions_get_one_message_for_each_interval() {
-        for (subscription_count, expected_count) in [(4, 100), (100, 6)] {
-            let (mut watches, gate, directory) =
-                (Watches::default(), &mut Gate::default(), InodeId(7));
-            for client in (0..subscription_count).map(ClientId) {
-                let id = flushline_protocol::RequestId { client, ..Default::default() };
-                watches.subscribe(
-                    directory,
-                    Requester { connection: ConnectionId(1), id },
-                    LogPosition::default(),
-                );
-            }
-            for lsn in (1..=100).map(Lsn) {
-                let (position, name) =
-                    (LogPosition { term: Term(1), lsn }, Name::new("file").unwrap());
-                let change = EntryChange { position, name, child: None };
-                watches.report_changes(Dependency::Entry(lsn), lsn, [(directory, change)]);
-                watches.send_notices(gate, Timestamp(0) + Duration::from_millis(lsn.0));
-            }
-            watches.next_deadline().into_iter().for_each(|time| watches.send_notices(gate, time));
-            assert_eq!(gate.waiter_count() as u64, subscription_count * expected_count);
-            assert!(watches.subscriptions.values().all(|it| it.notice_count == 100));
-        }
     }
 }
