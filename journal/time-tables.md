@@ -253,3 +253,62 @@ The stopped run left no figures. The host kept the cores waiting for 1,034 s of 
 Even at 600,000/s, with 16% of the cores idle, the busiest shard's main thread was saturated for 48 s. That shard has no leader or a backlog for much of the run, so it must drain at about 200,000 operations/s.
 
 `failover-test` passed 400 power losses of etcd on the same machine in 57, 51 and 50 s, with `--jobs 32` and seeds 121 to 123. Of the 920 crashes of each run, 769 to 796 had pending writes.
+
+## With leases and fair shares
+
+The unchanged nightly ran on an idle VM with 32 AMD EPYC cores, alternately at `0b00fd29` and at `c2bf33dc`, with seeds 311 to 313 in this order. It has 10 million files
+and no witnesses, unlike the runs of `d97c504b` above. These are all the runs. Each passed with 400 failovers, and had no timeout, refusal or spurious election.
+
+| | `0b00fd29` | `c2bf33dc` |
+|---|---|---|
+| Command to verdict, s | 84.1, 83.5, 83.2 | 83.4, 83.6, 83.2 |
+| Load and faults, s; the limit is 68.8 | 81.1, 80.8, 80.5 | 80.8, 80.7, 80.6 |
+| Cores during the load: computing, kernel, network, idle, % | 19, 10 to 11, 4, 65 to 67 | 22, 11, 5, 61 to 62 |
+| Offered operations, thousands | 6,489, 6,458, 6,443 | 6,467, 6,450, 6,447 |
+| Completed operations, thousands | 6,493, 6,461, 6,446 | 6,892, 6,837, 6,754 |
+| Stall p50, ms | 131.2, 127.6, 127.7 | 133.9, 132.7, 132.7 |
+| Stall p99, ms | 277.8, 168.0, 178.5 | 225.5, 174.6, 290.6 |
+| Longest stall, ms | 290.0, 200.6, 344.1 | 306.9, 179.2, 388.1 |
+| Overall p50, ms | 4.1, 3.9, 4.0 | 3.2, 3.2, 3.1 |
+| Overall p99, ms | 1,212, 1,172, 1,196 | 1,221, 1,188, 1,212 |
+| Slowest operation, s | 7.7, 4.8, 4.4 | 5.0, 4.9, 5.8 |
+| Healthy operations, % | 62, 62, 62 | 58, 59, 60 |
+| Healthy p50, ms | 3.6, 3.5, 3.6 | 2.7, 2.7, 2.7 |
+| Healthy p99, ms | 33.8, 31.6, 30.2 | 27.9, 30.3, 26.6 |
+| Slowest healthy operation, ms | 645, 378, 245 | 646, 764, 155 |
+| CPU time, s | 941, 882, 901 | 1,015, 1,019, 1,029 |
+| In servers, s | 628, 590, 601 | 696, 699, 706 |
+| In load processes, s | 157, 153, 156 | 171, 172, 172 |
+| In agents, s | 75, 60, 64 | 65, 62, 65 |
+| In the controller, s | 82, 79, 81 | 84, 85, 86 |
+| Largest server, MiB | 154, 154, 159 | 180, 199, 193 |
+| The cores' wait for the host, s | 1.8, 1.7, 1.6 | 1.8, 5.3, 2.1 |
+
+The new build's wait for the host also covers the two campaigns below, which followed each of its nightlies. The other phases took about 3 s together, and their finish times were not kept.
+
+The time to the verdict is unchanged, because the schedule sets it. The healthy p50 fell by a quarter, and is now below its 3 ms.
+**In the medians, the servers' CPU time rose by 16%, the total by 13%, the largest server's memory by 25% and the stall p50 by 5 ms.** The ranges of these four do not overlap.
+The clients also complete 307,000 to 425,000 operations beyond the offered ones, where the old build completed about 3,300. These runs do not separate the causes of any of these changes.
+
+### A job's start and a greedy job
+
+Only `c2bf33dc` has these campaigns. All six runs passed. Neither the job, its writer nor a light job had a refusal or a timeout.
+
+| Campaign | Measure | Seeds 311, 312, 313 |
+|---|---|---|
+| `job-start.toml` | Until the last client finishes, s; 15 are allowed | 13.3, 13.1, 14.6 |
+| | Command to verdict, s | 19.2, 19.4, 20.1 |
+| | Checked operations, millions | 57.1, 55.9, 56.3 |
+| | Stall, ms | 428, 419, 418 |
+| | The job's p99, ms | 76.8, 65.0, 68.1 |
+| | The writer's p50, ms | 10.4, 10.6, 13.0 |
+| | The writer's p99, ms | 725, 631, 799 |
+| `greedy-job.toml` | Command to verdict, s | 26.3, 26.8, 26.6 |
+| | Peak, operations/s | 189,514, 170,268, 181,252 |
+| | Highest offered rate, times the peak | 3.6, 4.0, 3.8 |
+| | Results at that rate, % of the peak | 93, 99, 94 |
+| | Recovery of the latency, s | 1.8, 1.9, 2.0 |
+| | p99 of `interactive`, ms | 19.5, 18.7, 20.9 |
+| | p99 of `checkpoint`, ms | 26.2, 25.2, 27.5 |
+
+An earlier build passed `greedy-job.toml` once with seed 303, at 4.8 times a peak of 152,000 operations/s. The two p99 were 21.5 and 28.7 ms, and `cluster top` listed the greedy job first.
