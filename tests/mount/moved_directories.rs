@@ -36,11 +36,13 @@ impl Mounts {
         self.cluster.run("fs create /left/file");
         let locate = |path| self.path().join(mount).join(path);
         self.cluster.run("fault stall-flush --shard 2 --replica all");
-        let get_last_lsn = || self.cluster.get_replica_status(2, 0)["executed_lsn"].clone();
-        let initial_lsn = get_last_lsn();
+        // The LSN would not tell, because the first lease of the rename's path walk also writes an entry.
+        let count_mutations =
+            || self.cluster.get_replica_status(2, 0)["counters"]["mutation_request_count"].clone();
+        let initial_count = count_mutations();
         std::thread::scope(|scope| {
             let rename = scope.spawn(|| fs::rename(locate("left/file"), locate("right/file")));
-            wait_until("the rename has executed", || get_last_lsn() != initial_lsn);
+            wait_until("the rename has arrived", || count_mutations() != initial_count);
             let result = action();
             std::thread::sleep(duration);
             self.cluster.run("fault resume-flush --shard 2 --replica all");
