@@ -57,13 +57,24 @@ fn is_read(request: Request) -> bool {
     matches!(request, Request::Lookup(_) | Request::List(_) | Request::Getattr(_))
 }
 
+/// A file without a name remains while a lease's pin keeps it (`docs/leases.md`). A call on its id then succeeds,
+/// but shows no link.
+fn is_expected_result(call: &Call, expected: &Result<Reply, Errno>) -> bool {
+    let shows_pinned_file = match (call.request, &call.result) {
+        (Request::SetSize(id, _), Ok(reply)) => *reply == Reply::Inode(id),
+        (Request::Getattr(_), Ok(Reply::Counts { link_count, .. })) => *link_count == 0,
+        _ => false,
+    };
+    call.has_result(expected) || shows_pinned_file && *expected == Err(Errno::ENOENT)
+}
+
 fn apply_call(state: &mut Model, call: &Call) -> Result<()> {
     let expected = if is_read(call.request) {
         state.execute_read(call.request)
     } else {
         state.execute_mutation(call.request, call.get_saved_inode().unwrap_or(InodeId::ROOT))
     };
-    ensure!(call.has_result(&expected), "expected {expected:?} from {call:?}");
+    ensure!(is_expected_result(call, &expected), "expected {expected:?} from {call:?}");
     Ok(())
 }
 
@@ -124,7 +135,7 @@ fn check_reads(StateSequence { states, changes, reads }: &StateSequence) -> Resu
         };
         let index = (min_index..states.len())
             .take_while(|&index| index == 0 || changes[index - 1].start <= read.end)
-            .find(|&index| read.has_result(&states[index].execute_read(request)));
+            .find(|&index| is_expected_result(read, &states[index].execute_read(request)));
         let Some(index) = index else {
             let nearby_changes =
                 &changes[min_index.saturating_sub(2)..changes.len().min(min_index + 2)];
