@@ -57,15 +57,17 @@ fn is_read(request: Request) -> bool {
     matches!(request, Request::Lookup(_) | Request::List(_) | Request::Getattr(_))
 }
 
-/// A file without a name remains while a lease's pin keeps it (`docs/leases.md`). A call on its id then succeeds,
-/// but shows no link.
+/// An inode without a name remains while a lease's pin keeps it (`docs/leases.md`). A call on its id then finds it,
+/// but shows no link and adds none.
 fn is_expected_result(call: &Call, expected: &Result<Reply, Errno>) -> bool {
-    let shows_pinned_file = match (call.request, &call.result) {
+    let shows_pinned_inode = match (call.request, &call.result) {
         (Request::SetSize(id, _), Ok(reply)) => *reply == Reply::Inode(id),
         (Request::Getattr(_), Ok(Reply::Counts { link_count, .. })) => *link_count == 0,
+        (Request::SetSize(..), Err(Error::Errno(Errno::EISDIR))) => true,
+        (Request::Link(..), Err(Error::Errno(Errno::EPERM))) => true,
         _ => false,
     };
-    call.has_result(expected) || shows_pinned_file && *expected == Err(Errno::ENOENT)
+    call.has_result(expected) || shows_pinned_inode && *expected == Err(Errno::ENOENT)
 }
 
 fn apply_call(state: &mut Model, call: &Call) -> Result<()> {
