@@ -127,7 +127,7 @@ failovers, and no spurious election, timeout or refused operation. Two soaks ran
 On an idle VM, alternately and with seeds 201 to 203, `1543330` took 148, 154 and 148 µs per operation and `15b79f8` took
 135, 143 and 137. We did not separate which change gained that.
 
-All 25 mutants are detected, at the rates in docs/simulation.md. The audit passed seeds 31, 32 and 33, for 150 s each and
+All 25 mutants are detected, at the rates in docs/spec/simulation.md. The audit passed seeds 31, 32 and 33, for 150 s each and
 with 2.6 million calls in all. The six campaigns of scale failures passed once each. So did `campaigns/scale-out.toml` on
 loopback with 128 shards, 44 agents, 34,600 operations/s, 400 failovers and a linger of 500, 35 and 20 ms. With 256 shards
 and a linger of 800 ms, shortly before that commit, it overloaded the machine and was `inconclusive`.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`setfacl` failed, and an import omitted every file of a directory with a default ACL. [Access control lists](../docs/acls.md) states the result.
+`setfacl` failed, and an import omitted every file of a directory with a default ACL. [Access control lists](../docs/spec/acls.md) states the result.
 
 ## Decisions
 

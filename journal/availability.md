@@ -1,6 +1,6 @@
 # Serving from a majority while one disk may be old
 
-Each shard of three replicas has two position witnesses wherever the machines allow. [docs/replication.md](../docs/replication.md#witnesses) states
+Each shard of three replicas has two position witnesses wherever the machines allow. [docs/spec/replication.md](../docs/spec/replication.md#witnesses) states
 the rules, and [witness-placement.md](witness-placement.md) describes where witnesses run.
 
 ## The problem

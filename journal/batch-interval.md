@@ -48,4 +48,4 @@ one port, and each client of the nightly has its own.
 ## The delays that remain
 
 - `epoll` rounds a timeout up to a millisecond. A load process without input therefore submits an arrival up to that late, which counts as latency.
-- A [large cluster](../docs/routing.md#large-clusters) paces its writes whatever the load, because packets limit it and not cores.
+- A [large cluster](../docs/spec/routing.md#large-clusters) paces its writes whatever the load, because packets limit it and not cores.

@@ -1,6 +1,6 @@
 # The changelog
 
-[The manual](../docs/changelog.md) has the promises and the protocol.
+[The manual](../docs/spec/changelog.md) has the promises and the protocol.
 
 ## The problem
 

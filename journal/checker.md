@@ -25,7 +25,7 @@ The last choice matters most. In 60 simulated seeds each:
 | `early-vote` | 60 | 26 |
 | `acknowledge-before-flush` | 48 | 27 |
 
-The model was written from `docs/semantics.md` without reading the server. The two agreed at the first attempt on
+The model was written from `docs/spec/semantics.md` without reading the server. The two agreed at the first attempt on
 900,000 random calls (`crates/testing/sim/tests/semantics.rs` with seeds 0 to 299).
 
 ## False and missed verdicts

@@ -27,7 +27,7 @@ The changes within one row were not measured apart.
 ## Profile and roofline
 
 In the first run, 2,000 to 2,800 clients a second completed their TLS handshake with a new leader, which lived for about
-1.7 s. So some clients never reached a leader. [Datagrams](../docs/transport.md) need no handshake for each client.
+1.7 s. So some clients never reached a leader. [Datagrams](../docs/spec/transport.md) need no handshake for each client.
 
 | Share of one server's core thread | ae7fc75 | After 3 | After 7 |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 No data server could be attached safely. A create could not store a layout, a late writer's size of 1,000 replaced 2,000, `du` gave 0, and
-nothing said which objects to delete. The [changelog](changelog.md) gives the last of these. [File data](../docs/data.md) states the result.
+nothing said which objects to delete. The [changelog](changelog.md) gives the last of these. [File data](../docs/spec/data.md) states the result.
 
 ## Telling a late report from a new one
 

@@ -5,7 +5,7 @@
 A client repeated a request after 400 ms at the earliest, so any loss above 1% set the p99. A leader answers in any order, and a request can wait
 for a flush, a lock or another shard. A late answer therefore proves nothing, and a short timeout alone would multiply the load of a slow leader.
 
-A request now gets a copy after 1, 3, 7 and 15 timeouts, within the limits that [limits.md](../docs/limits.md#flow-control) states. The regular
+A request now gets a copy after 1, 3, 7 and 15 timeouts, within the limits that [limits.md](../docs/spec/limits.md#flow-control) states. The regular
 retransmission is unchanged, so correctness depends on no copy. Requests of one class expire in order, so a queue replaces their timers.
 
 The simulator ran one shard with 200 clients, 5,000 operations/s and 5% loss on all links of the leader, which did not hand over. A leader now does, so the last row has the loss on all three replicas. The second

@@ -1,6 +1,6 @@
 # File locks
 
-[The manual](../docs/file-locks.md) has the promises and the operations.
+[The manual](../docs/spec/file-locks.md) has the promises and the operations.
 
 ## The problem
 

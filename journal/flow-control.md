@@ -2,7 +2,7 @@
 
 At 16b26a0 the nightly collapsed on 8 cores, with hundreds of thousands of timeouts. The client's limits applied to each process,
 so they vanished with separate clients, and only the campaign load shed ([overload.md](overload.md)). An admission queue and
-credits replaced them; [limits.md](../docs/limits.md#flow-control) states the rules.
+credits replaced them; [limits.md](../docs/spec/limits.md#flow-control) states the rules.
 
 Real runs used AMD EPYC VMs, seed 1, one run per figure. **Their speed varies:** one loop of additions took 0.3 to 1.6 s on cores
 of the same model. Runs on different VMs therefore compare only roughly.

@@ -184,7 +184,7 @@ takes 16 to 20 KiB of 2 MiB. Each input run can keep one partly merged table of 
 although they cannot hold one. Seed 1015 was not even low on space at its last checkpoint, so a stricter limit on the prepares of a
 full shard would not have applied.
 
-**This is not fixed; `docs/limits.md` states it as a limit.** A reserve for 32 runs with such tables would take 2.5 MiB, which exceeds the
+**This is not fixed; `docs/spec/limits.md` states it as a limit.** A reserve for 32 runs with such tables would take 2.5 MiB, which exceeds the
 region. Counting only large free ranges was not tried again, because it had made `ENOSPC` come and go, and it does not bound the inputs.
 
 The smallest disk of the `production` store, 128 MiB, passed seeds 1000 to 1011 with no failed table allocation. To reach `ENOSPC`, the

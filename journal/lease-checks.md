@@ -1,6 +1,6 @@
 # The checks of leases
 
-[The checker's manual](../docs/checker.md) has the rules, and [leases.md](leases.md) the protocol. The rules were written from the documented promise, without
+[The checker's manual](../docs/spec/checker.md) has the rules, and [leases.md](leases.md) the protocol. The rules were written from the documented promise, without
 reading the leader's or the cache's code, so that an error in either is not repeated in its judge.
 
 ## The problem

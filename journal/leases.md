@@ -1,6 +1,6 @@
 # Leases
 
-[The manual](../docs/leases.md) has the promise and the bounds. This entry has the protocol, its model and the leader's side.
+[The manual](../docs/spec/leases.md) has the promise and the bounds. This entry has the protocol, its model and the leader's side.
 A first implementation stayed on a branch until the checker could judge cached reads, and was not kept. The present one was written again from this design.
 
 ## The problem
@@ -150,7 +150,7 @@ A lookup of the library asks for a lease only when it repeats a read within 2 s,
 
 ## Messages and records
 
-[Protocol](../docs/protocol.md#leases) lists them, and `crates/base/protocol/src/lease.rs` has the types. A `statfs` serves as a renewal or an acknowledgement, so no operation was added, and relays do not combine
+[Protocol](../docs/spec/protocol.md#leases) lists them, and `crates/base/protocol/src/lease.rs` has the types. A `statfs` serves as a renewal or an acknowledgement, so no operation was added, and relays do not combine
 such reads. The records are in `Table::LeaseMarker`, which a backup does not read. A marker covers one kind of object, so the creates in a busy directory do not wait after a failover for the leases on its permissions.
 
 ## The history and the promise

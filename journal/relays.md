@@ -1,6 +1,6 @@
 # Relays
 
-One dead link failed its operations indefinitely, and a mesh of 256 shards needs 90,000 links. `docs/routing.md`
+One dead link failed its operations indefinitely, and a mesh of 256 shards needs 90,000 links. `docs/spec/routing.md`
 describes the result, and `real-machines.md` has the runs on separate machines.
 
 ## Design

@@ -35,7 +35,7 @@ all links cut, and its slowest operation takes 685 ms. `campaigns/slow-leader.to
 
 ## Run directory
 
-These figures are for [packing](../docs/formats.md#packing) an eighth of the nightly: 2 shards, 1.25 million files, 10,000 operations/s
+These figures are for [packing](../docs/spec/formats.md#packing) an eighth of the nightly: 2 shards, 1.25 million files, 10,000 operations/s
 and 50 failovers, with seed 1 and 769,000 operations. CPU times are from three runs of the examples `pack_crashes` and
 `measure_packing` on a busy 32-core AMD EPYC, on which the campaign itself took 142 µs per operation.
 
@@ -247,7 +247,7 @@ of CPU time per create, mostly in the kernel, which sends it eight FUSE requests
 ## Transport and history
 
 The nightly with fault counts of 40, 8, 8, 8, 5, 2 and 1 and `require.failovers = 94` shows the effect of
-[batching](../docs/transport.md#batching). These are three runs each with seed 1, on idle VMs with 32 AMD EPYC cores. All passed.
+[batching](../docs/spec/transport.md#batching). These are three runs each with seed 1, on idle VMs with 32 AMD EPYC cores. All passed.
 
 | Cores | Healthy p50 | Healthy p99 | CPU per operation |
 |---|---|---|---|

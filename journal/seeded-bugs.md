@@ -7,7 +7,7 @@ file measures the harness on batches of 40 new bugs. The target is 95% at the fi
 
 A model wrote the bugs from the service's documents and source, without reading the checker, the simulator, the workload,
 the campaigns or the list of mutants. Lines that name a mutant were filtered from the source. Fragments of some mutant
-branches stayed visible, and `docs/routing.md` names two mutants. Each bug and its predicted effect were fixed before the
+branches stayed visible, and `docs/spec/routing.md` names two mutants. Each bug and its predicted effect were fixed before the
 first run, and none was changed or dropped. An environment variable selects the bug in one release build; that patch is
 not part of the repository.
 

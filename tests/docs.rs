@@ -1,4 +1,4 @@
-//! Runs the `sh` blocks of the manual and parses its campaigns. Other examples are fenced as `text`.
+//! Runs the `sh` blocks of the documentation and parses its campaigns. Other examples are fenced as `text`.
 
 mod common;
 
@@ -14,7 +14,9 @@ use pulldown_cmark::{CodeBlockKind, Event, Parser, Tag, TextMergeStream};
 fn list_code_blocks(language: &str) -> Vec<(PathBuf, Vec<String>)> {
     let start = Event::Start(Tag::CodeBlock(CodeBlockKind::Fenced(language.into())));
     let mut pages = Vec::new();
-    for entry in Path::new(env!("CARGO_MANIFEST_DIR")).join("docs").read_dir().unwrap() {
+    let directories = ["docs", "docs/manual", "docs/spec"]
+        .map(|name| Path::new(env!("CARGO_MANIFEST_DIR")).join(name));
+    for entry in directories.iter().flat_map(|directory| directory.read_dir().unwrap()) {
         let path = entry.unwrap().path();
         if path.extension() != Some("md".as_ref()) {
             continue;

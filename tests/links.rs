@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 
 fn list_pages() -> Vec<PathBuf> {
-    let directories = ["", "docs", "journal", "journal/bugs", "tests/reproducers"]
-        .map(|name| Path::new(env!("CARGO_MANIFEST_DIR")).join(name));
+    let directories =
+        ["", "docs", "docs/manual", "docs/spec", "journal", "journal/bugs", "tests/reproducers"]
+            .map(|name| Path::new(env!("CARGO_MANIFEST_DIR")).join(name));
     let entries = directories.iter().flat_map(|directory| directory.read_dir().unwrap());
     let paths = entries.map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension() == Some("md".as_ref())).collect()

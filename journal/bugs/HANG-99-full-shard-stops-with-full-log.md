@@ -22,7 +22,7 @@ Almost every mutation fails with `ENOSPC`, but still appends an entry. So the lo
 removals too, so no client can free space.
 
 **Not established.** Why no further checkpoint fits. The candidate is that the live reply records and decisions in the waiting
-memtables exceed the free space; see `count_merged_memtables` and the 94% row of the [limits](../../docs/limits.md#free-space).
+memtables exceed the free space; see `count_merged_memtables` and the 94% row of the [limits](../../docs/spec/limits.md#free-space).
 Neither a restart nor a larger disk was tried as a remedy.
 
 **It predates leases.** The variations use the `campaign.toml` that `--output` writes for that seed.

@@ -1,6 +1,6 @@
 # OTHER-39: an import that is killed in its last steps cannot resume
 
-- **Found by:** the [review of changed promises](../review-of-test-changes.md). `docs/import.md` had gained this exception.
+- **Found by:** the [review of changed promises](../review-of-test-changes.md). `docs/spec/import.md` had gained this exception.
 - **Symptom:** An import that is killed just after it has removed its marker leaves PATH without the extended attributes that did not fit beside the marker, and its repetition fails with `EEXIST`.
 - **Cause:** The fix of OTHER-8 sets those attributes, and a mode without the owner's permissions, after the removal of the marker.
 - **Fix:** Before that removal, PATH gets an atime that identifies the source. It needs no space and no write permission, and the

@@ -1,4 +1,4 @@
-"""The Flushline client. docs/bindings.md introduces it, and docs/semantics.md specifies each operation.
+"""The Flushline client. docs/manual/bindings.md introduces it, and docs/spec/semantics.md specifies each operation.
 
 A failure raises `OSError`. After `ETIMEDOUT` or `ESHUTDOWN`, the outcome of a mutation is unknown.
 Threads may share a client, and their calls run in parallel. A child process must connect again.
@@ -46,7 +46,7 @@ class Entry(NamedTuple):
 
 
 class Change(NamedTuple):
-    """A record of the changelog, with the fields of docs/changelog.md."""
+    """A record of the changelog, with the fields of docs/spec/changelog.md."""
 
     operation: str
     id: int
@@ -297,7 +297,7 @@ class Client:
         truncation_count: int = 0,
         mtime_ns: int | None = None,
     ) -> tuple[bool, int]:
-        """Returns whether the report applied, and the truncation count for the next (docs/data.md)."""
+        """Returns whether the report applied, and the truncation count for the next (docs/spec/data.md)."""
         count = c_uint64(check_range(truncation_count, c_uint64))
         mtime_ns = time.time_ns() if mtime_ns is None else mtime_ns
         is_applied = self._call_on_inode("report_size", inode, size, block_count, mtime_ns, count)

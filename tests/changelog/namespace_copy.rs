@@ -1,4 +1,4 @@
-//! A namespace that is built only from the output of `changelog read`, as `docs/changelog.md` describes it.
+//! A namespace that is built only from the output of `changelog read`, as `docs/spec/changelog.md` describes it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -57,7 +57,7 @@ fn is_read(request: Request) -> bool {
     matches!(request, Request::Lookup(_) | Request::List(_) | Request::Getattr(_))
 }
 
-/// An inode without a name remains while a lease's pin keeps it (`docs/leases.md`). A call on its id then finds it,
+/// An inode without a name remains while a lease's pin keeps it (`docs/spec/leases.md`). A call on its id then finds it,
 /// but shows no link and adds none.
 fn is_expected_result(call: &Call, expected: &Result<Reply, Errno>) -> bool {
     let shows_pinned_inode = match (call.request, &call.result) {

@@ -1,4 +1,4 @@
-//! The promise of `docs/leases.md` on two mounts, while shards fail and the mounts themselves are paused.
+//! The promise of `docs/spec/leases.md` on two mounts, while shards fail and the mounts themselves are paused.
 //!
 //! The objects of the other workloads change too often to get a lease. Here both mounts keep reading objects
 //! that change every few seconds. Each object counts its changes, so a read shows which of them it includes.
@@ -24,7 +24,7 @@ use crate::interfaces::Mount;
 use crate::record::SHARD_COUNT;
 use crate::{format_cluster_options, read_variable, run_scripts};
 
-/// As `docs/leases.md` states it.
+/// As `docs/spec/leases.md` states it.
 pub const LEASE_DURATION: Duration = Duration::from_secs(2);
 
 const OBJECT_COUNT: usize = 24;

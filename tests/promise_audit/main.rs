@@ -1,4 +1,4 @@
-//! A black-box audit of the promises in `docs/semantics.md`, under faults on all shards at once.
+//! A black-box audit of the promises in `docs/spec/semantics.md`, under faults on all shards at once.
 //!
 //! It uses only the public client, `fs batch`, two mounts and the operator's commands, and shares no
 //! code with the harness or its checker. `FLUSHLINE_AUDIT_SECONDS` sets the minimum duration, and

@@ -1,4 +1,4 @@
-//! A sequential model of one workload's directories, written from `docs/semantics.md`.
+//! A sequential model of one workload's directories, written from `docs/spec/semantics.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! The check of path resolution, written from the section "Paths" of `docs/semantics.md`.
+//! The check of path resolution, written from the section "Paths" of `docs/spec/semantics.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;

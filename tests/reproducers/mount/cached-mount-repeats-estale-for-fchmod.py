@@ -4,7 +4,7 @@
 """On a caching mount, each fchmod gives ESTALE after another client's chgrp, also long after the cache has expired.
 
 User 1000 has its file of group 50 open, and is not in that group. It changes the group to 1000 on a second mount.
-Expected: at most the first fchmod fails, because docs/client.md tells the caller to repeat it.
+Expected: at most the first fchmod fails, because docs/spec/client.md tells the caller to repeat it.
 --control: the mount has no leases.
 """
 

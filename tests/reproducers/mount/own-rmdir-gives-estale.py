@@ -5,7 +5,7 @@
 """On the only mount, `cd ..` out of a directory that this mount has removed fails with ESTALE.
 
 A process enters a directory, removes it, and changes to `..`. Another process on the same mount only calls stat on
-that path. docs/client.md allows ESTALE only if another client removed the directory. No fault is injected.
+that path. docs/spec/client.md allows ESTALE only if another client removed the directory. No fault is injected.
 --control: the other process calls stat on a different path.
 """
 

@@ -6,7 +6,7 @@
 
 16 threads call fstat on an unchanging striped directory with one subdirectory. The mount is stopped for 3.3 s, up to
 30 times.
-Expected: link count 3 and size 1. With the bug: link count 1 and size 0, which docs/client.md allows only while a
+Expected: link count 3 and size 1. With the bug: link count 1 and size 0, which docs/spec/client.md allows only while a
 shard is stopped.
 --control: each pause lasts 0.5 s.
 """

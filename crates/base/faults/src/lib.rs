@@ -13,7 +13,7 @@ pub use limit::{Limit, LimitName};
 pub use mutant::{Mutant, MutantsUnavailable};
 use serde::{Deserialize, Serialize};
 
-/// A guarantee that the checker verifies. `docs/semantics.md` states each one.
+/// A guarantee that the checker verifies. `docs/spec/semantics.md` states each one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[derive(strum::Display, strum::EnumIter, strum::EnumString)]

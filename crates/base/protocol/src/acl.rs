@@ -1,4 +1,4 @@
-//! The names and limits of POSIX ACLs, which `docs/acls.md` specifies.
+//! The names and limits of POSIX ACLs, which `docs/spec/acls.md` specifies.
 
 use crate::{Attributes, Inode};
 

@@ -1,4 +1,4 @@
-//! The requests with which a backup takes its cut and reads it. `docs/backup.md` gives their order.
+//! The requests with which a backup takes its cut and reads it. `docs/spec/backup.md` gives their order.
 
 use std::time::Duration;
 

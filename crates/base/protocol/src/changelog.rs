@@ -1,4 +1,4 @@
-//! The changelog: what a shard stores about its changes and their consumers. `docs/changelog.md`
+//! The changelog: what a shard stores about its changes and their consumers. `docs/spec/changelog.md`
 //! specifies it.
 
 use std::ops::Deref;
@@ -169,7 +169,7 @@ pub enum Change<N = Name> {
 /// An inode or a stripe after a change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InodeState {
-    /// For a stripe, these are in the stored form of `docs/stripes.md`.
+    /// For a stripe, these are in the stored form of `docs/spec/stripes.md`.
     pub attributes: Attributes,
     /// For a stripe, its import count.
     pub symlink_target: Bytes,

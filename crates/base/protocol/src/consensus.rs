@@ -1,6 +1,6 @@
 //! Messages between the members of one shard. Any may be lost, repeated or reordered.
 //!
-//! `docs/replication.md` gives the rules that connect them.
+//! `docs/spec/replication.md` gives the rules that connect them.
 
 use std::sync::Arc;
 use std::time::Duration;

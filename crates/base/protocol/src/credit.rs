@@ -1,4 +1,4 @@
-//! Flow control between a client process and a leader. `docs/limits.md` describes it.
+//! Flow control between a client process and a leader. `docs/spec/limits.md` describes it.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! The contract for data servers, which `docs/data.md` specifies.
+//! The contract for data servers, which `docs/spec/data.md` specifies.
 
 use serde::{Deserialize, Serialize};
 

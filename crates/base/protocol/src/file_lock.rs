@@ -1,4 +1,4 @@
-//! Advisory locks on files. `docs/file-locks.md` specifies them.
+//! Advisory locks on files. `docs/spec/file-locks.md` specifies them.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! Messages with which the replicas of a shard compare and repair their stored records.
 //!
 //! They describe committed state only, so they are valid in any term. Any may be lost, repeated or
-//! reordered. `docs/integrity.md` gives the rules that connect them.
+//! reordered. `docs/spec/integrity.md` gives the rules that connect them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Jobs, among which a leader divides its capacity. `docs/fairness.md` describes them.
+//! Jobs, among which a leader divides its capacity. `docs/spec/fairness.md` describes them.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};

@@ -1,4 +1,4 @@
-//! Leases, which let a client answer reads from a cache. `docs/leases.md` has the promise, and
+//! Leases, which let a client answer reads from a cache. `docs/spec/leases.md` has the promise, and
 //! `journal/leases.md` the protocol.
 
 use std::fmt;

@@ -1,6 +1,6 @@
 //! Ids, log positions, messages and their versioned encoding.
 //!
-//! `docs/protocol.md` explains how the messages fit together.
+//! `docs/spec/protocol.md` explains how the messages fit together.
 
 mod acl;
 mod admin;

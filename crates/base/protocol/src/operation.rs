@@ -1,4 +1,4 @@
-//! Operations and their results. `docs/semantics.md` specifies each one.
+//! Operations and their results. `docs/spec/semantics.md` specifies each one.
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,5 @@
 //! Requests with which an operator gives up records that have no good copy, and then corrects the
-//! namespace around them. `docs/integrity.md` describes both steps.
+//! namespace around them. `docs/spec/integrity.md` describes both steps.
 
 use serde::{Deserialize, Serialize};
 

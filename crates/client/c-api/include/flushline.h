@@ -1,4 +1,4 @@
-/* The Flushline client. Link with -lflushline_c. docs/bindings.md introduces it, and docs/semantics.md specifies
+/* The Flushline client. Link with -lflushline_c. docs/manual/bindings.md introduces it, and docs/spec/semantics.md specifies
  * each operation.
  *
  * - A function that returns int gives a negative errno on failure. ETIMEDOUT and ESHUTDOWN leave the outcome of a
@@ -123,7 +123,7 @@ int flushline_open_listing(const flushline_client *client, uint64_t directory, f
 int flushline_read_entry(flushline_listing *listing, flushline_entry *entry);
 void flushline_close_listing(flushline_listing *listing);
 
-/* File data (docs/data.md) */
+/* File data (docs/spec/data.md) */
 
 /* Keeps `inode` from being freed. `access` is a mask of R_OK, W_OK and X_OK. */
 int flushline_open(const flushline_client *client, uint64_t inode, uint8_t access, flushline_file **file);
@@ -134,7 +134,7 @@ int flushline_close(flushline_file *file);
 int flushline_report_size(const flushline_client *client, uint64_t inode, uint64_t size, uint32_t block_count,
                           int64_t mtime_ns, uint64_t *truncation_count);
 
-/* The changelog (docs/changelog.md), which only root may use */
+/* The changelog (docs/spec/changelog.md), which only root may use */
 
 /* Its texts are valid until the next call on the reader. Absent members are 0 or NULL. */
 typedef struct flushline_change {

@@ -1,7 +1,7 @@
 //! The client as a state machine: exactly-once retries, replay, leader discovery and id grants.
 //!
 //! It has no clock, thread or socket, so the simulator and the real drivers run the same code.
-//! Applications use `flushline-client` instead. `docs/protocol.md` gives the rules.
+//! Applications use `flushline-client` instead. `docs/spec/protocol.md` gives the rules.
 
 mod api;
 mod backlog_window;

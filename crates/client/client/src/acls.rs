@@ -1,4 +1,4 @@
-//! POSIX ACLs, which `docs/acls.md` specifies, and the umask that a default ACL replaces.
+//! POSIX ACLs, which `docs/spec/acls.md` specifies, and the umask that a default ACL replaces.
 
 use std::collections::BTreeMap;
 

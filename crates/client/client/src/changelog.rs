@@ -1,4 +1,4 @@
-//! Consumers of the changelog. `docs/changelog.md` specifies what they read.
+//! Consumers of the changelog. `docs/spec/changelog.md` specifies what they read.
 
 use flushline_client_core::{ChangelogMerger, ChangelogRecord};
 use flushline_protocol::{

@@ -1,4 +1,4 @@
-//! The calls of data servers and their clients, which `docs/data.md` specifies.
+//! The calls of data servers and their clients, which `docs/spec/data.md` specifies.
 
 use std::collections::BTreeMap;
 

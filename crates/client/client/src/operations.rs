@@ -1,4 +1,4 @@
-//! Operations by inode id. They have their POSIX names; `docs/semantics.md` specifies each one.
+//! Operations by inode id. They have their POSIX names; `docs/spec/semantics.md` specifies each one.
 
 use bytes::Bytes;
 use flushline_client_core::AUTOMATIC_ID;

@@ -1,4 +1,4 @@
-//! Operations by path. `docs/semantics.md` specifies the resolution, which takes one round trip once
+//! Operations by path. `docs/spec/semantics.md` specifies the resolution, which takes one round trip once
 //! the client has seen the directories. Every path starts at the root of the namespace.
 
 use std::os::unix::ffi::OsStrExt;

@@ -1,4 +1,4 @@
-//! Moves the metadata of whole trees into and out of a cluster. `docs/import.md` describes it.
+//! Moves the metadata of whole trees into and out of a cluster. `docs/spec/import.md` describes it.
 //!
 //! A [`Source`] yields [`Entry`] values, each directory before its content. [`import_tree`] adds them
 //! with the import operation, which skips the names that exist, so any part may be repeated.

@@ -2,7 +2,7 @@
 //!
 //! A [`Coordinator`] takes a consistent cut of a running cluster and emits the bytes of one file per
 //! shard. [`restore_shard`] turns such a file into a disk of a new cluster. `cluster backup` and the
-//! simulator drive the same code. `docs/backup.md` has the promise, the protocol and the format.
+//! simulator drive the same code. `docs/spec/backup.md` has the promise, the protocol and the format.
 
 mod coordinator;
 mod manifest;

@@ -1,6 +1,6 @@
 //! A Raft-replicated store with a flush-based durable frontier.
 //!
-//! [`Node`] is a state machine without I/O, clock or threads. `docs/replication.md` describes the
+//! [`Node`] is a state machine without I/O, clock or threads. `docs/spec/replication.md` describes the
 //! protocol.
 
 mod chunk_window;

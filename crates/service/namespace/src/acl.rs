@@ -1,4 +1,4 @@
-//! The value of a POSIX ACL, as `docs/acls.md` specifies it.
+//! The value of a POSIX ACL, as `docs/spec/acls.md` specifies it.
 
 use bytes::Bytes;
 use flushline_protocol::Errno;

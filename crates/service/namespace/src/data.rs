@@ -1,4 +1,4 @@
-//! The contract for data servers, which `docs/data.md` specifies.
+//! The contract for data servers, which `docs/spec/data.md` specifies.
 //!
 //! The `device` field of a regular file is its block count, and `symlink_target` its truncation count.
 

@@ -46,7 +46,7 @@ impl Execution {
     }
 }
 
-/// Executes `call`, the request `id`, as `docs/semantics.md` specifies. It changes nothing.
+/// Executes `call`, the request `id`, as `docs/spec/semantics.md` specifies. It changes nothing.
 #[inline]
 pub fn execute_call<V: View>(
     view: &mut V,

@@ -1,7 +1,7 @@
 //! A striped directory as a whole: its attributes and pages, merged from those of its stripes.
 //!
 //! The `device` field of a stripe is its change count, and `symlink_target` its import count.
-//! `docs/stripes.md` gives the stored form.
+//! `docs/spec/stripes.md` gives the stored form.
 
 use flushline_faults::Mutant;
 use flushline_protocol::{

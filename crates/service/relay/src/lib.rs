@@ -1,5 +1,5 @@
 //! Routing through other servers: around dead links, and with few links per machine in a large
-//! cluster. `docs/routing.md` describes it.
+//! cluster. `docs/spec/routing.md` describes it.
 //!
 //! The layer lies below the replica and the client's sessions, which address their messages as if
 //! every link worked. Those messages tolerate loss, repetition and reordering, and have passed their

@@ -1,7 +1,7 @@
 //! The metadata server as a state machine.
 //!
 //! A [`Replica`] has no clock, thread, socket or file. The process driver and the simulator run it
-//! inside a [`ServerCore`]. `docs/protocol.md` describes what it does.
+//! inside a [`ServerCore`]. `docs/spec/protocol.md` describes what it does.
 //!
 //! Only the `gate` module can produce an output, and it releases a result only once the durable
 //! frontier covers the log entry that the result depends on.

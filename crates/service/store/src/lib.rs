@@ -2,7 +2,7 @@
 //!
 //! [`Store`] is a state machine without I/O, clock or threads: it emits disk commands and consumes
 //! their completions. [`BlockingStore`] drives it on a synchronous device, and [`BulkLoader`] writes
-//! an initial tree. Keys and values are opaque bytes. `docs/store.md` has the design and the format.
+//! an initial tree. Keys and values are opaque bytes. `docs/spec/store.md` has the design and the format.
 
 mod batch;
 mod batch_digest;

@@ -2,7 +2,7 @@
 //!
 //! [`Endpoint`] serves any number of connections on one thread. [`BlockingConnection`] wraps one
 //! for request/reply calls. A [`DatagramSession`] extends a connection to UDP.
-//! `docs/formats.md` specifies the bytes on the wire.
+//! `docs/spec/formats.md` specifies the bytes on the wire.
 
 mod blocking;
 mod clock;

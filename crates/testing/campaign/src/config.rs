@@ -1,4 +1,4 @@
-//! The sections of a campaign. `docs/campaigns.md` is their reference.
+//! The sections of a campaign. `docs/spec/campaigns.md` is their reference.
 
 use std::collections::BTreeMap;
 use std::num::{NonZeroU16, NonZeroU32};

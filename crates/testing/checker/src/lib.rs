@@ -1,7 +1,7 @@
 //! Independent checker of recorded histories.
 //!
-//! It verifies every promise of `docs/semantics.md` over every operation, and shares no code with
-//! the disk, the store or the server. `docs/checker.md` lists its rules and what it trusts.
+//! It verifies every promise of `docs/spec/semantics.md` over every operation, and shares no code with
+//! the disk, the store or the server. `docs/spec/checker.md` lists its rules and what it trusts.
 //!
 //! Records pass through three stages, one window of time after another. Partitions decode the streams
 //! and audit each replica's disk and messages. The router follows faults, and its lanes follow the

@@ -13,7 +13,7 @@ use crate::{Expiry, Step, Violation};
 /// The most reasons for incompleteness that a report lists.
 const MAX_GAP_COUNT: usize = 16;
 
-/// One check. `docs/checker.md` states each. Stored audit streams hold the index, so add rules at the end.
+/// One check. `docs/spec/checker.md` states each. Stored audit streams hold the index, so add rules at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 #[derive(strum::Display, strum::EnumIter)]

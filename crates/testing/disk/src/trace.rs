@@ -37,7 +37,7 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// Reads JSON Lines. `docs/disk-model.md` defines the events.
+    /// Reads JSON Lines. `docs/spec/disk-model.md` defines the events.
     pub fn parse_lines(input: impl BufRead) -> Result<Self, TraceError> {
         let lines = read_lines(input);
         Self::build(lines.map(|(number, line)| (number, line.and_then(|line| parse_event(&line)))))

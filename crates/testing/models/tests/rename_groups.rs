@@ -1,4 +1,4 @@
-//! The rename groups of `docs/protocol.md`: three renames onto one name, each of which may be refused by its origin.
+//! The rename groups of `docs/spec/protocol.md`: three renames onto one name, each of which may be refused by its origin.
 //!
 //! Rename `n` moves file `n`, and the name starts with file 3. `transactions.rs` shows that a transaction is atomic
 //! and executes once, so here each step is saved at once. The target's shard may forget its group at any time,

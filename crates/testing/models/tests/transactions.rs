@@ -1,4 +1,4 @@
-//! The cross-shard transaction protocol of `docs/protocol.md`: one request, retried, on three shards in
+//! The cross-shard transaction protocol of `docs/spec/protocol.md`: one request, retried, on three shards in
 //! turn or on four with parallel prepares.
 //!
 //! Each shard executes ahead of its saved state, and a failover loses the unsaved entries. A sent

@@ -1,4 +1,4 @@
-//! Scenario files: operations, faults and expected results. `docs/scenarios.md` is their reference.
+//! Scenario files: operations, faults and expected results. `docs/spec/scenarios.md` is their reference.
 //!
 //! A file expands into one [`Case`] per row of its matrix. One interpreter runs a case on either
 //! driver, and the checker judges the history as it does for a campaign.

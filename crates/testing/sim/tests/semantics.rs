@@ -1,5 +1,5 @@
 //! The workload against simulated clusters. Its random calls and jobs compare the servers with the
-//! checker's model, which were written separately from `docs/semantics.md`.
+//! checker's model, which were written separately from `docs/spec/semantics.md`.
 
 use std::collections::BTreeSet;
 

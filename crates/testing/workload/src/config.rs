@@ -1,4 +1,4 @@
-//! The `[load]` and `[[phases]]` sections of a campaign. `docs/workload.md` is their reference.
+//! The `[load]` and `[[phases]]` sections of a campaign. `docs/spec/workload.md` is their reference.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

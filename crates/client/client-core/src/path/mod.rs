@@ -1,4 +1,4 @@
-//! Path resolution in one round trip at any depth. `docs/protocol.md` explains why it is correct.
+//! Path resolution in one round trip at any depth. `docs/spec/protocol.md` explains why it is correct.
 
 mod cache;
 mod resolver;

@@ -1,4 +1,4 @@
-//! The walk of `docs/semantics.md`, one component at a time.
+//! The walk of `docs/spec/semantics.md`, one component at a time.
 
 use bytes::Bytes;
 use flushline_protocol::{

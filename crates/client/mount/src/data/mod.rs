@@ -1,4 +1,4 @@
-//! File contents in a directory that all mounts share. `docs/data.md` describes it.
+//! File contents in a directory that all mounts share. `docs/spec/data.md` describes it.
 //!
 //! Each regular file that has been written has one *object* there, which is named by its inode id. Reads and
 //! writes go straight to the object, and the service learns the size from a report.

@@ -2,7 +2,7 @@
 //! peers, and reports a lack of space.
 //!
 //! None of this involves the log or the term: replicas exchange only applied, and so committed,
-//! state. `docs/integrity.md` describes the protocol.
+//! state. `docs/spec/integrity.md` describes the protocol.
 
 mod comparison;
 mod fullness;

@@ -1,4 +1,4 @@
-//! Spreads the leaders by their load and by the size of each machine. `docs/machines.md` has the rules.
+//! Spreads the leaders by their load and by the size of each machine. `docs/spec/machines.md` has the rules.
 //!
 //! The agent of a follower takes a leadership over, one at a time, so two busy leaders never move to one idle
 //! machine together. The agent of a leader moves a replica only if no member has a better machine.

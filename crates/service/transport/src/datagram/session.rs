@@ -1,4 +1,4 @@
-//! The format and the protection of datagrams. `docs/formats.md` specifies the bytes.
+//! The format and the protection of datagrams. `docs/spec/formats.md` specifies the bytes.
 
 use std::net::IpAddr;
 

@@ -3,7 +3,7 @@
 //! A [`Fault`] is both a TOML table and a command line: the key `max_delay_ms` is the option
 //! `--max-delay-ms`. A scenario or an operator ends a fault with a [`Repair`], and a campaign ends it
 //! after its duration. A new fault needs a variant, its arm in [`Fault::build_actions`], and a row in
-//! `docs/faults.md`.
+//! `docs/spec/faults.md`.
 
 mod entry;
 mod network;

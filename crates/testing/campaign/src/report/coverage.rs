@@ -31,7 +31,7 @@ pub enum CoverageGroup {
     RecoveryPaths,
 }
 
-/// A situation from which the service has to recover. `docs/campaigns.md` defines each.
+/// A situation from which the service has to recover. `docs/spec/campaigns.md` defines each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumIter)]
 #[strum(serialize_all = "kebab-case")]
 pub enum RecoveryPath {

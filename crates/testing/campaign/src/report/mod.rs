@@ -1,4 +1,4 @@
-//! The result of a run, as `report.json` stores it. `docs/campaigns.md` describes the fields.
+//! The result of a run, as `report.json` stores it. `docs/spec/campaigns.md` describes the fields.
 
 mod advice;
 mod coverage;

@@ -17,7 +17,7 @@ pub(super) const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
 const MAX_SERVICE_HOPS: u32 = 30;
 /// From this p99 of a flush and a message on, their worst cases exceed the failure timeout.
 pub const UNSTABLE_HOP_TIME: Duration = Duration::from_millis(50);
-/// The 8 s of `docs/protocol.md`, less the drift of a clock.
+/// The 8 s of `docs/spec/protocol.md`, less the drift of a clock.
 const MIN_SHARD_REFUSAL_WAIT: Duration = Duration::from_millis(7500);
 
 #[derive(Default)]

@@ -1,5 +1,5 @@
 //! Derives each shard's changelog from the model's effects, and compares the pages that consumers read with it.
-//! `docs/changelog.md` specifies both.
+//! `docs/spec/changelog.md` specifies both.
 
 use std::collections::{BTreeMap, VecDeque};
 

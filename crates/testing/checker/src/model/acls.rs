@@ -1,4 +1,4 @@
-//! POSIX ACLs, as `docs/acls.md` specifies them.
+//! POSIX ACLs, as `docs/spec/acls.md` specifies them.
 
 use bytes::Bytes;
 use flushline_protocol::Errno::*;

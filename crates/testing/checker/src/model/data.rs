@@ -1,4 +1,4 @@
-//! The contract for data servers, as `docs/data.md` specifies it.
+//! The contract for data servers, as `docs/spec/data.md` specifies it.
 
 use std::collections::BTreeMap;
 

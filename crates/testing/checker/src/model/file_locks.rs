@@ -1,4 +1,4 @@
-//! Locks on files, as `docs/file-locks.md` specifies them.
+//! Locks on files, as `docs/spec/file-locks.md` specifies them.
 
 use flushline_history::Completion;
 use flushline_protocol::Errno::*;

@@ -1,4 +1,4 @@
-//! The sequential namespace model, written from `docs/semantics.md` alone.
+//! The sequential namespace model, written from `docs/spec/semantics.md` alone.
 //!
 //! Evaluating a call changes nothing. It returns the result and a [`Footprint`], from which the
 //! checker derives dependencies and conflicts. An evaluation reads an object only if the result

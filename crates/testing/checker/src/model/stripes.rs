@@ -1,4 +1,4 @@
-//! Striped directories, as `docs/stripes.md` specifies them.
+//! Striped directories, as `docs/spec/stripes.md` specifies them.
 
 use flushline_history::Completion;
 use flushline_protocol::{Attributes, FileTime, Inode, InodeId, Operation, Success, codec};

@@ -2,7 +2,7 @@
 //!
 //! The header and the staging area are a shared mapping. One atomic store there commits any number of
 //! records, so they survive a kill of their writer and cost no system call. When the staging area is
-//! full, its records are sealed into a block. `docs/formats.md` specifies the bytes.
+//! full, its records are sealed into a block. `docs/spec/formats.md` specifies the bytes.
 
 mod columns;
 mod follower;

@@ -1,4 +1,4 @@
-//! An operator abandons a history, and a disk with that history returns (`docs/replication.md`, "Eras").
+//! An operator abandons a history, and a disk with that history returns (`docs/spec/replication.md`, "Eras").
 //!
 //! Each leader appends one entry. Elections and exchanges are atomic, because `restart_rule.rs` covers
 //! their interleavings. Log matching sees only terms, and the properties see which entry is which.

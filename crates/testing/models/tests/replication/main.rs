@@ -1,4 +1,4 @@
-//! Bounded models of the rules in `docs/replication.md`.
+//! Bounded models of the rules in `docs/spec/replication.md`.
 
 mod eras;
 mod membership;

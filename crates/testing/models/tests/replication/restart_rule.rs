@@ -1,4 +1,4 @@
-//! Raft with disks that can return old or empty, and the restart rule of `docs/replication.md`.
+//! Raft with disks that can return old or empty, and the restart rule of `docs/spec/replication.md`.
 //!
 //! Each leader appends one entry, so a log is a set of terms. A request stays deliverable forever,
 //! which covers loss, duplication and reordering. A follower flushes in the step in which it

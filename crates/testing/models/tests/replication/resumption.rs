@@ -1,4 +1,4 @@
-//! `cluster resume` forces the running members of a stopped shard of five (`docs/operations.md`).
+//! `cluster resume` forces the running members of a stopped shard of five (`docs/spec/operations.md`).
 //!
 //! Requests arrive in any order, and a forced member hears from any subset of its peers. A member that is
 //! not forced votes by Raft's rule if it has data, and any candidate may need excluded members.

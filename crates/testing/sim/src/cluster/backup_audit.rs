@@ -1,4 +1,4 @@
-//! Checks the messages of one backup's coordinator against "Taking a backup" in `docs/backup.md`.
+//! Checks the messages of one backup's coordinator against "Taking a backup" in `docs/spec/backup.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

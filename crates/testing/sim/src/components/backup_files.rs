@@ -1,5 +1,5 @@
 //! Writes a backup of a generated namespace, and reads intact and damaged copies of its files.
-//! The rules are those of "Restoring" and "Format" in `docs/backup.md`.
+//! The rules are those of "Restoring" and "Format" in `docs/spec/backup.md`.
 
 use anyhow::{Context, Result, ensure};
 use flushline_backup::{

@@ -1,5 +1,5 @@
 //! Comparisons, backups and verifications in a cluster where no fault excuses their failure.
-//! The rules are those of `docs/integrity.md`, and of "Taking a backup" in `docs/backup.md`.
+//! The rules are those of `docs/spec/integrity.md`, and of "Taking a backup" in `docs/spec/backup.md`.
 
 use std::time::Duration;
 

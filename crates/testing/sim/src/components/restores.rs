@@ -1,5 +1,5 @@
 //! Restores a shard of any size and inode counter, whose original disk had no free space.
-//! The rules are those of "Restoring" in `docs/backup.md`.
+//! The rules are those of "Restoring" in `docs/spec/backup.md`.
 
 use anyhow::{Context, Result, ensure};
 use flushline_backup::{ShardFileWriter, compute_restore_capacity, restore_shard};

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the coordinator asks for the contents of the stripes only once it knows all of them to be
 //! locked, and a stripe gives them only if it has held that same lock ever since. So all contents were
-//! current at one instant. Every timeout here only ends an attempt. `docs/stripes.md` gives the steps.
+//! current at one instant. Every timeout here only ends an attempt. `docs/spec/stripes.md` gives the steps.
 
 mod coordinator;
 mod fences;

@@ -1,4 +1,4 @@
-//! The queue in which client requests wait for their execution. `docs/fairness.md` has its promises.
+//! The queue in which client requests wait for their execution. `docs/spec/fairness.md` has its promises.
 //!
 //! Only new requests wait here, in the batches in which they arrived. Messages of peers and woken tasks run in
 //! each iteration, so whatever holds a lock never waits for a credit, and only briefly behind new work.

@@ -14,7 +14,7 @@ use serde::Deserialize;
 const TIME_COLUMN: usize = 0;
 const DOMAIN_COUNT: usize = Domain::Other as usize + 1;
 
-/// How a column stores its values. `docs/formats.md` specifies each.
+/// How a column stores its values. `docs/spec/formats.md` specifies each.
 #[derive(Clone, Copy, Deserialize)]
 enum Coding {
     /// A varint that selects the next column.

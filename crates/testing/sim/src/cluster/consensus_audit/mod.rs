@@ -1,4 +1,4 @@
-//! Checks one server process against the rules of `docs/replication.md` that need more of its
+//! Checks one server process against the rules of `docs/spec/replication.md` that need more of its
 //! messages than a history records.
 
 mod lost_data;

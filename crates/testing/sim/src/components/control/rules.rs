@@ -1,4 +1,4 @@
-//! What `docs/machines.md` allows an agent to do, and what it requires of one.
+//! What `docs/spec/machines.md` allows an agent to do, and what it requires of one.
 
 use std::time::Duration;
 

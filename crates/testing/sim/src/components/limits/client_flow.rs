@@ -1,4 +1,4 @@
-//! A client core against a model of a leader, checked against "Flow control" in `docs/limits.md`.
+//! A client core against a model of a leader, checked against "Flow control" in `docs/spec/limits.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;

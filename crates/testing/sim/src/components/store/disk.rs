@@ -1,4 +1,4 @@
-//! A disk behind a page cache, and the layout that `docs/store.md` gives it.
+//! A disk behind a page cache, and the layout that `docs/spec/store.md` gives it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

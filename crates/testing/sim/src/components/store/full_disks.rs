@@ -1,5 +1,5 @@
 //! A store fills its log, and then its disk or the filesystem below it, and recovers by removals.
-//! The rules are those of "Full disks" in `docs/integrity.md` and `docs/semantics.md`.
+//! The rules are those of "Full disks" in `docs/spec/integrity.md` and `docs/spec/semantics.md`.
 
 use anyhow::{Context, Result, ensure};
 use flushline_random::Random;

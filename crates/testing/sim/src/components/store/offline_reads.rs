@@ -1,4 +1,4 @@
-//! Reads checkpoints from a disk, as "The final scan" in `docs/checker.md` describes for real runs.
+//! Reads checkpoints from a disk, as "The final scan" in `docs/spec/checker.md` describes for real runs.
 
 use std::cell::RefCell;
 

@@ -1,5 +1,5 @@
 //! A running replica finds damage and repairs it from a peer, while both commit entries.
-//! The rules are those of "Finding damage" and "Repair" in `docs/integrity.md`.
+//! The rules are those of "Finding damage" and "Repair" in `docs/spec/integrity.md`.
 
 use std::collections::VecDeque;
 

@@ -1,5 +1,5 @@
 //! A healthy store keeps its log, its cache and its tables within their limits.
-//! The rules are those of "The tree" and "Sizes" in `docs/store.md`.
+//! The rules are those of "The tree" and "Sizes" in `docs/spec/store.md`.
 
 use anyhow::{Result, ensure};
 use flushline_random::Random;
@@ -86,7 +86,7 @@ fn check_idle_checkpoint(history: &mut History, replica: &mut Replica) -> Result
     Ok(())
 }
 
-/// With the default sizes, the fixed part is the 24 MiB of "Full disks" in `docs/integrity.md`.
+/// With the default sizes, the fixed part is the 24 MiB of "Full disks" in `docs/spec/integrity.md`.
 fn check_reservation(config: StoreConfig, disk: &CachedDisk) -> Result<()> {
     let end_offset = disk.list_written_sectors(EXTENTS).pop().unwrap_or(EXTENTS.start);
     let fixed_bytes = 2 * config.checkpoint_bytes + 8 * config.table_bytes as u64;

@@ -1,5 +1,5 @@
 //! A sole replica starts on a damaged, foreign or blank disk.
-//! The rules are those of "Repair" in `docs/integrity.md`, and of "Identity" in `docs/store.md`.
+//! The rules are those of "Repair" in `docs/spec/integrity.md`, and of "Identity" in `docs/spec/store.md`.
 
 use anyhow::{Context, Result, ensure};
 use flushline_disk::{BlockDevice, IoCommand};
