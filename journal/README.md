@@ -177,5 +177,6 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Sixteen times the customer's size](scale-out.md)
 - [Earlier measurements](earlier-measurements.md)
 - [Measurements of releases 0.1.0 and 0.2.0](release-measurements.md)
+- [Measurements of several commits up to `8cea658c`](mixed-commit-measurements.md)
 - [The audit after the correctness fixes](audit.md)
 - [What the correctness fixes cost](cost-of-fixes.md)

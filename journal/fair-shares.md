@@ -43,7 +43,7 @@ had no timeout or refusal with either queue, for seeds 1 to 3:
 
 ## Measurements
 
-[Performance](../docs/performance.md#overload) has the campaign. These runs alternate on three cores of a busy machine, so they show only large differences. One client
+[Performance](mixed-commit-measurements.md#overload) has the campaign. These runs alternate on three cores of a busy machine, so they show only large differences. One client
 keeps 8,000 `readdir` calls outstanding, and another calls `stat`:
 
 | Code | p50 of `stat`, ms | p99, ms |

@@ -36,7 +36,7 @@ so a lapse, a failover, a backoff and `--no-leases` would still need all of it.
 
 ## Measurements
 
-[Performance](../docs/performance.md#the-mount) has the comparison with ceph-fuse. These request counts are from the servers' metrics, on 4 shards:
+[Performance](mixed-commit-measurements.md#the-mount) has the comparison with ceph-fuse. These request counts are from the servers' metrics, on 4 shards:
 
 | Calls | Reads | Mutations |
 |---|---|---|

@@ -54,7 +54,7 @@ Alternating runs with seeds from 1 on. "After" includes 62bf41ef. No run had a t
 With 5 cores, as a model of a slow host, six runs of nearly that code served 96 to 100% at 3.6 to 4.7 times the peak, and recovered in 1.5 to 2.7 s. **Three of them
 dropped 0.5 to 0.8% of the arrivals,** about one second of one process. That happened with 17 load processes (two of three runs) and with 23 (one of three).
 
-The unchanged campaign then passed on 32 idle cores, without the allocator's cache, in [three runs of three](../docs/performance.md#overload). `overload.toml` was
+The unchanged campaign then passed on 32 idle cores, without the allocator's cache, in [three runs of three](mixed-commit-measurements.md#overload). `overload.toml` was
 `inconclusive` there, because 200,000 operations/s were only 1.8 times its shard's capacity. With 500,000 it passed with seeds 924 and 925.
 
 ## The nightly
