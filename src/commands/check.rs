@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flushline_campaign::{Campaign, Report, Verdict, dismiss_starved_violations};
+use flushline_campaign::{Campaign, Report, Verdict, filter_starved_violations};
 use flushline_checker::{CheckReport, Checker, SpillConfig};
 use flushline_dataset::Dataset;
 use flushline_history::{Event, HarnessEvent, RunDirectory, Source, StreamError, StreamReader};
@@ -62,7 +62,7 @@ impl Arguments {
                 report.add_harness_findings(&mut check);
                 has_errors = !report.errors.is_empty();
             }
-            check.gaps.extend(dismiss_starved_violations(
+            check.gaps.extend(filter_starved_violations(
                 &campaign,
                 &report.starvation,
                 &report.machines,

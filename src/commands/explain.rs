@@ -3,7 +3,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use flushline_campaign::{
-    MachineContents, RequirementResult, Starvation, Verdict, excuse_data_loss, quote_path,
+    MachineContents, RequirementResult, Starvation, Verdict, filter_violations_after_data_loss,
+    quote_path,
 };
 use flushline_checker::{CheckReport, Measurements, Rule, Violation};
 use flushline_faults::Mutant;
@@ -66,7 +67,7 @@ struct RecordedViolation {
 impl RecordedReport {
     /// Adds the findings that the history does not show, because the harness itself observed them.
     pub fn add_harness_findings(&self, check: &mut CheckReport) {
-        excuse_data_loss(check, self.data_loss_time);
+        filter_violations_after_data_loss(check, self.data_loss_time);
         let found_rules: BTreeSet<_> = check.violations.iter().map(|found| found.rule).collect();
         let violations = self.violations.iter().filter(|recorded| {
             let rule = &recorded.violation.rule;

@@ -159,7 +159,7 @@ impl Command {
             Self::AddShards { count } => {
                 let shard_count =
                     operator.deployment.get_state().topology.open_shard_count() + count;
-                operator.vacate_removed_machines()?;
+                operator.drain_removed_machines()?;
                 anyhow::ensure!(
                     operator.deployment.grow_cluster(shard_count, operator.timeout)?,
                     "another command has opened new shards meanwhile, so this one added none"

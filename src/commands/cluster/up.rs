@@ -136,7 +136,7 @@ impl StartOptions {
         let settings_error = (settings != deployment.get_state().settings)
             .then(|| operator.change_settings(|settings| self.rebuild.apply_to(settings)).err());
         if deployment.absent_agents().is_empty() {
-            operator.vacate_removed_machines()?;
+            operator.drain_removed_machines()?;
         }
         for shard in cluster.list_shards() {
             for replica in operator.wait_until_started(shard)? {

@@ -90,7 +90,7 @@ impl Operator<'_> {
 
     /// Moves the members of unopened shards from removed machines. Their placement may be from
     /// machines that a forced decision has given up, or from an earlier release.
-    pub fn vacate_removed_machines(&self) -> Result<(), AgentError> {
+    pub fn drain_removed_machines(&self) -> Result<(), AgentError> {
         let state = self.deployment.get_state();
         let is_unopened = |replica: ReplicaId| replica.shard.0 >= state.topology.open_shard_count();
         let mut machines = (0..state.machines.len()).filter(|&machine| {

@@ -119,7 +119,7 @@ impl StoppedShard {
                     >= quorum_size
             });
         // Otherwise an unfinished change is completed if its members have a quorum and the most advanced log.
-        let next = configuration.and_then(|it| it.next.as_ref()).filter(|next| {
+        let next = configuration.and_then(|current| current.next.as_ref()).filter(|next| {
             let mut copies = present.iter().filter(|(replica, _)| holds_copy(next, *replica));
             !has_previous_quorum
                 && members.keys().filter(|&&replica| holds_copy(next, replica)).count()
@@ -237,7 +237,7 @@ impl fmt::Display for StoppedShard {
                 "It cannot resume until {quorum_size} members run and one has data."
             );
         };
-        if let Some((recorded, witness)) = self.witnessed.filter(|it| it.0 > position) {
+        if let Some((recorded, witness)) = self.witnessed.filter(|recorded| recorded.0 > position) {
             write!(
                 formatter,
                 "The witness {witness} has recorded {recorded}, so operations saved after {position} are lost."
@@ -342,7 +342,7 @@ impl Operator<'_> {
             // still need the forced start, which accepts its rollback.
             shards = self.confirm_stops(shards, |statuses, shard| {
                 let is_serving =
-                    find_leader(statuses, shard).is_some_and(|it| statuses[&it].is_serving);
+                    find_leader(statuses, shard).is_some_and(|leader| statuses[&leader].is_serving);
                 is_stopped(statuses, shard) || adopters.contains(&shard) && !is_serving
             })?;
         }
@@ -503,8 +503,8 @@ impl Operator<'_> {
         condition: impl Fn(&Statuses) -> bool,
     ) -> Result<ReplicaId, AgentError> {
         self.wait_until(shard, "a serving leader", |statuses| {
-            let leader =
-                find_leader(statuses, shard).filter(|it| statuses[it].log.term.era() >= era)?;
+            let leader = find_leader(statuses, shard)
+                .filter(|leader| statuses[leader].log.term.era() >= era)?;
             if statuses[&leader].rollback.is_some() {
                 self.try_request(leader, &AdminRequest::AcceptRollback);
             }
@@ -513,7 +513,8 @@ impl Operator<'_> {
     }
 
     fn describe_shard(&self, shard: ShardId, statuses: &Statuses) -> StoppedShard {
-        let members = self.list_replicas(shard).map(|id| (id, statuses.get(&id).map(|it| &it.log)));
+        let members =
+            self.list_replicas(shard).map(|id| (id, statuses.get(&id).map(|status| &status.log)));
         let replica_count = usize::from(self.deployment.config().cluster.replicas);
         StoppedShard::new(shard, replica_count, members.collect())
     }
@@ -645,7 +646,7 @@ mod tests {
             let stopped = build_shard(&[0, 1, 2, 3], logs, &old, Some(&new));
             let members = stopped.build_forced_start().members;
             assert_eq!(list_forced_indexes(&stopped), forced, "{logs:?}");
-            assert_eq!(Vec::from_iter(members.iter().map(|it| it.0)), named, "{logs:?}");
+            assert_eq!(Vec::from_iter(members.iter().map(|member| member.0)), named, "{logs:?}");
             assert_eq!(stopped.has_copy_in_every_quorum, has_every_copy, "{logs:?}");
         }
     }

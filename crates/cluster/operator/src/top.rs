@@ -82,7 +82,8 @@ impl LoadReport {
     /// Samples all leaders for `duration`.
     pub fn collect(deployment: &Deployment, duration: Duration) -> Result<Self, AgentError> {
         let state = deployment.get_state();
-        let statuses = fetch_statuses(deployment, state.topology.list_replicas().map(|it| it.0))?;
+        let statuses =
+            fetch_statuses(deployment, state.topology.list_replicas().map(|replica| replica.0))?;
         let shards = Vec::from_iter(state.topology.config().list_shards());
         let start_sample = |&shard: &ShardId| {
             let leader = find_leader(&statuses, shard)?;
@@ -97,7 +98,8 @@ impl LoadReport {
         let samples = (connections.into_par_iter())
             .filter_map(|(shard, mut connection)| Some((shard, fetch_sample(&mut connection)?)));
         let samples: BTreeMap<_, _> = samples.collect();
-        let unsampled_shards = shards.into_iter().filter(|it| !samples.contains_key(it)).collect();
+        let unsampled_shards =
+            shards.into_iter().filter(|shard| !samples.contains_key(shard)).collect();
         Ok(Self { unsampled_shards, ..Self::from_samples(samples, &state.job_limits.limits) })
     }
 

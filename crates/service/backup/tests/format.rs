@@ -108,9 +108,8 @@ fn restore_file(
         match decode_record(key, value) {
             _ if is_xattrs_key(key) => records.push(inode.expect("an inode precedes its overflow")),
             Ok(None) => counters.push(decode_counter(Some(value)).unwrap()),
-            record => {
-                records.extend(record.unwrap_or_default().and_then(|it| joiner.add_record(it)))
-            }
+            record => records
+                .extend(record.unwrap_or_default().and_then(|record| joiner.add_record(record))),
         }
     })?;
     Ok((records, counters))

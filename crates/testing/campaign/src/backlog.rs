@@ -24,7 +24,8 @@ impl Campaign {
             && network.max_datagram_bytes.is_none()
             && faults.iter().all(|fault| fault.excuses_timeouts != Some(false));
         let bursts = faults.iter().filter_map(|fault| fault.load_burst);
-        let burst_count: f64 = bursts.map(|it| f64::from(it.ops_per_s) * it.duration_s).sum();
+        let burst_count: f64 =
+            bursts.map(|burst| f64::from(burst.ops_per_s) * burst.duration_s).sum();
         let pending_count = load.ops_per_s * load.operation_deadline_s + burst_count;
         let hop_ms =
             HOP_OVERHEAD_MS + self.disk.flush_latency_ms.median + network.latency_ms.median;

@@ -209,10 +209,11 @@ impl Reexecution<'_> {
     fn trace_output(&mut self, input_number: u64, output: Output) -> io::Result<()> {
         let mut outputs = Vec::new();
         match output {
-            Output::Event(event) => expand_event(event, |it| outputs.push(Output::Event(it))),
+            Output::Event(event) => expand_event(event, |event| outputs.push(Output::Event(event))),
             output => outputs.push(output),
         }
-        let write_line = |it| self.write_trace(format_args!("output of {input_number}: {it:?}"));
+        let write_line =
+            |output| self.write_trace(format_args!("output of {input_number}: {output:?}"));
         outputs.into_iter().try_for_each(write_line)
     }
 

@@ -74,7 +74,7 @@ impl Machine {
 
     /// Frees the disk path of the new member `replica`. A file there predates the member, as after a
     /// restore of an older copy of the cluster. Unless no server has used it, it gets another name.
-    pub(super) fn vacate_disk_path(&self, replica: ReplicaId) -> anyhow::Result<()> {
+    pub(super) fn clear_disk_path(&self, replica: ReplicaId) -> anyhow::Result<()> {
         let path = self.context.directory.disk_path(replica);
         if is_absent(&path) {
             return Ok(());

@@ -27,7 +27,7 @@ impl Machine {
             self.context.prepare_disk_directory()?;
         }
         run_in_parallel(&replicas, |&replica| {
-            self.vacate_disk_path(replica)?;
+            self.clear_disk_path(replica)?;
             if self.context.extension.has_volatile_disks()
                 || self.context.directory.disk_path(replica).exists()
             {

@@ -16,7 +16,7 @@ mod reconcile;
 mod register;
 mod reservations;
 mod restore;
-mod resume;
+mod resume_file;
 mod rotation;
 mod server;
 

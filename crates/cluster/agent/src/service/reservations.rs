@@ -71,7 +71,7 @@ impl Machine {
             self.context.get_state().find_host(member).is_none(),
             "{member} already has a machine"
         );
-        self.vacate_disk_path(member)
+        self.clear_disk_path(member)
     }
 
     /// For a member of a new shard, which needs no rebuild.

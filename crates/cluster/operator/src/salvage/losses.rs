@@ -143,7 +143,8 @@ impl<'a> LossSurvey<'a> {
                 }
                 surviving_inodes.extend(keys.contains(key).then_some(id));
                 if keys.contains(&Key::for_xattrs(id))
-                    && decode_inode(id, value).is_ok_and(|it| find_overflow_bytes(&it).is_some())
+                    && decode_inode(id, value)
+                        .is_ok_and(|inode| find_overflow_bytes(&inode).is_some())
                 {
                     inodes_without_xattrs.insert(id);
                 }
@@ -295,8 +296,9 @@ impl<'a> LossSurvey<'a> {
         let mut counts = BTreeMap::new();
         self.scan_range(self.shard, KeyRange { start: start.to_vec(), end }, &mut |key, value| {
             let attributes = decode_inode(decode_id(key), value).map(|inode| inode.attributes);
-            let directory =
-                attributes.ok().filter(|it| it.kind == FileKind::Directory && !is_xattrs_key(key));
+            let directory = attributes
+                .ok()
+                .filter(|attributes| attributes.kind == FileKind::Directory && !is_xattrs_key(key));
             counts.extend(directory.map(|directory| (directory.id, directory.size)));
         })?;
         let entry_keys =

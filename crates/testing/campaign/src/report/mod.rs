@@ -27,7 +27,7 @@ pub use self::external_outages::MAX_PROBE_DELAY;
 pub use self::named_load::{LoadRequirements, LoadSummary};
 pub use self::overload::Overload;
 pub use self::requirements::RequirementResult;
-pub use self::starvation::{MachineContents, Starvation, dismiss_starved_violations};
+pub use self::starvation::{MachineContents, Starvation, filter_starved_violations};
 pub use self::time::*;
 use crate::{Campaign, FaultRecord, ScheduleReport};
 
@@ -73,7 +73,7 @@ pub struct RunResults {
     pub check: CheckReport,
     /// The rules of those violations in `check` that the history does not show.
     pub harness_rules: BTreeSet<Rule>,
-    /// See [`excuse_data_loss`].
+    /// See [`filter_violations_after_data_loss`].
     pub data_loss_time: Option<Timestamp>,
     pub crashes: Vec<CrashSummary>,
     pub max_server_thread_count: u64,
@@ -279,14 +279,14 @@ fn get_percentile<T: Copy>(samples: &[T], percent: usize) -> Option<T> {
 impl Report {
     /// Evaluates the requirements of `campaign` and decides the verdict.
     pub fn new(campaign: &Campaign, mut results: RunResults) -> Self {
-        excuse_data_loss(&mut results.check, results.data_loss_time);
+        filter_violations_after_data_loss(&mut results.check, results.data_loss_time);
         let coverage = Coverage::new(&results);
         let unexplained_outage = external_outages::find_unexplained_outage(campaign, &results);
         let CheckReport { mut violations, mut gaps, measurements, .. } = results.check;
         gaps.extend(unexplained_outage.clone());
         let mut harness_violations = results.schedule.violations;
         let dismiss_violations = |violations| {
-            dismiss_starved_violations(campaign, &results.starvation, &results.machines, violations)
+            filter_starved_violations(campaign, &results.starvation, &results.machines, violations)
         };
         // The harness ends the run at a violation of its own, even at one that is dismissed here.
         let abort_reason =
@@ -459,7 +459,10 @@ impl Report {
 
 /// Removes what `check` has found from `data_loss_time` on, because the checker's model has no
 /// operator who discards or corrects saved records.
-pub fn excuse_data_loss(check: &mut CheckReport, data_loss_time: Option<Timestamp>) {
+pub fn filter_violations_after_data_loss(
+    check: &mut CheckReport,
+    data_loss_time: Option<Timestamp>,
+) {
     if let Some(time) = data_loss_time {
         check.violations.retain(|violation| violation.time < time);
         check.gaps.clear();

@@ -71,7 +71,7 @@ pub(super) fn find_most_starved_machine<'a>(
 
 /// Removes those of `violations` that `periods` of starvation may have caused, and returns the reason
 /// for each. `machines` is indexed by agent, and is empty if all processes shared one machine.
-pub fn dismiss_starved_violations(
+pub fn filter_starved_violations(
     campaign: &Campaign,
     periods: &[Starvation],
     machines: &[MachineContents],
@@ -89,13 +89,13 @@ pub fn dismiss_starved_violations(
             let periods = periods.iter().filter(|period| {
                 is_needed(period.agent) && period.peer.is_none_or(|peer| is_needed(Some(peer)))
             });
-            find_starvation(periods, expiry.map_or(violation.time, |it| it.time), timeout)
+            find_starvation(periods, expiry.map_or(violation.time, |expiry| expiry.time), timeout)
         };
         let Some((starved_time, period)) = find_cause(violation.expiries.first()) else {
             return true;
         };
         // `violation` stands for every occurrence of its rule, but explains only the first.
-        if let Some(expiry) = violation.expiries.iter().find(|it| find_cause(Some(it)).is_none()) {
+        if let Some(expiry) = violation.expiries.iter().find(|expiry| find_cause(Some(expiry)).is_none()) {
             violation.message += &format!(
                 "; starvation may explain this, but not an occurrence in load process {} {:.1?} later",
                 expiry.load_process,

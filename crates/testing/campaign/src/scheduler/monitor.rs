@@ -251,7 +251,7 @@ impl ShardMonitor {
                 && witness
                     .status
                     .as_ref()
-                    .is_some_and(|it| self.catch_up_target.is_recorded(it, leader))
+                    .is_some_and(|status| self.catch_up_target.is_recorded(status, leader))
         };
         self.witnesses.len() >= min_count && self.witnesses.iter().all(has_recovered)
     }

@@ -390,7 +390,7 @@ impl Planner<'_> {
             }
             participant = Some(replicas[half].shard);
         }
-        self.provoke_crash_point(replicas[0], point, armed, participant);
+        self.trigger_crash_point(replicas[0], point, armed, participant);
         self.kill_clients(self.fault.killed_clients);
         self.power_off(
             replicas,
@@ -399,7 +399,7 @@ impl Planner<'_> {
     }
 
     /// Arms `crash_points`, and causes the recovery, snapshot transfer or grant that `point` needs.
-    fn provoke_crash_point(
+    fn trigger_crash_point(
         &mut self,
         replica: ReplicaId,
         point: CrashPoint,

@@ -28,7 +28,7 @@ impl Placement {
             .min(machine_count.saturating_sub(replica_count));
         let default_count = machine_count.min(replica_count + usize::from(witness_count == 1));
         let domain_count = config.domains.unwrap_or(default_count);
-        let domains = Vec::from_iter((0..machine_count).map(|it| Some(it % domain_count)));
+        let domains = Vec::from_iter((0..machine_count).map(|index| Some(index % domain_count)));
         let assignment = (0..machine_count).cycle().take(cluster.list_replicas().count());
         let assignment = Vec::from_iter(assignment);
         let witnesses = assign_witnesses(cluster, &assignment, &domains, max_witnesses);

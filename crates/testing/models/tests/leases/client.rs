@@ -87,7 +87,7 @@ impl Client {
             Some(delta) if self.suspension.sole_change == Some(delta.change_number) => {
                 self.suspension.is_regranted = true;
                 let is_applicable =
-                    self.versions[DIRECTORY].is_none_or(|it| it == delta.base_version);
+                    self.versions[DIRECTORY].is_none_or(|version| version == delta.base_version);
                 Some(if is_applicable { version } else { CORRUPT_VERSION })
             }
             _ if self.suspension.change_count > 0 => {

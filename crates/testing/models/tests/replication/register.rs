@@ -319,8 +319,8 @@ impl Model for Cluster {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
-        let quorums =
-            (0..1u8 << NODE_COUNT).filter(|it| it.count_ones() == self.register_quorum_size);
+        let quorums = (0..1u8 << NODE_COUNT)
+            .filter(|quorum| quorum.count_ones() == self.register_quorum_size);
         let quorums = Vec::from_iter(quorums);
         for index in 0..REPLICA_COUNT {
             let steps = self.list_transitions(state, index, &quorums);

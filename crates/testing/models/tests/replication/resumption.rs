@@ -101,7 +101,9 @@ impl Model for Rule {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(MOST_ADVANCED_WINS, |_, state: &State| {
-                state.leader.is_none_or(|it| state.positions[it] == state.get_max_position())
+                state
+                    .leader
+                    .is_none_or(|leader| state.positions[leader] == state.get_max_position())
             }),
             Property::eventually("a member leads", |_, state: &State| state.leader.is_some()),
         ]

@@ -178,7 +178,11 @@ impl Shard {
     }
 
     fn count_members(&self) -> usize {
-        self.memberships.iter().map(|it| it.voters.count_ones() as usize).max().unwrap()
+        self.memberships
+            .iter()
+            .map(|membership| membership.voters.count_ones() as usize)
+            .max()
+            .unwrap()
     }
 
     fn is_position_witness(&self, index: usize) -> bool {

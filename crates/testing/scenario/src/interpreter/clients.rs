@@ -54,7 +54,7 @@ impl Clients {
             Output::Returned { id, result, .. } => {
                 self.names.apply_result(id, self.name_changes.remove(&id), &result);
                 let mut outcome = Outcome::from_result(&result, &self.names.created_paths);
-                if let Ok(Success::Granted { first, count }) = result.map(|it| it.success) {
+                if let Ok(Success::Granted { first, count }) = result.map(|reply| reply.success) {
                     let end = self.grant_ends.entry(first.shard()).or_default();
                     outcome.0.extend((first.0 >= *end).then(|| "ascending".to_owned()));
                     outcome.0.extend((first.0 == *end).then(|| "consecutive".to_owned()));

@@ -122,7 +122,7 @@ impl<D: Driver> Interpreter<'_, D> {
             ReplicaCommand::ForceStart => {
                 self.start_fault(targets, description)?;
                 let mut actions =
-                    replicas.into_iter().flat_map(|it| [Action::Kill(it), Action::ForceStart(it)]);
+                    replicas.into_iter().flat_map(|id| [Action::Kill(id), Action::ForceStart(id)]);
                 actions.try_for_each(|action| self.apply_action(action).map(drop))
             }
             ReplicaCommand::AcceptRollback => {
@@ -214,7 +214,9 @@ impl<D: Driver> Interpreter<'_, D> {
         self.driver.discard_statuses();
         self.wait_until("every replica follows a serving leader", |this| {
             let is_refusing = |&&replica: &&ReplicaId| {
-                this.driver.get_status(replica).is_some_and(|it| it.log.role == Role::Foreign)
+                this.driver
+                    .get_status(replica)
+                    .is_some_and(|status| status.log.role == Role::Foreign)
             };
             let Faults { exited, foreign_disk_targets, .. } = &this.faults;
             if let Some(&replica) = exited.first().or(foreign_disk_targets.iter().find(is_refusing))

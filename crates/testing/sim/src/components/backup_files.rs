@@ -90,7 +90,10 @@ fn check_manifest(shards: Vec<ShardSummary>, random: &mut Random) -> Result<()> 
     ensure!(decoded == manifest, "a manifest is read with other values");
     for _ in 0..10 * DAMAGED_COPY_COUNT {
         let decoded = Manifest::from_json(&damage_file(&json, random)).ok();
-        ensure!(decoded.is_none_or(|it| it == manifest), "a damaged manifest is accepted");
+        ensure!(
+            decoded.is_none_or(|decoded| decoded == manifest),
+            "a damaged manifest is accepted"
+        );
     }
     let incomplete = Manifest { shards: manifest.shards[1..].to_vec(), ..manifest }.to_json();
     ensure!(Manifest::from_json(incomplete.as_bytes()).is_err(), "a manifest may omit a shard");

@@ -68,7 +68,7 @@ fn get_integrity(simulation: &Simulation, replica: ReplicaId) -> IntegrityStatus
 
 fn check_comparison_rate(simulation: &mut Simulation) -> Result<()> {
     let replicas = simulation.cluster.list_replicas().into_iter();
-    let statuses = Vec::from_iter(replicas.map(|it| (it, get_integrity(simulation, it))));
+    let statuses = Vec::from_iter(replicas.map(|id| (id, get_integrity(simulation, id))));
     let duration = COMPARISON_INTERVAL * MEASURED_INTERVAL_COUNT;
     advance_time(simulation, duration)?;
     for (replica, initial) in statuses {

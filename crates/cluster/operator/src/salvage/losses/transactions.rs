@@ -20,8 +20,10 @@ impl LossSurvey<'_> {
         let shard = self.shard;
         let peers = self.operator.deployment.get_state().topology.config().list_shards();
         let (proposals, decisions) = self.read_transactions(shard)?;
-        let prepares = Vec::from_iter(proposals.iter().filter_map(|it| it.prepares.last()));
-        let mut known_ids = BTreeSet::from_iter(decisions.iter().map(|it| it.transaction));
+        let prepares =
+            Vec::from_iter(proposals.iter().filter_map(|proposal| proposal.prepares.last()));
+        let mut known_ids =
+            BTreeSet::from_iter(decisions.iter().map(|decision| decision.transaction));
         let mut losses = Vec::new();
         for peer in peers.filter(|peer| *peer != shard) {
             let Ok((proposals, decisions)) = self.read_transactions(peer) else {

@@ -134,7 +134,8 @@ impl Simulation {
         let (model, state) = (&mut self.model, &mut self.agents[agent].state);
         let (first, replica_count) = (model.shards.len() as u16, state.topology.replica_count());
         let shards = first..first + self.random.sample_between(1, 4) as u16;
-        let active = model.machines.iter().filter(|it| it.record.status == MachineStatus::Active);
+        let active =
+            model.machines.iter().filter(|machine| machine.record.status == MachineStatus::Active);
         let domains = BTreeSet::from_iter(active.map(|machine| machine.domain));
         let (mut growth, first_step) = match Growth::start(state, shards.end, true) {
             Err(_) if domains.len() < replica_count.into() => return Ok(()),

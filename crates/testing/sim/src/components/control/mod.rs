@@ -154,7 +154,7 @@ impl Simulation {
             if let Some(host) = self.model.find_leader_host(shard) {
                 let Agent { core, state, .. } = &self.agents[host];
                 let is_reported =
-                    core.list_blocked_rebuilds().iter().any(|it| it.0.shard == shard.id);
+                    core.list_blocked_rebuilds().iter().any(|rebuild| rebuild.0.shard == shard.id);
                 let obligations = self.model.list_obligations(shard, state, is_reported);
                 current.extend(obligations.filter(|_| is_converged));
             }

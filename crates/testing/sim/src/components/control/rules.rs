@@ -131,7 +131,9 @@ impl Model {
         }
         targets.retain(|machine| {
             let capacity = capacities.get(machine);
-            capacity.is_some_and(|it| it.free_bytes >= REQUIRED_BYTES && it.rebuild_count < limit)
+            capacity.is_some_and(|space| {
+                space.free_bytes >= REQUIRED_BYTES && space.rebuild_count < limit
+            })
         });
         let rank_machine = |&machine: &usize| {
             let attempts = shard.cancelled_hosts.iter().filter(|&&host| host == Some(machine));
@@ -205,7 +207,8 @@ impl Model {
 
     /// Call it before the model has the replicas of the added `shard`. `state` has their placement.
     pub fn check_added_shard(&self, shard: ShardId, state: &ClusterState) -> Result<()> {
-        let find_host = |id| state.machines.iter().position(|it| it.replicas.contains(&id));
+        let find_host =
+            |id| state.machines.iter().position(|machine| machine.replicas.contains(&id));
         let hosts = Vec::from_iter(state.topology.list_members(shard).filter_map(find_host));
         ensure!(
             hosts.len() == usize::from(state.topology.replica_count()),

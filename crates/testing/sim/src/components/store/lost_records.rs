@@ -115,7 +115,8 @@ fn discard_records(
     let replacements = Vec::from_iter(values.clone());
     for range in &ranges {
         let (stale, stale_start) = ([(range.start.clone(), Vec::new())], Default::default());
-        let progress = replica.retry_read(|it| it.run_discard_step(range, &stale, stale_start))?;
+        let progress =
+            replica.retry_read(|store| store.run_discard_step(range, &stale, stale_start))?;
         ensure!(progress == DiscardProgress::WatchEnded, "a discard takes a stale replacement");
         loop {
             if history.random.sample_bool(0.5) {

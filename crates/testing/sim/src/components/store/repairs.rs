@@ -221,7 +221,8 @@ impl Simulation {
         }
         let keys = KeyRange { start: self.history.sample_key(), end: KeyBound::Unbounded };
         if self.unapplied_entries.is_empty()
-            && let Some(page) = try_read(&mut self.replica, |it| it.read_range_digest(&keys, 2048))?
+            && let Some(page) =
+                try_read(&mut self.replica, |store| store.read_range_digest(&keys, 2048))?
         {
             let mut digest = flushline_store::RecordDigest::default();
             let records = self.records.iter().filter(|(key, _)| page.keys.contains(key));
@@ -258,7 +259,8 @@ impl Simulation {
         ensure!(status.damaged_count + status.repaired_count == 0, "a second scrub finds damage");
         let mut disk = self.replica.device.clone();
         disk.damage_sector(SUPERBLOCK.start, Damage::Inverted, &mut self.history.random);
-        let is_identified = self.history.open_copy(&disk).is_err_and(|it| !it.forbids_format());
+        let is_identified =
+            self.history.open_copy(&disk).is_err_and(|error| !error.forbids_format());
         ensure!(is_identified, "the copy of the identity is damaged");
         Ok(())
     }
