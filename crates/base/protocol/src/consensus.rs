@@ -152,7 +152,7 @@ pub struct MessageLoss {
 }
 
 /// What the operating system says about the CPU time of a server's main thread.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CpuPressure {
     /// Equal for processes that compete for the same cores under the same quota.
     pub domain: u64,
@@ -160,9 +160,13 @@ pub struct CpuPressure {
     pub wait_percent: u8,
     /// The CPU time of all threads of the process, as a share of one core.
     pub used_percent: u16,
-    /// The idle time of all cores that the thread may use, as a share of one core. It is measured only
-    /// while the thread or a peer is short of CPU time.
+    /// The idle time of all cores that the thread may use, as a share of one core.
     pub idle_percent: Option<u16>,
+    /// The time for which a hypervisor did not run those cores although they had work, as a share of one core.
+    /// It is the mean of the last few samples.
+    pub stolen_percent: u16,
+    /// The same time as a share of all the time for which those cores had work.
+    pub stolen_demand_percent: u8,
 }
 
 /// Each is `None` without enough recent samples.

@@ -398,11 +398,6 @@ impl Node {
         self.context.health.cpu = Some(pressure);
     }
 
-    /// Whether the next [`Self::report_cpu_pressure`] should include [`CpuPressure::idle_percent`].
-    pub fn is_idle_time_needed(&self) -> bool {
-        self.context.health.is_idle_time_needed()
-    }
-
     /// On success, `MembershipChanged` or `StoppedServing` follows.
     pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), MembershipError> {
         let leader = self.state.as_serving_leader().ok_or(MembershipError::NotServing)?;

@@ -1,18 +1,20 @@
-//! Measures how long the calling thread waits for a core, and whether its cores are idle.
+//! Measures how long the calling thread waits for a core, and whether its cores are idle or stolen.
 
+use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use flushline_protocol::{CpuPressure, Timestamp};
-use flushline_transport::read_idle_time;
+use flushline_transport::{CoreTimes, read_core_times};
 use procfs::FromRead;
 use procfs::process::Schedstat;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
-/// A thread that waits this much may soon count as starved, which depends on its own idle time.
-const MIN_WAIT_PERCENT: u8 = 15;
+/// Stolen time is a mean over this many intervals, because the cores of a follower work for only a few ticks in each.
+/// Together they must be shorter than the 3 s after which a former leader's slowness counts as that of its machine.
+const STEAL_INTERVAL_COUNT: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct CpuMonitor {
@@ -22,17 +24,14 @@ pub(crate) struct CpuMonitor {
     /// The totals at `sample_time`.
     wait_time: Option<Duration>,
     used_time: Duration,
-    idle_time: Option<(CpuSet, Duration)>,
+    cores: CpuSet,
+    /// The recent totals of `cores`, oldest first.
+    core_samples: VecDeque<(Timestamp, CoreTimes)>,
 }
 
 impl CpuMonitor {
-    /// Returns `None` between two samples, and on a kernel without scheduler statistics. The idle time costs
-    /// a line for each core of the machine, so it is read only on demand.
-    pub(crate) fn poll_pressure(
-        &mut self,
-        now: Timestamp,
-        is_idle_time_needed: impl FnOnce() -> bool,
-    ) -> Option<CpuPressure> {
+    /// Returns `None` between two samples, and on a kernel without scheduler statistics.
+    pub(crate) fn poll_pressure(&mut self, now: Timestamp) -> Option<CpuPressure> {
         let interval =
             Some(now - self.sample_time).filter(|interval| *interval >= SAMPLE_INTERVAL)?;
         self.sample_time = now;
@@ -45,18 +44,35 @@ impl CpuMonitor {
         let wait_times = std::mem::replace(&mut self.wait_time, wait_time).zip(wait_time);
         let wait_percent =
             wait_times.map(|(start, end)| to_percent(end.saturating_sub(start)).min(100) as u8);
-        let is_waiting = wait_percent >= Some(MIN_WAIT_PERCENT);
-        let idle_time =
-            (is_waiting || is_idle_time_needed()).then(|| read_idle_time(&cores)).flatten();
-        let previous = std::mem::replace(&mut self.idle_time, idle_time.map(|time| (cores, time)));
-        let idle_times =
-            previous.filter(|(previous_cores, _)| *previous_cores == cores).zip(idle_time);
+        let core_times = read_core_times(&cores);
+        if std::mem::replace(&mut self.cores, cores) != cores || core_times.is_none() {
+            self.core_samples.clear();
+        }
+        let idle_times = self.core_samples.back().map(|(_, times)| *times).zip(core_times);
+        let (stolen_percent, stolen_demand_percent) =
+            core_times.map_or((0, 0), |times| self.measure_stolen_time(now, times));
         Some(CpuPressure {
             domain: compute_hash((*self.quota_hash.get_or_insert_with(read_quota_hash), cores)),
             wait_percent: wait_percent?,
             used_percent: to_percent(used_time.saturating_sub(previous_used_time)),
-            idle_percent: idle_times.map(|((_, start), end)| to_percent(end.saturating_sub(start))),
+            idle_percent: idle_times
+                .map(|(start, end)| to_percent(end.idle.saturating_sub(start.idle))),
+            stolen_percent,
+            stolen_demand_percent,
         })
+    }
+
+    /// Adds a sample. Returns [`CpuPressure::stolen_percent`] and [`CpuPressure::stolen_demand_percent`].
+    fn measure_stolen_time(&mut self, now: Timestamp, end: CoreTimes) -> (u16, u8) {
+        self.core_samples.push_back((now, end));
+        if self.core_samples.len() > STEAL_INTERVAL_COUNT + 1 {
+            self.core_samples.pop_front();
+        }
+        let (start_time, start) = self.core_samples[0];
+        let stolen_time = end.stolen.saturating_sub(start.stolen);
+        let demand = stolen_time + end.busy.saturating_sub(start.busy);
+        let to_percent = |total: Duration| 100 * stolen_time.as_micros() / total.as_micros().max(1);
+        (to_percent(now - start_time).min(u16::MAX.into()) as u16, to_percent(demand) as u8)
     }
 }
 
@@ -92,10 +108,32 @@ fn thread_that_shares_its_core_waits_and_has_no_idle_time() {
         let deadline = flushline_transport::read_clock() + Duration::from_secs(60);
         let times = std::iter::repeat_with(flushline_transport::read_clock)
             .take_while(|now| *now < deadline);
-        let pressure = times.filter_map(|now| monitor.poll_pressure(now, || true)).next();
+        let pressure = times.filter_map(|now| monitor.poll_pressure(now)).next();
         is_done.store(true, Ordering::Relaxed);
         pressure
     });
     let pressure = pressure.expect("the kernel has scheduler statistics");
     assert!(pressure.wait_percent >= 30 && pressure.idle_percent.unwrap() < 75, "{pressure:?}");
+}
+
+#[test]
+fn stolen_time_is_a_mean_of_the_recent_intervals() {
+    let (mut monitor, mut now, mut times) =
+        (CpuMonitor::default(), Timestamp(0), CoreTimes::default());
+    assert_eq!(monitor.measure_stolen_time(now, times), (0, 0));
+    for (busy_ms, stolen_ms, interval_count, expected) in [
+        (300, 300, 6, (75, 50)),
+        (300, 0, 3, (37, 33)),
+        (300, 0, 3, (0, 0)),
+        (20, 20, 6, (5, 50)),
+        (0, 0, 6, (0, 0)),
+    ] {
+        let results = (0..interval_count).map(|_| {
+            now = now + SAMPLE_INTERVAL;
+            times.busy += Duration::from_millis(busy_ms);
+            times.stolen += Duration::from_millis(stolen_ms);
+            monitor.measure_stolen_time(now, times)
+        });
+        assert_eq!(Vec::from_iter(results).last(), Some(&expected));
+    }
 }

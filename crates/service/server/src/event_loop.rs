@@ -161,9 +161,7 @@ impl Server {
             self.iteration_count += 1;
             self.max_iteration_time = self.max_iteration_time.max(now - start_time);
             self.log_role_change(now);
-            if let Some(pressure) =
-                self.cpu_monitor.poll_pressure(now, || self.core.is_idle_time_needed())
-            {
+            if let Some(pressure) = self.cpu_monitor.poll_pressure(now) {
                 self.deliver_input(ServerInput::CpuPressure(pressure))?;
             }
             if now >= self.next_record_time {

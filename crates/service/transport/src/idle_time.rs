@@ -11,15 +11,27 @@ use crate::read_clock;
 /// The kernel counts in ticks of 10 ms.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 
-/// Returns the sum over `cores` since the machine started, or `None` if the system does not report it.
-pub fn read_idle_time(cores: &CpuSet) -> Option<Duration> {
+/// Sums over a set of cores since the machine started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CoreTimes {
+    pub busy: Duration,
+    pub idle: Duration,
+    /// The cores had work, but their hypervisor did not run them.
+    pub stolen: Duration,
+}
+
+/// Returns `None` if the system does not report the times.
+pub fn read_core_times(cores: &CpuSet) -> Option<CoreTimes> {
     let times = KernelStats::current().ok()?.cpu_time.into_iter().take(CpuSet::MAX_CPU).enumerate();
-    let usable_times = times.filter(|(core, _)| cores.is_set(*core));
-    Some(
-        usable_times
-            .map(|(_, time)| time.idle_duration() + time.iowait_duration().unwrap_or_default())
-            .sum(),
-    )
+    let mut sums = CoreTimes::default();
+    for (_, time) in times.filter(|(core, _)| cores.is_set(*core)) {
+        sums.busy += time.user_duration() + time.nice_duration() + time.system_duration();
+        sums.busy += time.irq_duration().unwrap_or_default();
+        sums.busy += time.softirq_duration().unwrap_or_default();
+        sums.idle += time.idle_duration() + time.iowait_duration().unwrap_or_default();
+        sums.stolen += time.steal_duration().unwrap_or_default();
+    }
+    Some(sums)
 }
 
 #[derive(Default)]
@@ -37,7 +49,7 @@ impl IdleMonitor {
         if self.previous.is_none_or(|(time, _)| now - time >= MIN_SAMPLE_INTERVAL) {
             let cores = sched_getaffinity(None).unwrap_or_default();
             self.core_count = cores.count();
-            let total = read_idle_time(&cores).unwrap_or_default();
+            let total = read_core_times(&cores).unwrap_or_default().idle;
             if let Some((start, start_total)) = self.previous.replace((now, total)) {
                 self.idle_fraction = total
                     .saturating_sub(start_total)

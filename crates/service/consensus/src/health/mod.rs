@@ -303,11 +303,6 @@ impl Health {
         if self.has_recent_loss(now) { interval.min(default) } else { default }
     }
 
-    /// Whether a peer compares its CPU time with [`CpuPressure::idle_percent`] of this replica.
-    pub fn is_idle_time_needed(&self) -> bool {
-        self.peers.values().any(|peer| cpu::is_starved_elsewhere(peer.report.cpu, self.cpu))
-    }
-
     pub fn report_deadline(&self) -> Timestamp {
         self.report_deadline
     }

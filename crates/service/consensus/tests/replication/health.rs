@@ -242,19 +242,78 @@ fn saturated_leader_hands_over_at_once_only_if_it_waits_for_cores_and_a_peer_has
                 wait_percent,
                 used_percent,
                 idle_percent,
+                ..CpuPressure::default()
             });
             for index in [1, 2] {
-                let node = cluster.get_node(index);
-                let idle_percent = node.is_idle_time_needed().then_some(peer_idle_percent);
-                node.report_cpu_pressure(CpuPressure {
+                cluster.get_node(index).report_cpu_pressure(CpuPressure {
                     domain: peer_domain,
                     wait_percent: 2,
                     used_percent: 5,
-                    idle_percent,
+                    idle_percent: Some(peer_idle_percent),
+                    ..CpuPressure::default()
                 });
             }
             run_step(cluster);
         });
         assert_eq!(count, expected_count, "{wait_percent}, {peer_domain}, {peer_idle_percent}");
     }
+}
+
+/// Reports machines of two cores for 100 ms. The leader has work for `leader_demand_percent` of a core, and a follower
+/// for a fifth of one. The host of each replica steals its element of `stolen_demand_percents` of that.
+fn steal_time(cluster: &mut Cluster, leader_demand_percent: u16, stolen_demand_percents: [u8; 3]) {
+    let leader = cluster.find_leader();
+    for (index, stolen_demand_percent) in stolen_demand_percents.into_iter().enumerate() {
+        let demand_percent = if leader == Some(index) { leader_demand_percent } else { 20 };
+        let stolen_percent = demand_percent * u16::from(stolen_demand_percent) / 100;
+        let node = cluster.get_node(index);
+        if demand_percent >= 100 {
+            node.report_saturation();
+        }
+        node.report_cpu_pressure(CpuPressure {
+            domain: index as u64,
+            wait_percent: 5,
+            used_percent: demand_percent - stolen_percent,
+            idle_percent: Some(200 - demand_percent),
+            stolen_percent,
+            stolen_demand_percent,
+        });
+    }
+    run_step(cluster);
+}
+
+#[test]
+fn leader_whose_host_steals_time_hands_over_once_and_only_to_a_much_better_host() {
+    for (leader_demand_percent, stolen_demand_percents, expected_leader) in [
+        (120, [40, 5, 40], 1),
+        (120, [60, 50, 25], 2),
+        (60, [50, 0, 50], 1),
+        (120, [50, 50, 50], 0),
+        (120, [60, 40, 45], 0),
+        (120, [20, 0, 0], 0),
+        // The leader is nearly idle.
+        (20, [60, 0, 0], 0),
+    ] {
+        let mut cluster = Cluster::start_serving(1, 3);
+        let counts = [2, 20].map(|duration_s| {
+            run_steps(&mut cluster, duration_s, |cluster| {
+                steal_time(cluster, leader_demand_percent, stolen_demand_percents)
+            })
+        });
+        assert_eq!(
+            (counts, cluster.find_leader()),
+            ([usize::from(expected_leader != 0), 0], Some(expected_leader)),
+            "{leader_demand_percent}, {stolen_demand_percents:?}"
+        );
+    }
+}
+
+#[test]
+fn hosts_that_throttle_only_a_leader_cause_no_cycle_of_handovers() {
+    let mut cluster = Cluster::start_serving(1, 3);
+    let count = run_steps(&mut cluster, 50, |cluster| {
+        let leader = cluster.find_leader();
+        steal_time(cluster, 120, [0, 1, 2].map(|index| if leader == Some(index) { 50 } else { 0 }))
+    });
+    assert_eq!(count, 2);
 }

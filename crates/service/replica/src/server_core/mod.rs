@@ -229,11 +229,6 @@ impl ServerCore {
         }
     }
 
-    /// Whether the next [`ServerInput::CpuPressure`] should include the idle time.
-    pub fn is_idle_time_needed(&self) -> bool {
-        self.replica.context.node.is_idle_time_needed()
-    }
-
     pub fn is_frozen(&self) -> bool {
         self.replica.context.gate.outbox.is_frozen()
     }
