@@ -5,6 +5,7 @@ import os
 import pathlib
 import shutil
 import signal
+import struct
 import subprocess
 import tempfile
 
@@ -126,3 +127,11 @@ class Cluster:
     def build_clock_environment(self, offset_s):
         """Returns the environment of a client whose CLOCK_REALTIME is shifted by `offset_s`."""
         return build_clock_environment(self.directory, offset_s)
+
+
+def build_large_acl():
+    """Returns the fields of a setxattr of 15,996 bytes. Unlike a `user.` attribute, an ACL stays in the inode's record, and so enters a prepare."""
+    no_id = 2**32 - 1
+    entries = [(0x01, 7, no_id), *((0x02, 7, uid) for uid in range(1995)), (0x04, 5, no_id), (0x10, 7, no_id), (0x20, 5, no_id)]
+    value = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
+    return {"name": "system.posix_acl_access", "value": list(value)}

@@ -5,7 +5,7 @@
 """An import beside setxattr calls must not crash a server.
 
 `flushline import` creates striped directories under 200 parents. Meanwhile another client sets one 16,000-byte
-extended attribute on each parent. No fault is injected.
+ACL on each parent. No fault is injected.
 
 Expected: an import call whose parents have grown fails with E2BIG, and the importer splits it.
 With the bug: the origin's prepare stores every parent of the predicted lock set, exceeds the 256 KiB limit of a log
@@ -21,8 +21,9 @@ import threading
 import time
 
 from reproducer import IS_CONTROL, TriggerNotReached, run_reproducer, wait_until
-from transactions_support import Cluster
+from transactions_support import Cluster, build_large_acl
 
+LARGE_ACL = build_large_acl()
 PARENT_COUNT, CHILD_COUNT, MAX_ATTEMPT_COUNT = 200, 150, 16
 
 
@@ -57,7 +58,7 @@ def run_attempt(cluster, destination):
     if IS_CONTROL:
         importer.wait(60)
     for parent in range(PARENT_COUNT):
-        writer.send_request("setxattr", path=f"{destination}/p{parent}", name="user.note", value="x" * 16000)
+        writer.send_request("setxattr", path=f"{destination}/p{parent}", **LARGE_ACL)
     success_count = sum(writer.receive_reply()["ok"] for _ in range(PARENT_COUNT))
     wait_until(lambda: importer.poll() is not None or cluster.list_panics(), 3)
     print(

@@ -6,7 +6,7 @@
 
 A rename onto /s1/latest has the participants 0, 1 and 2. One vote is lost, and shard 2 is then paused for about 2 s,
 so the rename waits on shard 1 before its prepare. Meanwhile another client archives and replaces /s1/latest 30
-times. Each version has a 16,000-byte extended attribute.
+times. Each version has an ACL of 16,000 bytes.
 
 Expected: the rename completes when shard 2 resumes.
 With the bug: each 20 ms the waiting task adds the current target to its lock set. Its prepare stores all those
@@ -17,7 +17,9 @@ With --control the name is replaced after the pause.
 import time
 
 from reproducer import IS_CONTROL, run_reproducer
-from transactions_support import Cluster
+from transactions_support import Cluster, build_large_acl
+
+LARGE_ACL = build_large_acl()
 
 
 def main():
@@ -41,7 +43,7 @@ def main():
         for index in range(30):
             writer.require_success("rename", path="/s1/latest", to=f"/s1/version{index}")
             writer.require_success("create", path="/s1/latest")
-            writer.require_success("setxattr", path="/s1/latest", name="user.note", value="x" * 16000)
+            writer.require_success("setxattr", path="/s1/latest", **LARGE_ACL)
             time.sleep(0.04)
         cluster.resume_processes()
         print("rename:", mover.receive_reply())
