@@ -31,6 +31,25 @@ fn run_script(batch: &mut BackgroundProcess, script: &str) {
 }
 
 #[test]
+fn only_the_owner_changes_the_user_attributes_of_a_sticky_directory() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let script = r#"
+        {"op":"mkdir","path":"/d","mode":"1777"} => {"ok":true}
+        {"op":"setxattr","path":"/d","name":"user.a","value":"1"} => {"ok":true}
+        {"op":"setxattr","path":"/d","name":"user.a","value":"2",OTHER} => {"error":"EPERM"}
+        {"op":"removexattr","path":"/d","name":"user.a",OTHER} => {"error":"EPERM"}
+        {"op":"getxattr","path":"/d","name":"user.a",OTHER} => {"value":"1"}
+        {"op":"setattr","path":"/d","mode":"1755"} => {"ok":true}
+        {"op":"removexattr","path":"/d","name":"user.b",OTHER} => {"error":"EPERM"}
+        {"op":"setattr","path":"/d","mode":"777"} => {"ok":true}
+        {"op":"removexattr","path":"/d","name":"user.a",OTHER} => {"ok":true}
+        {"op":"create","path":"/f","mode":"1666"} => {"ok":true}
+        {"op":"setxattr","path":"/f","name":"user.a","value":"1",OTHER} => {"ok":true}"#;
+    let other_caller = r#""caller":{"uid":54321,"gid":54321,"groups":[]}"#;
+    run_script(&mut cluster.start_batch_client(), &script.replace("OTHER", other_caller));
+}
+
+#[test]
 fn commands_behave_like_their_shell_counterparts() {
     let cluster = TestCluster::start("--shards 2 --replicas 1");
     for command in [

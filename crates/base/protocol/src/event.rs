@@ -120,6 +120,8 @@ pub enum ClientEvent {
     },
     /// Like `Died`, for the session in which a cache sends its own requests.
     HolderDied(ClientId),
+    /// Replaces `SessionCreated` if only its owner may change the `user.` attributes of a sticky directory.
+    SessionEstablished(ClientId),
 }
 
 /// The handle of [`EntryLabel::InodePinned`].

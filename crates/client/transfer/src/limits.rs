@@ -2,8 +2,9 @@
 
 use flushline_client::Acl;
 use flushline_protocol::{
-    ACCESS_ACL_XATTR, Credentials, DEFAULT_ACL_XATTR, FileKind, FileTime, Inode, LAYOUT_XATTR,
-    MAX_FILE_BYTES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES,
+    ACCESS_ACL_XATTR, ACL_XATTRS, Credentials, DEFAULT_ACL_XATTR, FileKind, FileTime, Inode,
+    LAYOUT_XATTR, MAX_COPIED_ACL_BYTES, MAX_FILE_BYTES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES,
+    MAX_XATTR_NAME_BYTES,
 };
 
 use crate::{Entry, EntryContent};
@@ -24,6 +25,7 @@ impl SourceInode {
     pub fn apply_limits(
         self,
         path: &[u8],
+        stripe_count: u16,
         skips_unsupported_xattrs: bool,
     ) -> (Option<Box<Inode>>, Option<Entry>) {
         let (Self { mut inode, atime_ns, mtime_ns }, mut reasons) = (self, Vec::new());
@@ -51,6 +53,14 @@ impl SourceInode {
             inode.xattrs.clear();
             inode.attributes.mode &= if had_acl { !0o077 } else { !0 };
             reasons.push(format!("the extended attributes exceed {MAX_XATTR_BYTES} bytes"));
+        }
+        let acls = ACL_XATTRS.iter().filter_map(|name| inode.xattrs.get(*name));
+        let acl_bytes: usize = acls.map(|value| value.len()).sum();
+        if acl_bytes * usize::from(stripe_count - 1) > MAX_COPIED_ACL_BYTES {
+            inode.xattrs.retain(|name, _| !ACL_XATTRS.contains(&&name[..]));
+            inode.attributes.mode &= !0o077;
+            reasons
+                .push(format!("the ACLs of {acl_bytes} bytes do not fit {stripe_count} stripes"));
         }
         if inode.symlink_target.len() > MAX_SYMLINK_BYTES {
             reasons.push(format!("the target exceeds {MAX_SYMLINK_BYTES} bytes"));

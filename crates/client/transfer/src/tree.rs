@@ -278,7 +278,7 @@ impl TreeReader<'_> {
                     let index = examined.add_directory(&path, &metadata);
                     directories.push_directory(path.clone(), index, &metadata, &parent);
                 }
-                let (inode, omission) = inode.apply_limits(&path, self.skips_unsupported_xattrs);
+                let (inode, omission) = inode.apply_limits(&path, 1, self.skips_unsupported_xattrs);
                 let key = (metadata.dev(), metadata.ino(), Generation::new(&metadata, start_time));
                 let is_separable =
                     matches!(key.2, Generation::Attributes { .. }) && !metadata.is_dir();

@@ -28,6 +28,8 @@ struct Batch {
     new_ids: Vec<InodeId>,
     counted_ids: BTreeSet<InodeId>,
     variable_bytes: usize,
+    /// A single entry cannot be split, and needs no more space than a mkdir that inherits the largest ACLs.
+    has_single_entry: bool,
 }
 
 #[derive(Default)]
@@ -49,7 +51,7 @@ impl Batch {
                 self.variable_bytes -= inode.symlink_target.len();
             }
         }
-        require(self.variable_bytes <= MAX_IMPORT_BYTES, Errno::E2BIG)
+        require(self.has_single_entry || self.variable_bytes <= MAX_IMPORT_BYTES, Errno::E2BIG)
     }
 }
 
@@ -60,7 +62,8 @@ impl<V: View> Context<'_, V> {
         entries: &[ImportedEntry],
     ) -> StepResult<Success, V> {
         check_entry_keys(shard, entries)?;
-        let (mut batch, mut existing, mut directories) = (Batch::default(), Vec::new(), Vec::new());
+        let mut batch = Batch { has_single_entry: entries.len() == 1, ..Batch::default() };
+        let (mut existing, mut directories) = (Vec::new(), Vec::new());
         for (index, entry @ ImportedEntry { parent, name, inode }) in (0..).zip(entries) {
             let stripe = parent.find_stripe(name);
             require(parent.stripe_index() == 0, Errno::ENOENT)?;

@@ -12,7 +12,7 @@ use crate::overflow::{
     OverflowRecord, XattrMap, XattrPair, build_stub, collect_pairs, count_stored_xattr_bytes,
     decode_pairs, encode_pairs, find_overflow_bytes, is_always_inline, needs_overflow,
 };
-use crate::permissions::{READ, WRITE, require};
+use crate::permissions::{READ, STICKY, WRITE, require};
 use crate::stripes::WholeInode;
 
 const USER_PREFIX: &[u8] = b"user.";
@@ -234,10 +234,15 @@ impl<V: View> Context<'_, V> {
         let whole = self.read_whole_inode(id, LockMode::Exclusive)?;
         let inode = &whole.inode;
         if name.starts_with(USER_PREFIX) {
-            require(
-                matches!(inode.attributes.kind, FileKind::File | FileKind::Directory),
-                Errno::EPERM,
-            )?;
+            let attributes = &inode.attributes;
+            let is_permitted = match attributes.kind {
+                FileKind::File => true,
+                FileKind::Directory => {
+                    attributes.mode & STICKY == 0 || self.caller.is_owner_or_root(attributes)
+                }
+                _ => false,
+            };
+            require(is_permitted, Errno::EPERM)?;
             self.caller.check_inode_access(inode, WRITE)?;
         } else {
             require(self.caller.is_root(), Errno::EPERM)?;

@@ -17,7 +17,9 @@ pub(crate) enum HistoryVersion {
     Second,
     /// They have `SessionStarted`. Stripes count no imports, and their ctimes can decrease.
     Third,
-    /// They have `SessionCreated`.
+    /// They have `SessionCreated`. Any writer of a sticky directory may change its `user.` attributes.
+    Fourth,
+    /// They have `SessionEstablished`.
     Current,
 }
 

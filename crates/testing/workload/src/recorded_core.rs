@@ -49,7 +49,7 @@ impl<T> RecordedCore<T> {
     }
 
     pub fn open_session(&mut self, client: ClientId, group: ConnectionGroup) {
-        self.record_event(ClientEvent::SessionCreated(client));
+        self.record_event(ClientEvent::SessionEstablished(client));
         self.core.open_session(client, group);
     }
 

@@ -352,8 +352,11 @@ impl Record {
         }
         let mtime_ns = self.mtime.map_or(defaults.mtime.0.into(), |time| time.0);
         let atime_ns = self.atime.map_or(mtime_ns, |time| time.0);
-        let (inode, omission) = SourceInode { inode, atime_ns, mtime_ns }
-            .apply_limits(&path, reader.skips_unsupported_xattrs);
+        let (inode, omission) = SourceInode { inode, atime_ns, mtime_ns }.apply_limits(
+            &path,
+            stripe_count,
+            reader.skips_unsupported_xattrs,
+        );
         Ok([
             inode.map(|inode| Entry { path, content: EntryContent::Inode { inode, stripe_count } }),
             omission,

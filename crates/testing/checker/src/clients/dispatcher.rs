@@ -614,7 +614,8 @@ impl Dispatcher {
             }
             ClientEvent::SessionOpened(_) => self.version = HistoryVersion::Second,
             ClientEvent::SessionStarted(_) => self.version = HistoryVersion::Third,
-            ClientEvent::SessionCreated(_) => self.version = HistoryVersion::Current,
+            ClientEvent::SessionCreated(_) => self.version = HistoryVersion::Fourth,
+            ClientEvent::SessionEstablished(_) => self.version = HistoryVersion::Current,
             ClientEvent::Invoked { .. }
             | ClientEvent::Provisional { .. }
             | ClientEvent::Completed { .. }

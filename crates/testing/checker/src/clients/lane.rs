@@ -549,7 +549,7 @@ impl Lane {
         let Invocation { id, shard, version, is_mutation, session_index, .. } =
             operation.invocation;
         // Earlier versions may record a refusal as `NotSent` too.
-        let may_be_full = is_refused || version < HistoryVersion::Current;
+        let may_be_full = is_refused || version < HistoryVersion::Fourth;
         let is_justified = may_be_full && self.process.may_have_backlog()
             || !is_refused && self.sessions[session_index as usize].may_fail_dependent(operation)
             || !is_refused && is_mutation && self.is_eviction_next(id.client, time);

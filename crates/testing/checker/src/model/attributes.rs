@@ -9,7 +9,10 @@ use flushline_protocol::{
 
 use super::acls::{is_acl_name, update_class_entries};
 use super::data::count_truncation;
-use super::evaluation::{Checked, Evaluation, READ, SETGID, SETUID, WRITE, require_condition};
+use super::evaluation::{
+    Checked, Evaluation, READ, SETGID, SETUID, STICKY, WRITE, require_condition,
+};
+use crate::request::HistoryVersion;
 
 const GROUP_EXECUTE: u16 = 0o010;
 const USER_PREFIX: &[u8] = b"user.";
@@ -181,6 +184,13 @@ impl Evaluation<'_> {
         let inode = self.read_xattr_inode(id, name)?;
         self.check_xattr_namespace(inode.attributes.kind, name)?;
         if name.starts_with(USER_PREFIX) {
+            let Attributes { kind, mode, uid, .. } = inode.attributes;
+            if kind == FileKind::Directory
+                && mode & STICKY != 0
+                && self.version > HistoryVersion::Fourth
+            {
+                require_condition(self.is_root() || self.caller.uid == uid, EPERM)?;
+            }
             self.check_access(&inode.attributes, WRITE)?;
         }
         Ok(inode)

@@ -31,6 +31,7 @@ fn count_variable_bytes(inode: &Inode) -> usize {
 struct Batch {
     counted_inodes: FxHashSet<InodeId>,
     variable_bytes: usize,
+    has_single_entry: bool,
     created: BTreeMap<InodeId, Inode>,
     linked: BTreeMap<InodeId, Inode>,
     /// The entries and the subdirectories that each stripe gains.
@@ -44,7 +45,7 @@ impl Batch {
             let import_count_bytes = if is_directory { inode.symlink_target.len() } else { 0 };
             self.variable_bytes += count_variable_bytes(inode) - import_count_bytes;
         }
-        require_condition(self.variable_bytes <= MAX_IMPORT_BYTES, E2BIG)
+        require_condition(self.has_single_entry || self.variable_bytes <= MAX_IMPORT_BYTES, E2BIG)
     }
 }
 
@@ -64,7 +65,8 @@ fn check_arguments(shard: ShardId, entries: &[ImportedEntry]) -> Checked<()> {
 impl Evaluation<'_> {
     pub fn import(&mut self, shard: ShardId, entries: &[ImportedEntry]) -> Checked {
         check_arguments(shard, entries)?;
-        let (mut batch, mut existing, mut directories) = (Batch::default(), Vec::new(), Vec::new());
+        let mut batch = Batch { has_single_entry: entries.len() == 1, ..Batch::default() };
+        let (mut existing, mut directories) = (Vec::new(), Vec::new());
         for (index, ImportedEntry { parent, name, inode }) in (0..).zip(entries) {
             reject_hidden_stripe(*parent)?;
             let stripe = self.read_directory_stripe(parent.find_stripe(name), 0)?;

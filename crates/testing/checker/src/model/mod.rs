@@ -175,7 +175,7 @@ impl Effect {
     /// Whether this `UpdateContents` also adds 1 to the import count of a stripe.
     fn is_counted_import(&self) -> bool {
         matches!(*self, Self::UpdateContents { directory, time, keeps_mtime: true, .. }
-            if is_stripe(directory) && time.1 == crate::request::HistoryVersion::Current)
+            if is_stripe(directory) && time.1 >= crate::request::HistoryVersion::Fourth)
     }
 
     /// Applies an `UpdateContents` to the `attributes` of its directory.

@@ -40,7 +40,7 @@ fn merge_attributes(inodes: &[Inode], version: HistoryVersion) -> Attributes {
     let latest = stripes.iter().map(|stripe| stripe.ctime).fold(stripes[0].ctime, Ord::max);
     let increment = change_count + inodes.iter().map(get_import_count).sum::<i64>();
     let ctime = FileTime(match version {
-        HistoryVersion::Current => latest.0.wrapping_add(increment),
+        HistoryVersion::Fourth | HistoryVersion::Current => latest.0.wrapping_add(increment),
         _ => latest.0.saturating_add(increment),
     });
     let subdirectory_counts = stripes.iter().map(|stripe| stripe.link_count.saturating_sub(2));

@@ -15,7 +15,7 @@ impl CallTime {
     /// Like [`Self::compute_next_ctime`], for an update of the entries of a stripe.
     pub fn compute_next_stripe_ctime(self, ctime: FileTime) -> Option<FileTime> {
         let Self(time, version) = self;
-        if version < HistoryVersion::Current {
+        if version < HistoryVersion::Fourth {
             return self.compute_next_ctime(ctime);
         }
         Some(if time > ctime { time } else { FileTime(ctime.0.saturating_add(1)) })
