@@ -64,3 +64,7 @@ The main thread is still saturated, at 20 µs per operation, and the hottest sha
 2. **Checksums take 5 to 7% of it.** The reading thread has each block in its CPU cache, but a read command names neither the block's bounds nor its seed.
 3. **A lookup needs three blocks:** the directory's inode, the entry and the file's inode. The directories' inodes are 180 MB, and a quarter of the reads.
 4. **The slowest disks serve 21,000 reads/s,** which is less than an average leader needs.
+
+## With readers, on three shards
+
+The question for nine four-core servers: what does a saturated cold leader spend its time on, now that readers execute its cached reads?
