@@ -108,3 +108,8 @@ A quarter does not pass, so 1,000 machines were not tried.
   leader would need more than 190,000/s, with reserves to drain a failover's backlog.
 - **Machines that lose half of their time to their hosts.** At 600,000/s the worst shards each had a replica on one that lost 43 to 50%. A leader hands over when it waits for a core, but stolen time is no wait that the
   guest's scheduler sees.
+
+## The hottest leader of a quarter
+
+One machine's leader serves 230,000 operations/s of the same mix, but a quarter's hottest one was saturated at 55,000. The question for the same 237 machines: where does its main thread spend the difference,
+with relays, 63 other shards and virtual processors?
