@@ -68,3 +68,15 @@ The main thread is still saturated, at 20 µs per operation, and the hottest sha
 ## With readers, on three shards
 
 The question for nine four-core servers: what does a saturated cold leader spend its time on, now that readers execute its cached reads?
+
+`8cea658c` ran a scaled `nightly-10x.toml` with 562 million files and seed 41, and served 106,000 of 150,000 operations/s. The main threads needed about 18 µs per operation. A profile with call graphs on one machine had the same shape:
+
+| Work of the main thread | Share, % | Could leave it, % |
+|---|---:|---:|
+| Searching again and running the requests that a block has woken | 18 | 11 |
+| Completions of reads; of that, checksums | 15; 5 | 5 |
+| Submitting reads and evicting blocks | 7 | 0 |
+| First touches of pages, within all rows | 6; on the nine servers 12 | All, if every follower took a leader's memory in advance |
+
+**We built none of these.** Together they would give a factor of 1.3 to 1.4, and a leader must drain a backlog at three times its present rate. At that rate it would also read 80,000 blocks/s,
+which is all that the median disk can do. The missing factor is in the followers, whose cores and disks are almost idle. Reads on followers need a lock table there, a rule in the checker and routing by load in the client.

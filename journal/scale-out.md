@@ -113,3 +113,12 @@ A quarter does not pass, so 1,000 machines were not tried.
 
 One machine's leader serves 230,000 operations/s of the same mix, but a quarter's hottest one was saturated at 55,000. The question for the same 237 machines: where does its main thread spend the difference,
 with relays, 63 other shards and virtual processors?
+
+`8cea658c` ran once with seed 42, in a build with frame pointers and without link-time optimization. It was `inconclusive` after 97 s: 1.6% refused, no timeout, and a healthy p50 and p99 of 81 and 3,178 ms.
+
+**The profile has no large item.** Transactions and their messages take about 15% of the hottest leader's main thread, cold reads 20%, TLS and the other work on peer connections 13%, page faults 6% and lease grants 4%.
+One of its three machines lost 35% of its time to the host.
+
+**The ordinary leaders are at their limit too, which the report did not show as saturation.** A two-core machine that led 13,000 to 18,000 operations/s for most of the run had used two thirds of both cores, or about 100 µs for each
+operation. Half of that was the server's, and most of the rest the tunnel's. Its main thread waited for a core for a quarter of the time. So shard 6, whose hosts took almost nothing, had not drained the backlog of the site's outage after 12 s.
+Meanwhile the followers, two thirds of all machines, used a quarter of their cores and hardly read their disks.
