@@ -74,6 +74,7 @@ pub enum AdminRequest {
     SampleLoad,
     /// Replaces the limits of this process.
     SetJobLimits(Vec<crate::JobLimit>),
+    Nodes(crate::NodeRequest),
 }
 
 /// The parameters that all replicas of one resumption share.
@@ -126,6 +127,7 @@ pub enum AdminReply {
     Evictions(EvictionPage),
     Consumers(Vec<crate::Name>),
     Load(Box<crate::LoadSample>),
+    Nodes(Vec<crate::ClientNode>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

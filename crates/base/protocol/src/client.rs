@@ -226,6 +226,8 @@ pub enum Refusal {
     Expired(LogPosition),
     /// Not executed: the shard has evicted this client of [`ReplyMode::OnBehalfOf`].
     OwnerEvicted(ClientId),
+    /// Not executed: the shard has fenced the [node](ClientId::node) of the client.
+    Fenced,
 }
 
 /// What a replica knows of its shard's leader.

@@ -349,6 +349,8 @@ pub enum EntryLabel {
     BackupCut,
     /// Opens the inode with [`PIN_HANDLE`], until its `HandleReclaimed`.
     InodePinned(InodeId),
+    /// Rejects every client of the node from here on.
+    NodeFenced(crate::ClientNodeId),
 }
 
 impl EntryLabel {

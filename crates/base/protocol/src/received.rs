@@ -77,6 +77,7 @@ pub enum Received {
         /// Present if it also stands for a `Read`.
         read: Option<RequestId>,
     },
+    FenceRequest(crate::ClientNodeId),
 }
 
 impl Received {
@@ -153,6 +154,7 @@ impl Received {
     pub fn from_admin_request(request: &AdminRequest) -> Option<Self> {
         match *request {
             AdminRequest::EvictClient(client) => Some(Self::EvictionRequest(client)),
+            AdminRequest::Nodes(crate::NodeRequest::Fence(node)) => Some(Self::FenceRequest(node)),
             AdminRequest::InjectFault(ServerFault::JumpClock(forward)) => {
                 Some(Self::ClockJump(forward))
             }

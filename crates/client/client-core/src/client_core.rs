@@ -650,7 +650,7 @@ impl<T> ClientCore<T> {
     fn submit_shared_call(&mut self, operation: Operation) {
         let mut client = self.shared.config.grant_client;
         if self.sessions.get(client).is_none_or(Session::is_evicted) {
-            client = ClientId(derive_seed(client.0, 0));
+            client = ClientId(derive_seed(client.0, 0)).with_node(client.node());
             self.shared.config.grant_client = client;
             self.open_session(client, ConnectionGroup::default());
         }

@@ -31,6 +31,7 @@ pub enum Table {
     Changelog = 32,
     ChangelogConsumer = 33,
     FileLock = 34,
+    ClientNode = 40,
 }
 
 /// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in

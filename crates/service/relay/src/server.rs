@@ -68,7 +68,7 @@ impl ServerRelay {
             ),
             forwarded_clients: BTreeMap::new(),
             virtual_connections: VirtualConnections::default(),
-            combiner: ReadCombiner::new(ClientId(derive_seed(seed, 0))),
+            combiner: ReadCombiner::new(ClientId(derive_seed(seed, 0)).with_node(None)),
             link_status: LinkStatus::default(),
             direct_link_offers: DirectLinkOffers::default(),
             tick_time: now + TICK_INTERVAL,

@@ -1,7 +1,8 @@
 //! Requests from an operator or the harness.
 
 use flushline_protocol::{
-    AdminReply, AdminRequest, ConnectionId, LabelPage, Received, ServerEvent, ServerFault,
+    AdminReply, AdminRequest, ConnectionId, LabelPage, MAX_PAGE_NODES, NodeRequest, Received,
+    ServerEvent, ServerFault,
 };
 
 use crate::Replica;
@@ -107,6 +108,15 @@ impl Replica {
             AdminRequest::AddConsumers(names) => match &mut self.leader {
                 Some(leader) if is_serving && !leader.has_rollback() => {
                     return leader.add_consumers(context, connection, names);
+                }
+                _ => refuse("this replica is not the serving leader"),
+            },
+            AdminRequest::Nodes(NodeRequest::Add(names)) if names.len() > MAX_PAGE_NODES => {
+                refuse(&format!("a request adds at most {MAX_PAGE_NODES} nodes"))
+            }
+            AdminRequest::Nodes(request) => match &mut self.leader {
+                Some(leader) if is_serving && !leader.has_rollback() => {
+                    return leader.handle_node_request(context, connection, request);
                 }
                 _ => refuse("this replica is not the serving leader"),
             },

@@ -148,6 +148,7 @@ pub(crate) fn describe_label(label: &EntryLabel) -> String {
     let describe_outcome = |is_executed| if is_executed { "commit" } else { "abort" };
     match label {
         EntryLabel::BackupCut => "the cut of a backup".into(),
+        EntryLabel::NodeFenced(node) => format!("the fence of {node}"),
         EntryLabel::InodePinned(inode) => format!("the pin of {}", describe_inode(*inode)),
         EntryLabel::Internal => "an internal entry".into(),
         EntryLabel::Executed(id) => format!("the execution of {id}"),

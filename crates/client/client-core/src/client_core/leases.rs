@@ -55,7 +55,9 @@ impl<T> Shared<T> {
         let Holders { holders, groups, created_count, .. } = &mut self.leases;
         holders.entry(group).or_insert_with(|| {
             *created_count += 1;
-            let id = HolderId(derive_seed(self.config.grant_client.0, u64::MAX - *created_count));
+            let grant_client = self.config.grant_client;
+            let bits = derive_seed(grant_client.0, u64::MAX - *created_count);
+            let id = HolderId(ClientId(bits).with_node(grant_client.node()).0);
             groups.insert(id, group);
             let cache = SharedLeaseCache::new(LeaseCache::new(id, self.config.lease_policy));
             Holder { id, cache, session: ClientId(id.0), timer: None }
@@ -313,7 +315,7 @@ impl<T> ClientCore<T> {
     fn open_holder_session(&mut self, group: ConnectionGroup) -> ClientId {
         let client = &mut self.shared.get_or_create_holder(group).session;
         if self.sessions.get(*client).is_some_and(Session::is_evicted) {
-            *client = ClientId(derive_seed(client.0, 0));
+            *client = ClientId(derive_seed(client.0, 0)).with_node(client.node());
         }
         if self.sessions.get(*client).is_none() {
             self.sessions.open_session(*client, group, None);

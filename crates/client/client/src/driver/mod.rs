@@ -68,6 +68,7 @@ impl Cluster {
 /// Returns 64 random bits from the operating system.
 pub fn generate_client_id() -> ClientId {
     ClientId(getrandom::u64().expect("the operating system provides random numbers"))
+        .with_node(None)
 }
 
 /// A failure that a retry cannot repair.

@@ -174,9 +174,12 @@ impl LeaseTable {
         }
     }
 
-    /// Recalls all leases of the holders from which `client` has sent a request.
-    pub fn recall_session(&mut self, client: ClientId) {
-        let holders = self.holders.iter().filter(|(_, holder)| holder.sessions.contains(&client));
+    /// Recalls all leases of the holders from which a client with `is_ended` has sent a request.
+    pub fn recall_sessions(&mut self, is_ended: impl Fn(ClientId) -> bool) {
+        let holders = self
+            .holders
+            .iter()
+            .filter(|(_, holder)| holder.sessions.iter().any(|it| is_ended(*it)));
         for id in Vec::from_iter(holders.map(|(id, _)| *id)) {
             self.add_recall(id, None);
         }

@@ -55,6 +55,7 @@ pub enum Message {
     AdminDone(ConnectionId),
     Evictions(ConnectionId, EvictionPage),
     Consumers(ConnectionId, Vec<flushline_protocol::Name>),
+    Nodes(ConnectionId, Vec<flushline_protocol::ClientNode>),
     BackupCut(ConnectionId, LogPosition),
     CrashPoint(CrashPoint, CrashScope),
 }
@@ -69,6 +70,7 @@ impl Message {
             | Self::AdminDone(connection)
             | Self::Evictions(connection, _)
             | Self::Consumers(connection, _)
+            | Self::Nodes(connection, _)
             | Self::BackupCut(connection, _) => Some(*connection),
             Self::Transaction(..) | Self::CrashPoint(..) => None,
         }
@@ -326,6 +328,9 @@ impl Gate {
             Message::Evictions(connection, page) => {
                 Output::Admin { connection, reply: AdminReply::Evictions(page) }
             }
+            Message::Nodes(connection, nodes) => {
+                Output::Admin { connection, reply: AdminReply::Nodes(nodes) }
+            }
             Message::Consumers(connection, names) => {
                 Output::Admin { connection, reply: AdminReply::Consumers(names) }
             }
@@ -391,6 +396,7 @@ impl Gate {
                 Message::AdminDone(connection)
                 | Message::Evictions(connection, _)
                 | Message::Consumers(connection, _)
+                | Message::Nodes(connection, _)
                 | Message::BackupCut(connection, _) => self.interrupt_admin_request(connection),
                 Message::LeaseGrant(..) => {}
                 // Subscribers detect the gap, and transaction messages are repeated.

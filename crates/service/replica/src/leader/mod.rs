@@ -22,13 +22,14 @@
 //! | `transaction` | The participants of cross-shard calls |
 //! | `requests` | Client requests on their origin |
 //!
-//! `backup`, `batches`, `peers`, `shedding` and `striped_reads` are further methods of [`Leader`].
+//! `backup`, `batches`, `fencing`, `peers`, `shedding` and `striped_reads` are further methods of [`Leader`].
 
 mod backup;
 mod batches;
 mod corrections;
 mod exchanges;
 mod executed_records;
+mod fencing;
 mod leases;
 mod locks;
 mod peers;
@@ -405,6 +406,9 @@ impl Leader {
             Task::AddConsumers(connection, names) => {
                 self.as_executor(context).add_consumers(*connection, names)
             }
+            Task::Nodes(connection, request) => {
+                self.run_node_request(context, *connection, request)
+            }
             Task::Correct(connection, batch) => {
                 state.apply_corrections(context, (scheduler, task_id), *connection, batch)
             }
@@ -589,6 +593,7 @@ fn interrupt_task(gate: &mut Gate, task: &Task) {
         Task::Evict(connection, _)
         | Task::ListEvictions(connection, _)
         | Task::AddConsumers(connection, _)
+        | Task::Nodes(connection, _)
         | Task::Correct(connection, _)
         | Task::AcceptRollback(Some(connection)) => gate.interrupt_admin_request(*connection),
         _ => {}

@@ -190,7 +190,7 @@ impl OutputAudit {
             Received::PositionRecorded { from, nonce, term, position } => {
                 self.receive_record(time, from, nonce, term, position)
             }
-            Received::EvictionRequest(_) | Received::ClockJump(_) => {}
+            Received::EvictionRequest(_) | Received::FenceRequest(_) | Received::ClockJump(_) => {}
         }
     }
 

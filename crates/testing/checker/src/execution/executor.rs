@@ -380,7 +380,7 @@ impl Executor {
                     .report_mismatch(self.sessions.release_client(&entry, term_start, client));
             }
             EntryLabel::IdsSkipped(count) => self.model.state.next_number += count,
-            EntryLabel::Internal | EntryLabel::Decided { .. } => {}
+            EntryLabel::Internal | EntryLabel::NodeFenced(_) | EntryLabel::Decided { .. } => {}
         }
     }
 

@@ -196,7 +196,12 @@ impl LeaseManager<'_> {
         if !self.state.leases.is_loaded() {
             return Err(Stop::Wait(Wait::Lease(WaitKey::EARLIER_TERMS)));
         }
-        self.state.leases.handle_request(attempt.connection, attempt.request.id.client, request);
+        // A fenced node must not keep its holder, and thereby its pins, alive.
+        let client = attempt.request.id.client;
+        if client.node().is_some() && self.state.load_session(self.context, client)?.is_fenced {
+            return Ok(());
+        }
+        self.state.leases.handle_request(attempt.connection, client, request);
         if request.action == LeaseAction::Return {
             // Otherwise a failover before the next cleanup would wait for the holder.
             _ = self.append_record_changes(

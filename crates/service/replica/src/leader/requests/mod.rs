@@ -34,7 +34,7 @@ use crate::leader::state::sessions::Session;
 use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// Returns the clients besides its sender to which the result of `request` goes.
-fn list_owners(request: &Request) -> &[ClientId] {
+pub fn list_owners(request: &Request) -> &[ClientId] {
     match &request.mode {
         ReplyMode::OnBehalfOf(owners) => owners,
         _ => &[],
@@ -90,9 +90,9 @@ impl RequestExecutor<'_> {
                 attempt.request.selective_acknowledgement.as_deref(),
             );
         }
-        if session.is_evicted {
-            self.context
-                .send_when_all_saved(Message::Refusal(attempt.requester(), Refusal::Evicted));
+        if session.is_rejected() {
+            let reason = if session.is_fenced { Refusal::Fenced } else { Refusal::Evicted };
+            self.context.send_when_all_saved(Message::Refusal(attempt.requester(), reason));
             return Ok(());
         }
         if let Some(read) = snapshot_read
@@ -215,7 +215,7 @@ impl RequestExecutor<'_> {
         for &owner in list_owners(request) {
             let session = self.state.load_session(self.context, owner)?;
             session.active_at = self.context.now;
-            if session.is_evicted {
+            if session.is_rejected() {
                 return Ok(Some(owner));
             }
         }

@@ -208,7 +208,7 @@ impl Scheduler {
             // Its sender repeats it.
             Task::Abort(..) => true,
             Task::Stripe(task) => context.now - task.arrival_time >= BEGIN_TIMEOUT,
-            Task::Evict(connection, _) => is_closed(*connection),
+            Task::Evict(connection, _) | Task::Nodes(connection, _) => is_closed(*connection),
             _ => false,
         };
 

@@ -38,6 +38,7 @@ pub enum Task {
     Evict(ConnectionId, ClientId),
     ListEvictions(ConnectionId, ClientId),
     AddConsumers(ConnectionId, Vec<flushline_protocol::Name>),
+    Nodes(ConnectionId, flushline_protocol::NodeRequest),
     Correct(ConnectionId, flushline_protocol::CorrectionBatch),
     /// Looks for the open handles of absent clients, from `cursor` on.
     ReclaimHandles {

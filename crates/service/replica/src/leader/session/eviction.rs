@@ -27,7 +27,8 @@ const MAX_RECLAIM_STEPS: Limit<usize> = Limit::new(LimitName::ReclaimSteps, 256)
 pub enum Cause {
     /// Only this eviction is permanent.
     Operator,
-    /// The client has been silent for [`SESSION_TIMEOUT`], and has open handles or too many reply slots.
+    /// The client has been silent for [`SESSION_TIMEOUT`], and has open handles or too many reply slots. Or it
+    /// has open handles and is fenced.
     Timeout,
 }
 
@@ -51,7 +52,7 @@ impl ExecutedState {
         let mut draft = self.draft_entry(context, &[])?;
         self.sessions.record_eviction(&mut draft, client, eviction_number);
         self.append_entry(context, &label, draft);
-        self.watches.remove_client(client);
+        self.watches.remove_clients(|other| other == client);
         tracing::info!(%client, ?cause, "evicted a client");
         self.delete_remaining_slots(context, client)
     }
@@ -80,7 +81,7 @@ pub struct Evictor<'a> {
 impl Evictor<'_> {
     pub fn run_eviction(&mut self, connection: ConnectionId, client: ClientId) -> TaskResult {
         self.state.evict_client(self.context, client, Cause::Operator)?;
-        self.state.leases.recall_session(client);
+        self.state.leases.recall_sessions(|other| other == client);
         self.context.send_when_all_saved(Message::AdminDone(connection));
         self.scheduler.start_reclaiming();
         Ok(())
@@ -121,7 +122,8 @@ impl Evictor<'_> {
     fn evict_if_silent(&mut self, client: ClientId) -> TaskResult<bool> {
         let session = self.state.load_session(self.context, client)?;
         session.has_owned_handles = true;
-        let is_due = session.is_evicted || self.context.now - session.active_at >= SESSION_TIMEOUT;
+        let is_due =
+            session.is_rejected() || self.context.now - session.active_at >= SESSION_TIMEOUT;
         if is_due {
             self.state.evict_client(self.context, client, Cause::Timeout)?;
         }

@@ -2,6 +2,7 @@
 
 mod access_counts;
 pub mod changelog;
+pub mod client_nodes;
 mod deleted_inodes;
 pub mod draft;
 mod entry;

@@ -13,14 +13,15 @@ use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
-    ClientId, EncodeOutcome, EncodedOutcome, LogPosition, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS,
-    Outcome, ReplyMode, Request, RequestId, SESSION_RELEASE_TIMEOUT, SelectiveAcknowledgement,
-    Sequence, Timestamp, codec,
+    ClientId, ClientNodeId, EncodeOutcome, EncodedOutcome, LogPosition, Lsn,
+    MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, ReplyMode, Request, RequestId, SESSION_RELEASE_TIMEOUT,
+    SelectiveAcknowledgement, Sequence, Timestamp, codec,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::client_nodes::read_fence;
 use super::draft::DraftEntry;
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::{read_record, read_value, scan_prefix};
@@ -52,6 +53,8 @@ pub struct ReplyRecord<O = Outcome> {
 #[derive(Default)]
 pub struct Session {
     pub is_evicted: bool,
+    /// Whether the client's node is fenced. Only a cached session has it.
+    pub is_fenced: bool,
     /// Counts the shard's evictions for a timeout up to this one. `None` if the eviction is permanent.
     pub eviction_number: Option<u64>,
     /// The last request, or the time at which this leader loaded the session.
@@ -74,6 +77,11 @@ impl Session {
         let mut load = SessionLoad::start(context)?;
         load.scan_records(context, client)?;
         Ok((load.session, load.last_lsn))
+    }
+
+    #[inline]
+    pub fn is_rejected(&self) -> bool {
+        self.is_evicted | self.is_fenced
     }
 
     /// Loads into the CPU cache what the next request needs. The misses of consecutive calls overlap.
@@ -150,7 +158,7 @@ impl Session {
     /// Whether the mutation `request` must not execute now or later.
     pub fn is_settled(&self, request: &Request) -> bool {
         let sequence = request.id.sequence;
-        self.is_evicted
+        self.is_rejected()
             || self.is_too_old(request)
             || self.is_acknowledged(sequence)
             || self.get_reply(sequence).is_some()
@@ -361,9 +369,10 @@ impl Sessions {
         context: &mut ReplicaContext,
         client: ClientId,
     ) -> TaskResult<Session> {
+        let is_fenced = read_fence(context, client)?;
         let mut load = loading.remove(&client).map_or_else(|| SessionLoad::start(context), Ok)?;
         match load.look_up_records(context, client) {
-            Ok(()) => Ok(Session { active_at: context.now, ..load.session }),
+            Ok(()) => Ok(Session { active_at: context.now, is_fenced, ..load.session }),
             Err(stop) => {
                 loading.insert(client, load);
                 Err(stop)
@@ -379,6 +388,12 @@ impl Sessions {
     pub fn record_activity(&mut self, client: ClientId, now: Timestamp) {
         if let Some(session) = self.loaded.get_mut(&client) {
             session.active_at = now;
+        }
+    }
+
+    pub fn mark_fenced(&mut self, node: ClientNodeId) {
+        for (client, session) in &mut self.loaded {
+            session.is_fenced |= node.has_client(*client);
         }
     }
 
@@ -447,6 +462,7 @@ impl Sessions {
         let (active_at, free_slots) = (session.active_at, std::mem::take(&mut session.free_slots));
         *session = Session {
             is_evicted: true,
+            is_fenced: session.is_fenced,
             eviction_number,
             active_at,
             free_slots,

@@ -99,10 +99,10 @@ impl Watches {
         self.subscriptions.remove(&(directory, client));
     }
 
-    /// Ends the subscriptions whose notices go to `client`.
-    pub fn remove_client(&mut self, client: ClientId) {
+    /// Ends the subscriptions whose notices go to a client for which `is_removed` holds.
+    pub fn remove_clients(&mut self, is_removed: impl Fn(ClientId) -> bool) {
         self.subscriptions.retain(|&(_, subscriber), subscription| {
-            subscriber != client && subscription.owner != Some(client)
+            !is_removed(subscriber) && !subscription.owner.is_some_and(&is_removed)
         });
     }
 
