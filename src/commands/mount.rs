@@ -37,7 +37,11 @@ impl Arguments {
         let reject = |expected| {
             reject_input(format!("--data-directory {}: expected {expected}", path.display()))
         };
-        if !path.is_dir() {
+        if client.access().has_root_squash {
+            return Err(reject(
+                "a credential without --root-squash, because the changelog needs root",
+            ));
+        } else if !path.is_dir() {
             return Err(reject("an existing directory"));
         } else if path.canonicalize()?.starts_with(self.mountpoint.canonicalize()?) {
             return Err(reject("a directory outside the mountpoint"));

@@ -36,7 +36,7 @@ pub enum Command {
     /// Reject a client id permanently, and release its reply records, open files and locks
     ///
     /// This does not fence a machine: a mount continues under a new id. To lock a machine out,
-    /// rotate the secrets with `cluster rotate-secrets` and withhold the new ones from it.
+    /// give it a credential of its own with `cluster add-client`, and revoke that with `cluster fence`.
     Evict {
         #[arg(long, value_name = "ID")]
         client: u64,
@@ -116,7 +116,8 @@ impl Command {
             Self::RotateSecrets { finish: false } => {
                 operator.start_rotation()?;
                 "the cluster accepts the old and the new secrets. Copy the new client.token, \
-                 monitor.token and tls.crt to their users, and then run `cluster rotate-secrets --finish`".into()
+                 monitor.token and tls.crt to their users, repeat `cluster add-client` for each of `cluster clients`, \
+                 and then run `cluster rotate-secrets --finish`".into()
             }
             Self::RotateSecrets { finish: true } => {
                 operator.finish_rotation()?;

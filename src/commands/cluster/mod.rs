@@ -1,4 +1,5 @@
 mod backup;
+mod clients;
 mod jobs;
 mod machines;
 mod maintenance;
@@ -69,6 +70,8 @@ enum Command {
     },
     #[command(flatten)]
     Maintenance(maintenance::Command),
+    #[command(flatten)]
+    Clients(clients::Command),
     /// List the machines and their replicas
     Machines,
     #[command(flatten)]
@@ -114,6 +117,9 @@ impl Command {
             }
             Self::Maintenance(command) => {
                 command.execute(&options.create_operator(&options.attach_deployment()?))?
+            }
+            Self::Clients(command) => {
+                command.execute(&options.attach_deployment()?, options.timeout)?
             }
             Self::CreateSecrets => create_secrets(&directory)?,
         };

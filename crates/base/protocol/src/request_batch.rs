@@ -101,6 +101,15 @@ impl RequestBatch {
         (self.decoded, self.decoded_offset) = (decoded, 0);
     }
 
+    /// Yields all requests of a new batch, unless one is invalid. They are not decoded again when they are taken.
+    pub fn decode_all(&mut self) -> Option<impl Iterator<Item = &Request>> {
+        if self.decoded.len() != self.request_count {
+            self.decode_ahead();
+        }
+        let requests = self.decoded.iter().map(|(request, _)| request);
+        (requests.len() == self.request_count).then_some(requests)
+    }
+
     #[inline]
     fn take_decoded(&mut self, offset: usize) -> Option<(Request, u32)> {
         let item @ (_, size_bytes) =

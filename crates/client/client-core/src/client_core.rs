@@ -206,6 +206,11 @@ impl<T> ClientCore<T> {
         id
     }
 
+    /// Whether a shard has refused a request because its node is fenced.
+    pub fn is_fenced(&self) -> bool {
+        self.shared.is_fenced
+    }
+
     /// Whether the session `client` is open and has ended with [`Evicted`](crate::Failure::Evicted).
     pub fn is_evicted(&self, client: ClientId) -> bool {
         self.sessions.get(client).is_some_and(Session::is_evicted)

@@ -66,6 +66,7 @@ pub(crate) struct Shared<T> {
     pub(crate) pending_count: usize,
     /// Whether subscriptions and open handles are kept alive.
     pub(crate) is_renewing: bool,
+    pub(crate) is_fenced: bool,
     pub(crate) schedule_delay: Duration,
     /// That of `config.job`, once the job has changed.
     pub(crate) job_bucket: Option<crate::job_credits::JobBucket>,
@@ -95,6 +96,7 @@ impl<T> Shared<T> {
             now: Timestamp::default(),
             pending_count: 0,
             is_renewing: true,
+            is_fenced: false,
             schedule_delay: Duration::ZERO,
             job_bucket: None,
             timers: BTreeSet::new(),

@@ -9,7 +9,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use flushline_client_core::{Config, PathCache, Response};
 use flushline_protocol::{
     Call, ClientId, Credentials, Durability, FileTime, JobTag, MAX_GROUP_COUNT, MAX_IMPORT_BYTES,
-    MAX_IMPORT_ENTRIES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Operation,
+    MAX_IMPORT_ENTRIES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, NodeAccess,
+    Operation,
 };
 use rustix::process::{getegid, geteuid, getgroups};
 use tokio::sync::oneshot;
@@ -51,7 +52,7 @@ impl Session {
         paths: Arc<PathState>,
         watch: Option<WatchSession>,
     ) -> Arc<Self> {
-        let id = generate_client_id();
+        let id = generate_client_id().with_node(io_thread.config.grant_client.node());
         io_thread.session_count.fetch_add(1, Ordering::Relaxed);
         io_thread.send_command(id, Command::OpenSession(watch));
         Arc::new(Self { id, io_thread, paths, unreported_losses: Arc::default() })
@@ -150,6 +151,11 @@ impl Client {
         &self.caller
     }
 
+    /// The restrictions of this client's credential.
+    pub fn access(&self) -> NodeAccess {
+        self.session.id.access()
+    }
+
     pub fn durability(&self) -> Durability {
         self.durability
     }
@@ -162,7 +168,9 @@ impl Client {
     /// Requests inode ids of every shard in the background. Without this, the first create on a
     /// shard waits for one more flush.
     pub fn prefetch_ids(&self) {
-        self.session.io_thread.send_command(self.session.id, Command::PrefetchIds);
+        if !self.access().is_read_only {
+            self.session.io_thread.send_command(self.session.id, Command::PrefetchIds);
+        }
     }
 
     /// Executes any operation but fsync. The typed methods are built on this one.
@@ -180,11 +188,26 @@ impl Client {
     /// Its time is set when it is submitted, because a cached read needs none.
     pub(crate) fn build_call(&self, operation: Operation) -> Call {
         let operation = if self.umask == 0 { operation } else { add_umask(operation, self.umask) };
-        Call { caller: self.caller.clone(), time: FileTime::default(), operation }
+        Call { caller: self.get_stated_caller(), time: FileTime::default(), operation }
+    }
+
+    /// Returns the caller as the service sees it.
+    pub fn get_stated_caller(&self) -> Credentials {
+        let mut caller = self.caller.clone();
+        if self.access().has_root_squash {
+            caller.squash_root();
+        }
+        caller
+    }
+
+    pub(crate) fn check_write_access(&self, operation: &Operation) -> Result<()> {
+        let is_refused = self.access().is_read_only && operation.needs_write_access();
+        if is_refused { Err(Error::ReadOnly) } else { Ok(()) }
     }
 
     /// Executes `call` on its shard.
     pub(crate) async fn submit_call(&self, mut call: Call) -> Result<Response> {
+        self.check_write_access(&call.operation)?;
         call.time = to_file_time(SystemTime::now());
         truncate_arguments(&mut call);
         let path_mutation =

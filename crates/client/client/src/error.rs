@@ -26,6 +26,9 @@ pub enum Error {
     Stopped(Arc<DriverError>),
     #[error("the server answered {0} with the result of another kind of operation")]
     UnexpectedReply(OperationKind),
+    /// The operation was not sent.
+    #[error("this client's credential is read-only")]
+    ReadOnly,
 }
 
 impl Error {
@@ -41,6 +44,7 @@ impl Error {
             Self::Failed(Failure::TimedOut) => ("ETIMEDOUT", System::TIMEDOUT),
             Self::Failed(Failure::Evicted) | Self::Stopped(_) => ("ESHUTDOWN", System::SHUTDOWN),
             Self::UnexpectedReply(_) => ("EPROTO", System::PROTO),
+            Self::ReadOnly => ("EROFS", System::ROFS),
             _ => ("EIO", System::IO),
         };
         (name.to_owned(), errno.raw_os_error())

@@ -37,6 +37,7 @@ pub struct Watcher {
 impl Client {
     /// `access` is a mask of 4 (read), 2 (write) and 1 (execute).
     pub async fn open(&self, inode: InodeId, access: u8) -> Result<Mutation<OpenFile>> {
+        self.check_write_access(&Operation::Open { inode, access })?;
         let client = self.with_call_scope();
         let mut result = client.open_cached_file(inode, access);
         // A read is cheaper than the two mutations of a handle.
@@ -93,6 +94,9 @@ impl Client {
         mode: u16,
         xattrs: BTreeMap<Bytes, Bytes>,
     ) -> Result<(Mutation<Attributes>, Result<Mutation<OpenFile>>)> {
+        if self.access().is_read_only {
+            return Err(Error::ReadOnly);
+        }
         let client = self.clone();
         spawn_inline(async move {
             let shard = parent.find_stripe(&name).shard();

@@ -9,8 +9,8 @@ use std::thread::ThreadId;
 use std::time::Duration;
 
 use flushline_client_core::{
-    CallScope, ClientCore, Config, ConnectionGroup, Failure, Output, Response, SharedLeaseCache,
-    UnsavedOperation,
+    CallScope, ClientCore, Config, ConnectionGroup, Failure, LeasePolicy, Output, Response,
+    SharedLeaseCache, UnsavedOperation,
 };
 use flushline_protocol::{Call, ClientId, Durability, InodeId, ShardId};
 use flushline_transport::{Waker, read_clock};
@@ -21,7 +21,7 @@ use crate::client::Session;
 use crate::event_queue::EventSender;
 use crate::fsync_result::{FsyncResult, UnreportedLosses};
 use crate::leases::LeaseClock;
-use crate::{Cluster, Driver, DriverError, Error, Result, generate_client_id};
+use crate::{Cluster, Driver, DriverError, Error, Result};
 
 pub(crate) struct ResultSender {
     pub(crate) sender: oneshot::Sender<Result<Response, Failure>>,
@@ -95,7 +95,10 @@ pub(crate) struct IoThread {
 }
 
 impl IoThread {
-    pub(crate) fn spawn(config: Config, cluster: Cluster) -> io::Result<Arc<Self>> {
+    pub(crate) fn spawn(mut config: Config, cluster: Cluster) -> io::Result<Arc<Self>> {
+        if config.grant_client.access().has_root_squash {
+            config.lease_policy = LeasePolicy::Never;
+        }
         let mut driver = Driver::new(config.clone(), cluster)?;
         let (commands, receiver) = mpsc::channel();
         let (waker, needs_wakeup) = (driver.waker(), AtomicBool::new(true));
@@ -122,7 +125,7 @@ impl IoThread {
     /// Returns a new thread if this one has ended with an error and another can start, and else `self`.
     pub(crate) fn restart_if_stopped(self: &Arc<Self>) -> Arc<Self> {
         let Some((_, cluster)) = self.stop_state.get() else { return Arc::clone(self) };
-        let config = Config { grant_client: generate_client_id(), ..self.config.clone() };
+        let config = Config { grant_client: cluster.generate_client_id(), ..self.config.clone() };
         Self::spawn(config, cluster.clone()).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot restart the I/O thread of the client");
             Arc::clone(self)

@@ -353,7 +353,7 @@ impl Client {
 
     fn build_path_call(&self, path: &[u8], symlink: FinalSymlink) -> PathCall {
         PathCall {
-            caller: self.caller().clone(),
+            caller: self.get_stated_caller(),
             start: InodeId::ROOT,
             path: Bytes::copy_from_slice(path),
             follows_final_symlink: symlink == FinalSymlink::Follow,

@@ -64,7 +64,9 @@ impl Filesystem {
             .build()?;
         let state = MountState::new(client, mountpoint, options, runtime.handle().clone());
         runtime.spawn(state.clone().keep_files_open());
-        if let Some(directory) = state.get_data_directory().cloned() {
+        if let Some(directory) = state.get_data_directory().cloned()
+            && !state.get_root_client().access().is_read_only
+        {
             runtime.spawn(state.clone().collect_freed_objects(directory));
         }
         Ok(Self { state, runtime })

@@ -14,6 +14,7 @@ use fuser::{
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 
+use crate::callers::RequestCaller;
 use crate::callers::threads::ThreadId;
 use crate::internal::move_locks::HeldLock;
 use crate::state::{MountState, Tables};
@@ -28,6 +29,7 @@ const MAX_PENDING_FOR_INLINE_REPLY: usize = 8;
 tokio::task_local! {
     /// The job of the FUSE request that the task serves.
     pub(crate) static REQUEST_JOB: flushline_client::JobTag;
+    pub(crate) static REQUEST_CALLER: RequestCaller;
 }
 
 thread_local! {
@@ -119,8 +121,10 @@ impl MountState {
     ) {
         let (state, id) = (self.clone(), request.request_id());
         // Each wrapper would otherwise copy several kilobytes, and the task would hold them twice.
-        let (operation, task) =
-            abortable(REQUEST_JOB.scope(self.find_job(request), Box::pin(operation)));
+        let (operation, task) = abortable(REQUEST_JOB.scope(
+            self.find_job(request),
+            REQUEST_CALLER.scope(request.into(), Box::pin(operation)),
+        ));
         let token = Arc::new(());
         let reply_token = Arc::downgrade(&token);
         self.lock_tables().insert_request(

@@ -26,7 +26,7 @@ use crate::mountpoint::Mountpoint;
 use crate::operations::acls::AclChecks;
 use crate::operations::directory::DirectoryStream;
 use crate::operations::name_log::{LogBudget, create_file_permits};
-use crate::requests::{PendingRequest, REQUEST_JOB};
+use crate::requests::{PendingRequest, REQUEST_CALLER, REQUEST_JOB};
 
 pub(crate) enum Handle {
     /// `None` if the service deleted the file before it was opened or reopened, or has not opened it yet.
@@ -168,7 +168,14 @@ impl MountState {
 
     /// In the task of a FUSE request, the client has the job of that request.
     pub fn get_client(&self, caller: Credentials) -> Client {
-        let client = lock_mutex(&self.0.client).with_caller(caller);
+        let mut client = lock_mutex(&self.0.client).with_caller(caller);
+        // The mount reads as root where the kernel has checked the caller, and a squashed root lacks that right.
+        if client.access().has_root_squash
+            && client.caller().uid == 0
+            && let Ok(caller) = REQUEST_CALLER.try_get()
+        {
+            client = client.with_caller(caller.read_available_credentials());
+        }
         match REQUEST_JOB.try_get() {
             Ok(job) => client.with_job(job),
             Err(_) => client,

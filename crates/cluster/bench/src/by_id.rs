@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::time::{Duration, Instant, SystemTime};
 
-use flushline_client::{Client, Cluster, Driver, generate_client_id, to_file_time};
+use flushline_client::{Client, Cluster, Driver, to_file_time};
 use flushline_client_core::{
     AUTOMATIC_ID, ClientCore, Config, ConnectionGroup, Output, select_shard,
 };
@@ -41,9 +41,9 @@ impl DriverWorker {
         client: &Client,
         outstanding_count: usize,
     ) -> anyhow::Result<Self> {
-        let (mut driver, session) = (Driver::new(config, cluster)?, generate_client_id());
+        let (session, mut driver) = (cluster.generate_client_id(), Driver::new(config, cluster)?);
         driver.core_mut().open_session(session, ConnectionGroup::default());
-        let (caller, durability) = (client.caller().clone(), client.durability());
+        let (caller, durability) = (client.get_stated_caller(), client.durability());
         Ok(Self { driver, session, caller, durability, outstanding_count })
     }
 }

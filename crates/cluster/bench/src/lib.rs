@@ -125,7 +125,7 @@ impl Benchmark {
     /// Without leases, so that each operation reaches a server.
     fn create_config(&self) -> Config {
         Config {
-            grant_client: generate_client_id(),
+            grant_client: generate_client_id().with_node(self.config.grant_client.node()),
             lease_policy: LeasePolicy::Never,
             ..self.config.clone()
         }

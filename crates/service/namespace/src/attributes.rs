@@ -2,7 +2,7 @@
 
 use flushline_protocol::{
     AttributeChanges, Attributes, CAPABILITY_XATTR, Errno, FileKind, FileTime, Inode, InodeId,
-    LockMode, MAX_FILE_BYTES, Object, Success, TimeChange,
+    LockMode, MAX_FILE_BYTES, Object, Operation, Success, TimeChange,
 };
 
 use crate::acl_changes::change_mode;
@@ -31,6 +31,22 @@ impl<V: View> Context<'_, V> {
         let attributes =
             if is_time_change { self.touch_first_stripe(whole) } else { self.touch_inode(whole) };
         Ok(Success::Attributes(attributes))
+    }
+
+    /// These calls trust their sender to have the file open for writing, which a node with root squash could
+    /// abuse on root's files. As with NFS, the owner needs no permission.
+    #[cold]
+    pub fn check_squashed_writer(&mut self, operation: &Operation) -> StepResult<(), V> {
+        if let Operation::Ftruncate { inode, .. }
+        | Operation::ReportSize { inode, .. }
+        | Operation::RemoveCapability { inode, is_open: true, .. } = *operation
+        {
+            let inode = self.read_inode(inode, LockMode::Exclusive)?;
+            if !self.caller.is_owner_or_root(&inode.attributes) {
+                self.caller.check_inode_access(&inode, WRITE)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn execute_ftruncate(&mut self, id: InodeId, size: u64) -> StepResult<Success, V> {

@@ -127,6 +127,9 @@ impl<V: View> Context<'_, V> {
         operation: &Operation,
     ) -> StepResult<Success, V> {
         require(self.caller.0.groups.len() <= MAX_GROUP_COUNT, Errno::EINVAL)?;
+        if request.client.access().has_root_squash {
+            self.check_squashed_writer(operation)?;
+        }
         match operation {
             Operation::Lookup { parent, name } => self.execute_lookup(*parent, name),
             Operation::LookupParent { directory } => self.execute_lookup_parent(*directory),

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
-    ClientId, ClientMessage, ClusterMap, ConnectionId, Delivery, Endpoint as Party, InputDelay,
-    MessageRef, MonitorRequest, NetworkFilter, NetworkRule, PeerMessage, ReplicaId, RequestBatch,
-    ServerEvent, ServerMessage, Timestamp,
+    AccessViolation, ClientId, ClientMessage, ClientNodeId, ClusterMap, ConnectionId, Delivery,
+    Endpoint as Party, InputDelay, MessageRef, MonitorRequest, NetworkFilter, NetworkRule,
+    PeerMessage, ReplicaId, RequestBatch, ServerEvent, ServerMessage, Timestamp,
 };
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, ReplyBuffer, ServerInput};
@@ -84,6 +84,8 @@ pub(crate) struct Network {
     outgoing_peers: FxHashMap<ConnectionId, ReplicaId>,
     /// The process that each client connection has named.
     client_processes: FxHashMap<ConnectionId, ClientId>,
+    /// The connections that have presented the token of a node.
+    client_nodes: FxHashMap<ConnectionId, ClientNodeId>,
     /// Keyed by delivery time and a tie-breaking sequence number.
     delayed_transfers: BTreeMap<(Timestamp, u64), Transfer>,
     delay_sequence: u64,
@@ -132,6 +134,7 @@ impl Network {
             peer_links: FxHashMap::default(),
             outgoing_peers: FxHashMap::default(),
             client_processes: FxHashMap::default(),
+            client_nodes: FxHashMap::default(),
             delayed_transfers: BTreeMap::new(),
             delay_sequence: 0,
             dropped_count: 0,
@@ -272,7 +275,11 @@ impl Network {
                     self.handle_accepted(connection, identity);
                     None
                 }
-                Event::Frame { connection, identity: Some(Identity::Client), payload } => {
+                Event::Frame {
+                    connection,
+                    identity: Some(Identity::Client | Identity::Node(_)),
+                    payload,
+                } => {
                     if RequestBatch::is_request(payload) {
                         self.io_threads.offer_connection(connection);
                     }
@@ -294,7 +301,11 @@ impl Network {
                     let result = decode_input(connection, identity, payload);
                     self.handle_decoded(connection, result)
                 }
-                Event::Closed { connection, identity: Some(Identity::Client), reason } => {
+                Event::Closed {
+                    connection,
+                    identity: Some(Identity::Client | Identity::Node(_)),
+                    reason,
+                } => {
                     self.endpoint_inputs.push_close(connection, reason);
                     None
                 }
@@ -460,6 +471,9 @@ impl Network {
     }
 
     fn handle_accepted(&mut self, connection: ConnectionId, identity: Identity) {
+        if let Identity::Node(node) = identity {
+            self.client_nodes.insert(connection, node);
+        }
         let Identity::Peer(peer) = identity else { return };
         if peer == self.replica || self.topology.get_address(peer).is_none() {
             self.endpoint.reject(connection, format!("{peer} is not a peer of {}", self.replica));
@@ -493,7 +507,31 @@ impl Network {
             || self.io_threads.has_connection(connection)
     }
 
-    fn handle_client_input(&mut self, input: ClientInput) -> Option<ServerInput> {
+    /// Every message of a client passes here, whichever thread or socket has received it. The fence of a
+    /// node is left to the leaders, which know the node from the ids that this has checked.
+    fn check_access(&self, input: &mut ClientInput) -> Result<(), (ConnectionId, AccessViolation)> {
+        let find_node = |id| self.client_nodes.get(&get_channel_parent(id).unwrap_or(id));
+        match input {
+            ClientInput::Requests(id, requests, _) if let Some(node) = find_node(*id) => {
+                let requests = requests.decode_all().ok_or(AccessViolation::Malformed);
+                let result =
+                    requests.and_then(|mut all| all.try_for_each(|it| node.check_request(it)));
+                result.map_err(|violation| (*id, violation))
+            }
+            ClientInput::Message(id, message, _) if let Some(node) = find_node(*id) => {
+                node.check_message(message).map_err(|violation| (*id, violation))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn handle_client_input(&mut self, mut input: ClientInput) -> Option<ServerInput> {
+        if !self.client_nodes.is_empty()
+            && let Err((connection, violation)) = self.check_access(&mut input)
+        {
+            self.reject_request(connection, violation.to_string());
+            return None;
+        }
         match input {
             ClientInput::Requests(id, requests, delay) => self.handle_requests(id, requests, delay),
             ClientInput::Message(id, message, delay) => {
@@ -577,6 +615,7 @@ impl Network {
         }
         let Identity::Peer(peer) = identity else {
             self.client_processes.remove(&connection);
+            self.client_nodes.remove(&connection);
             for channel in self.datagrams.close_session(connection) {
                 self.datagram_reader.push_event(DatagramEvent::Closed { channel });
             }
@@ -600,7 +639,9 @@ fn decode_input(
     payload: &[u8],
 ) -> Result<Input, DecodeError> {
     Ok(match identity {
-        Identity::Client => unreachable!("`InputQueue` takes the frames of clients"),
+        Identity::Client | Identity::Node(_) => {
+            unreachable!("`InputQueue` takes the frames of clients")
+        }
         Identity::Admin => Input::Admin { connection, request: codec::decode(payload)? },
         Identity::Monitor => {
             Input::Admin { connection, request: codec::decode::<MonitorRequest>(payload)?.into() }

@@ -57,13 +57,15 @@ pub(crate) enum Origin {
 
 impl Origin {
     pub fn is_client(self) -> bool {
-        self == Self::Accepted(Identity::Client)
+        matches!(self, Self::Accepted(identity) if identity.is_client())
     }
 
     pub fn get_frame_limit(self) -> usize {
         match self {
             Self::Unauthenticated => MAX_HELLO_BYTES,
-            Self::Accepted(Identity::Client | Identity::Monitor) => MAX_CLIENT_FRAME_BYTES,
+            Self::Accepted(Identity::Client | Identity::Node(_) | Identity::Monitor) => {
+                MAX_CLIENT_FRAME_BYTES
+            }
             Self::Accepted(_) | Self::Outgoing => MAX_FRAME_BYTES,
         }
     }

@@ -4,7 +4,7 @@ use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use flushline_protocol::codec::{self, get_wire_versions};
-use flushline_protocol::{ClusterId, ReplicaId, ReplicaIndex, ShardId};
+use flushline_protocol::{ClientNodeId, ClusterId, ReplicaId, ReplicaIndex, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{CloseReason, Secrets, TlsError, Token, Topology, frame, tls};
@@ -22,6 +22,15 @@ pub enum Identity {
     Admin,
     /// May read statuses and counters, and nothing of the namespace.
     Monitor,
+    /// A client whose messages must pass [`ClientNodeId::check_message`].
+    Node(ClientNodeId),
+}
+
+impl Identity {
+    #[inline]
+    pub fn is_client(self) -> bool {
+        matches!(self, Self::Client | Self::Node(_))
+    }
 }
 
 const WRONG_DESTINATION_PREFIX: &str = "this address belongs to ";
@@ -83,6 +92,11 @@ impl Connector {
     pub fn with_destination(&self, topology: &Topology, replica: ReplicaId) -> Self {
         let destination = Some(Destination { cluster: topology.cluster_id, replica });
         Self { destination, ..self.clone() }
+    }
+
+    /// Returns `None` unless this is the connector of a client node.
+    pub fn node(&self) -> Option<ClientNodeId> {
+        if let Identity::Node(node) = self.identity { Some(node) } else { None }
     }
 
     pub fn has_same_credentials(&self, other: &Self) -> bool {
@@ -165,8 +179,12 @@ impl Acceptor {
         }
         let (identity, token, destination): (Identity, Token, Option<Destination>) =
             codec::decode(fields).map_err(|_| HandshakeError::Malformed)?;
-        let is_valid =
-            self.read_keys().generations.iter().any(|secrets| token == secrets.get_token(identity));
+        let is_valid = self.read_keys().generations.iter().any(|secrets| match identity {
+            Identity::Node(node) => self
+                .destination
+                .is_some_and(|server| token == secrets.derive_node_token(server.cluster, node)),
+            _ => token == secrets.get_token(identity),
+        });
         match destination.zip(self.destination) {
             _ if !is_valid => Err(HandshakeError::InvalidToken(identity)),
             Some((expected, actual))

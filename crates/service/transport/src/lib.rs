@@ -13,6 +13,7 @@ mod endpoint;
 mod frame;
 mod handshake;
 mod idle_time;
+mod node_files;
 mod run_queue;
 mod secret_files;
 mod secrets;

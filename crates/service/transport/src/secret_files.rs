@@ -37,6 +37,7 @@ impl Rotation {
 fn get_token_file_name(identity: Identity) -> &'static str {
     match identity {
         Identity::Client => "client.token",
+        Identity::Node(_) => "node.token",
         Identity::Peer(_) => "peer.token",
         Identity::Admin => "admin.token",
         Identity::Monitor => "monitor.token",
@@ -80,6 +81,22 @@ impl ClusterDirectory {
     pub fn load_connector(&self, identity: Identity) -> Result<Connector, FileError> {
         let result = self.load_credentials(identity)?.create_connector(identity);
         result.map_err(|error| FileError::new(&self.path().join(CERTIFICATE_FILE), error))
+    }
+
+    pub(crate) fn create_connector(
+        &self,
+        identity: Identity,
+        token: Token,
+    ) -> Result<Connector, FileError> {
+        let result = Connector::new(identity, token, self.load_certificate()?.as_deref());
+        result.map_err(|error| FileError::new(&self.path().join(CERTIFICATE_FILE), error))
+    }
+
+    pub(crate) fn replace_certificate(&self, certificate: Option<&str>) -> Result<(), FileError> {
+        match certificate {
+            Some(certificate) => self.update_file(CERTIFICATE_FILE, certificate),
+            None => self.remove_file(CERTIFICATE_FILE),
+        }
     }
 
     /// During a rotation, the acceptor admits the old and the new secrets.
@@ -146,7 +163,7 @@ impl ClusterDirectory {
         list_identities().into_iter().try_for_each(store)
     }
 
-    fn update_file(&self, name: &str, text: &str) -> Result<(), FileError> {
+    pub(crate) fn update_file(&self, name: &str, text: &str) -> Result<(), FileError> {
         let path = self.path().join(name);
         let is_current = read_text(&path).is_ok_and(|stored| stored == text);
         // A rotation that stopped here would leave the directory with secrets of two generations.

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use flushline_protocol::{ClientNodeId, ClusterId, codec};
 use rustix::rand::{GetRandomFlags, getrandom};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
@@ -96,9 +97,18 @@ impl Secrets {
         Credentials { token: self.get_token(identity), certificate }
     }
 
+    /// The token of `node` is valid in no other cluster, even if that shares these secrets.
+    pub fn derive_node_token(&self, cluster: Option<ClusterId>, node: ClientNodeId) -> Token {
+        let key = blake3::derive_key("flushline node token", &self.admin_token.0);
+        Token(blake3::keyed_hash(&key, &codec::encode(&(cluster, node))).into())
+    }
+
+    /// # Panics
+    /// For a node, whose token comes from [`Self::derive_node_token`].
     pub fn get_token(&self, identity: Identity) -> Token {
         match identity {
             Identity::Client => self.client_token.clone(),
+            Identity::Node(_) => panic!("the token of a node depends on its cluster"),
             Identity::Peer(_) => self.peer_token.clone(),
             Identity::Admin => self.admin_token.clone(),
             // Derived one-way, so that secrets from before this role existed need no new file.

@@ -427,6 +427,7 @@ impl<T> Session<T> {
                 self.resolve_operation(shared, sequence, resolution);
             }
             Refusal::Evicted | Refusal::OwnerEvicted(_) | Refusal::Fenced => {
+                shared.is_fenced |= reason == Refusal::Fenced;
                 shared.leader_mut(shard).discard_saved_lsn();
                 self.handles.remove_shard(shard);
                 self.evict_session(shared, sequence);

@@ -24,8 +24,8 @@ use flushline_protocol::{
     Timestamp,
 };
 use flushline_transport::{
-    CloseReason, ClusterDirectory, Connector, Endpoint, Event, FileError, Identity, Topology,
-    Waker, read_clock,
+    CloseReason, ClusterDirectory, Connector, Endpoint, Event, FileError, Topology, Waker,
+    read_clock,
 };
 use rustc_hash::FxHashMap;
 
@@ -52,20 +52,25 @@ impl Cluster {
     pub fn load(directory: impl AsRef<Path>) -> Result<Self, FileError> {
         let directory = ClusterDirectory::new(directory.as_ref());
         let topology = directory.load_topology()?;
-        let connector = directory.load_connector(Identity::Client)?;
+        let connector = directory.load_client_connector()?;
         Ok(Self { topology, connector, directory: Some(directory) })
+    }
+
+    /// Returns an id for a session of a core with this cluster's credential.
+    pub fn generate_client_id(&self) -> ClientId {
+        generate_client_id().with_node(self.connector.node())
     }
 
     /// Returns the default configuration of a new core.
     pub fn create_config(&self) -> Config {
         let (shard_count, replica_count) =
             (self.topology.open_shard_count(), self.topology.replica_count());
-        let config = Config::new(shard_count, replica_count, generate_client_id());
+        let config = Config::new(shard_count, replica_count, self.generate_client_id());
         Config { lease_policy: LeasePolicy::OnRepeat, job: crate::read_job_tag(), ..config }
     }
 }
 
-/// Returns 64 random bits from the operating system.
+/// Returns a random id that belongs to no node.
 pub fn generate_client_id() -> ClientId {
     ClientId(getrandom::u64().expect("the operating system provides random numbers"))
         .with_node(None)
@@ -80,6 +85,8 @@ pub enum DriverError {
     Rejected { replica: ReplicaId, reason: CloseReason },
     #[error("replica {replica} sent an invalid message: {error}")]
     InvalidMessage { replica: ReplicaId, error: DecodeError },
+    #[error("this client's credential is fenced; see `flushline cluster clients`")]
+    Fenced,
 }
 
 /// The event loop under [`Client`](crate::Client), for programs that generate load on their own
@@ -381,6 +388,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             }
         }
         self.replies.finish_run(now, self.core.core_mut());
+        if self.cluster.connector.node().is_some() && self.core.core_mut().is_fenced() {
+            return Err(DriverError::Fenced);
+        }
         if let Some(map) = self.map_cache.as_mut().and_then(|cache| cache.poll_stored_map()) {
             self.core.core_mut().merge_member_records(now, list_member_changes(&map));
         }
@@ -429,7 +439,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
     /// credentials, or may get them before any operation needs them.
     fn handle_rejection(&mut self, now: Timestamp, replica: ReplicaId, reason: CloseReason) {
         if let Some(directory) = &self.cluster.directory
-            && let Ok(connector) = directory.load_connector(Identity::Client)
+            && let Ok(connector) = directory.load_client_connector()
+            // The ids of this process belong to its node.
+            && connector.node() == self.cluster.connector.node()
             && !connector.has_same_credentials(&self.cluster.connector)
         {
             self.cluster.connector = connector;

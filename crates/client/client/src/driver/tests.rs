@@ -4,6 +4,7 @@ use flushline_protocol::{
     Call, ClusterConfig, Durability, Errno, InodeId, LeaderHint, MemberRecord, Operation, Outcome,
     Reply, Term,
 };
+use flushline_transport::Identity;
 use flushline_transport::{
     DatagramEvent, DatagramListener, Secrets, TlsIdentity, get_channel_parent,
 };

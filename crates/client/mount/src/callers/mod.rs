@@ -30,6 +30,11 @@ impl From<&Request> for RequestCaller {
 }
 
 impl RequestCaller {
+    /// The result has no supplementary groups if they cannot be read.
+    pub fn read_available_credentials(self) -> Credentials {
+        read_caller(self).map_or_else(|_| self.to_credentials(), |(credentials, _)| credentials)
+    }
+
     /// The result has no supplementary groups.
     fn to_credentials(self) -> Credentials {
         let [uid, gid] = [self.uid, self.gid].map(|id| id.unwrap_or(OVERFLOW_ID));

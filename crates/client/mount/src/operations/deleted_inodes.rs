@@ -54,7 +54,8 @@ impl MountState {
             match client.execute(Operation::GetDeleted { inode }).await.map(|reply| reply.success) {
                 Ok(Success::Deleted(deleted)) => Ok(deleted),
                 Ok(_) => Err(Error::UnexpectedReply(OperationKind::GetDeleted)),
-                Err(Error::Errno(Errno::EEXIST)) => Err(Errno::ENOENT.into()),
+                // A client with root squash gets `EPERM`.
+                Err(Error::Errno(Errno::EEXIST | Errno::EPERM)) => Err(Errno::ENOENT.into()),
                 Err(error) => Err(error),
             }
         }))

@@ -8,6 +8,7 @@ use flushline_protocol::{ReplicaId, ShardId};
 use flushline_transport::read_running_clock;
 
 use super::Deployment;
+use super::client_nodes::NodeRegistry;
 use crate::message::{ApplyState, BRIEF_TIMEOUT, PrepareShards};
 use crate::{AgentError, ClusterState, MachineStatus};
 
@@ -135,6 +136,7 @@ impl Deployment {
                     .clone()
                     .try_for_each(|shard| self.wait_until_serving(ShardId(shard), timeout))?;
                 self.copy_evictions(shards.clone(), timeout)?;
+                NodeRegistry::new(self, timeout).copy_nodes(shards.clone())?;
                 self.copy_consumers(shards.clone(), timeout)?;
             }
             GrowthStep::Open { .. } => unreachable!("the caller opens the shards"),

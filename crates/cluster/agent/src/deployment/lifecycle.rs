@@ -498,7 +498,12 @@ impl Drop for Deployment {
 }
 
 fn load_manifest(directory: &ClusterDirectory) -> Result<Manifest, FileError> {
-    let message = "not a cluster directory; `flushline cluster up` creates one";
+    let message = match directory.has_node_token() {
+        true => {
+            "the directory of a client node; this command needs the one that `flushline cluster up` created"
+        }
+        false => "not a cluster directory; `flushline cluster up` creates one",
+    };
     Manifest::load(directory)?.ok_or_else(|| FileError::new(directory.path(), message))
 }
 

@@ -3,6 +3,7 @@
 mod additions;
 mod addresses;
 mod changes;
+pub(crate) mod client_nodes;
 mod disk_upgrade;
 mod evictions;
 mod growth;

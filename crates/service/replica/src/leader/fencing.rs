@@ -109,8 +109,8 @@ impl Leader {
         self.scheduler.start_reclaiming();
         // A parked read of a striped directory would be answered without a look at its session.
         for (_, task) in self.scheduler.iter_parked_requests_mut() {
-            let mut clients = list_owners(&task.request).iter().chain([&task.request.id.client]);
-            if clients.any(|client| id.has_client(*client)) {
+            let has_fenced_owner = list_owners(&task.request).iter().any(|it| id.has_client(*it));
+            if has_fenced_owner || id.has_client(task.request.id.client) {
                 task.deadline = context.now;
             }
         }

@@ -119,7 +119,9 @@ impl Worker {
             match event {
                 Event::Frame { connection, identity, payload } => {
                     let result = match identity {
-                        Some(Identity::Client) => inputs.push_frame(connection, payload),
+                        Some(Identity::Client | Identity::Node(_)) => {
+                            inputs.push_frame(connection, payload)
+                        }
                         _ => inputs.push_peer_frame(connection, payload),
                     };
                     match result {

@@ -283,7 +283,8 @@ impl Endpoint {
         append_frames(&mut connection.output);
         let is_paced = matches!(
             connection.origin,
-            Origin::Outgoing | Origin::Accepted(Identity::Client | Identity::Peer(_))
+            Origin::Outgoing
+                | Origin::Accepted(Identity::Client | Identity::Node(_) | Identity::Peer(_))
         ) && connection.output.len() < MAX_PACED_BYTES;
         match self.pacer.as_mut().filter(|_| is_paced) {
             None => queue_write(&mut self.write_queue, id, connection),
