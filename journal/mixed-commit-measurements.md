@@ -241,7 +241,7 @@ One recorded nightly (seed 9002) passed in 104 s and wrote 15 GB of inputs. `rep
 
 ## Crash tests
 
-`flushline crash-test crash-tests/NAME.toml --jobs 8`, with the [settings](../docs/spec/crash-test.md#examples) that make each program
+`flushline crash-test crash-tests/NAME.toml --jobs 8`, with the [settings](../docs/manual/crash-test.md#shipped-examples) that make each program
 safe in the last column. One run each of release 0.2.0, seed 1, on a shared 32-core AMD EPYC machine at a load average
 of 63 to 119. The time to a violation includes its reduction. The last two rows use `--states 200`.
 

@@ -1,5 +1,5 @@
 //! A crash after each step of a repair or a discard, whose ranges are split into parts.
-//! The rules are those of "Repair" and "Giving up lost records" in `docs/spec/integrity.md`.
+//! The rules are those of "Repair" and "Discarding lost records" in `docs/spec/integrity.md`.
 
 use anyhow::{Context, Result, bail, ensure};
 use flushline_protocol::{KeyBound, KeyRange};

@@ -1,5 +1,5 @@
 //! A sole replica serves the survivors of its damaged ranges, and then gives up the other records.
-//! The rules are those of "Repair" and "Giving up lost records" in `docs/spec/integrity.md`.
+//! The rules are those of "Repair" and "Discarding lost records" in `docs/spec/integrity.md`.
 
 use std::collections::BTreeSet;
 
