@@ -12,7 +12,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Keeping the log for a member that lags](log-archive.md)
 - [Failure detection and elections](elections.md). **Partly superseded** by [failure-detection.md](failure-detection.md), which shortened the timeout.
 - [Faster failure detection](failure-detection.md)
-- [The restart rule](restart-rule.md). **Partly superseded** by [membership.md](membership.md): a restart does not wait for every peer.
+- [The restart rule](restart-rule.md). **Partly superseded** by [membership.md](membership.md) and [availability.md](availability.md): a restart does not wait for every peer.
 - [Membership changes and restarts without all voters](membership.md)
 - [Serving from a majority while one disk may be old](availability.md)
 - [Placing witnesses](witness-placement.md)
@@ -42,8 +42,8 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 - [The store](store.md)
 - [A memtable of versions, and ranges of entries](versioned-memtable.md)
-- [Resident tables, and cheaper merges](resident-tables.md)
-- [Cheaper tables, restarts and bulk loads](cheaper-tables.md), which replaces the resident tables' complete keys
+- [Resident tables, and cheaper merges](resident-tables.md). **Partly superseded** by [cheaper-tables.md](cheaper-tables.md), which replaced the complete keys, and by [cold-reads.md](cold-reads.md), which replaced the threads.
+- [Cheaper tables, restarts and bulk loads](cheaper-tables.md)
 - [Reads of a cold leader](cold-reads.md)
 - [Detecting gaps in the log](log-watermark.md)
 - [Disk identity](disk-identity.md)
@@ -73,7 +73,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [A client that works in batches](client-batches.md)
 - [The client's state for large backlogs](client-state.md)
 - [Early copies, and the backlog of an outage](early-retransmission.md)
-- [The mount](mount.md)
+- [The mount](mount.md). **Partly superseded** by [lease-cache.md](lease-cache.md) and [file-locks.md](file-locks.md): it caches under leases, and its locks hold across mounts.
 - [The kernel's copies of attributes and parents](mount-kernel-state.md)
 - [One state machine for the mount's view of the kernel](mount-state-machine.md)
 - [Leases](leases.md)
@@ -88,10 +88,10 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 ## Agents and operations
 
 - [The agent's processes](agent.md)
-- [Where the cluster map lives, and who rebuilds](cluster-map.md)
+- [Where the cluster map lives, and who rebuilds](cluster-map.md). **Partly superseded** by [machine-register.md](machine-register.md), which replaced the state lock.
 - [One state machine for rebuilds, growth, gossip and balancing](control-state-machine.md)
-- [A register with ballots for the operator's changes](machine-register.md). It supersedes the state lock of [cluster-map.md](cluster-map.md) and the arbiter of [adding-shards.md](adding-shards.md).
-- [Adding shards](adding-shards.md)
+- [A register with ballots for the operator's changes](machine-register.md)
+- [Adding shards](adding-shards.md). **Partly superseded** by [machine-register.md](machine-register.md), which replaced the arbiter.
 - [Commands that can be repeated](operator-commands.md)
 - [Roles and rotation of secrets](secrets.md)
 
@@ -148,6 +148,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Mutation testing](mutation-testing.md)
 - [Review of the changes to tests and promises since `7c3aa55b`](review-of-test-changes.md)
 - [What the restructuring cost in lines](restructuring.md)
+- [A manual beside the specification](manual.md)
 
 ## Speed
 
