@@ -73,7 +73,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [A client that works in batches](client-batches.md)
 - [The client's state for large backlogs](client-state.md)
 - [Early copies, and the backlog of an outage](early-retransmission.md)
-- [The mount](mount.md). **Partly superseded** by [lease-cache.md](lease-cache.md) and [file-locks.md](file-locks.md): it caches under leases, and its locks hold across mounts.
+- [The mount](mount.md). **Partly superseded** by [lease-cache.md](lease-cache.md): it caches under leases.
 - [The kernel's copies of attributes and parents](mount-kernel-state.md)
 - [One state machine for the mount's view of the kernel](mount-state-machine.md)
 - [Leases](leases.md)
