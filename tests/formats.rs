@@ -3,6 +3,7 @@
 //!
 //! The lines of a stored type never change. Those of a wire type change only with `WIRE_VERSION`.
 
+use flushline_namespace::quotas;
 use flushline_protocol::golden::assert_golden_encodings;
 use flushline_protocol::*;
 
@@ -22,6 +23,7 @@ pin_encodings! {
     entry_label: EntryLabel,
     changelog_entry: ChangelogEntry,
     changelog_consumer: Consumer,
+    quota_records: (quotas::Accounting, quotas::Account, quotas::Definition, quotas::Share),
     proposal: PrepareRecord,
     decision: Decision,
     configuration: Configuration,

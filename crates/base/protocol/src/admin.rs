@@ -75,6 +75,8 @@ pub enum AdminRequest {
     /// Replaces the limits of this process.
     SetJobLimits(Vec<crate::JobLimit>),
     Nodes(crate::NodeRequest),
+    /// For the serving leader. Makes calls ask for allowances of these quotas, and lists all that the shard defines.
+    AddQuotas(Vec<crate::QuotaId>),
 }
 
 /// The parameters that all replicas of one resumption share.
@@ -128,6 +130,7 @@ pub enum AdminReply {
     Consumers(Vec<crate::Name>),
     Load(Box<crate::LoadSample>),
     Nodes(Vec<crate::ClientNode>),
+    Quotas(Vec<crate::QuotaId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

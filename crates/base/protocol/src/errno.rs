@@ -38,4 +38,6 @@ pub enum Errno {
     EOPNOTSUPP = 95,
     EAGAIN = 11,
     ENOLCK = 37,
+    EXDEV = 18,
+    EDQUOT = 122,
 }

@@ -261,6 +261,10 @@ pub enum ServerEvent {
     ReadsReceived(Vec<RequestId>),
     /// Stands for a [`Sent::Reply`](crate::Sent::Reply) for each of these.
     RepliesSent(Vec<(RequestId, LogPosition, crate::ReplyClass)>),
+    /// Like [`Self::OutOfSpace`], for `EDQUOT`.
+    OverQuota {
+        position: LogPosition,
+    },
 }
 
 /// Consecutive entries of one term.

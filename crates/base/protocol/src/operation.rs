@@ -280,6 +280,20 @@ pub enum Operation {
         lock: crate::FileLock,
         waits: bool,
     },
+    /// Sets the limits of `quota`, or without `limits` removes it.
+    SetQuota {
+        quota: crate::QuotaId,
+        limits: Option<crate::QuotaLimits>,
+    },
+    /// Lists up to `limit` quotas from `first` on.
+    ListQuotas {
+        first: crate::QuotaId,
+        limit: u32,
+    },
+    GetQuotaUsage {
+        shard: ShardId,
+        quotas: Vec<crate::QuotaId>,
+    },
 }
 
 impl OperationKind {
@@ -288,7 +302,8 @@ impl OperationKind {
         use OperationKind::*;
         match self {
             ReadChangelog | GetChangelogStatus | TestLock => false,
-            LockFile | UnlockFile => true,
+            ListQuotas | GetQuotaUsage => false,
+            LockFile | UnlockFile | SetQuota => true,
             RegisterConsumer | UnregisterConsumer | AcknowledgeChangelog => true,
             Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
             | Statfs | Watch | Unwatch | Fsync | GetPermissions | Traverse | TraverseParent
@@ -348,9 +363,20 @@ impl OperationKind {
         matches!(self, Self::LockFile | Self::UnlockFile | Self::TestLock)
     }
 
+    #[inline]
+    pub fn is_quota(self) -> bool {
+        matches!(self, Self::SetQuota | Self::ListQuotas | Self::GetQuotaUsage)
+    }
+
+    /// Whether it concerns only records that no transaction touches.
+    #[inline]
+    pub fn is_direct(self) -> bool {
+        self.is_changelog() || self.is_file_lock() || self.is_quota()
+    }
+
     /// Whether a workload sends it only in a job.
     pub fn is_job_only(self) -> bool {
-        self.is_changelog() || self.is_file_lock()
+        self.is_direct()
     }
 
     /// Whether only a mount sends it. A workload does only with `mount_call_percent`.
@@ -407,7 +433,9 @@ impl Operation {
             | Self::AcknowledgeChangelog { shard, .. }
             | Self::ReadChangelog { shard, .. }
             | Self::GetChangelogStatus { shard }
+            | Self::GetQuotaUsage { shard, .. }
             | Self::Import { shard, .. } => *shard,
+            Self::SetQuota { .. } | Self::ListQuotas { .. } => crate::QUOTA_SHARD,
             Self::Lookup { parent, name }
             | Self::Traverse { parent, name, .. }
             | Self::Create { parent, name, .. }
@@ -541,6 +569,9 @@ pub enum Success {
     ChangelogStatus(Box<crate::ChangelogStatus>),
     SizeReported(Box<crate::ReportedSize>),
     LockConflict(Option<crate::HeldFileLock>),
+    Quotas(Vec<crate::QuotaStatus>),
+    /// `None` unless the shard has counted its inodes.
+    QuotaUsage(Option<Vec<crate::QuotaAmount>>),
 }
 
 /// An inode as its deletion left it.

@@ -99,6 +99,7 @@ pub enum TransactionMessage {
         request: RequestId,
         attempt: u32,
     },
+    Quota(crate::QuotaMessage),
 }
 
 /// Asks for a turn in the group of the renames onto one name.
@@ -139,6 +140,8 @@ pub enum Object {
     Reply(ShardId, RequestId),
     /// The extended attributes that do not fit in the record of an inode. A change also writes that record.
     Xattrs(InodeId),
+    /// Names the fact with what a participant has charged to quotas. It is neither stored nor locked.
+    Charges(ShardId),
 }
 
 impl Object {
@@ -151,7 +154,7 @@ impl Object {
             | Self::Parent(inode)
             | Self::Xattrs(inode)
             | Self::Handle { inode, .. } => inode.shard(),
-            Self::NextNumber(shard) | Self::Reply(shard, _) => *shard,
+            Self::NextNumber(shard) | Self::Reply(shard, _) | Self::Charges(shard) => *shard,
         }
     }
 }

@@ -110,6 +110,10 @@ pub enum Sent {
     LeaseRecall {
         holder: crate::HolderId,
     },
+    /// The grant, the return or the demand of a quota's allowance.
+    Allowance {
+        position: LogPosition,
+    },
 }
 
 /// What a consensus message shows of the restarts that its sender knows.
@@ -238,6 +242,7 @@ impl Sent {
                     _ => Self::Advisory,
                 }
             }
+            TransactionMessage::Quota(message) => Self::Allowance { position: message.position() },
             &TransactionMessage::Fetch { request, .. } => Self::Fetch { to, request },
             TransactionMessage::StripeRequest(_)
             | TransactionMessage::Fetched { .. }

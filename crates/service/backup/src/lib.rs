@@ -7,6 +7,7 @@
 mod coordinator;
 mod manifest;
 mod restore;
+mod restore_quotas;
 mod shard_file;
 
 pub use coordinator::{AttemptError, Coordinator, Output};

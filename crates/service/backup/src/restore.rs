@@ -21,6 +21,7 @@ use flushline_protocol::{
 };
 use flushline_store::{BulkLoader, StoreConfig, StoreError, TableBatch};
 
+use crate::restore_quotas::QuotaRestorer;
 use crate::shard_file::ShardFileReader;
 use crate::{ShardFileError, ShardSummary};
 
@@ -107,6 +108,7 @@ pub fn restore_shard(
         inode_count: None,
         inode_count_change: 0,
         consumers: Vec::new(),
+        quotas: QuotaRestorer::default(),
         inode_with_stub: None,
     };
     for effect in codec::decode::<Vec<Effect>>(&reader.read_frame()?.ok_or(MalformedRecord)?)? {
@@ -128,6 +130,7 @@ struct Restorer<'a> {
     inode_count: Option<u64>,
     inode_count_change: i64,
     consumers: Vec<Name>,
+    quotas: QuotaRestorer,
     /// The last written inode, if an overflow record belongs to it.
     inode_with_stub: Option<InodeId>,
 }
@@ -181,6 +184,8 @@ impl Restorer<'_> {
             self.inode_count = Some(decode_counter(Some(value))?);
         } else if is_in(Table::ChangelogConsumer) && self.consumers.len() < MAX_CONSUMER_COUNT {
             self.consumers.push(decode_consumer(key)?.into());
+        } else if is_in(Table::Quota) {
+            self.quotas.add_record(key, value)?;
         } else {
             return Err(MalformedRecord.into());
         }
@@ -191,6 +196,9 @@ impl Restorer<'_> {
     fn write_closed_inode(&mut self, key: &[u8], value: &[u8]) -> Result<(), RestoreError> {
         let inode = decode_inode(InodeId(decode_integer(key, 0)?), value)?;
         self.inode_with_stub = find_overflow_bytes(&inode).map(|_| inode.attributes.id);
+        if inode.open_count == 0 || inode.attributes.link_count > 0 {
+            self.quotas.add_inode(inode.attributes.id, value)?;
+        }
         if inode.open_count == 0 || Mutant::RestoreKeepsOrphans.is_active() {
             self.disk.add_record(key, value)?;
         } else if inode.attributes.link_count == 0 {
@@ -217,6 +225,9 @@ impl Restorer<'_> {
         let consumer = codec::encode(&Consumer { lost_through, ..Consumer::default() });
         for name in &self.consumers {
             self.disk.add_record(&Key::for_consumer(name), &consumer)?;
+        }
+        for (key, value) in self.quotas.list_records() {
+            self.disk.add_record(&key, &value)?;
         }
         self.disk.loader.write_batch(self.disk.batch)?;
         Ok(self.disk.loader.finish().map(drop)?)

@@ -11,6 +11,7 @@ use crate::acl::Acl;
 use crate::context::{Context, StepResult, View};
 use crate::overflow::count_stored_xattr_bytes;
 use crate::permissions::{Caller, PERMISSION_MASK, SETGID, require};
+use crate::projects::{get_project, set_project};
 
 impl<V: View> Context<'_, V> {
     /// Sets the ACL `name`, or removes it if `value` is empty.
@@ -106,12 +107,13 @@ pub fn change_mode(inode: &mut Inode, mode: u16) {
     }
 }
 
-/// Returns the hidden stripe with `attributes`, and with copies of the ACLs of its `directory`.
+/// Returns the hidden stripe with `attributes`, and with copies of the ACLs and the project of its `directory`.
 pub fn build_hidden_stripe(attributes: Attributes, directory: &Inode) -> Inode {
     let mut stripe = Inode::from(attributes);
     if attributes.has_acl() && !Mutant::StripesLackAcls.is_active() {
         let acls = ACL_XATTRS.iter().filter_map(|name| directory.xattrs.get_key_value(*name));
         stripe.xattrs.extend(acls.map(|(name, value)| (name.clone(), value.clone())));
     }
+    set_project(&mut stripe, get_project(directory));
     stripe
 }

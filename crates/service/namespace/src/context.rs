@@ -7,6 +7,7 @@ use flushline_protocol::{
 };
 
 use crate::permissions::{Caller, EXECUTE, require};
+use crate::projects::may_have_project;
 use crate::stripes::{WholeInode, record_change};
 use crate::value::{self, MalformedRecord};
 
@@ -72,6 +73,8 @@ pub struct Context<'a, V> {
     pub caller: Caller<'a>,
     pub time: FileTime,
     pub effects: Vec<Effect>,
+    /// False if no stripe that the call has read has a project.
+    pub may_have_project: bool,
 }
 
 impl<V: View> Context<'_, V> {
@@ -139,8 +142,9 @@ impl<V: View> Context<'_, V> {
     #[inline(always)]
     pub fn read_stripe(&mut self, stripe: InodeId, bits: u16) -> StepResult<Permissions, V> {
         let value = self.read_object(Object::Inode(stripe), LockMode::Shared)?;
-        let (permissions, link_count) =
-            value::decode_permissions(stripe, value.ok_or(Errno::ENOENT)?)?;
+        let value = value.ok_or(Errno::ENOENT)?;
+        let (permissions, link_count) = value::decode_permissions(stripe, value)?;
+        self.may_have_project |= may_have_project(value);
         check_directory(permissions, link_count)?;
         self.check_access(&permissions, bits)?;
         Ok(permissions)

@@ -11,6 +11,7 @@ use crate::context::{Context, StepResult, Stop, View};
 use crate::permissions::{
     EXECUTE, MODE_MASK, PERMISSION_MASK, READ, SETGID, STICKY, WRITE_AND_SEARCH, require,
 };
+use crate::projects::{get_project, set_project};
 use crate::value;
 
 impl<V: View> Context<'_, V> {
@@ -110,6 +111,7 @@ impl<V: View> Context<'_, V> {
         if directory.mode & ACL_FLAG == 0 || !self.inherit_acl(directory.id, &mut inode)? {
             inode.attributes.mode &= !(umask & PERMISSION_MASK);
         }
+        set_project(&mut inode, self.find_project(directory.id)?);
         let attributes = &mut inode.attributes;
         if directory.mode & SETGID != 0 {
             attributes.gid = directory.gid;
@@ -133,9 +135,10 @@ impl<V: View> Context<'_, V> {
         name: &Name,
         id: InodeId,
     ) -> StepResult<Success, V> {
-        self.check_absent(parent, name)?;
+        let directory = self.check_absent(parent, name)?;
         let mut inode = self.read_inode(id, Exclusive)?;
         let child = add_link(&mut inode)?;
+        self.check_project(directory.id, get_project(&inode))?;
         self.write_entry(parent, name, None, Some(child));
         Ok(Success::Attributes(self.touch_inode(inode.into())))
     }

@@ -3,8 +3,8 @@
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 use flushline_protocol::{
     Attributes, Call, Child, ClientId, Effect, Errno, FileKind, FileLock, InodeId, MAX_GRANT_IDS,
-    MAX_GROUP_COUNT, Object, Operation, OperationKind, OperationResult, Permissions, RequestId,
-    Sequence, ShardId, Success,
+    MAX_GROUP_COUNT, MAX_QUOTAS_PER_CALL, Object, Operation, OperationKind, OperationResult,
+    Permissions, RequestId, Sequence, ShardId, Success,
 };
 
 use crate::context::{Context, StepResult, Stop, View};
@@ -53,8 +53,13 @@ pub fn execute_call<V: View>(
     id: RequestId,
     call: &Call,
 ) -> Result<Execution, V::Interrupt> {
-    let mut context =
-        Context { view, caller: Caller(&call.caller), time: call.time, effects: Vec::new() };
+    let mut context = Context {
+        view,
+        caller: Caller(&call.caller),
+        time: call.time,
+        effects: Vec::new(),
+        may_have_project: false,
+    };
     match context.execute_operation(id, &call.operation) {
         Ok(success) => Ok(Execution { result: Ok(success), effects: context.effects }),
         Err(Stop::Failed(errno)) => Ok(Execution { result: Err(errno), effects: Vec::new() }),
@@ -120,6 +125,22 @@ pub fn list_named_objects(operation: &Operation) -> Vec<Object> {
     }
 }
 
+/// Checks the caller and the arguments of an operation of which [`OperationKind::is_direct`] holds. The leader executes the rest.
+fn check_direct_call(caller: Caller, operation: &Operation) -> Result<(), Errno> {
+    match operation {
+        Operation::ListQuotas { limit, .. } => {
+            require((1..=MAX_QUOTAS_PER_CALL).contains(&(*limit as usize)), Errno::EINVAL)
+        }
+        Operation::GetQuotaUsage { quotas, .. } => {
+            require(quotas.len() <= MAX_QUOTAS_PER_CALL, Errno::EINVAL)
+        }
+        Operation::LockFile { lock: FileLock { range, .. }, .. }
+        | Operation::TestLock { lock: FileLock { range, .. }, .. }
+        | Operation::UnlockFile { range, .. } => require(range.is_valid(), Errno::EINVAL),
+        _ => require(caller.is_root(), Errno::EPERM),
+    }
+}
+
 impl<V: View> Context<'_, V> {
     fn execute_operation(
         &mut self,
@@ -157,18 +178,18 @@ impl<V: View> Context<'_, V> {
             Operation::Statfs { .. } | Operation::Unwatch { .. } | Operation::Fsync { .. } => {
                 Ok(Success::Done)
             }
-            // The leader executes the rest.
             Operation::RegisterConsumer { .. }
             | Operation::UnregisterConsumer { .. }
             | Operation::AcknowledgeChangelog { .. }
             | Operation::ReadChangelog { .. }
-            | Operation::GetChangelogStatus { .. } => {
-                Ok(require(self.caller.is_root(), Errno::EPERM).map(|()| Success::Done)?)
-            }
-            Operation::LockFile { lock: FileLock { range, .. }, .. }
-            | Operation::TestLock { lock: FileLock { range, .. }, .. }
-            | Operation::UnlockFile { range, .. } => {
-                Ok(require(range.is_valid(), Errno::EINVAL).map(|()| Success::Done)?)
+            | Operation::GetChangelogStatus { .. }
+            | Operation::SetQuota { .. }
+            | Operation::ListQuotas { .. }
+            | Operation::GetQuotaUsage { .. }
+            | Operation::LockFile { .. }
+            | Operation::TestLock { .. }
+            | Operation::UnlockFile { .. } => {
+                Ok(check_direct_call(self.caller, operation).map(|()| Success::Done)?)
             }
             Operation::Setattr { inode, changes } => self.execute_setattr(*inode, changes),
             Operation::Create { parent, name, id, kind, mode, device } => {
@@ -184,12 +205,10 @@ impl<V: View> Context<'_, V> {
                 self.insert_inode(*parent, name, inode, *umask)
             }
             Operation::ReportSize { inode, report } => self.execute_report_size(*inode, report),
-            Operation::Mkdir { parent, name, id, mode } => self.insert_inode(
-                *parent,
-                name,
-                self.build_inode(*id, FileKind::Directory, *mode),
-                0,
-            ),
+            Operation::Mkdir { parent, name, id, mode } => {
+                let inode = self.build_inode(*id, FileKind::Directory, *mode);
+                self.insert_inode(*parent, name, inode, 0)
+            }
             Operation::Symlink { parent, name, id, target } => {
                 self.execute_symlink(*parent, name, *id, target)
             }

@@ -7,8 +7,8 @@ use flushline_faults::Mutant;
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 use flushline_protocol::{
     Attributes, Child, Effect, Errno, FileKind, FileTime, ImportedEntry, ImportedInode, Inode,
-    InodeId, LAYOUT_XATTR, MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, Object, ShardId,
-    Success,
+    InodeId, LAYOUT_XATTR, MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, Object,
+    PROJECT_XATTR, ShardId, Success,
 };
 
 use crate::acl_changes::check_xattr_capacity;
@@ -16,6 +16,7 @@ use crate::context::{Context, StepResult, View, check_directory};
 use crate::entries::{add_link, check_target};
 use crate::overflow::count_stored_xattr_bytes;
 use crate::permissions::require;
+use crate::projects::{get_project, set_project};
 use crate::stripes::{advance_ctime, count_import};
 use crate::value::decode_child;
 
@@ -36,6 +37,7 @@ struct Batch {
 struct Additions {
     entry_count: u32,
     subdirectory_count: u32,
+    project: Option<InodeId>,
 }
 
 impl Batch {
@@ -72,9 +74,12 @@ impl<V: View> Context<'_, V> {
                 existing.push((index, decode_child(stripe, value)?));
                 continue;
             }
+            let project = batch.additions[&stripe].project;
             let child = match inode {
-                ImportedInode::New(inode) => self.import_inode(&mut batch, entry, inode)?,
-                ImportedInode::Link(id) => self.import_link(&mut batch, *id)?,
+                ImportedInode::New(inode) => {
+                    self.import_inode(&mut batch, entry, inode, project)?
+                }
+                ImportedInode::Link(id) => self.import_link(&mut batch, *id, project)?,
             };
             let additions = batch.additions.entry(stripe).or_default();
             additions.entry_count += 1;
@@ -91,7 +96,7 @@ impl<V: View> Context<'_, V> {
         for inode in batch.linked_inodes.into_values() {
             self.touch_inode(inode.into());
         }
-        for (directory, Additions { entry_count, subdirectory_count }) in batch.additions {
+        for (directory, Additions { entry_count, subdirectory_count, .. }) in batch.additions {
             if entry_count > 0 {
                 self.view.lock_object(Object::Contents(directory), Update);
                 let time = self.time;
@@ -109,8 +114,10 @@ impl<V: View> Context<'_, V> {
     /// Only the owner may choose a directory's mtime, and the owner could also make it writable.
     fn check_import_parent(&mut self, batch: &mut Batch, stripe: InodeId) -> StepResult<(), V> {
         let Entry::Vacant(additions) = batch.additions.entry(stripe) else { return Ok(()) };
-        additions.insert(Additions::default());
-        let directory = self.read_stored_inode(stripe, Shared)?.ok_or(Errno::ENOENT)?;
+        let mut directory = self.read_stored_inode(stripe, Shared)?.ok_or(Errno::ENOENT)?;
+        additions.insert(Additions { project: get_project(&directory), ..Additions::default() });
+        // The client sizes its batches without knowing of projects.
+        directory.xattrs.remove(PROJECT_XATTR);
         check_directory(directory.attributes.into(), directory.attributes.link_count)?;
         require(self.caller.is_owner_or_root(&directory.attributes), Errno::EPERM)?;
         Ok(batch.add_variable_bytes(&directory)?)
@@ -121,14 +128,16 @@ impl<V: View> Context<'_, V> {
         batch: &mut Batch,
         entry: &ImportedEntry,
         given: &Inode,
+        project: Option<InodeId>,
     ) -> StepResult<Child, V> {
         let Attributes { id, kind, .. } = given.attributes;
         let is_local = id.shard() == entry.parent.find_stripe(&entry.name).shard();
         require(is_local || kind == FileKind::Directory, Errno::EINVAL)?;
         require(!batch.new_ids.contains(&id), Errno::EINVAL)?;
         batch.new_ids.push(id);
-        let inode = self.build_imported_inode(given)?;
+        let mut inode = self.build_imported_inode(given)?;
         batch.add_variable_bytes(&inode)?;
+        set_project(&mut inode, project);
         self.check_fresh(Child { id, kind })?;
         if kind == FileKind::Directory {
             self.write_parent(id, Some(entry.parent));
@@ -169,17 +178,25 @@ impl<V: View> Context<'_, V> {
         Ok(inode)
     }
 
-    fn import_link(&mut self, batch: &mut Batch, id: InodeId) -> StepResult<Child, V> {
+    fn import_link(
+        &mut self,
+        batch: &mut Batch,
+        id: InodeId,
+        project: Option<InodeId>,
+    ) -> StepResult<Child, V> {
         let mut inode = match batch.linked_inodes.remove(&id) {
             Some(_) if Mutant::ImportCountsOneLink.is_active() => self.read_inode(id, Exclusive)?,
             Some(inode) => inode,
             None => {
-                let inode = self.read_inode(id, Exclusive)?;
+                let mut inode = self.read_inode(id, Exclusive)?;
+                let own_project = inode.xattrs.remove_entry(PROJECT_XATTR);
                 batch.add_variable_bytes(&inode)?;
+                inode.xattrs.extend(own_project);
                 inode
             }
         };
         let child = add_link(&mut inode)?;
+        require(get_project(&inode) == project, Errno::EXDEV)?;
         batch.linked_inodes.insert(id, inode);
         Ok(child)
     }

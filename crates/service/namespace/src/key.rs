@@ -31,6 +31,7 @@ pub enum Table {
     Changelog = 32,
     ChangelogConsumer = 33,
     FileLock = 34,
+    Quota = 35,
     ClientNode = 40,
 }
 
@@ -155,7 +156,7 @@ impl Key {
             Object::Handle { inode, client, handle } => [client.0, inode.0, handle.0]
                 .into_iter()
                 .fold(Self::new(Table::Handle), Self::with_integer),
-            Object::Contents(_) | Object::Reply(..) => return None,
+            Object::Contents(_) | Object::Reply(..) | Object::Charges(_) => return None,
         })
     }
 }

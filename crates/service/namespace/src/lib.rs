@@ -16,6 +16,8 @@ mod import;
 pub mod key;
 pub mod overflow;
 mod permissions;
+mod projects;
+pub mod quotas;
 mod rename;
 mod stripes;
 mod traversal;

@@ -23,6 +23,8 @@ impl<V: View> Context<'_, V> {
             return Ok(Success::Renamed { moved: source.id, replaced: None });
         }
 
+        let project = self.find_project(directory.id)?;
+        self.check_project(new_directory.id, project)?;
         let is_directory = source.kind == FileKind::Directory;
         let is_directory_move = is_directory && parent != new_parent;
         if is_directory_move && !Mutant::NoCycleCheck.is_active() {

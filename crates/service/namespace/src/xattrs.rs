@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use flushline_protocol::{
     ACL_XATTRS, Effect, Errno, FileKind, Inode, InodeId, LAYOUT_XATTR, LockMode, MAX_XATTR_BYTES,
-    MAX_XATTR_NAME_BYTES, Object, Success, XattrMode,
+    MAX_XATTR_NAME_BYTES, Object, PROJECT_XATTR, Success, XattrMode,
 };
 
 use crate::context::{Context, StepResult, View};
@@ -13,6 +13,7 @@ use crate::overflow::{
     decode_pairs, encode_pairs, find_overflow_bytes, is_always_inline, needs_overflow,
 };
 use crate::permissions::{READ, STICKY, WRITE, require};
+use crate::projects::decode_project;
 use crate::stripes::WholeInode;
 
 const USER_PREFIX: &[u8] = b"user.";
@@ -23,7 +24,10 @@ fn check_name(name: &[u8]) -> Result<(), Errno> {
     require((1..=MAX_XATTR_NAME_BYTES).contains(&name.len()), Errno::ERANGE)?;
     let prefixes = [USER_PREFIX, TRUSTED_PREFIX, SECURITY_PREFIX];
     let has_prefix = prefixes.iter().any(|prefix| name.starts_with(prefix));
-    require(has_prefix || is_acl(name) || name == LAYOUT_XATTR, Errno::EOPNOTSUPP)?;
+    require(
+        has_prefix || is_acl(name) || name == LAYOUT_XATTR || name == PROJECT_XATTR,
+        Errno::EOPNOTSUPP,
+    )?;
     require(!name.contains(&0), Errno::EINVAL)
 }
 
@@ -92,6 +96,7 @@ impl<V: View> Context<'_, V> {
         }
         let mut whole = self.read_inode_to_change_xattr(id, name)?;
         require(value.len() <= MAX_XATTR_BYTES, Errno::E2BIG)?;
+        require(name != PROJECT_XATTR || decode_project(value).is_some(), Errno::EINVAL)?;
         match self.change_xattr(&mut whole.inode, name, Some(value))? {
             true => require(mode != XattrMode::Create, Errno::EEXIST)?,
             false => require(mode != XattrMode::Replace, Errno::ENODATA)?,
@@ -214,6 +219,9 @@ impl<V: View> Context<'_, V> {
         } else if name == LAYOUT_XATTR {
             require(kind == FileKind::File, Errno::EPERM)?;
             add_layout(inode, value);
+            return Ok(());
+        } else if name == PROJECT_XATTR {
+            // It may come from another directory or cluster. The inode inherits its own.
             return Ok(());
         }
         let is_permitted = match name.starts_with(USER_PREFIX) {

@@ -120,6 +120,12 @@ impl Replica {
                 }
                 _ => refuse("this replica is not the serving leader"),
             },
+            AdminRequest::AddQuotas(quotas) => match &mut self.leader {
+                Some(leader) if is_serving && !leader.has_rollback() => {
+                    return leader.add_quotas(context, connection, quotas);
+                }
+                _ => refuse("this replica is not the serving leader"),
+            },
             AdminRequest::EvictClient(client) => match &mut self.leader {
                 Some(leader) if is_serving && !leader.has_rollback() => {
                     return leader.handle_eviction_request(context, connection, client);

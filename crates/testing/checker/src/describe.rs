@@ -73,6 +73,9 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | UnregisterConsumer { shard, consumer }
         | AcknowledgeChangelog { shard, consumer, .. }
         | ReadChangelog { shard, consumer, .. } => format!("{consumer} on s{shard}"),
+        SetQuota { quota, limits } => format!("{quota} {limits:?}"),
+        ListQuotas { first, limit } => format!("first={first} limit={limit}"),
+        GetQuotaUsage { shard, quotas } => format!("{quotas:?} on s{shard}"),
         GetChangelogStatus { shard } => format!("s{shard}"),
         Statfs { shard } | Fsync { shard } | GrantIds { shard, .. } => format!("s{shard}"),
     };

@@ -250,6 +250,9 @@ impl Generator {
             | Kind::LockFile
             | Kind::UnlockFile
             | Kind::TestLock
+            | Kind::SetQuota
+            | Kind::ListQuotas
+            | Kind::GetQuotaUsage
             | Kind::GetChangelogStatus => unreachable!("{kind} has no weight"),
             Kind::GrantIds => {
                 GrantIds { shard, count: sample_count(random, MAX_GRANT_IDS as usize) as u32 }

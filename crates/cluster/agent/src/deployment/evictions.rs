@@ -58,6 +58,27 @@ impl Deployment {
         }
     }
 
+    /// Makes `added_shards` ask for allowances of the quotas that exist.
+    pub(super) fn copy_quotas(
+        &self,
+        added_shards: Range<u16>,
+        timeout: Duration,
+    ) -> Result<(), AgentError> {
+        let add_quotas = |shard: u16, quotas| {
+            self.call_any_leader(shard..shard + 1, &AdminRequest::AddQuotas(quotas), timeout)
+        };
+        let AdminReply::Quotas(quotas) = add_quotas(flushline_protocol::QUOTA_SHARD.0, Vec::new())?
+        else {
+            return Err(AgentError::Failed("AddQuotas got a reply of another kind".into()));
+        };
+        for shard in added_shards {
+            for quotas in quotas.chunks(flushline_protocol::MAX_QUOTAS_PER_CALL) {
+                add_quotas(shard, quotas.to_vec())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the first reply from a replica of `shards` that is no refusal.
     fn call_any_leader(
         &self,

@@ -138,6 +138,7 @@ impl Deployment {
                 self.copy_evictions(shards.clone(), timeout)?;
                 NodeRegistry::new(self, timeout).copy_nodes(shards.clone())?;
                 self.copy_consumers(shards.clone(), timeout)?;
+                self.copy_quotas(shards.clone(), timeout)?;
             }
             GrowthStep::Open { .. } => unreachable!("the caller opens the shards"),
         }

@@ -22,8 +22,8 @@ pub struct SnapshotCopy {
     transactions: CutTransactions,
     /// Empty until the transaction records are read.
     writers: Vec<ShardFileWriter>,
-    /// The consumers of the changelog, until [`CURSOR_SHARD`] has no other records left.
-    consumer_keys: Option<KeyRange>,
+    /// For each shard, the tables that follow its namespace and are not requested yet, in descending order.
+    later_tables: Vec<Vec<Table>>,
 }
 
 impl SnapshotCopy {
@@ -36,14 +36,15 @@ impl SnapshotCopy {
         let build_source = |(&leader, &cut)| {
             ShardSource::new(links, map, leader, cut, CutTransactions::build_key_range())
         };
+        let list_later_tables = |leader: &ReplicaId| match leader.shard {
+            CURSOR_SHARD => vec![Table::Quota, Table::ChangelogConsumer],
+            _ => vec![Table::Quota],
+        };
         Self {
             sources: leaders.iter().zip(cuts).map(build_source).collect(),
             transactions: CutTransactions::default(),
             writers: Vec::new(),
-            consumer_keys: Some(KeyRange {
-                start: Key::new(Table::ChangelogConsumer).to_vec(),
-                end: KeyBound::Before(vec![Table::ChangelogConsumer as u8 + 1]),
-            }),
+            later_tables: leaders.iter().map(list_later_tables).collect(),
         }
     }
 
@@ -75,8 +76,11 @@ impl SnapshotCopy {
         if let Some(writer) = self.writers.get_mut(index) {
             let bytes = writer.encode_page(&page, record_count);
             links.outputs.push_back(Output::Append { shard, bytes });
-            if source.unread_keys.is_none() && shard == CURSOR_SHARD {
-                source.unread_keys = self.consumer_keys.take();
+            if source.unread_keys.is_none() {
+                source.unread_keys = self.later_tables[index].pop().map(|table| KeyRange {
+                    start: Key::new(table).to_vec(),
+                    end: KeyBound::Before(vec![table as u8 + 1]),
+                });
             }
             if source.unread_keys.is_none() {
                 release_snapshots(links, map, shard, source.cut);

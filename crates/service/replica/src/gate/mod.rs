@@ -56,6 +56,7 @@ pub enum Message {
     Evictions(ConnectionId, EvictionPage),
     Consumers(ConnectionId, Vec<flushline_protocol::Name>),
     Nodes(ConnectionId, Vec<flushline_protocol::ClientNode>),
+    Quotas(ConnectionId, Vec<flushline_protocol::QuotaId>),
     BackupCut(ConnectionId, LogPosition),
     CrashPoint(CrashPoint, CrashScope),
 }
@@ -71,6 +72,7 @@ impl Message {
             | Self::Evictions(connection, _)
             | Self::Consumers(connection, _)
             | Self::Nodes(connection, _)
+            | Self::Quotas(connection, _)
             | Self::BackupCut(connection, _) => Some(*connection),
             Self::Transaction(..) | Self::CrashPoint(..) => None,
         }
@@ -334,6 +336,9 @@ impl Gate {
             Message::Consumers(connection, names) => {
                 Output::Admin { connection, reply: AdminReply::Consumers(names) }
             }
+            Message::Quotas(connection, quotas) => {
+                Output::Admin { connection, reply: AdminReply::Quotas(quotas) }
+            }
             Message::BackupCut(connection, cut) => {
                 Output::Admin { connection, reply: AdminReply::Backup(BackupReply::Cut(cut)) }
             }
@@ -397,6 +402,7 @@ impl Gate {
                 | Message::Evictions(connection, _)
                 | Message::Consumers(connection, _)
                 | Message::Nodes(connection, _)
+                | Message::Quotas(connection, _)
                 | Message::BackupCut(connection, _) => self.interrupt_admin_request(connection),
                 Message::LeaseGrant(..) => {}
                 // Subscribers detect the gap, and transaction messages are repeated.

@@ -17,6 +17,7 @@
 //! | `stripes` | Snapshots of striped directories |
 //! | `state` | Sessions, watches and the other caches. Every entry passes `ExecutedState::draft_entry`. |
 //! | `leases` | Grants, recalls and pins |
+//! | `quotas` | Allowances, and the limits on the quota shard |
 //! | `session` | Eviction and release |
 //! | `corrections` | The repairs of `fsck` |
 //! | `transaction` | The participants of cross-shard calls |
@@ -33,6 +34,7 @@ mod fencing;
 mod leases;
 mod locks;
 mod peers;
+mod quotas;
 mod requests;
 mod rules;
 mod scheduler;
@@ -59,12 +61,13 @@ use flushline_store::ReadToken;
 
 use self::exchanges::{Exchange, Exchanges};
 use self::leases::LeaseManager;
+use self::quotas::QuotaManager;
 use self::requests::RequestExecutor;
 use self::rules::rename_targets::find_target_entry;
 use self::rules::requests::refuse_request;
 use self::rules::route::find_deciding_shard;
 use self::scheduler::Scheduler;
-use self::scheduler::tasks::{RequestTask, Task};
+use self::scheduler::tasks::{QuotaTask, RequestTask, Task};
 use self::session::eviction::Evictor;
 use self::session::release::{SweepSchedule, release_sessions};
 use self::shedding::BacklogProgress;
@@ -200,6 +203,16 @@ impl Leader {
         self.run_spawned_tasks(context);
     }
 
+    pub fn add_quotas(
+        &mut self,
+        context: &mut ReplicaContext,
+        connection: ConnectionId,
+        quotas: Vec<flushline_protocol::QuotaId>,
+    ) {
+        self.scheduler.spawn_task(Task::Quota(QuotaTask::AddQuotas(connection, quotas).into()));
+        self.run_spawned_tasks(context);
+    }
+
     pub fn handle_corrections(
         &mut self,
         context: &mut ReplicaContext,
@@ -275,6 +288,7 @@ impl Leader {
             if self.is_loaded && context.node.is_history_current() {
                 self.scheduler.start_reclaiming();
                 self.as_lease_manager(context).run_cleanup();
+                self.as_quota_manager(context).run_cleanup();
                 if let Some(max_lsn) =
                     self.sweep_schedule.poll_sweep(context.now, context.node.frontier().lsn)
                 {
@@ -337,7 +351,7 @@ impl Leader {
     fn must_shed_waiter(&self, task: &RequestTask, wait: Wait) -> bool {
         self.scheduler.is_congested()
             && match wait {
-                LockRelease(_) | Wait::Completion(_) | Wait::Lease(_) => true,
+                LockRelease(_) | Wait::Completion(_) | Wait::Lease(_) | Wait::Allowance(_) => true,
                 // The fetch windows bound the transactions that have sent a message.
                 Wait::Message => {
                     task.request.call.operation.is_mutation()
@@ -369,6 +383,11 @@ impl Leader {
 
     fn as_lease_manager<'a>(&'a mut self, context: &'a mut ReplicaContext) -> LeaseManager<'a> {
         LeaseManager::new(context, &mut self.state, &mut self.scheduler)
+    }
+
+    fn as_quota_manager<'a>(&'a mut self, context: &'a mut ReplicaContext) -> QuotaManager<'a> {
+        let Self { state, scheduler, exchanges, .. } = self;
+        QuotaManager { context, state, scheduler, exchanges }
     }
 
     fn as_executor<'a>(&'a mut self, context: &'a mut ReplicaContext) -> RequestExecutor<'a> {
@@ -429,6 +448,7 @@ impl Leader {
             Task::Lease { attempt, run_count, .. } => {
                 self.as_lease_manager(context).run_request(attempt, run_count)
             }
+            Task::Quota(task) => self.as_quota_manager(context).run_task(task),
             Task::SkipAbandonedIds => state.skip_abandoned_ids(context),
             Task::StorePeerLsn(from) => self.as_peer_checker(context).store_peer_lsn(*from),
             Task::FinishPeerCheck(peer, lsn) => {
@@ -596,6 +616,9 @@ fn interrupt_task(gate: &mut Gate, task: &Task) {
         | Task::Nodes(connection, _)
         | Task::Correct(connection, _)
         | Task::AcceptRollback(Some(connection)) => gate.interrupt_admin_request(*connection),
+        Task::Quota(task) if let QuotaTask::AddQuotas(connection, _) = **task => {
+            gate.interrupt_admin_request(connection)
+        }
         _ => {}
     }
 }

@@ -16,7 +16,7 @@ use crate::leader::locks::DecisionDelay;
 use crate::leader::rules::proposals::get_transaction_id;
 use crate::leader::rules::requests::build_reply_lock;
 use crate::leader::rules::route::{find_deciding_shard, follows_route, list_next_shards};
-use crate::leader::scheduler::tasks::{FetchTask, StripeTask, Task};
+use crate::leader::scheduler::tasks::{FetchTask, QuotaTask, StripeTask, Task};
 use crate::leader::transaction::answers::{handle_fetched, handle_outdated};
 use crate::leader::transaction::participant::Participant;
 use crate::leader::wait::Wait;
@@ -84,6 +84,9 @@ impl Leader {
                 context.gate.send_when_saved(dependency, Message::Transaction(from, answer));
             }
             TransactionMessage::Pong => {}
+            TransactionMessage::Quota(message) => self
+                .scheduler
+                .spawn_task(Task::Quota(QuotaTask::Message(from.shard, message).into())),
             TransactionMessage::Withdraw { request, attempt } => {
                 self.scheduler.withdraw_begin(request, attempt)
             }

@@ -51,6 +51,8 @@ pub enum Wait {
     Lease(flushline_lease::WaitKey),
     /// The file locks on the given inode change, or a cleanup begins.
     FileLockChange(InodeId),
+    /// The allowance of the given quota changes, or a demand for it is answered.
+    Allowance(flushline_protocol::QuotaId),
 }
 
 /// Why a task did not finish.

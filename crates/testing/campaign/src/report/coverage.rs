@@ -155,9 +155,10 @@ impl CoverageGroup {
                 .map(|kind| kind.to_string())
                 .collect(),
             Self::Errors => {
-                // Only the job `lock` gets these.
-                let errnos =
-                    Errno::iter().filter(|errno| !matches!(errno, Errno::EAGAIN | Errno::ENOLCK));
+                // Only the jobs `lock` and `quota` get these.
+                let errnos = Errno::iter().filter(|errno| {
+                    !matches!(errno, Errno::EAGAIN | Errno::ENOLCK | Errno::EXDEV | Errno::EDQUOT)
+                });
                 errnos
                     .map(|errno| errno.to_string())
                     .chain(CLIENT_FAILURES.map(String::from))

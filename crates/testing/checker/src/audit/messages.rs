@@ -95,6 +95,7 @@ pub(super) fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -
         | Sent::PreparesResolvedFor { position, .. } => {
             (None, format!("a report of the prepares resolved at {position}"))
         }
+        Sent::Allowance { position } => (None, format!("the allowance of a quota at {position}")),
         Sent::Facts { position } => (None, format!("the values of records at {position}")),
         Sent::StripeContents { position, .. } => {
             (None, format!("the contents of a stripe at {position}"))

@@ -604,6 +604,7 @@ impl OutputAudit {
             Sent::PreparesResolved { position, .. }
             | Sent::PreparesResolvedFor { position, .. }
             | Sent::Facts { position }
+            | Sent::Allowance { position }
             | Sent::Notice { position, .. }
             | Sent::Vote { position, .. }
             | Sent::Decision { position, .. }

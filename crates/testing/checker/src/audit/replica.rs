@@ -256,6 +256,7 @@ impl ReplicaAudit {
                 }
                 emit_to_shard(ShardEvent::OutOfSpace(position));
             }
+            ServerEvent::OverQuota { .. } => {}
             ServerEvent::RecordsDiffer { lsn } => self.report_differing_records(time, lsn),
             ServerEvent::AuditFailed { is_membership, ref description } => {
                 let rule = if is_membership { Rule::WrongMembership } else { Rule::WrongElection };

@@ -127,9 +127,10 @@ impl<'a> Evaluation<'a> {
             | UnregisterConsumer { .. }
             | AcknowledgeChangelog { .. }
             | ReadChangelog { .. }
-            | GetChangelogStatus { .. } => {
-                require_condition(self.is_root(), EPERM).map(|()| Success::Done)
-            }
+            | GetChangelogStatus { .. }
+            | SetQuota { .. } => require_condition(self.is_root(), EPERM).map(|()| Success::Done),
+            // No workload sends these until the model has quotas, and a reply would differ from this.
+            ListQuotas { .. } | GetQuotaUsage { .. } => Ok(Success::Done),
             LockFile { inode, handle, lock } => self.lock_file(*inode, *handle, *lock),
             UnlockFile { inode, handle, range } => self.unlock_file(*inode, *handle, *range),
             TestLock { inode, handle, lock, .. } => self.test_lock(*inode, *handle, lock),

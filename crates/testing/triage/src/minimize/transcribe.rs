@@ -158,6 +158,7 @@ impl Transcriber {
         }
     }
 
+    #[expect(clippy::too_many_lines, reason = "it has one arm for each operation")]
     fn translate_operation(&mut self, operation: Operation) -> Vec<Word> {
         use Operation::*;
         use Word::{Entry, Inode, NewEntry};
@@ -196,13 +197,18 @@ impl Transcriber {
                     to_word(format!("--mode {:o}", changes.mode.unwrap_or(0o700) & 0o7777)),
                 ]
             }
+            // Scenarios lack consumers, which do not affect the namespace, and quotas.
+            RegisterConsumer { .. }
+            | UnregisterConsumer { .. }
+            | AcknowledgeChangelog { .. }
+            | ReadChangelog { .. }
+            | GetChangelogStatus { .. }
+            | SetQuota { .. }
+            | ListQuotas { .. }
+            | GetQuotaUsage { .. } => {
+                vec![to_word("statfs"), format_shard(operation.origin_shard())]
+            }
             Statfs { shard } | GrantIds { shard, .. } => vec![command, format_shard(shard)],
-            // Scenarios lack consumers, which do not affect the namespace.
-            RegisterConsumer { shard, .. }
-            | UnregisterConsumer { shard, .. }
-            | AcknowledgeChangelog { shard, .. }
-            | ReadChangelog { shard, .. }
-            | GetChangelogStatus { shard } => self.translate_operation(Statfs { shard }),
             // Scenarios lack import, so its first entry stands for it.
             Import { shard, entries } => {
                 self.translate_operation(match entries.into_iter().next() {

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_protocol::{
-    Decision, InodeId, LeaderHint, ReplicaId, RequestId, ShardId, Term, Timestamp, TransactionId,
-    TransactionMessage,
+    Decision, InodeId, LeaderHint, QuotaId, ReplicaId, RequestId, ShardId, Term, Timestamp,
+    TransactionId, TransactionMessage,
 };
 use rustc_hash::FxHashMap;
 
@@ -44,6 +44,8 @@ pub enum Exchange {
     Ping(ShardId),
     /// The latest request of a snapshot to this stripe.
     Stripe(InodeId),
+    QuotaDemand(QuotaId),
+    QuotaRecall(QuotaId, ShardId),
 }
 
 struct Unanswered {
@@ -75,6 +77,15 @@ pub struct Exchanges {
 
 /// Without a hint it tries the preferred leader, which otherwise answers with one. Trying every
 /// replica would make a new leader connect to the whole cluster while it serves its backlog.
+fn find_leader(
+    context: &ReplicaContext,
+    hints: &FxHashMap<ShardId, LeaderHint>,
+    shard: ShardId,
+) -> ReplicaId {
+    let hinted = hints.get(&shard).and_then(|hint| Some(ReplicaId { shard, index: hint.leader? }));
+    hinted.unwrap_or_else(|| context.cluster_map.get_preferred_leader(shard))
+}
+
 fn send_to_leader(
     context: &mut ReplicaContext,
     hints: &FxHashMap<ShardId, LeaderHint>,
@@ -82,8 +93,7 @@ fn send_to_leader(
     dependency: Dependency,
     message: Box<TransactionMessage>,
 ) {
-    let hinted = hints.get(&shard).and_then(|hint| Some(ReplicaId { shard, index: hint.leader? }));
-    let leader = hinted.unwrap_or_else(|| context.cluster_map.get_preferred_leader(shard));
+    let leader = find_leader(context, hints, shard);
     context.gate.send_when_saved(dependency, Message::Transaction(leader, message));
 }
 
@@ -97,6 +107,20 @@ impl Exchanges {
         message: TransactionMessage,
     ) {
         send_to_leader(context, &self.hints, shard, dependency, Box::new(message));
+    }
+
+    /// Like [`Self::send_once`], and also waits until a quorum has confirmed the leadership.
+    pub fn send_when_confirmed(
+        &self,
+        context: &mut ReplicaContext,
+        shard: ShardId,
+        dependency: Dependency,
+        message: TransactionMessage,
+    ) {
+        let message =
+            Message::Transaction(find_leader(context, &self.hints, shard), message.into());
+        let round = context.node.request_read_round();
+        context.gate.send_when_confirmed_and_saved(round, dependency, message);
     }
 
     pub fn send_decision(&self, context: &mut ReplicaContext, shard: ShardId, decision: &Decision) {

@@ -1,4 +1,4 @@
-//! Requests on records that no transaction touches: the changelog's consumers, and file locks. They take no
+//! Requests on records that no transaction touches: the changelog's consumers, file locks and quotas. They take no
 //! locks and have no effects, so their replies are never provisional.
 
 use flushline_faults::Mutant;
@@ -18,9 +18,10 @@ impl RequestExecutor<'_> {
         // This checks only the caller and the arguments.
         let execution = evaluate_call(self.context, id, call, &[])?.execution;
         let validity = execution.expect("the call reads no object").result.map(drop);
-        match call.operation.kind().is_changelog() {
-            true => self.run_changelog_request(attempt, validity),
-            false => self.run_file_lock_request(task_id, attempt, validity),
+        match call.operation.kind() {
+            kind if kind.is_changelog() => self.run_changelog_request(attempt, validity),
+            kind if kind.is_quota() => self.run_quota_request(attempt, validity),
+            _ => self.run_file_lock_request(task_id, attempt, validity),
         }
     }
 

@@ -4,12 +4,13 @@ mod changelog;
 mod direct;
 mod file_locks;
 mod origin;
+mod quotas;
 mod reads;
 
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_namespace::Execution;
 use flushline_protocol::{
-    ClientId, EntryLabel, Lock, Operation, Outcome, Refusal, ReplyMode, Request, RequestId,
+    ClientId, EntryLabel, Errno, Lock, Operation, Outcome, Refusal, ReplyMode, Request, RequestId,
     Sequence, ServerEvent, Success,
 };
 
@@ -21,6 +22,7 @@ use crate::leader::exchanges::Exchanges;
 use crate::leader::leases::LeaseManager;
 use crate::leader::locks::LockDuration::Instant;
 use crate::leader::locks::LockSet;
+use crate::leader::quotas::QuotaManager;
 use crate::leader::rules::requests::{
     build_reply_lock, fail_for_space, has_conflict, refuse_request,
 };
@@ -186,7 +188,7 @@ impl RequestExecutor<'_> {
                 Ok(())
             }
             (operation, _)
-                if (operation.kind().is_changelog() || operation.kind().is_file_lock())
+                if operation.kind().is_direct()
                     && !(is_mutation && attempt.request.mode == ReplyMode::Cancel) =>
             {
                 self.run_direct_request(task_id, attempt)
@@ -208,6 +210,12 @@ impl RequestExecutor<'_> {
     #[inline]
     fn as_lease_manager(&mut self) -> LeaseManager<'_> {
         LeaseManager::new(self.context, self.state, self.scheduler)
+    }
+
+    #[inline]
+    fn as_quota_manager(&mut self) -> QuotaManager<'_> {
+        let Self { context, state, scheduler, exchanges } = self;
+        QuotaManager { context, state, scheduler, exchanges }
     }
 
     #[inline]
@@ -317,6 +325,7 @@ impl RequestExecutor<'_> {
         let is_out_of_space = self.context.lacks_space(&attempt.request.call.operation)
             && !self.as_lease_manager().is_leased_open(&attempt.request)
             && fail_for_space(&attempt.request, &mut execution);
+        self.as_quota_manager().admit_execution(task_id, &attempt.request, &mut execution)?;
         let effects = execution.as_ref().map_or(&[][..], |execution| &execution.effects);
         self.as_lease_manager().recall_for_effects(task_id, Some(&attempt.request), effects)?;
         let provisional = match (&attempt.request.mode, &execution) {
@@ -337,6 +346,8 @@ impl RequestExecutor<'_> {
         let mut draft = self.state.draft_entry_for(self.context, &effects, priority, source)?;
         if is_out_of_space {
             self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
+        } else if matches!(outcome, Outcome::Failed(Errno::EDQUOT)) {
+            self.context.record_event(ServerEvent::OverQuota { position: draft.position });
         }
         let is_grant = matches!(outcome, Outcome::Succeeded(Success::Granted { .. }));
         let mut buffer = std::mem::take(&mut self.state.outcome_buffer);

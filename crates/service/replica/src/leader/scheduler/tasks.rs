@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use flushline_namespace::key::Key;
 use flushline_protocol::{
-    ClientId, ConnectionId, Decision, Lock, Lsn, Object, PackedEntries, Proposal, Replacement,
-    ReplicaId, RequestId, ShardId, StripeRequest, StripeStep, Term, Timestamp, TransactionId,
+    ClientId, ConnectionId, Decision, Lock, Lsn, Object, PackedEntries, Proposal, QuotaId,
+    QuotaMessage, Replacement, ReplicaId, RequestId, ShardId, StripeRequest, StripeStep, Term,
+    Timestamp, TransactionId,
 };
 
 use super::prediction::Prediction;
@@ -53,6 +54,15 @@ pub enum Task {
     StorePeerLsn(ReplicaId),
     /// One step of a snapshot of a striped directory.
     Stripe(StripeTask),
+    Quota(Box<QuotaTask>),
+}
+
+pub enum QuotaTask {
+    /// From the given shard, which may be this one.
+    Message(ShardId, QuotaMessage),
+    AdvanceLedger(QuotaId),
+    CountInodes,
+    AddQuotas(ConnectionId, Vec<QuotaId>),
 }
 
 /// A request that waits.

@@ -97,6 +97,7 @@ impl ExecutedState {
             let inode_count = value::decode_counter(read_value(store, &key)?)?;
             draft.put(&key, &inode_count.saturating_add_signed(inode_count_change));
         }
+        self.quotas.record_effects(context, &mut draft, effects)?;
         self.changelog.record_effects(context, &mut draft, effects, source)?;
         Ok(draft)
     }

@@ -10,6 +10,7 @@ pub mod evaluation;
 pub mod file_locks;
 mod indexed_queue;
 mod path_versions;
+pub mod quotas;
 mod rename_turns;
 pub mod rollback;
 pub mod sessions;
@@ -47,6 +48,7 @@ pub struct ExecutedState {
     pub file_lock_waits: FileLockWaits,
     pub unsaved_entries: UnsavedEntries,
     pub path_versions: PathVersions,
+    pub quotas: quotas::Quotas,
     pub sessions: Sessions,
     pub stripes: Stripes,
     pub watches: Watches,

@@ -19,7 +19,7 @@ use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::Execution;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    Decision, EntryLabel, Fact, Object, Outcome, Prepare, Proposal, RequestId, ServerEvent,
+    Decision, EntryLabel, Errno, Fact, Object, Outcome, Prepare, Proposal, RequestId, ServerEvent,
     ShardId, TransactionId, TransactionMessage,
 };
 
@@ -32,6 +32,7 @@ use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::leases::LeaseManager;
 use crate::leader::locks::LockDuration::{Instant, UntilResolved, UntilResolvedWithPriority};
 use crate::leader::locks::{is_covered, merge_lock};
+use crate::leader::quotas::{QuotaManager, update_reservations};
 use crate::leader::rules::prepare_size::is_vote_oversized;
 use crate::leader::rules::proposals::{ProposalKey, get_transaction_id, list_local_locks};
 use crate::leader::rules::requests::{
@@ -147,6 +148,12 @@ impl Participant<'_> {
         LeaseManager::new(self.context, self.state, self.scheduler)
     }
 
+    #[inline]
+    fn as_quota_manager(&mut self) -> QuotaManager<'_> {
+        let Self { context, state, scheduler, exchanges, .. } = self;
+        QuotaManager { context, state, scheduler, exchanges }
+    }
+
     fn wait_for_peer_checks(&self, proposal: &Proposal) -> TaskResult {
         self.wait_for_checks_of(proposal.locks.iter().map(|lock| lock.object.shard()))
     }
@@ -205,8 +212,10 @@ impl Participant<'_> {
             }
         })?;
         self.wait_for_later_participants(task_id, &vote, checks)?;
+        let quota_fact = self.as_quota_manager().admit_prepare(task_id, &vote)?;
         self.as_lease_manager().recall_for_locks(&vote.request, &locks)?;
-        let facts = self.state.read_facts(self.context, &locks)?;
+        let mut facts = self.state.read_facts(self.context, &locks)?;
+        facts.extend(quota_fact);
         let priority = get_priority(&vote.request.call.operation);
         let mut draft = self.state.draft_entry_with(self.context, &[], priority)?;
 
@@ -247,6 +256,7 @@ impl Participant<'_> {
         let proposal = &prepared.proposal;
         let entry = Dependency::Entry(prepared.own_prepare().position.lsn);
         let locks = list_local_locks(self.context, &proposal.locks);
+        update_reservations(&mut self.state.quotas, shard, proposal, true);
         self.state.watches.add_prepare(prepared.own_prepare().position.lsn, &locks);
         if self.scheduler.locks.hold(prepared.task, proposal.request.id, &locks) {
             self.context.record_event(ServerEvent::LockWaitEnded { waiter: proposal.request.id });
@@ -304,6 +314,7 @@ impl Participant<'_> {
         let is_out_of_space = (proposal.lacks_space
             || self.context.lacks_space(&request.call.operation))
             && fail_for_space(request, &mut execution);
+        self.as_quota_manager().admit_decision(task_id, proposal, &mut execution)?;
         let effects = execution.as_ref().map_or(&[][..], |execution| &execution.effects);
         self.as_lease_manager().recall_for_effects(task_id, Some(request), effects)?;
         self.append_decision(transaction, proposal, execution, is_out_of_space)
@@ -328,6 +339,8 @@ impl Participant<'_> {
             self.state.draft_entry_for(self.context, &effects, ProposalPriority::High, source)?;
         if is_out_of_space {
             self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
+        } else if matches!(outcome, Some(Outcome::Failed(Errno::EDQUOT))) {
+            self.context.record_event(ServerEvent::OverQuota { position: draft.position });
         }
         effects.retain(|effect| effect.shard() != shard);
         let decision = Decision {
@@ -458,6 +471,8 @@ impl Participant<'_> {
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
         let prepare = prepared.own_prepare().position.lsn;
         draft.first_lsn = prepare;
+        let shard = self.context.config.shard;
+        update_reservations(&mut self.state.quotas, shard, &prepared.proposal, false);
         if outcome.is_none() {
             self.state.last_aborted_prepare = self.state.last_aborted_prepare.max(prepare);
         }

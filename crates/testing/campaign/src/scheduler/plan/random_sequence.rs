@@ -139,7 +139,8 @@ impl Planner<'_> {
         }
         let mut type_names = [ConsensusMessage::TYPE_NAMES, &["reply", "notice"]].concat();
         if self.cluster.shards > 1 {
-            type_names.extend(TransactionMessage::VARIANTS);
+            // Most campaigns have no quota, so a rule for its messages would do nothing.
+            type_names.extend(TransactionMessage::VARIANTS.iter().filter(|name| **name != "quota"));
         }
         let message_type = Some(self.random.sample_choice(&type_names).to_owned());
         let from = EndpointSet::Replicas(targets.to_vec());
