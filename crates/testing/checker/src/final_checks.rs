@@ -122,7 +122,12 @@ impl FinalChecks {
         let mut evictions = Vec::from_iter(&self.router.clients.evictions);
         evictions.sort_by_key(|(_, eviction)| eviction.time);
         for (client, &Eviction { time, load_process, was_disturbed }) in evictions {
-            let is_requested = self.shards.iter().any(|it| it.requested_evictions.contains(client));
+            let is_requested = self.shards.iter().any(|it| {
+                it.requested_evictions.contains(client)
+                    || client
+                        .node()
+                        .is_some_and(|node| it.requested_fences.contains(&node.number()))
+            });
             let causes = Vec::from_iter(self.shards.iter().filter(|shard| {
                 shard.has_released_sessions || shard.evicted_clients.contains_key(client)
             }));

@@ -89,6 +89,8 @@ pub(crate) struct ShardSummary {
     /// The subscriptions whose connections a fault may have closed unnoticed.
     pub max_orphaned_subscription_count: u64,
     pub requested_evictions: BTreeSet<ClientId>,
+    /// The numbers of the nodes.
+    pub requested_fences: BTreeSet<u32>,
     pub evicted_clients: BTreeMap<ClientId, Timestamp>,
     pub has_released_sessions: bool,
     pub abandoned_owner: Option<ClientId>,
@@ -140,6 +142,7 @@ fn summarize_shard(shard: &mut ShardChecker, end: &RunEnd) -> ShardSummary {
         cuts: std::mem::take(&mut executor.cuts),
         max_orphaned_subscription_count: subscriptions.count_renewed_before(end.undisturbed_since),
         requested_evictions: executor.sessions.requested_evictions.iter().copied().collect(),
+        requested_fences: executor.sessions.fences.requested_numbers.clone(),
         evicted_clients: BTreeMap::from_iter(executor.sessions.evicted_clients.clone()),
         has_released_sessions: executor.sessions.has_released,
         abandoned_owner: executor.find_abandoned_owner(end.load_end),

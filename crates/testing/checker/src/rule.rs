@@ -104,6 +104,7 @@ pub enum Rule {
     OpenFileDeleted,
     UnsavedChangelog,
     WrongChangelog,
+    FencedNodeServed,
 }
 
 impl Rule {
@@ -139,7 +140,7 @@ impl Rule {
             InconsistentOutcome | ForgottenPrepare | InDoubtConflict | MissingParticipant
             | WrongRetirement => Promise::Atomicity,
             UnreachableState | InvalidTrace | WrongDiskRead => Promise::Reachability,
-            OutputWhileFrozen | IgnoredFreeze => Promise::Barrier,
+            OutputWhileFrozen | IgnoredFreeze | FencedNodeServed => Promise::Barrier,
             WrongResult | StaleRead | StaleCachedRead | RealTimeOrder | WrongNotice
             | SkippedNotice | NoticeOrder | HiddenGap | UnconfirmedRead | WrongPath
             | InconsistentSnapshot | InconsistentBackup | WrongChangelog => {

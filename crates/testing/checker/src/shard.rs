@@ -219,9 +219,7 @@ impl ShardChecker {
             }
             ShardInput::WatchCompleted(request) => self.executor.complete_watch(&request),
             ShardInput::IdAssigned(id, inode) => self.executor.assign_id(id, inode),
-            ShardInput::Notice(notice) => {
-                self.executor.notices.add_notice(time, *notice, self.executor.log.entries.len())
-            }
+            ShardInput::Notice(notice) => self.executor.add_notice(time, *notice),
             ShardInput::Watch(client, directory, transition) => self
                 .executor
                 .notices
@@ -327,6 +325,9 @@ impl ShardChecker {
             }
             ShardEvent::EvictionRequested(client) => {
                 _ = self.executor.sessions.requested_evictions.insert(client)
+            }
+            ShardEvent::FenceRequested(node) => {
+                _ = self.executor.sessions.fences.requested_numbers.insert(node.number())
             }
             ShardEvent::EarlierEntriesAcknowledged { acknowledged, flushed } => {
                 self.log.add_acknowledgement(time, replica, acknowledged, flushed)

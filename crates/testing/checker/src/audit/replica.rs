@@ -58,6 +58,7 @@ pub(crate) enum ShardEvent {
         flushed: LogPosition,
     },
     ClockJumped(Duration),
+    FenceRequested(flushline_protocol::ClientNodeId),
     /// The first term in which a forced process voted, campaigned or acknowledged.
     ForcedTermEntered(Term),
 }
@@ -212,6 +213,9 @@ impl ReplicaAudit {
             }
             ServerEvent::Received(Received::EvictionRequest(client)) => {
                 return emit_to_shard(ShardEvent::EvictionRequested(client));
+            }
+            ServerEvent::Received(Received::FenceRequest(node)) => {
+                return emit_to_shard(ShardEvent::FenceRequested(node));
             }
             ServerEvent::Received(Received::ClockJump(forward)) => {
                 return emit_to_shard(ShardEvent::ClockJumped(forward));

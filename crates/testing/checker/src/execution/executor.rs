@@ -6,7 +6,7 @@ use std::time::Duration;
 use flushline_history::{Completion, EntryLabel};
 use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
-    Call, ClientId, InodeId, LogPosition, Lsn, Operation, PIN_HANDLE, ReplicaId, RequestId,
+    Call, ClientId, InodeId, LogPosition, Lsn, Notice, Operation, PIN_HANDLE, ReplicaId, RequestId,
     Timestamp, TransactionId,
 };
 use rustc_hash::FxHashMap;
@@ -85,7 +85,7 @@ impl Executor {
             model: ShardModel::new(state),
             dependencies: DependencyAudit::default(),
             notices: NoticeAudit::new(spill.clone(), clock_uncertainty),
-            sessions: SessionAudit::default(),
+            sessions: SessionAudit::new(clock_uncertainty),
             cached_reads: CachedReads::default(),
             open_files: OpenFileAudit::new(clock_uncertainty),
             cuts: Cuts::default(),
@@ -122,10 +122,16 @@ impl Executor {
             abandoned.into_iter().filter(|entry| matches!(entry.label, EntryLabel::BackupCut));
         self.abandoned_cuts.extend(cuts.map(|entry| (end.lsn, entry)));
         self.reads.bounds.limit_bounds(end);
+        self.sessions.fences.truncate_fences(end.lsn);
     }
 
     pub fn add_reads(&mut self, batch: ReadBatch) {
         self.reads.add_batch(batch);
+    }
+
+    pub fn add_notice(&mut self, time: Timestamp, notice: Notice) {
+        self.verdicts.report_mismatch(self.sessions.fences.check_notice(time, &notice));
+        self.notices.add_notice(time, notice, self.log.entries.len());
     }
 
     /// `request` is a watch with its completion.
@@ -204,6 +210,9 @@ impl Executor {
     /// Queues the next committed entry.
     pub fn add_entry(&mut self, entry: Entry) {
         to_named_mutation(&entry).into_iter().for_each(|id| self.mutations.load_request(id));
+        if let EntryLabel::NodeFenced(node) = entry.label {
+            self.sessions.fences.add_fence(node, &entry);
+        }
         self.log.entries.push_back(entry);
     }
 
@@ -380,7 +389,10 @@ impl Executor {
                     .report_mismatch(self.sessions.release_client(&entry, term_start, client));
             }
             EntryLabel::IdsSkipped(count) => self.model.state.next_number += count,
-            EntryLabel::Internal | EntryLabel::NodeFenced(_) | EntryLabel::Decided { .. } => {}
+            EntryLabel::NodeFenced(node) => {
+                self.verdicts.report_mismatch(self.sessions.fences.check_cause(node, &entry))
+            }
+            EntryLabel::Internal | EntryLabel::Decided { .. } => {}
         }
     }
 
@@ -393,7 +405,9 @@ impl Executor {
             footprint,
         );
         let Some((request, expected)) = self.verdicts.stop_on_error(result) else { return };
-        if self.sessions.evicted_clients.contains_key(&id.client) {
+        if let Some(mismatch) = self.sessions.fences.check_request(&request, entry.position.lsn) {
+            self.verdicts.report_mismatch(mismatch.with_steps([entry.to_step()]));
+        } else if self.sessions.evicted_clients.contains_key(&id.client) {
             let predicate = "executed after its client's eviction".into();
             self.verdicts.report_mismatch(
                 Mismatch::new(Rule::UnexpectedExecution, &request, predicate)

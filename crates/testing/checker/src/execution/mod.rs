@@ -16,6 +16,7 @@ mod cuts;
 mod entry_queue;
 mod executions;
 mod executor;
+mod fences;
 mod mutations;
 mod notices;
 mod open_files;

@@ -112,7 +112,7 @@ impl OpenFileAudit {
         let silence =
             jumps.map(|jump| jump.2).fold(entry.time - open.opened, Duration::saturating_add);
         silence >= SESSION_TIMEOUT - MAX_SILENCE_BEFORE_OPEN
-            || sessions.evicted_clients.get(&open.id.client).is_some_and(|&time| time <= latest)
+            || sessions.find_eviction_time(open.id.client).is_some_and(|time| time <= latest)
             || self.last_forced_start.is_some_and(is_recent)
     }
 

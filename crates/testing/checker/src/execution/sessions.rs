@@ -9,6 +9,7 @@ use flushline_protocol::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::fences::FenceAudit;
 use super::results::Mismatch;
 use crate::Rule;
 use crate::audit::Entry;
@@ -43,11 +44,22 @@ pub(crate) struct SessionAudit {
     pub leaders: FxHashMap<Term, ReplicaId>,
     pub requested_evictions: FxHashSet<ClientId>,
     pub evicted_clients: FxHashMap<ClientId, Timestamp>,
+    pub fences: FenceAudit,
     /// Whether the shard has deleted the reply records of any idle client.
     pub has_released: bool,
 }
 
 impl SessionAudit {
+    pub fn new(clock_uncertainty: Duration) -> Self {
+        Self { fences: FenceAudit::new(clock_uncertainty), ..Self::default() }
+    }
+
+    /// Returns when the shard evicted `client` or fenced its node.
+    pub(super) fn find_eviction_time(&self, client: ClientId) -> Option<Timestamp> {
+        let fence_time = self.fences.find_fence(client).map(|fence| fence.time);
+        fence_time.into_iter().chain(self.evicted_clients.get(&client).copied()).min()
+    }
+
     pub fn add_action(&mut self, time: Timestamp, replica: ReplicaId, action: ActionKind) {
         if matches!(action, ActionKind::Pause | ActionKind::Resume | ActionKind::JumpClock) {
             self.actions.push((time, replica, action));
@@ -96,7 +108,10 @@ impl SessionAudit {
         client: ClientId,
     ) -> Option<Mismatch> {
         self.evicted_clients.insert(client, entry.time);
-        if self.version == HistoryVersion::First || self.requested_evictions.contains(&client) {
+        if self.version == HistoryVersion::First
+            || self.requested_evictions.contains(&client)
+            || self.fences.is_fenced(client, entry.position.lsn)
+        {
             return None;
         }
         let reason = match self.owners.get(&client) {
@@ -144,7 +159,7 @@ impl SessionAudit {
     ) -> Option<ClientId> {
         let start = self.actions.last().map_or(term_start, |action| action.0.max(term_start));
         let is_abandoned = |client: &ClientId| {
-            let eviction = self.evicted_clients.get(client).map(|&time| time.max(start));
+            let eviction = self.find_eviction_time(*client).map(|time| time.max(start));
             let arrival = self.latest_arrivals.get(client).map_or(start, |&time| time.max(start));
             eviction.map_or(arrival + MAX_SILENT_HANDLE_AGE, |time| time + MAX_RECLAIM_DELAY) < end
         };

@@ -104,6 +104,11 @@ impl ReadChecker<'_> {
             let ((time, position), index) = (get_instant(read), read.answer_index as usize);
             let kind = batch.answers[index].call.operation.kind();
             results.verdicts.count_operations(kind, read.count.into());
+            let (fences, build_request) =
+                (&self.executor.sessions.fences, || batch.build_request(read));
+            results
+                .verdicts
+                .report_mismatch(fences.check_cached_read((read.id.client, time), build_request));
             if self.executor.log.find_term_start(position.lsn).0.term != position.term {
                 results.verdicts.report_unsaved_read(&batch.build_request(read));
                 continue;

@@ -108,6 +108,10 @@ impl ReadChecker<'_> {
         if log.find_term_start(lsn).0.term != term {
             return verdicts.report_unsaved_read(request);
         }
+        let fences = &self.executor.sessions.fences;
+        if !fences.is_empty() && request.call.operation.origin_shard() == model.state.shard {
+            verdicts.report_mismatch(fences.check_request(request, lsn));
+        }
         let state = PastState::new(model, lsn);
         match check_result(&state, request, footprint) {
             Ok(expected) => results.stripes.add_read(request, &expected),

@@ -228,6 +228,8 @@ impl Executor {
                 let mismatch = Mismatch::new(Rule::EarlyProvisionalReply, &request, predicate);
                 self.verdicts.report_mismatch(mismatch);
             }
+            let mismatch = self.sessions.fences.check_request(&request, entry.position.lsn);
+            self.verdicts.report_mismatch(mismatch.map(|it| it.with_steps([entry.to_step()])));
             self.verdicts.check_real_time(&request, latest_invocation);
             self.mutations.defer_if_pending(&request, &expected);
         }

@@ -44,10 +44,10 @@ super::define_scenarios! {
 
 const READER: ClientId = ClientId(2);
 const HOLDER: HolderId = HolderId(7);
-const FIRST: LogPosition = to_position(1, 1);
+pub const FIRST: LogPosition = to_position(1, 1);
 const UNCERTAINTY: Duration = Duration::from_millis(300);
 
-fn record_cached_read(
+pub fn record_cached_read(
     history: &mut History,
     (client, position): (ClientId, LogPosition),
     operation: Operation,

@@ -6,6 +6,7 @@ mod client_order;
 mod consensus;
 mod deferred;
 mod disks;
+mod fences;
 mod forced_starts;
 mod leases;
 mod notices;
@@ -80,6 +81,7 @@ fn every_rule_has_a_scenario() {
         consensus::RULES,
         deferred::RULES,
         disks::RULES,
+        fences::RULES,
         leases::RULES,
         notices::RULES,
         output::RULES,
