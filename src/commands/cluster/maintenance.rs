@@ -49,7 +49,7 @@ pub enum Command {
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
-    /// Name the files of which no replica of a shard has a good copy, or give them up
+    /// Name the files of which no replica of a shard has a good copy, or discard them
     DiscardDamage {
         #[arg(long, value_name = "N")]
         shard: u16,
@@ -186,7 +186,7 @@ fn discard_damage(
     if range_count > 0 && !accepts_data_loss {
         return Err(reject_input(format!(
             "{range_count} key ranges of shard {shard} have no good copy. Nothing was changed; pass \
-             --accept-data-loss to give them up"
+             --accept-data-loss to discard them"
         )));
     }
     if accepts_data_loss {

@@ -1,4 +1,4 @@
-//! Requests with which an operator gives up records that have no good copy, and then corrects the
+//! Requests with which an operator discards records that have no good copy, and then corrects the
 //! namespace around them. `docs/spec/integrity.md` describes both steps.
 
 use serde::{Deserialize, Serialize};

@@ -50,7 +50,7 @@ pub(crate) enum CreditState {
     },
     /// It has one of the [`JobCredits`].
     HeldByJob(JobBucket),
-    /// The leader has no room for this mutation. Its credit may serve a read, but no other mutation.
+    /// The leader has no capacity for this mutation. Its credit may serve a read, but no other mutation.
     Refused,
 }
 

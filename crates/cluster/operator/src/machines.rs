@@ -89,7 +89,7 @@ impl Operator<'_> {
     }
 
     /// Moves the members of unopened shards from removed machines. Their placement may be from
-    /// machines that a forced decision has given up, or from an earlier release.
+    /// machines that a forced decision has abandoned, or from an earlier release.
     pub fn drain_removed_machines(&self) -> Result<(), AgentError> {
         let state = self.deployment.get_state();
         let is_unopened = |replica: ReplicaId| replica.shard.0 >= state.topology.open_shard_count();

@@ -188,7 +188,7 @@ pub struct ScheduleConfig {
     /// A shard that needs longer to recover from a fault violates `liveness`.
     #[default(60.0)]
     pub recovery_timeout_s: f64,
-    /// How often a fault is tried before it is given up as ineffective.
+    /// How often a fault is tried before it is abandoned as ineffective.
     #[default(10)]
     pub max_attempts: u32,
     /// Runs only a seeded sample of this many faults.

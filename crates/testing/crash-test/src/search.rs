@@ -17,7 +17,7 @@ use crate::crash_point::{CrashPoint, Replayer};
 use crate::recording::Recording;
 
 const MAX_ENUMERATED_STATES: u64 = 1 << 16;
-/// A point that is sampled is given up after this many consecutive known states.
+/// A point that is sampled is abandoned after this many consecutive known states.
 const MAX_REPEATED_SAMPLES: u64 = 200;
 
 #[derive(Clone)]

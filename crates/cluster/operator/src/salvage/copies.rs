@@ -213,7 +213,7 @@ impl ShardCopies {
             if !is_current && !records.is_empty() {
                 return Err(AgentError::Failed(format!(
                     "{} has records that {source_replica} has lost, but they may be outdated. Repeat \
-                     the command when it has caught up, or stop it to give them up",
+                     the command when it has caught up, or stop it to discard them",
                     member.replica
                 )));
             }

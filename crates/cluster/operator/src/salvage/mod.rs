@@ -1,4 +1,4 @@
-//! `cluster discard-damage`: names and gives up the records of which no replica has a good copy.
+//! `cluster discard-damage`: names and discards the records of which no replica has a good copy.
 
 mod copies;
 mod losses;

@@ -147,7 +147,7 @@ impl Node {
         let is_voter = matches!(&self.state, State::Joined(member) if !member.has_lost_data());
         let (term, last) = (self.context.raft.term(), self.context.raft.last_position());
         self.context.erased_state = is_voter.then_some(ErasedState { term, last });
-        // The members that the operator has given up will not answer the next query either.
+        // The members that the operator has abandoned will not answer the next query either.
         self.context.config.override_restart_rule = self.context.is_resuming();
         self.leave_shard();
         self.context.outputs.push_back(NodeOutput::FormattingForSpace);

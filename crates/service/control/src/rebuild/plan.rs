@@ -146,7 +146,7 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
         return Some(RebuildStep::Readmit { learner, replaces });
     }
     // The most silent member is first, because replacing it restores a copy. A drain precedes a
-    // rebalancing, whose machine may have no room.
+    // rebalancing, whose machine may have no capacity.
     let members = membership.iter_members();
     let members = members.filter(|&member| get_silence(member) >= delay || is_leaving(member));
     let member = members.max_by_key(|&member| {

@@ -134,7 +134,7 @@ impl TestExtension {
             node.require_streams(sources);
             let output =
                 node.serve_coordinator().map(|()| Vec::new()).map_err(|error| error.to_string());
-            // A send fails if the controller has given up this attempt.
+            // A send fails if the controller has abandoned this attempt.
             outputs.iter().for_each(|sender| _ = sender.send(output.clone()));
         };
         std::thread::Builder::new().name("checker".into()).spawn(run_node)?;

@@ -18,7 +18,7 @@ use crate::gate::{Dependency, Message};
 use crate::leader::scheduler::tasks::Task;
 use crate::leader::wait::{Stop, TaskResult, Wait};
 
-/// A grant that has run this often without finding its blocks in the cache is given up.
+/// A grant that has run this often without finding its blocks in the cache is abandoned.
 const MAX_GRANT_RUNS: u8 = 32;
 
 /// A mutation with more effects, such as an import, keeps no lease.

@@ -1,4 +1,4 @@
-//! Gives up the records of which no replica has a good copy.
+//! Discards the records of which no replica has a good copy.
 //!
 //! One replica repairs the lost range from its own survivors, and the others then repair it from that
 //! replica as usual. It also takes *replacements*, which the operator has read or computed earlier. A

@@ -1,4 +1,4 @@
-//! A sole replica serves the survivors of its damaged ranges, and then gives up the other records.
+//! A sole replica serves the survivors of its damaged ranges, and then discards the other records.
 //! The rules are those of "Repair" and "Discarding lost records" in `docs/spec/integrity.md`.
 
 use std::collections::BTreeSet;
