@@ -3,6 +3,8 @@
 mod common;
 #[path = "fs/library.rs"]
 mod library;
+#[path = "fs/quotas.rs"]
+mod quotas;
 #[path = "fs/races.rs"]
 mod races;
 #[path = "fs/transfer.rs"]

@@ -20,6 +20,8 @@ mod model;
 mod moved_directories;
 #[path = "mount/paths.rs"]
 mod paths;
+#[path = "mount/quotas.rs"]
+mod quotas;
 #[path = "mount/races.rs"]
 mod races;
 #[path = "mount/random_calls.rs"]

@@ -26,6 +26,7 @@ mod load;
 mod minimize;
 mod mount;
 mod mutants;
+mod quota;
 mod replay;
 mod replay_replica;
 mod report_file;
@@ -47,6 +48,7 @@ pub enum Command {
     Import(transfer::ImportArguments),
     Export(transfer::ExportArguments),
     Changelog(changelog::Arguments),
+    Quota(quota::Arguments),
     Agent(agent::Arguments),
     Server(server::Arguments),
     Sim(sim::Arguments),
@@ -84,6 +86,7 @@ impl Command {
             Self::Import(arguments) => arguments.run(),
             Self::Export(arguments) => arguments.run(),
             Self::Changelog(arguments) => arguments.run(),
+            Self::Quota(arguments) => arguments.run(),
             Self::Agent(arguments) => arguments.run(),
             Self::Server(arguments) => arguments.run(),
             Self::Sim(arguments) => arguments.run(),

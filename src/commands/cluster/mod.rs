@@ -6,6 +6,8 @@ mod maintenance;
 mod status;
 mod up;
 
+pub use status::format_table;
+
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;

@@ -54,6 +54,7 @@ mod leases;
 mod operations;
 mod paths;
 mod placement;
+mod quotas;
 mod resolution;
 mod stripes;
 mod tree_removal;
@@ -81,6 +82,7 @@ pub use flushline_protocol::{
 };
 pub use flushline_protocol::{ChangelogCursor, ChangelogStatus, InodeState};
 pub use flushline_protocol::{FileLock, HeldFileLock, LockFamily, LockRange};
+pub use flushline_protocol::{PROJECT_XATTR, QuotaAmount, QuotaId, QuotaLimits, QuotaStatus};
 pub use handles::{OpenFile, Watcher};
 pub use job::read_job_tag;
 pub use operations::{ChangedInode, Listing, Mutation, Page, Usage};

@@ -766,8 +766,8 @@ impl fuser::Filesystem for Filesystem {
         let thread = request.into();
         self.spawn_xattr(request, reply, capacity, async move {
             let mut names = state.list_xattrs(node).await?;
-            // A copy of a file must not get its layout.
-            names.retain(|name| name != LAYOUT_XATTR);
+            // A copy of a file must not get its layout or its project.
+            names.retain(|name| name != LAYOUT_XATTR && name != flushline_client::PROJECT_XATTR);
             let is_trusted = |name: &Bytes| name.starts_with(b"trusted.");
             if names.iter().any(is_trusted)
                 && (!is_root || read_status(thread)?.lacks_capabilities(CAP_SYS_ADMIN))

@@ -212,7 +212,8 @@ async fn read_inode(client: &Client, Child { id, kind }: Child) -> Result<Box<In
     if attributes.kind == FileKind::Symlink {
         inode.symlink_target = client.readlink(id).await?;
     }
-    for name in names {
+    // A project belongs to the location of an inode, and no import keeps it.
+    for name in names.into_iter().filter(|name| name != flushline_protocol::PROJECT_XATTR) {
         match client.getxattr(id, name.clone()).await {
             Err(Error::Errno(Errno::ENODATA)) => {}
             result => _ = inode.xattrs.insert(name, result?),

@@ -84,6 +84,8 @@ fn is_supported_xattr(kind: FileKind, name: &[u8], value: &[u8]) -> bool {
     match name {
         ACCESS_ACL_XATTR => kind != FileKind::Symlink && is_acl(),
         DEFAULT_ACL_XATTR => kind == FileKind::Directory && is_acl(),
+        // The shard replaces it by that of the directory.
+        flushline_protocol::PROJECT_XATTR => true,
         LAYOUT_XATTR => kind == FileKind::File,
         _ => {
             name.len() <= MAX_XATTR_NAME_BYTES

@@ -31,6 +31,8 @@ pub(super) struct FileState {
     pub is_new: bool,
     pub is_name_synced: bool,
     pub has_timer: bool,
+    /// The last report failed with `EDQUOT`, and so does every write until one succeeds.
+    pub is_over_quota: bool,
     /// The kernel has no page that is older than this ctime.
     pub cached_ctime: Option<FileTime>,
     /// The file had no `security.capability` at this ctime, and this mount has set none since.

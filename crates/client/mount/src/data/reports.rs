@@ -142,6 +142,7 @@ impl MountState {
             let (extent, truncation_count) = (writes.extent, *count);
             let report = run_blocking(move || measure_object(&writes, truncation_count)).await?;
             let reported = self.get_root_client().report_size(file.inode, report).await;
+            file.lock_state().is_over_quota = matches!(reported, Err(Error::Errno(Errno::EDQUOT)));
             let attributes = match ignore_missing(reported)? {
                 Some(reported) if reported.is_applied => Some(reported.attributes),
                 Some(reported) => {
@@ -238,9 +239,14 @@ impl MountState {
     ) -> Result<Option<Attributes>, DataError> {
         let Some(file) = self.get_data_file(node) else { return Ok(setattr.await?) };
         let state = self.clone();
-        self.run_data_task(
-            async move { state.run_truncation(file.add_user(), size, setattr).await },
-        )
+        self.run_data_task(async move {
+            let attributes = state.run_truncation(file.add_user(), size, setattr).await?;
+            if file.lock_state().is_over_quota {
+                // The remaining writes may fit now. The timer repeats a report that fails.
+                _ = state.report_writes(&file).await;
+            }
+            Ok(attributes)
+        })
         .await
     }
 
@@ -252,7 +258,11 @@ impl MountState {
     ) -> Result<Option<Attributes>, DataError> {
         let (file, found) = (&user.file, Arc::clone(&user.file));
         let mut count = file.truncation_count.lock().await;
-        self.report_with_count(file, &mut count).await?;
+        match self.report_with_count(file, &mut count).await {
+            // The truncation may discard those writes.
+            Err(DataError::Service(Error::Errno(Errno::EDQUOT))) => {}
+            result => result?,
+        }
         let object = match run_blocking(move || found.find_object()).await? {
             Some(object) => object,
             None => match self.prepare_object(file, size == 0).await {
@@ -263,9 +273,9 @@ impl MountState {
         if self.has_doubtful_locks(to_node(file.inode)) {
             return Err(io::Error::from_raw_os_error(libc::EIO).into());
         }
-        let truncated = Arc::clone(&object);
-        run_blocking(move || truncated.set_len(size)).await?;
-        let Some(mut attributes) = setattr.await? else { return Ok(None) };
+        let Some(mut attributes) = truncate_object(&object, size, setattr).await? else {
+            return Ok(None);
+        };
         // Other mounts may have written or truncated between the two steps. Their calls then count as later.
         loop {
             *count += 1;
@@ -307,6 +317,30 @@ impl MountState {
             },
         }
     }
+}
+
+/// Sets the length of `object`, and then runs `setattr`. An append starts at the end of the object, so an extension that
+/// a quota refuses is undone.
+async fn truncate_object<T>(
+    object: &Arc<File>,
+    size: u64,
+    setattr: impl Future<Output = Result<T, Error>>,
+) -> Result<T, DataError> {
+    let (truncated, restored) = (Arc::clone(object), Arc::clone(object));
+    let truncate = move || {
+        let old_length = truncated.metadata()?.len();
+        truncated.set_len(size).map(|()| old_length)
+    };
+    let old_length = run_blocking(truncate).await?;
+    let result = setattr.await;
+    if old_length < size && matches!(result, Err(Error::Errno(Errno::EDQUOT))) {
+        // Another length shows a write or a truncation of another mount.
+        let restore = move || {
+            if restored.metadata()?.len() == size { restored.set_len(old_length) } else { Ok(()) }
+        };
+        run_blocking(restore).await?;
+    }
+    Ok(result?)
 }
 
 pub(super) fn report_missing_data(file: &DataFile) -> io::Error {

@@ -174,6 +174,9 @@ impl MountState {
             return reply.error(fuser::Errno::EIO);
         }
         let file = self.get_data_file(node).expect("the mount has a data directory");
+        if file.lock_state().is_over_quota {
+            return reply.error(fuser::Errno::EDQUOT);
+        }
         let is_append =
             flags.0 & libc::O_APPEND != 0 && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
         let (kernel_offset, offset) = (offset, (!is_append).then_some(offset));
