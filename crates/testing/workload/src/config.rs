@@ -228,6 +228,8 @@ pub enum Job {
     Lock,
     /// Every worker resolves the same paths, half of which are missing, as at the start of a job.
     Resolve,
+    /// Keeps small quotas at their limits, which the first worker changes.
+    Quota,
 }
 
 /// Every `interval_s`, `clients` clients each make a provisional mutation, and call fsync

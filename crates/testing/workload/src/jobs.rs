@@ -14,12 +14,13 @@ use crate::consumer_job::ConsumerJob;
 use crate::generator::Submission;
 use crate::initial_paths::PathSearch;
 use crate::locker_job::{CALL_INTERVAL, LockerJob};
+use crate::quota_job::QuotaJob;
 use crate::targets::{OwnedInode, Targets};
 
 /// A nested directory is on the next shard after this many levels.
 const LEVELS_PER_SHARD: usize = 512;
 
-/// The progress of one worker. It acts as root.
+/// The progress of one worker. It acts as root, except in the job `quota`.
 pub(crate) enum JobState {
     Traversal(Traversal),
     Nesting(Nesting),
@@ -27,6 +28,7 @@ pub(crate) enum JobState {
     Linking,
     Consumer(Box<ConsumerJob>),
     Locker(Box<LockerJob>),
+    Quota(Box<QuotaJob>),
     Finished,
 }
 
@@ -71,6 +73,7 @@ impl JobState {
             Job::Link => Self::Linking,
             Job::Consume => Self::Consumer(ConsumerJob::new(worker_index).into()),
             Job::Lock => Self::Locker(Box::default()),
+            Job::Quota => Self::Quota(QuotaJob::new(worker_index).into()),
             Job::Resolve => Self::Searching(PathSearch::default()),
         }
     }
@@ -89,6 +92,7 @@ impl JobState {
             Self::Consumer(job) => job.build_operation(targets),
             Self::Locker(job) => job.build_operation(targets)?,
             Self::Searching(search) => return search.build_submission(targets),
+            Self::Quota(job) => return Some(job.build_submission(targets)),
             Self::Finished => return None,
         };
         Some(Submission::new(Owner::default(), operation))
@@ -98,6 +102,7 @@ impl JobState {
     pub fn get_delay(&self) -> Duration {
         match self {
             Self::Consumer(job) => job.get_delay(),
+            Self::Quota(job) => job.get_delay(),
             Self::Locker(_) => CALL_INTERVAL,
             _ => Duration::ZERO,
         }
@@ -120,6 +125,7 @@ impl JobState {
             }
             (Self::Consumer(job), result) => job.apply_result(result),
             (Self::Locker(job), result) => job.apply_result(result),
+            (Self::Quota(job), result) => job.apply_result(result),
             (Self::Searching(search), _) => search.count_result(),
             (Self::Linking, Ok(_)) => {}
             _ => *self = Self::Finished,

@@ -18,6 +18,7 @@ mod patterns;
 mod poll_interval;
 mod pool;
 mod popular;
+mod quota_job;
 mod random_calls;
 mod record_buffer;
 mod recorded_core;

@@ -129,6 +129,9 @@ impl<T> Cluster<T> {
         connection: ConnectionId,
         reply: AdminReply,
     ) {
+        if let (AdminReply::Quotas(quotas), Some(copy)) = (&reply, &mut self.quota_copy) {
+            return copy.record_reply(from.shard, quotas);
+        }
         match self.backups.links.get(&from).filter(|link| link.connection == connection) {
             Some(&link) => self.send_backup_message(BackupEvent::ToCoordinator(link, Some(reply))),
             None => self.admin_reply = Some((connection, reply)),

@@ -1,11 +1,15 @@
 //! Executes the steps of a [`Growth`] on the simulated agents.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use flushline_campaign::ActionId;
 use flushline_control::{DiskDisposal, Growth, GrowthStep, select_disk_disposal};
 use flushline_dataset::{Dataset, NamespaceConfig};
-use flushline_protocol::ShardId;
+use flushline_protocol::{
+    AdminRequest, PeerMessage, QUOTA_SHARD, QuotaId, ShardId, TransactionMessage,
+};
 
 use super::agents::{MAX_DELIVERY_DELAY, NO_ADDRESS};
 use super::{Cluster, Event};
@@ -21,7 +25,46 @@ pub struct RunningGrowth {
     step: GrowthStep,
 }
 
+/// The progress of the step that tells added shards about the quotas.
+#[derive(Default)]
+pub struct QuotaCopy {
+    quotas: Vec<QuotaId>,
+    answered_shards: BTreeSet<ShardId>,
+}
+
+impl QuotaCopy {
+    pub fn record_reply(&mut self, shard: ShardId, quotas: &[QuotaId]) {
+        if self.answered_shards.insert(shard) && shard == QUOTA_SHARD {
+            self.quotas = quotas.to_vec();
+        }
+    }
+}
+
 impl<T> Cluster<T> {
+    /// A run without quotas skips their step, and with it the events that would change the meaning of its seed.
+    pub(super) fn detect_quotas(&mut self, message: &PeerMessage) {
+        if matches!(message, PeerMessage::Transaction(it) if matches!(**it, TransactionMessage::Quota(_)))
+        {
+            self.quota_copy.get_or_insert_default();
+        }
+    }
+
+    /// Returns whether all `added_shards` know the quotas. Otherwise it asks the next leader that has not answered.
+    fn copy_quotas(&mut self, added_shards: Range<u16>) -> bool {
+        let Some(copy) = &self.quota_copy else { return true };
+        let mut shards = [QUOTA_SHARD].into_iter().chain(added_shards.map(ShardId));
+        let Some(shard) = shards.find(|shard| !copy.answered_shards.contains(shard)) else {
+            return true;
+        };
+        let request = AdminRequest::AddQuotas(copy.quotas.clone());
+        let is_serving =
+            |id: &_| self.get_status(*id, false).is_some_and(|status| status.is_serving);
+        for leader in Vec::from_iter(self.map.list_members(shard).filter(is_serving)) {
+            self.send_admin_request(leader, request.clone());
+        }
+        false
+    }
+
     pub(super) fn start_growth(&mut self, action: ActionId, shard_count: u16) {
         let (growth, step) = Growth::start(&self.fetch_cluster_state(), shard_count, true)
             .expect("the campaign is valid");
@@ -49,6 +92,7 @@ impl<T> Cluster<T> {
                 let shards =
                     self.config.shards..hosts.keys().last().expect("a shard is added").shard.0 + 1;
                 self.config.shards = shards.end;
+                self.quota_copy = self.quota_copy.take().map(|_| QuotaCopy::default());
                 shards.for_each(|shard| self.prepare_shard(ShardId(shard)));
                 growth.addresses.extend(hosts.keys().map(|&replica| (replica, NO_ADDRESS)));
             }
@@ -63,7 +107,7 @@ impl<T> Cluster<T> {
                     members
                         .flat_map(|id| self.get_status(id, false))
                         .any(|status| status.is_serving)
-                });
+                }) && self.copy_quotas(shards.clone());
             }
             GrowthStep::Open { state } => {
                 self.distribute_state(state);

@@ -97,6 +97,8 @@ pub struct Cluster<T> {
     /// Each admin request has its own connection. Their ids count down from the maximum.
     admin_request_count: u64,
     admin_reply: Option<(ConnectionId, AdminReply)>,
+    /// `None` until a shard has received a message about a quota.
+    quota_copy: Option<growth::QuotaCopy>,
     pub(crate) backups: backup::Backups,
     pub(crate) recorder: Recorder,
     events: VecDeque<ClusterEvent<T>>,
@@ -134,6 +136,7 @@ impl<T> Cluster<T> {
             pending_power_losses: Vec::new(),
             admin_request_count: 0,
             admin_reply: None,
+            quota_copy: None,
             backups: backup::Backups::new(campaign, dataset.clone()),
             recorder: Recorder::new(campaign, dataset.clone(), output_directory),
             dataset,
@@ -277,6 +280,7 @@ impl<T> Cluster<T> {
                 }
             }
             Packet::Peer { from, to, message } => {
+                self.detect_quotas(&message);
                 let machine = self.get_machine(to);
                 if machine.process.is_some() {
                     self.deliver_input(to, Input::Peer { from, message });
