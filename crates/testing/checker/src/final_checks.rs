@@ -11,6 +11,7 @@ use crate::backups::check_backups;
 use crate::clients::Eviction;
 use crate::final_state::ShardSummary;
 use crate::model::ShardState;
+use crate::quotas::check_quotas;
 use crate::router::Router;
 use crate::rule::Findings;
 use crate::spill::SpillContext;
@@ -87,6 +88,8 @@ impl FinalChecks {
                 &mut findings,
             );
             self.check_subscriptions(&mut findings);
+            let ledgers = Vec::from_iter(self.shards.iter().map(|shard| &shard.quotas));
+            check_quotas(&ledgers, uncertainty, &mut findings);
             parts.push(findings);
             if spill_error.is_none() {
                 parts.into_iter().for_each(|part| self.findings.merge_findings(part));

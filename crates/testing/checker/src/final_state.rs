@@ -86,6 +86,7 @@ pub(crate) struct ShardSummary {
     pub findings: Findings,
     pub counts: OperationCounts,
     pub cuts: Cuts,
+    pub quotas: crate::quotas::Ledger,
     /// The subscriptions whose connections a fault may have closed unnoticed.
     pub max_orphaned_subscription_count: u64,
     pub requested_evictions: BTreeSet<ClientId>,
@@ -140,6 +141,7 @@ fn summarize_shard(shard: &mut ShardChecker, end: &RunEnd) -> ShardSummary {
         findings,
         counts: executor.verdicts.to_counts(),
         cuts: std::mem::take(&mut executor.cuts),
+        quotas: std::mem::take(&mut executor.model.quotas),
         max_orphaned_subscription_count: subscriptions.count_renewed_before(end.undisturbed_since),
         requested_evictions: executor.sessions.requested_evictions.iter().copied().collect(),
         requested_fences: executor.sessions.fences.requested_numbers.clone(),

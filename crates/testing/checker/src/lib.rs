@@ -28,6 +28,7 @@ mod merge;
 mod model;
 mod node;
 mod partition;
+mod quotas;
 mod report;
 mod request;
 mod router;

@@ -105,6 +105,7 @@ pub enum Rule {
     UnsavedChangelog,
     WrongChangelog,
     FencedNodeServed,
+    QuotaExceeded,
 }
 
 impl Rule {
@@ -148,7 +149,7 @@ impl Rule {
             }
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
             EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
-            TreeShape | LinkCount | OpenFileDeleted => Promise::Namespace,
+            TreeShape | LinkCount | OpenFileDeleted | QuotaExceeded => Promise::Namespace,
             ScenarioResult => Promise::Linearizability,
             ScenarioTimeout | Hang | BrokenLimit => Promise::Liveness,
             UnexplainedTimeout | NoResult | NotIdle | UnjustifiedLoss | UnjustifiedEviction

@@ -6,7 +6,7 @@ use flushline_faults::ActionKind;
 use flushline_history::{Completion, EntryLabel, ScanEvent};
 use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
-    ClientId, InodeId, LogPosition, Notice, ReplicaId, RequestId, ShardId, Term, Timestamp,
+    ClientId, Errno, InodeId, LogPosition, Notice, ReplicaId, RequestId, ShardId, Term, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,8 @@ pub(crate) enum EntryMessage {
     /// For each of its participants.
     Decision(Entry),
     Retirement(RetirementEvent),
+    /// The first set_quota has been invoked.
+    QuotaInvoked,
 }
 
 /// Loads the boxes of the next `inputs` of one batch, and then what they point to.
@@ -96,12 +98,16 @@ pub(crate) struct ShardChecker {
     /// With the number of the replica's process.
     leaders: FxHashMap<Term, (Timestamp, ReplicaId, u32)>,
     may_drop_sessions: bool,
+    shard_count: u16,
+    /// Whether this shard need not tell the others to start their ledgers.
+    is_ledger_announced: bool,
 }
 
 impl ShardChecker {
     pub fn new(state: ShardState, config: &Config) -> Self {
         Self {
             inbox: Vec::new(),
+            is_ledger_announced: state.shard != flushline_protocol::QUOTA_SHARD,
             transactions: TransactionAudit::new(state.shard, config.shard_count),
             executor: Executor::new(state, config.clock_uncertainty),
             transaction_entries: Vec::new(),
@@ -117,6 +123,7 @@ impl ShardChecker {
             forced_starts: ForcedStartAudit::default(),
             leaders: FxHashMap::default(),
             may_drop_sessions: config.may_drop_sessions,
+            shard_count: config.shard_count,
         }
     }
 
@@ -150,12 +157,18 @@ impl ShardChecker {
         }
         let retirements = self.retirements.take_outbox().into_iter();
         messages.extend(retirements.map(|(shard, event)| (shard, EntryMessage::Retirement(event))));
+        if self.executor.model.quotas.is_started() && !self.is_ledger_announced {
+            self.is_ledger_announced = true;
+            messages
+                .extend((0..self.shard_count).map(|it| (ShardId(it), EntryMessage::QuotaInvoked)));
+        }
         messages
     }
 
     pub fn add_entry_message(&mut self, message: EntryMessage) {
         match message {
             EntryMessage::Decision(decision) => self.decisions.push(decision),
+            EntryMessage::QuotaInvoked => self.executor.start_ledger(),
             EntryMessage::Retirement(event) => self.retirement_events.push(event),
         }
     }
@@ -309,7 +322,10 @@ impl ShardChecker {
                 self.check_leader(time, replica, process_number, term)
             }
             ShardEvent::OutOfSpace(position) => {
-                self.executor.log.out_of_space.insert(position);
+                self.executor.log.claimed_errors.insert(position, Errno::ENOSPC);
+            }
+            ShardEvent::OverQuota(position) => {
+                self.executor.log.claimed_errors.entry(position).or_insert(Errno::EDQUOT);
             }
             ShardEvent::PreparesResolved { to, lsn, position } => {
                 if position.lsn <= self.log.last_lsn {

@@ -58,6 +58,7 @@ pub(crate) enum ShardEvent {
         flushed: LogPosition,
     },
     ClockJumped(Duration),
+    OverQuota(LogPosition),
     FenceRequested(flushline_protocol::ClientNodeId),
     /// The first term in which a forced process voted, campaigned or acknowledged.
     ForcedTermEntered(Term),
@@ -260,7 +261,7 @@ impl ReplicaAudit {
                 }
                 emit_to_shard(ShardEvent::OutOfSpace(position));
             }
-            ServerEvent::OverQuota { .. } => {}
+            ServerEvent::OverQuota { position } => emit_to_shard(ShardEvent::OverQuota(position)),
             ServerEvent::RecordsDiffer { lsn } => self.report_differing_records(time, lsn),
             ServerEvent::AuditFailed { is_membership, ref description } => {
                 let rule = if is_membership { Rule::WrongMembership } else { Rule::WrongElection };

@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 
-use flushline_protocol::{LogPosition, Lsn, Timestamp};
-use rustc_hash::FxHashSet;
+use flushline_protocol::{Errno, LogPosition, Lsn, Timestamp};
+use rustc_hash::FxHashMap;
 
 use super::verdicts::LatestInvocation;
 use crate::audit::Entry;
@@ -10,8 +10,8 @@ use crate::audit::Entry;
 #[derive(Default)]
 pub(crate) struct EntryQueue {
     pub entries: VecDeque<Entry>,
-    /// The entries that claim to fail their operation for lack of space.
-    pub out_of_space: FxHashSet<LogPosition>,
+    /// The entries that claim to fail their operation with `ENOSPC` or `EDQUOT`.
+    pub claimed_errors: FxHashMap<LogPosition, Errno>,
     pub(super) executed: LogPosition,
     /// Entries up to here may execute.
     pub(super) limit: Lsn,

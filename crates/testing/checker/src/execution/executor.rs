@@ -40,6 +40,7 @@ use crate::cluster::Horizon;
 use crate::describe::describe_inode;
 use crate::model::{Effect, Footprint, PREFETCH_CALL_COUNT, ShardState, StateView, evaluate_call};
 use crate::partition::END_OF_TIME;
+use crate::quotas::compute_usage_changes;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};
 use crate::rule::Findings;
 use crate::spill::SpillTimer;
@@ -129,6 +130,33 @@ impl Executor {
         self.reads.add_batch(batch);
     }
 
+    pub fn start_ledger(&mut self) {
+        if !self.model.quotas.is_started() {
+            self.model.quotas.start_counting(&self.model.state, self.log.executed.lsn);
+        }
+    }
+
+    /// `entry` is about to apply `footprint`.
+    fn update_ledger(&mut self, entry: &Entry, request: &Request, footprint: &Footprint) {
+        let ShardModel { quotas, state, .. } = &mut self.model;
+        // Another shard may reserve the raise of a transaction from its start.
+        let earliest_time = match entry.label {
+            EntryLabel::Decided { .. } | EntryLabel::Resolved { .. } => request.invoked,
+            _ => self.log.latest_invocation.0,
+        };
+        quotas.add_changes(
+            entry,
+            request,
+            earliest_time,
+            compute_usage_changes(&footprint.effects, &[state]),
+        );
+        if let Some(changes) = &footprint.refused_changes
+            && request.call.operation.origin_shard() == state.shard
+        {
+            quotas.add_refusal(entry, request, changes.clone());
+        }
+    }
+
     pub fn add_notice(&mut self, time: Timestamp, notice: Notice) {
         self.verdicts.report_mismatch(self.sessions.fences.check_notice(time, &notice));
         self.notices.add_notice(time, notice, self.log.entries.len());
@@ -143,8 +171,11 @@ impl Executor {
     /// `request` has the replies that arrived in the window of its invocation.
     pub fn add_mutation(&mut self, mut request: Box<Request>) {
         let id = request.id;
-        if let Operation::Open { .. } = request.call.operation {
-            self.sessions.add_handle_user(id.client);
+        match request.call.operation {
+            Operation::Open { .. } => self.sessions.add_handle_user(id.client),
+            Operation::SetQuota { .. } => self.start_ledger(),
+            Operation::Import { .. } => self.model.quotas.has_imports = true,
+            _ => {}
         }
         if let Some(reply) = &request.provisional {
             self.own_writes.add_provisional(reply.time, id);
@@ -399,7 +430,7 @@ impl Executor {
     fn execute_mutation(&mut self, entry: Entry, id: RequestId, footprint: &mut Footprint) {
         let result = check_mutation(
             (&self.model, &[]),
-            (&entry, self.log.out_of_space.remove(&entry.position)),
+            (&entry, self.log.claimed_errors.remove(&entry.position)),
             (id, self.mutations.unexecuted.remove(&id)),
             self.log.entries.iter(),
             footprint,
@@ -420,6 +451,7 @@ impl Executor {
         self.mutations.defer_if_pending(&request, &expected);
         if let Completion::Finished { result: Ok(_), .. } = expected {
             self.model.changelog.add_consumer_call(&entry, &request.call.operation);
+            self.model.quotas.add_revision(&entry, &request);
         }
         self.apply_footprint(entry, None, request, footprint);
     }
@@ -435,7 +467,7 @@ impl Executor {
             self.mutations.unexecuted.get(&id).filter(|request| request.provisional.is_some())?;
         let is_justified = request.version == HistoryVersion::First
             || self.own_writes.follows_unsaved_mutation(request)
-            || check_result(&self.model, &[], request, false, footprint).is_err();
+            || check_result(&self.model, &[], request, None, footprint).is_err();
         let predicate =
             "was lost, although its replay gives the same result and no earlier mutation was lost";
         (!is_justified).then(|| {
@@ -485,6 +517,10 @@ impl Executor {
         request: Box<Request>,
         footprint: &Footprint,
     ) {
+        if self.model.quotas.is_started() || footprint.refused_changes.is_some() {
+            self.start_ledger();
+            self.update_ledger(&entry, &request, footprint);
+        }
         let Self { model, verdicts, .. } = self;
         let Entry { position: position @ LogPosition { lsn, .. }, time, .. } = entry;
         let (prepare_lsn, mut writes) =
@@ -589,6 +625,9 @@ impl Executor {
         self.mutations.check_remainder(&mut self.verdicts);
         self.cached_reads.check_remainder(&mut self.verdicts);
         self.check_open_files(END_OF_TIME);
+        self.model
+            .quotas
+            .check_reads(|position| self.log.has_position(position), &mut self.verdicts.findings);
         for request in self.reads.take_queued() {
             self.verdicts.report_unsaved_read(&request);
         }

@@ -12,6 +12,7 @@ use super::transactions::guess::get_result;
 use super::transactions::votes::Vote;
 use crate::describe::{describe_completion, describe_result, remove_equal_fields};
 use crate::model::{Excerpt, Footprint, ForeignShard, Object, StateView, evaluate_call};
+use crate::quotas::compute_usage_changes;
 use crate::request::Request;
 use crate::{Rule, Step};
 
@@ -44,7 +45,7 @@ pub(super) fn evaluate_request(
     model: &ShardModel,
     votes: &[Vote],
     request: &Request,
-    claims_no_space: bool,
+    claimed_error: Option<Errno>,
     footprint: &mut Footprint,
 ) -> Result<Completion, Mismatch> {
     let excerpts: Vec<_> = votes.iter().map(Vote::to_excerpt).collect();
@@ -58,8 +59,17 @@ pub(super) fn evaluate_request(
     let mut shards = shards.chain([(model.state.shard, model.may_be_full)]);
     let is_full =
         |(shard, may_be_full)| may_be_full && can_add_bytes(&request.call.operation, shard);
-    if claims_no_space && result.is_ok() && shards.any(is_full) {
-        result = Err(Errno::ENOSPC);
+    let error = match claimed_error {
+        Some(Errno::ENOSPC) if !shards.any(is_full) => None,
+        _ => claimed_error,
+    };
+    let error = model.quotas.find_set_quota_error(&request.call.operation).or(error);
+    if let Some(errno) = error.filter(|_| result.is_ok()) {
+        // The final checks decide whether a quota explains it.
+        if errno == Errno::EDQUOT {
+            footprint.refused_changes = Some(compute_usage_changes(&footprint.effects, &states));
+        }
+        result = Err(errno);
         footprint.effects.clear();
     }
     Ok(to_completion(request, result))
@@ -98,10 +108,10 @@ pub(super) fn check_result(
     model: &ShardModel,
     votes: &[Vote],
     request: &Request,
-    claims_no_space: bool,
+    claimed_error: Option<Errno>,
     footprint: &mut Footprint,
 ) -> Result<Completion, Mismatch> {
-    let expected = evaluate_request(model, votes, request, claims_no_space, footprint)?;
+    let expected = evaluate_request(model, votes, request, claimed_error, footprint)?;
     compare_replies(request, &expected).map_err(|mismatch| {
         mismatch.with_steps(model.executions.explain_writers(&footprint.reads))
     })?;
@@ -210,6 +220,9 @@ fn is_expected(result: &OperationResult, expected: &Completion, is_provisional: 
             Ok(Usage { inode_count: expected, .. }),
         ) => inode_count == expected && used_bytes <= capacity_bytes,
         (Ok(Watching { .. }), Ok(Watching { .. })) => true,
+        // `Ledger` checks these.
+        (Ok(Success::Quotas(_)), Ok(Success::Quotas(_)))
+        | (Ok(Success::QuotaUsage(_)), Ok(Success::QuotaUsage(_))) => true,
         // `ChangelogAudit` checks a page.
         (Ok(Success::ChangelogPage(_) | Success::ChangelogStatus(_)), Ok(Success::Done)) => true,
         (Ok(Success::Traversed(actual)), Ok(Success::Traversed(expected))) => {

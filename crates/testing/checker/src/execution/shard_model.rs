@@ -10,6 +10,7 @@ use super::reads::deleted_inodes::DeletedInodes;
 use super::reads::path_changes::PathChanges;
 use super::reads::versions::Versions;
 use crate::model::ShardState;
+use crate::quotas::Ledger;
 use crate::workers::Workers;
 
 pub(crate) struct ShardModel {
@@ -25,6 +26,7 @@ pub(crate) struct ShardModel {
     pub(super) replaced_locks: VecDeque<(Lsn, InodeId, Vec<HeldFileLock>)>,
     pub(super) versions: Versions,
     pub executions: Executions,
+    pub quotas: Ledger,
 }
 
 impl ShardModel {
@@ -41,6 +43,7 @@ impl ShardModel {
             replaced_locks: VecDeque::new(),
             changelog: ChangelogAudit::default(),
             executions,
+            quotas: Ledger::default(),
         }
     }
 

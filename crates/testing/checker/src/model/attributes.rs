@@ -4,7 +4,8 @@ use bytes::Bytes;
 use flushline_protocol::Errno::*;
 use flushline_protocol::{
     AttributeChanges, Attributes, CAPABILITY_XATTR, FileKind, Inode, InodeId, LAYOUT_XATTR,
-    MAX_FILE_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success, TimeChange, XattrMode,
+    MAX_FILE_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, PROJECT_XATTR, Success, TimeChange,
+    XattrMode,
 };
 
 use super::acls::{is_acl_name, update_class_entries};
@@ -22,7 +23,7 @@ const SECURITY_PREFIX: &[u8] = b"security.";
 pub(super) fn check_xattr_name(name: &[u8]) -> Checked<()> {
     require_condition((1..=MAX_XATTR_NAME_BYTES).contains(&name.len()), ERANGE)?;
     let prefixes = [USER_PREFIX, TRUSTED_PREFIX, SECURITY_PREFIX];
-    let is_system_name = name == LAYOUT_XATTR || is_acl_name(name);
+    let is_system_name = name == LAYOUT_XATTR || name == PROJECT_XATTR || is_acl_name(name);
     require_condition(
         is_system_name || prefixes.iter().any(|prefix| name.starts_with(prefix)),
         EOPNOTSUPP,
@@ -157,6 +158,7 @@ impl Evaluation<'_> {
         }
         let mut inode = self.read_writable_xattr_inode(id, name)?;
         require_condition(value.len() <= MAX_XATTR_BYTES, E2BIG)?;
+        require_condition(name != PROJECT_XATTR || value.len() == size_of::<u64>(), EINVAL)?;
         let previous = inode.xattrs.insert(name.clone(), value.clone());
         require_condition(mode != XattrMode::Create || previous.is_none(), EEXIST)?;
         require_condition(mode != XattrMode::Replace || previous.is_some(), ENODATA)?;

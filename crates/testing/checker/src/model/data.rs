@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use flushline_protocol::Errno::*;
 use flushline_protocol::{
-    DATA_BLOCK_BYTES, FileKind, Inode, InodeId, LAYOUT_XATTR, MAX_XATTR_BYTES, ReportedSize,
-    SizeReport, Success,
+    DATA_BLOCK_BYTES, FileKind, Inode, InodeId, LAYOUT_XATTR, MAX_XATTR_BYTES, PROJECT_XATTR,
+    ReportedSize, SizeReport, Success,
 };
 
 use super::acls::is_acl_name;
@@ -44,7 +44,8 @@ impl Evaluation<'_> {
         kind: FileKind,
         xattrs: &BTreeMap<Bytes, Bytes>,
     ) -> Checked<()> {
-        for name in xattrs.keys() {
+        let xattrs = xattrs.iter().filter(|(name, _)| *name != PROJECT_XATTR);
+        for (name, _) in xattrs.clone() {
             check_xattr_name(name)?;
             require_condition(!is_acl_name(name), EINVAL)?;
             if name == LAYOUT_XATTR {
@@ -53,7 +54,7 @@ impl Evaluation<'_> {
                 self.check_xattr_namespace(kind, name)?;
             }
         }
-        let byte_count: usize = xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
+        let byte_count: usize = xattrs.map(|(name, value)| name.len() + value.len()).sum();
         require_condition(byte_count <= MAX_XATTR_BYTES, ENOSPC)
     }
 

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use flushline_protocol::Errno::*;
 use flushline_protocol::{
     Attributes, Child, FileKind, Inode, InodeId, MAX_DIRECTORY_DEPTH, MAX_LINK_COUNT,
-    MAX_SYMLINK_BYTES, Name, Success,
+    MAX_SYMLINK_BYTES, Name, PROJECT_XATTR, Success,
 };
 
 use super::Effect;
 use super::acls::{check_xattr_size, inherit_permissions};
 use super::data::start_truncation_count;
 use super::evaluation::{Checked, EXECUTE, Evaluation, SETGID, STICKY, WRITE, require_condition};
+use super::projects::{get_project, set_project};
 
 fn is_directory(child: Child) -> bool {
     child.kind == FileKind::Directory
@@ -44,8 +45,9 @@ impl Evaluation<'_> {
         require_condition(!matches!(child.kind, FileKind::Directory | FileKind::Symlink), EINVAL)?;
         require_condition(child.id.shard() == parent.find_stripe(name).shard(), EINVAL)?;
         let mut inode = self.add_child(parent, name, child, mode_and_umask)?;
-        inode.xattrs.extend(xattrs);
+        inode.xattrs.extend(xattrs.into_iter().filter(|(name, _)| name != PROJECT_XATTR));
         check_xattr_size(&inode)?;
+        set_project(&mut inode, self.find_project(parent.find_stripe(name))?);
         start_truncation_count(&mut inode);
         if matches!(child.kind, FileKind::CharacterDevice | FileKind::BlockDevice) {
             inode.attributes.device = device;
@@ -66,6 +68,7 @@ impl Evaluation<'_> {
             self.add_child(parent, name, Child { id, kind: FileKind::Symlink }, (0o777, 0))?;
         inode.attributes.size = target.len() as u64;
         inode.symlink_target = target.clone();
+        set_project(&mut inode, self.find_project(parent.find_stripe(name))?);
         self.return_inode(inode)
     }
 
@@ -76,9 +79,10 @@ impl Evaluation<'_> {
         id: InodeId,
         mode_and_umask: (u16, u16),
     ) -> Checked {
-        let inode =
+        let mut inode =
             self.add_child(parent, name, Child { id, kind: FileKind::Directory }, mode_and_umask)?;
         check_xattr_size(&inode)?;
+        set_project(&mut inode, self.find_project(parent.find_stripe(name))?);
         self.footprint.effects.push(Effect::SetParent { directory: id, parent: Some(parent) });
         self.return_inode(inode)
     }
@@ -88,6 +92,7 @@ impl Evaluation<'_> {
         let mut inode = self.read_inode(id)?;
         let child = Child { id, kind: inode.attributes.kind };
         add_link(&mut inode.attributes)?;
+        self.check_project(parent.find_stripe(name), get_project(&inode))?;
         self.replace_entry(parent, name, None, Some(child));
         self.touch_inode(inode)
     }
@@ -118,6 +123,7 @@ impl Evaluation<'_> {
         if target == Some(source) {
             return Ok(Success::Renamed { moved: source.id, replaced: None });
         }
+        self.check_project(new_directory.id, self.find_project(directory.id)?)?;
         let is_directory_move = is_directory(source) && parent != new_parent;
         if is_directory_move {
             self.check_ancestors(source.id, parent, new_parent)?;

@@ -6,8 +6,8 @@ use flushline_history::Completion;
 use flushline_protocol::Errno::{self, *};
 use flushline_protocol::{
     Attributes, Child, Credentials, FileKind, FileTime, Inode, InodeId, LogPosition, MAX_GRANT_IDS,
-    MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, Name, Operation, OperationResult, PackedEntries, RequestId,
-    Sequence, ShardId, Success,
+    MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, MAX_QUOTAS_PER_CALL, Name, Operation, OperationResult,
+    PackedEntries, RequestId, Sequence, ShardId, Success,
 };
 
 use super::{CallTime, CompactInode, Effect, EntryKey, Footprint, Object, PageRange, StateView};
@@ -45,6 +45,10 @@ pub(super) fn reject_hidden_stripe(id: InodeId) -> Checked<()> {
     require_condition(id.stripe_index() == 0, ENOENT)
 }
 
+fn check_quota_count(min_count: usize, count: usize, success: Success) -> Checked {
+    require_condition((min_count..=MAX_QUOTAS_PER_CALL).contains(&count), EINVAL).map(|()| success)
+}
+
 /// Evaluates `call` on the states of its participants, and overwrites `footprint`.
 ///
 /// The fields of a result that do not follow from the namespace are zero.
@@ -54,7 +58,7 @@ pub(crate) fn evaluate_call(
     footprint: &mut Footprint,
 ) -> Result<OperationResult, ForeignShard> {
     footprint.reads.clear();
-    footprint.page = None;
+    (footprint.page, footprint.refused_changes) = (None, None);
     footprint.effects.clear();
     let completion = completion.as_ref().map(|(_, completion)| completion);
     let mut evaluation = Evaluation {
@@ -129,8 +133,13 @@ impl<'a> Evaluation<'a> {
             | ReadChangelog { .. }
             | GetChangelogStatus { .. }
             | SetQuota { .. } => require_condition(self.is_root(), EPERM).map(|()| Success::Done),
-            // No workload sends these until the model has quotas, and a reply would differ from this.
-            ListQuotas { .. } | GetQuotaUsage { .. } => Ok(Success::Done),
+            // `Ledger` has the other checks of set_quota, and the results of these.
+            ListQuotas { limit, .. } => {
+                check_quota_count(1, *limit as usize, Success::Quotas(Vec::new()))
+            }
+            GetQuotaUsage { quotas, .. } => {
+                check_quota_count(0, quotas.len(), Success::QuotaUsage(None))
+            }
             LockFile { inode, handle, lock } => self.lock_file(*inode, *handle, *lock),
             UnlockFile { inode, handle, range } => self.unlock_file(*inode, *handle, *range),
             TestLock { inode, handle, lock, .. } => self.test_lock(*inode, *handle, lock),

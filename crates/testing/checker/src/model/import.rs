@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use flushline_protocol::Errno::*;
 use flushline_protocol::{
     Attributes, Child, FileKind, ImportedEntry, ImportedInode, Inode, InodeId, LAYOUT_XATTR,
-    MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, ShardId, Success,
+    MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, PROJECT_XATTR, ShardId, Success,
 };
 use rustc_hash::FxHashSet;
 
@@ -14,6 +14,7 @@ use super::attributes::{check_xattr_name, count_xattr_bytes};
 use super::data::start_truncation_count;
 use super::entries::{add_link, check_symlink_target};
 use super::evaluation::{Checked, Evaluation, reject_hidden_stripe, require_condition};
+use super::projects::{count_project_bytes, get_project, set_project};
 use super::{CallTime, Effect};
 
 const BYTES_PER_HIDDEN_STRIPE: usize = 128;
@@ -43,7 +44,8 @@ impl Batch {
         if self.counted_inodes.insert(inode.attributes.id) {
             let is_directory = inode.attributes.kind == FileKind::Directory;
             let import_count_bytes = if is_directory { inode.symlink_target.len() } else { 0 };
-            self.variable_bytes += count_variable_bytes(inode) - import_count_bytes;
+            self.variable_bytes +=
+                count_variable_bytes(inode) - import_count_bytes - count_project_bytes(inode);
         }
         require_condition(self.has_single_entry || self.variable_bytes <= MAX_IMPORT_BYTES, E2BIG)
     }
@@ -76,7 +78,8 @@ impl Evaluation<'_> {
                 existing.push((index, child));
                 continue;
             }
-            let child = Child { id: inode.id(), kind: self.add_inode(shard, inode, &mut batch)? };
+            let child =
+                Child { id: inode.id(), kind: self.add_inode(stripe.id, inode, &mut batch)? };
             let (entry_count, subdirectory_count) = batch.additions.entry(stripe.id).or_default();
             let effects = &mut self.footprint.effects;
             *entry_count += 1;
@@ -108,7 +111,7 @@ impl Evaluation<'_> {
 
     fn add_inode(
         &mut self,
-        shard: ShardId,
+        stripe: InodeId,
         inode: &ImportedInode,
         batch: &mut Batch,
     ) -> Checked<FileKind> {
@@ -116,13 +119,15 @@ impl Evaluation<'_> {
         let Some(given) = inode.as_new() else {
             let inode = self.read_inode(id)?;
             batch.count_inode(&inode)?;
-            let attributes = &mut batch.linked.entry(id).or_insert(inode).attributes;
-            return add_link(attributes).map(|()| attributes.kind);
+            let inode = batch.linked.entry(id).or_insert(inode);
+            add_link(&mut inode.attributes)?;
+            return self.check_project(stripe, get_project(inode)).map(|()| inode.attributes.kind);
         };
         let kind = given.attributes.kind;
-        require_condition(kind == FileKind::Directory || id.shard() == shard, EINVAL)?;
+        require_condition(kind == FileKind::Directory || id.shard() == stripe.shard(), EINVAL)?;
         require_condition(!batch.created.contains_key(&id), EINVAL)?;
-        let inode = self.build_imported_inode(given)?;
+        let mut inode = self.build_imported_inode(given)?;
+        set_project(&mut inode, self.find_project(stripe)?);
         batch.count_inode(&inode)?;
         self.check_fresh(Child { id, kind })?;
         batch.created.insert(id, inode);
@@ -154,7 +159,7 @@ impl Evaluation<'_> {
             FileKind::Fifo | FileKind::Socket => {}
         }
         require_condition(attributes.size <= MAX_FILE_BYTES, EFBIG)?;
-        for (name, value) in &given.xattrs {
+        for (name, value) in given.xattrs.iter().filter(|(name, _)| *name != PROJECT_XATTR) {
             check_xattr_name(name)?;
             if is_acl_name(name) {
                 require_condition(kind != FileKind::Symlink, EOPNOTSUPP)?;

@@ -17,6 +17,7 @@ mod import;
 mod name_index;
 mod pages;
 mod prefetch;
+mod projects;
 mod restored;
 mod state;
 mod stripes;
@@ -235,6 +236,8 @@ pub(crate) struct Footprint {
     /// Narrows the read of `Contents`, for conflicts but not for dependencies.
     pub page: Option<PageRange>,
     pub effects: Vec<Effect>,
+    /// What a call that fails with `EDQUOT` would have changed on all shards.
+    pub refused_changes: Option<crate::quotas::UsageChanges>,
 }
 
 impl Footprint {

@@ -90,6 +90,8 @@ pub(crate) struct ShardState {
     /// A handle is named by the request that opened it.
     pub handles: FxHashSet<(InodeId, RequestId)>,
     pub(super) locks: FxHashMap<InodeId, Vec<HeldFileLock>>,
+    /// Whether any inode has had a project. Otherwise a create saves a read.
+    pub(super) has_projects: bool,
     pub inode_count: u64,
     pub next_number: u64,
     /// Present from the start on the nodes of a distributed check, which have no idle cores to compute it.
@@ -104,6 +106,7 @@ impl ShardState {
             hot: HotRecords::default(),
             handles: FxHashSet::default(),
             locks: FxHashMap::default(),
+            has_projects: false,
             inode_count: initial.count_inodes(shard),
             next_number: initial.get_next_number(shard),
             digest: None,
@@ -296,6 +299,7 @@ impl ShardState {
             Effect::SetInode { id, ref inode } => {
                 let get_spilled = || cold.get_spilled_inode(id, initial);
                 let previous = replace_value(&mut hot.inodes, id, inode.clone(), get_spilled);
+                self.has_projects |= inode.as_ref().is_some_and(|it| it.get_project().is_some());
                 self.inode_count += u64::from(inode.is_some());
                 self.inode_count -= u64::from(previous.is_some());
                 return Replaced::Inode(previous);

@@ -26,6 +26,10 @@ pub(crate) trait StateView {
         self.get_attributes(id)
     }
 
+    fn get_project(&self, id: InodeId) -> Option<InodeId> {
+        self.get_inode(id)?.get_project()
+    }
+
     /// The views of transactions have none, because no vote depends on a lock.
     fn get_locks(&self, _inode: InodeId) -> &[HeldFileLock] {
         &[]
@@ -74,6 +78,10 @@ impl StateView for ShardState {
 
     fn get_attributes(&self, id: InodeId) -> Option<Attributes> {
         self.get_attributes(id)
+    }
+
+    fn get_project(&self, id: InodeId) -> Option<InodeId> {
+        self.has_projects.then(|| self.get_compact_inode(id)?.get_project())?
     }
 
     fn get_entry(&self, key: EntryKey) -> Option<Child> {
@@ -146,6 +154,13 @@ impl StateView for Overlay<'_> {
 
     fn get_inode(&self, id: InodeId) -> Option<CompactInode> {
         self.inodes.get(&id).cloned().unwrap_or_else(|| self.state.get_compact_inode(id))
+    }
+
+    fn get_project(&self, id: InodeId) -> Option<InodeId> {
+        match self.inodes.get(&id) {
+            Some(inode) => inode.as_ref()?.get_project(),
+            None => self.state.get_project(id),
+        }
     }
 
     fn get_entry(&self, key: EntryKey) -> Option<Child> {

@@ -4,7 +4,7 @@ pub(super) mod dependencies;
 mod failed;
 
 use flushline_history::{Completion, EntryLabel};
-use flushline_protocol::{RequestId, Timestamp};
+use flushline_protocol::{Errno, RequestId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::failed::FailedMutations;
@@ -129,14 +129,14 @@ impl Mutations {
 /// far. Returns its request and its outcome on `model` and `votes`.
 pub(super) fn check_mutation<'a>(
     (model, votes): (&ShardModel, &[Vote]),
-    (entry, claims_no_space): (&Entry, bool),
+    (entry, claimed_error): (&Entry, Option<Errno>),
     (id, request): (RequestId, Option<Box<Request>>),
     later_entries: impl Iterator<Item = &'a Entry>,
     footprint: &mut Footprint,
 ) -> Result<(Box<Request>, Completion), Mismatch> {
     let request = request.ok_or_else(|| explain_unexpected_execution(model, entry, id))?;
     let result = check_position(&request, entry)
-        .and_then(|()| check_result(model, votes, &request, claims_no_space, footprint));
+        .and_then(|()| check_result(model, votes, &request, claimed_error, footprint));
     let expected =
         result.map_err(|mismatch| explain_mismatch(mismatch, &request, entry, later_entries))?;
     Ok((request, expected))

@@ -118,7 +118,7 @@ impl Executor {
 
     /// It visits each read only if one may be stale, or if a client uses handles.
     fn queue_reads(&mut self, mut batches: Vec<ReadBatch>) {
-        let Self { reads, sessions, verdicts, .. } = self;
+        let Self { model, reads, sessions, verdicts, .. } = self;
         if verdicts.is_stopped {
             return;
         }
@@ -140,6 +140,9 @@ impl Executor {
         }
         for batch in batches {
             sessions.add_version(batch.version);
+            if model.quotas.is_started() {
+                model.quotas.add_reads(batch.iterate_reads());
+            }
             if sessions.has_handle_users() {
                 for request in batch.iterate_reads() {
                     if let Some((time, _)) = request.completion

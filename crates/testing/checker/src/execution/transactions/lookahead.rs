@@ -14,7 +14,9 @@
 use std::time::Duration;
 
 use flushline_history::EntryLabel;
-use flushline_protocol::{InodeId, Lsn, Name, Operation, RequestId, Timestamp, TransactionId};
+use flushline_protocol::{
+    Errno, InodeId, Lsn, Name, Operation, RequestId, Timestamp, TransactionId,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::votes::{Order, Outbox, Transaction, TransactionMessage, Vote, prefetch_transactions};
@@ -266,9 +268,10 @@ impl Pass<'_> {
                 let request = mutations.unexecuted.get(&id)?;
                 self.order_after(request.invoked, id);
                 self.evaluate_mutation(request);
-                if model.may_be_full
-                    && log.out_of_space.contains(&entry.position)
-                    && can_add_bytes(&request.call.operation, model.state.shard)
+                if let Some(&errno) = log.claimed_errors.get(&entry.position)
+                    && (errno == Errno::EDQUOT
+                        || model.may_be_full
+                            && can_add_bytes(&request.call.operation, model.state.shard))
                 {
                     return Some(());
                 }
@@ -327,8 +330,11 @@ impl Pass<'_> {
             values: Vec::new(),
             order: self.order,
             may_be_full: model.may_be_full,
-            claims_no_space: matches!(entry.label, EntryLabel::Decided { .. })
-                && log.out_of_space.contains(&entry.position),
+            claimed_error: log
+                .claimed_errors
+                .get(&entry.position)
+                .copied()
+                .filter(|_| matches!(entry.label, EntryLabel::Decided { .. })),
         };
         let local = Excerpt::from_values(vote.shard, &[]).with_source(&self.overlay);
         if let Some(request) = &transaction.request {

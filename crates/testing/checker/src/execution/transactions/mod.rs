@@ -162,7 +162,7 @@ impl Executor {
         }
         let invocation = transaction.request.take();
         let Transaction { request_id: id, ref decision, ref votes, ref members, .. } = *transaction;
-        let claims_no_space = votes.iter().chain([&own_vote]).any(|vote| vote.claims_no_space);
+        let claimed_error = votes.iter().chain([&own_vote]).find_map(|vote| vote.claimed_error);
         let origin = match &invocation {
             Some(request) => request.call.operation.origin_shard(),
             None if members.iter().any(|member| member.0 == transaction.id.shard) => {
@@ -175,7 +175,7 @@ impl Executor {
             let decisions = self.lookahead.transactions.values().map(|other| &other.decision);
             check_mutation(
                 (&self.model, votes),
-                (decision, claims_no_space),
+                (decision, claimed_error),
                 (id, invocation.and_then(|_| self.mutations.unexecuted.remove(&id))),
                 self.log.entries.iter().chain(decisions),
                 &mut footprint,
@@ -184,7 +184,7 @@ impl Executor {
         } else {
             invocation.ok_or(None).and_then(|request| {
                 let result =
-                    evaluate_request(&self.model, votes, &request, claims_no_space, &mut footprint);
+                    evaluate_request(&self.model, votes, &request, claimed_error, &mut footprint);
                 result.map(|expected| (request, expected)).map_err(|_| None)
             })
         };
@@ -251,6 +251,9 @@ impl Executor {
         let prepare = self.prepares.remove(&transaction);
         let conflict = prepare.as_ref().and_then(|prepare| self.close_prepare(prepare));
         if let Some(prepare) = &prepare {
+            if prepare.commit.as_ref().is_none_or(|commit| !commit.has_succeeded) {
+                self.model.quotas.add_failed_prepare(prepare.latest_invocation.0, &entry);
+            }
             let commit = prepare
                 .commit
                 .as_ref()

@@ -2,7 +2,7 @@
 
 use flushline_history::EntryLabel;
 use flushline_protocol::cpu_cache::prefetch_value;
-use flushline_protocol::{Lsn, Prepare, RequestId, ShardId, TransactionId};
+use flushline_protocol::{Errno, Lsn, Prepare, RequestId, ShardId, TransactionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -29,7 +29,7 @@ pub(crate) struct Vote {
     /// At the prepare or the decision.
     pub(crate) order: Order,
     pub(crate) may_be_full: bool,
-    pub(crate) claims_no_space: bool,
+    pub(crate) claimed_error: Option<Errno>,
 }
 
 impl Vote {
@@ -167,9 +167,12 @@ impl Transaction {
         let is_evaluated = evaluate_call(&states, request, footprint).is_ok()
             && !(has_failed && excerpts.iter().any(Excerpt::has_miss));
         let mut votes = self.votes.iter().chain([own_vote]);
-        let is_refused = votes.clone().any(|vote| vote.claims_no_space)
-            && votes
-                .any(|vote| vote.may_be_full && can_add_bytes(&request.call.operation, vote.shard));
+        let is_refused = votes.clone().find_map(|vote| vote.claimed_error).is_some_and(|errno| {
+            errno == Errno::EDQUOT
+                || votes.any(|vote| {
+                    vote.may_be_full && can_add_bytes(&request.call.operation, vote.shard)
+                })
+        });
         footprint
             .effects
             .retain(|effect| is_evaluated && !is_refused && effect.shard() == own_vote.shard);

@@ -12,6 +12,7 @@ mod leases;
 mod notices;
 mod output;
 mod paths;
+mod quotas;
 mod results;
 mod sessions;
 mod stripes;
@@ -86,6 +87,7 @@ fn every_rule_has_a_scenario() {
         notices::RULES,
         output::RULES,
         paths::RULES,
+        quotas::RULES,
         results::RULES,
         forced_starts::RULES,
         sessions::RULES,
