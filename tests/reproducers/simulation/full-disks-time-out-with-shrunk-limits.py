@@ -1,11 +1,11 @@
 # Bug: OTHER-12
 # Expected failure: violation (unexplained-timeout|recovery-timeout)
-# Race: a full log must end the first transfer, as in about half of the seeds
-# Seconds: 70
+# Race: the transfer must stall, as in about five of six seeds
+# Seconds: 40
 # Cores: 1
 """One shard of the profile "exhausted reserve" violates liveness with the shrunk snapshot limits that other profiles have.
 
-A follower needs a snapshot. Its second transfer throttles the mutations, and then nearly stops itself.
+A follower with an empty disk needs a snapshot. Its transfer throttles the mutations, and then nearly stops itself.
 Expected: every seed passes. With --control the limits are the real ones, as in the embedded campaign's profile.
 """
 
@@ -18,7 +18,7 @@ disk = { capacity_bytes = 4194304, atomic_write_bytes = 4096, flush_latency_ms =
 store.preset = "tiny"
 network.latency_ms = { median = 2, p99 = 15 }
 schedule.recovery_timeout_s = 20
-faults = [{ kind = "power-loss", target = "follower", duration_s = 1 }]
+faults = [{ kind = "power-loss", target = "follower", disk = "empty", duration_s = 1 }]
 require.offered_load_percent = 25
 
 [namespace]
@@ -42,4 +42,4 @@ applied_per_advance = 2
 pending_reads = 2
 """
 
-run_reproducer(lambda: any(run_seed(seed, CAMPAIGN + ("" if IS_CONTROL else LIMITS))["violations"] for seed in (3, 2)))
+run_reproducer(lambda: any(run_seed(seed, CAMPAIGN + ("" if IS_CONTROL else LIMITS))["violations"] for seed in (1, 2, 3)))
