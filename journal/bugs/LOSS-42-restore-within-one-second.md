@@ -12,5 +12,12 @@ filesystem whose clock is 5 s behind fail if the wait is computed from the serve
 
 **Cost.** On such a filesystem, every start but the first takes 1 s longer.
 
-**Open** unless a [witness](../availability.md#detection-of-restores) was not restored, whose evidence needs no start record. No wait covers a filesystem's clock that is set back, so that the restore falls into the second of the copied start. In the expected
-failure tests/reproducers/store/restore-after-clock-step-keeps-matching-record.py, `debugfs` sets that time instead of the host's clock. The inode's generation number would tell the files apart, and was not tried.
+**Second fix.** No wait covers a filesystem's clock that is set back, so that the restore falls into the second of the copied start. The identity
+now also has the generation number of the stamp, which ext4 draws at random for each new file. A record of an earlier release, which lacks it, still
+matches. In tests/reproducers/store/restore-after-clock-step-keeps-matching-record.py, `debugfs` sets that time instead of the host's clock.
+
+**Not chosen.** The handle from `name_to_handle_at` has that number on NFS too. But a FUSE handle changes with each mount, so every start there would
+count as a restore.
+
+**Open** on a filesystem that lacks both birth times and `FS_IOC_GETVERSION`, unless a [witness](../availability.md#detection-of-restores) was not
+restored, whose evidence needs no start record. No test has such a filesystem.

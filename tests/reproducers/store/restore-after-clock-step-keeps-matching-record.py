@@ -1,8 +1,7 @@
 # Bug: LOSS-42
-# Expected failure: ^the cluster repeats the inode id$
 # Seconds: 10
 # Cores: 0.5
-"""A restore in place leaves a matching start record if the filesystem's clock is set back to the second of the copied start.
+"""A restore in place left a matching start record if the filesystem's clock was set back to the second of the copied start.
 
 ext4 with inodes of 128 bytes has no birth times. A hard link stands in for the reuse of the record's inode number, and
 `debugfs` for that clock. Expected: the cluster grants no inode id again. With --control the clock is one second later.

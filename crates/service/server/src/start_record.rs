@@ -3,6 +3,7 @@
 //! A restore of the whole cluster directory brings back a matching pair of record and disk. So each
 //! record is a new file that names its own birth time, which no copy preserves, and that of the disk.
 
+use std::ffi::c_long;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, chown};
@@ -13,6 +14,7 @@ use flushline_device::{get_directory, sync_with_directory};
 use flushline_protocol::ClusterId;
 use flushline_store::{StartId, StartRecord};
 use flushline_transport::{FileError, read_toml};
+use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
@@ -47,6 +49,17 @@ fn get_file_identity(metadata: &Metadata) -> u64 {
 fn get_birth_time(metadata: &Metadata) -> Option<u64> {
     let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     age.filter(|age| !age.is_zero()).map(|age| age.as_nanos() as u64)
+}
+
+/// Returns the number that differs between two files with one inode number, or 0 if the filesystem has none.
+#[expect(unsafe_code, reason = "`rustix` has no wrapper of FS_IOC_GETVERSION")]
+fn read_generation_number(path: &Path) -> u32 {
+    const GET_VERSION: Opcode = opcode::read::<c_long>(b'v', 1);
+    let Ok(file) = File::open(path) else { return 0 };
+    let mut buffer = [0u32; 2];
+    // SAFETY: The opcode declares one `long`, which `buffer` can hold. Filesystems write an `int`.
+    let result = unsafe { ioctl(&file, Updater::<GET_VERSION, _>::new(&mut buffer)) };
+    result.map_or(0, |()| buffer[0])
 }
 
 /// Sleeps until a new file gets a later time than the record at `path`, if its filesystem stores whole
@@ -89,8 +102,7 @@ impl StartRecordFile {
             (_, Ok(content)) if content.cluster_id != self.cluster_id => StartRecord::Missing,
             (Ok(metadata), Ok(content))
                 if content.format_version == FORMAT_VERSION
-                    && content.record_identity
-                        == format_number(self.get_record_identity(&metadata))
+                    && self.list_identities(&metadata).contains(&content.record_identity)
                     && content.disk_identity == format_number(self.disk_identity) =>
             {
                 let id = u64::from_str_radix(&content.start_id, 16);
@@ -123,14 +135,19 @@ impl StartRecordFile {
     }
 
     /// A filesystem reuses inode numbers. So without birth times, each record also names the change
-    /// time of a second file, which is written just before it.
-    fn get_record_identity(&self, metadata: &Metadata) -> u64 {
-        get_birth_time(metadata).unwrap_or_else(|| {
-            let stamp = self.path.with_extension("stamp").metadata();
+    /// time and the generation number of a second file, which is written just before it.
+    ///
+    /// Returns the identity of the record, and the one without that number, which earlier releases wrote.
+    fn list_identities(&self, metadata: &Metadata) -> [String; 2] {
+        let identities = get_birth_time(metadata).map(|time| [time; 2]).unwrap_or_else(|| {
+            let stamp_path = self.path.with_extension("stamp");
+            let stamp = stamp_path.metadata();
             let time =
                 stamp.map_or(0, |it| it.ctime().wrapping_mul(1_000_000_000) ^ it.ctime_nsec());
-            metadata.ino() ^ time as u64
-        })
+            let identity = metadata.ino() ^ time as u64;
+            [identity ^ u64::from(read_generation_number(&stamp_path)), identity]
+        });
+        identities.map(format_number)
     }
 
     fn replace_file(&self, id: StartId) -> io::Result<()> {
@@ -148,11 +165,12 @@ impl StartRecordFile {
             let stamp = create_file(&self.path.with_extension("stamp"))?;
             self.needs_sync.then(|| stamp.sync_all()).transpose()?;
         }
+        let [record_identity, _] = self.list_identities(&file.metadata()?);
         let content = RecordContent {
             format_version: FORMAT_VERSION,
             cluster_id: self.cluster_id,
             start_id: format_number(id.0),
-            record_identity: format_number(self.get_record_identity(&file.metadata()?)),
+            record_identity,
             disk_identity: format_number(self.disk_identity),
         };
         file.write_all(toml::to_string(&content).map_err(io::Error::other)?.as_bytes())?;
