@@ -9,6 +9,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
+use libmimalloc_sys::{mi_malloc, mi_realloc};
 use mimalloc::MiMalloc;
 
 /// The alignment of a small block, and the difference between the sizes of two classes.
@@ -50,6 +51,13 @@ fn round_layout(layout: Layout) -> Layout {
         .unwrap_or(layout)
 }
 
+/// Whether `mi_malloc` aligns a block of `layout` sufficiently. `mi_malloc_aligned` would take a slow path for most
+/// sizes that are not a power of two.
+#[inline(always)]
+fn has_default_alignment(layout: Layout) -> bool {
+    layout.align() <= CLASS_BYTES && layout.size() >= CLASS_BYTES
+}
+
 pub struct CachingAllocator;
 
 // SAFETY: every block comes from mimalloc with the `round_layout` of its owner's layout, and returns to mimalloc
@@ -67,7 +75,12 @@ unsafe impl GlobalAlloc for CachingAllocator {
         find_class(layout.size(), layout.align())
             .and_then(|class| FREE_LISTS.with(|lists| pop_block(&lists[class])))
             // SAFETY: the size is not zero.
-            .unwrap_or_else(|| unsafe { MiMalloc.alloc(round_layout(layout)) })
+            .unwrap_or_else(|| unsafe {
+                match round_layout(layout) {
+                    layout if has_default_alignment(layout) => mi_malloc(layout.size()).cast(),
+                    layout => MiMalloc.alloc(layout),
+                }
+            })
     }
 
     #[inline]
@@ -96,7 +109,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
         // copy is within both blocks.
         unsafe {
             if find_class(layout.size().min(new_size), layout.align()).is_none() {
-                return MiMalloc.realloc(block, layout, new_size);
+                return match has_default_alignment(layout) {
+                    true => mi_realloc(block.cast(), new_size).cast(),
+                    false => MiMalloc.realloc(block, layout, new_size),
+                };
             }
             let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
             if !new_block.is_null() {
@@ -122,4 +138,17 @@ fn the_last_freed_block_is_reused_and_live_blocks_keep_their_contents() {
         vectors[index].shrink_to_fit();
     }
     std::thread::spawn(|| drop(vectors)).join().unwrap();
+}
+
+#[test]
+fn blocks_of_every_size_have_the_default_alignment() {
+    let mut growing = Vec::<u128>::new();
+    for length in 1..2000 {
+        growing.reserve_exact(length);
+        let blocks = [(); 3].map(|()| Vec::<u128>::with_capacity(length));
+        for block in blocks.iter().chain([&growing]) {
+            let address = std::hint::black_box(block.as_ptr().addr());
+            assert!(address.is_multiple_of(CLASS_BYTES), "length {length}");
+        }
+    }
 }
