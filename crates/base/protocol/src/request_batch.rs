@@ -14,7 +14,7 @@ const REQUEST_TAG: u8 = 0;
 /// The budget of a server's iteration can end only between two batches.
 const MAX_REQUEST_COUNT: usize = 128;
 /// Enough to hide the latency of another core's cache.
-const PREFETCH_DISTANCE: usize = 4;
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Consecutive requests of one connection. They are not validated until they are decoded.
 ///
@@ -24,12 +24,24 @@ pub struct RequestBatch {
     /// Each encoded [`Request`] follows its length as a little-endian `u32`.
     bytes: Vec<u8>,
     request_count: usize,
-    /// The requests from `decoded_offset` on, or some of the first of them, each with the size of its encoding. They
-    /// only save time: no result depends on them.
+    /// The requests from `decoded_offset` on, or some of the first of them. The skipped fields only save time: no
+    /// result depends on them.
     #[serde(skip)]
-    decoded: VecDeque<(Request, u32)>,
+    decoded: VecDeque<DecodedRequest>,
     #[serde(skip)]
     decoded_offset: usize,
+    /// See [`Self::get_common_job`].
+    #[serde(skip)]
+    common_job: Option<JobTag>,
+}
+
+#[derive(Clone)]
+struct DecodedRequest {
+    /// It stays at one address from its decoding to its reply, so no other thread has to copy it.
+    request: Box<Request>,
+    client: ClientId,
+    /// Of its encoding.
+    size_bytes: u32,
 }
 
 /// What a queue needs of a request.
@@ -69,6 +81,7 @@ impl RequestBatch {
         self.bytes.extend_from_slice(&(request.len() as u32).to_le_bytes());
         self.bytes.extend_from_slice(request);
         self.request_count += 1;
+        self.common_job = None;
     }
 
     pub fn request_count(&self) -> usize {
@@ -96,9 +109,29 @@ impl RequestBatch {
     /// Decodes the requests up to the first invalid one, so that the thread that takes them need not.
     pub fn decode_ahead(&mut self) {
         let mut decoded = VecDeque::with_capacity(self.request_count);
-        let decode = |encoded: &[u8]| Some((codec::decode(encoded).ok()?, encoded.len() as u32));
-        decoded.extend(self.iter_encoded().map_while(decode));
+        decoded.extend(self.iter_encoded().map_while(|encoded| {
+            let request: Box<Request> = codec::decode(encoded).ok()?;
+            let (client, size_bytes) = (request.id.client, encoded.len() as u32);
+            Some(DecodedRequest { request, client, size_bytes })
+        }));
         (self.decoded, self.decoded_offset) = (decoded, 0);
+        self.common_job = self.find_common_job();
+    }
+
+    fn find_common_job(&self) -> Option<JobTag> {
+        let mut jobs = self.iter_headers(0).map(|header| header?.job);
+        jobs.next()?.filter(|first| jobs.all(|job| job.as_ref() == Some(first)))
+    }
+
+    /// Returns the job of all requests, if [`Self::decode_ahead`] has found that they have the same.
+    pub fn get_common_job(&self) -> Option<&JobTag> {
+        self.common_job.as_ref()
+    }
+
+    /// Loads into the CPU cache the first requests that [`Self::take_request`] will return.
+    #[inline]
+    pub fn prefetch_requests(&self) {
+        self.decoded.iter().take(PREFETCH_DISTANCE).for_each(|it| prefetch_value(&*it.request));
     }
 
     /// Yields all requests of a new batch, unless one is invalid. They are not decoded again when they are taken.
@@ -106,16 +139,14 @@ impl RequestBatch {
         if self.decoded.len() != self.request_count {
             self.decode_ahead();
         }
-        let requests = self.decoded.iter().map(|(request, _)| request);
+        let requests = self.decoded.iter().map(|decoded| &*decoded.request);
         (requests.len() == self.request_count).then_some(requests)
     }
 
     #[inline]
-    fn take_decoded(&mut self, offset: usize) -> Option<(Request, u32)> {
-        let item @ (_, size_bytes) =
-            self.decoded.pop_front_if(|_| offset == self.decoded_offset)?;
-        self.decoded_offset += size_of::<u32>() + size_bytes as usize;
-        self.decoded.get(PREFETCH_DISTANCE).inspect(|next| prefetch_value(*next));
+    fn take_decoded(&mut self, offset: usize) -> Option<DecodedRequest> {
+        let item = self.decoded.pop_front_if(|_| offset == self.decoded_offset)?;
+        self.decoded_offset += size_of::<u32>() + item.size_bytes as usize;
         Some(item)
     }
 
@@ -124,8 +155,9 @@ impl RequestBatch {
     pub fn take_request(
         &mut self,
         offset: &mut usize,
-    ) -> Option<Result<(Request, usize), DecodeError>> {
-        if let Some((request, size_bytes)) = self.take_decoded(*offset) {
+    ) -> Option<Result<(Box<Request>, usize), DecodeError>> {
+        if let Some(DecodedRequest { request, size_bytes, .. }) = self.take_decoded(*offset) {
+            self.decoded.get(PREFETCH_DISTANCE - 1).inspect(|next| prefetch_value(&*next.request));
             *offset = self.decoded_offset;
             return Some(Ok((request, size_bytes as usize)));
         }
@@ -158,7 +190,7 @@ impl RequestBatch {
         let decoded_count = if offset == self.decoded_offset { self.decoded.len() } else { 0 };
         let mut decoded = self.decoded.range(..decoded_count);
         std::iter::from_fn(move || {
-            if let Some((request, size_bytes)) = decoded.next() {
+            if let Some(DecodedRequest { request, size_bytes, .. }) = decoded.next() {
                 offset += size_of::<u32>() + *size_bytes as usize;
                 return Some(Some(RequestHeader::new(request, request.call.caller.uid)));
             }
@@ -183,9 +215,13 @@ impl RequestBatch {
         self.iter_encoded().map(codec::decode)
     }
 
-    /// Yields the sender of each request, and decodes nothing else.
+    /// Yields the sender of each request of a new batch, and decodes nothing else.
     pub fn iter_clients(&self) -> impl Iterator<Item = ClientId> {
-        self.iter_encoded().filter_map(|request| Some(codec::decode_prefix(request).ok()?.0))
+        let decoded_count = self.decoded.len();
+        let others =
+            self.iter_encoded().skip(decoded_count).take(self.request_count - decoded_count);
+        let others = others.filter_map(|request| Some(codec::decode_prefix(request).ok()?.0));
+        self.decoded.iter().map(|decoded| decoded.client).chain(others)
     }
 }
 
@@ -225,13 +261,19 @@ fn batch_returns_the_requests_that_were_encoded_as_messages() {
         }
         let headers = source.iter_headers(0).flatten().map(|header| (header.id, header.job));
         assert!(headers.eq(requests.iter().map(|it| (it.id, Some(JobTag::from_uid(0))))));
-        assert_eq!(source.take_request(&mut offset).unwrap().unwrap().0, requests[0]);
+        assert!(source.iter_clients().eq([7, u64::MAX].map(ClientId)));
+        assert_eq!(source.get_common_job().cloned(), decodes_ahead.then(|| JobTag::from_uid(0)));
+        assert_eq!(*source.take_request(&mut offset).unwrap().unwrap().0, requests[0]);
         source.move_request(&mut offset, Some(&mut part));
         assert!(source.take_request(&mut offset).is_none());
         assert_eq!(part.decoded.len(), usize::from(decodes_ahead));
-        assert_eq!(part.take_request(&mut 0).unwrap().unwrap().0, requests[1]);
-        assert_eq!(source.take_request(&mut 0).unwrap().unwrap().0, requests[0]);
+        assert_eq!(*part.take_request(&mut 0).unwrap().unwrap().0, requests[1]);
+        assert_eq!(*source.take_request(&mut 0).unwrap().unwrap().0, requests[0]);
     }
-    assert!(batch.iter_clients().eq([7, u64::MAX].map(ClientId)));
+    let [other, _] = requests;
+    let other = Request { job: JobTag::from_uid(1), ..other };
+    batch.push_payload(&codec::encode(&ClientMessage::Request(other)));
+    batch.decode_ahead();
+    assert_eq!(batch.get_common_job(), None);
     assert!(!RequestBatch::is_request(&codec::encode(&ClientMessage::FindLeader)));
 }

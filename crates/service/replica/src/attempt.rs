@@ -10,7 +10,7 @@ pub struct Attempt {
     pub arrival_time: Timestamp,
     /// Follows from its time in the admission queue.
     pub grant: CreditGrant,
-    pub request: Request,
+    pub request: Box<Request>,
 }
 
 /// Where the answer to a request goes.

@@ -297,7 +297,7 @@ impl Replica {
                     self.unwind_deadline.min(context.now + DISCONNECT_BATCH_INTERVAL);
             }
             Input::Client { connection, message: ClientMessage::Request(request) } => {
-                let arrival_time = self.clock.driver_time();
+                let (arrival_time, request) = (self.clock.driver_time(), Box::new(request));
                 let attempt =
                     Attempt { connection, arrival_time, grant: Default::default(), request };
                 self.dispatch_input(Input::Request(attempt))

@@ -157,7 +157,8 @@ impl Snapshot {
     }
 
     pub fn execute_reads(&self, attempts: &[Attempt]) -> SnapshotResults {
-        let requests = attempts.iter().map(|attempt| &attempt.request).enumerate();
+        let requests = attempts.iter().map(|attempt| &*attempt.request).enumerate();
+        attempts.iter().for_each(|attempt| prefetch_value(&*attempt.request));
         let mut job = self.reader.start_job(3 * attempts.len());
         let mut plan = LookupPlan::default();
         job.lookups_mut().reset(attempts.len());

@@ -43,6 +43,7 @@ impl ServerCore {
                 let arrival_time = compute_arrival_time(now, delay);
                 let grant = self.record_delay(now, arrival_time);
                 self.load_cost += estimate_request_cost(&request.call.operation, 0);
+                let request = Box::new(request);
                 self.batch.push(Attempt { connection, arrival_time, grant, request });
                 self.admit_last_request(now);
             }
@@ -79,6 +80,7 @@ impl ServerCore {
             true => compute_delay_grant(now - arrival_time),
             false => self.record_delay(now, arrival_time),
         };
+        turn.batch.requests.prefetch_requests();
         while turn.has_request() && self.has_iteration_budget() {
             let ReceivedBatch { requests, offset, .. } = &mut turn.batch;
             let Some(result) = requests.take_request(offset) else { return *offset = usize::MAX };

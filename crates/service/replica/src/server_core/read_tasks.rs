@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use flushline_protocol::cpu_cache::prefetch_for_write;
 use flushline_protocol::{OperationKind, Timestamp};
+use smallvec::SmallVec;
 
 use crate::leader::{Snapshot, SnapshotResults};
 use crate::{Attempt, Replica};
@@ -20,6 +21,9 @@ const MAX_QUEUED_REQUESTS: usize = 512;
 const LISTING_TASK_DIVISOR: usize = 4;
 /// A task ends sooner than a thread would wake from a sleep. These attempts to take its lock last about 30 µs.
 const MAX_SPIN_COUNT: usize = 1000;
+
+/// With this many executed tasks, the core thread frees the garbage that the readers have left.
+const MAX_EXECUTED_TASKS: usize = 64;
 
 /// Gets each new task at once. It may run the task on another thread, or drop it.
 pub type TaskSink = Box<dyn Fn(ReadTask) + Send>;
@@ -33,36 +37,45 @@ struct Batch {
     /// Present until the task has run. The store must not be shared any longer than that.
     snapshot: Option<Arc<Snapshot>>,
     results: SnapshotResults,
-    /// An executed task. Other threads have allocated most of its memory, which makes that slow to free.
-    garbage: Option<ReadTask>,
+    /// Executed tasks. Other threads have allocated most of their memory, which makes that slow to free.
+    garbage: SmallVec<[ReadTask; 2]>,
 }
 
 impl ReadTask {
     /// Returns false, and does nothing, if another thread has begun the task.
     pub fn run(&self) -> bool {
         // The garbage is dropped after the lock is released.
-        let result = self.0.try_lock().map(|mut it| (it.execute_reads(), it.garbage.take()));
+        let result =
+            self.0.try_lock().map(|mut it| (it.execute_reads(), std::mem::take(&mut it.garbage)));
         result.is_ok_and(|(has_run, _)| has_run)
     }
 
+    /// Like [`Self::run`], and keeps the garbage.
+    fn run_on_core_thread(&self) -> bool {
+        self.0.try_lock().is_ok_and(|mut batch| batch.execute_reads())
+    }
+
     /// The readers take the tasks from the front. Running one of `last_tasks` is better than a long wait.
+    /// Moves the garbage that no reader has freed to `executed_tasks`, if that has room.
     fn execute_requests<'a>(
         &self,
         replica: &mut Replica,
         now: Timestamp,
         mut last_tasks: impl Iterator<Item = &'a Self>,
+        executed_tasks: &mut Vec<Self>,
     ) {
         let mut guard = loop {
             let try_lock = |_| self.0.try_lock().inspect_err(|_| std::hint::spin_loop()).ok();
             if let Some(guard) = (0..MAX_SPIN_COUNT).find_map(try_lock) {
                 break guard;
-            } else if !last_tasks.any(Self::run) {
+            } else if !last_tasks.any(Self::run_on_core_thread) {
                 break self.0.lock().expect("a reader thread has panicked");
             }
         };
         let batch = &mut *guard;
         batch.execute_reads();
-        batch.garbage = None;
+        let free_count = MAX_EXECUTED_TASKS.saturating_sub(executed_tasks.len());
+        executed_tasks.extend(batch.garbage.drain(..).take(free_count));
         replica.handle_requests(now, &mut batch.attempts, &mut batch.results);
     }
 }
@@ -142,7 +155,7 @@ impl ReadQueue {
 
     fn start_task(&mut self, attempts: Vec<Attempt>) -> ReadTask {
         let (snapshot, results) = (self.snapshot.clone(), SnapshotResults::default());
-        let garbage = self.executed_tasks.pop();
+        let garbage = std::iter::from_fn(|| self.executed_tasks.pop()).take(2).collect();
         let task = ReadTask(Arc::new(Mutex::new(Batch { attempts, snapshot, results, garbage })));
         self.sink.iter().for_each(|sink| sink(task.clone()));
         task
@@ -165,7 +178,12 @@ impl ReadQueue {
         self.offer_listings(replica, self.listings.len().max(1));
         self.execute_batches(replica, now, 0);
         while let Some(task) = self.listing_tasks.pop_front() {
-            task.execute_requests(replica, now, self.listing_tasks.iter().rev());
+            task.execute_requests(
+                replica,
+                now,
+                self.listing_tasks.iter().rev(),
+                &mut self.executed_tasks,
+            );
             self.executed_tasks.push(task);
         }
         self.snapshot = None;
@@ -181,7 +199,12 @@ impl ReadQueue {
             self.tasks.pop_front_if(|_| self.request_count > max_remaining_count)
         {
             self.request_count -= request_count;
-            task.execute_requests(replica, now, self.tasks.iter().rev().map(|(task, _)| task));
+            task.execute_requests(
+                replica,
+                now,
+                self.tasks.iter().rev().map(|(task, _)| task),
+                &mut self.executed_tasks,
+            );
             self.executed_tasks.push(task);
         }
     }

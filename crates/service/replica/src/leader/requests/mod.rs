@@ -69,7 +69,7 @@ impl RequestExecutor<'_> {
         prediction: &mut Option<Box<Prediction>>,
         snapshot_read: Option<SnapshotRead>,
     ) -> TaskResult {
-        let Request { id, after, ref call, .. } = attempt.request;
+        let Request { id, after, ref call, .. } = *attempt.request;
         if self.state.rollback_detector.find_rollback().is_some() {
             // The clients are alive, and must keep their sessions until the operator has decided.
             for &client in list_owners(&attempt.request).iter().chain([&id.client]) {
@@ -171,7 +171,7 @@ impl RequestExecutor<'_> {
         predecessor: Option<flushline_protocol::LogPosition>,
         must_succeed: bool,
     ) -> TaskResult {
-        let Request { id, ref call, .. } = attempt.request;
+        let Request { id, ref call, .. } = *attempt.request;
         let is_mutation = call.operation.is_mutation();
         let dependency = predecessor.map_or(Dependency::None, |entry| Dependency::Entry(entry.lsn));
         match (&call.operation, predecessor) {

@@ -52,7 +52,7 @@ impl RequestExecutor<'_> {
         let position = find_read_position(&self.context.node, &locks);
         let mut dependency =
             Dependency::Entry(position.lsn.max(self.state.get_overdue_lsn())).max(predecessor);
-        let request = &task.request;
+        let request = &*task.request;
         let exchange = Exchange::Request(request.id);
         let target = find_target_entry(&request.call.operation);
         if let Some(target) = target.as_ref().filter(|it| it.shard() == self.context.config.shard) {

@@ -28,7 +28,7 @@ pub fn run_read(
     task_id: TaskId,
     attempt: &Attempt,
 ) -> TaskResult {
-    let Request { id, ref call, .. } = attempt.request;
+    let Request { id, ref call, .. } = *attempt.request;
     if let Operation::Readdir { directory, .. } = call.operation
         && let Some(range) = scheduler.locks.get_range(task_id).cloned()
     {

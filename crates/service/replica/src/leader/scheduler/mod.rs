@@ -17,13 +17,13 @@ use rustc_hash::FxHashMap;
 
 use self::rename_groups::RenameGroups;
 use self::tasks::{FetchTask, RequestTask, Task};
+use crate::MAX_WAITERS;
 use crate::context::ReplicaContext;
 use crate::leader::locks::{Blocker, LockDuration, LockSet, LockTable};
 use crate::leader::rules::proposals::{ProposalKey, get_transaction_id};
 use crate::leader::rules::rename_targets::RenameTargets;
 use crate::leader::rules::striped_calls::DELAYED_AGE_MS;
 use crate::leader::wait::{NANOS_PER_MILLI, Stop, TaskId, TaskResult, Wait};
-use crate::{Attempt, MAX_WAITERS};
 
 /// An origin repeats its begin at least once a second, for as long as its client waits.
 const BEGIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -69,8 +69,8 @@ impl Scheduler {
     pub fn take_spawned(&mut self, now: Timestamp) -> Option<(TaskId, Task)> {
         let task = self.spawned.pop_front()?;
         let age_ms = match &task {
-            Task::Request(RequestTask { attempt: Attempt { request, .. }, .. })
-            | Task::Participate(Proposal { request, .. }, _) => request.age_ms,
+            Task::Request(task) => task.request.age_ms,
+            Task::Participate(proposal, _) => proposal.request.age_ms,
             Task::Stripe(task) if task.is_drain() => DELAYED_AGE_MS,
             _ => return Some((self.allocate_id(), task)),
         };

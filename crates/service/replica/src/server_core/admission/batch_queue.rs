@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flushline_protocol::{ConnectionId, JobTag, RequestBatch, RequestId, Timestamp};
+use flushline_protocol::{ConnectionId, JobTag, Request, RequestBatch, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -17,6 +17,8 @@ const MAX_UNINDEXED_DELAY: Duration = Duration::from_millis(300);
 const REQUEST_LIFETIME: Duration = Duration::from_secs(5);
 /// An empty queue with room for more batches frees its memory.
 const MAX_IDLE_CAPACITY: usize = 16;
+
+const ATTEMPT_BYTES: usize = size_of::<Attempt>() + size_of::<Request>();
 
 pub struct ReceivedBatch {
     pub connection: ConnectionId,
@@ -36,12 +38,12 @@ impl ReceivedBatch {
 
     /// Returns the memory that it takes once it is decoded.
     pub(super) fn compute_size(&self) -> usize {
-        self.requests.request_count() * size_of::<Attempt>() + self.requests.size_bytes()
+        self.requests.request_count() * ATTEMPT_BYTES + self.requests.size_bytes()
     }
 
     /// Returns what the request `encoded` adds to [`Self::compute_size`].
     pub(super) fn compute_request_size(encoded: &[u8]) -> usize {
-        size_of::<Attempt>() + size_of::<u32>() + encoded.len()
+        ATTEMPT_BYTES + size_of::<u32>() + encoded.len()
     }
 
     /// Returns a batch of the same origin without requests.

@@ -363,12 +363,15 @@ impl AdmissionQueue {
 
 /// Returns the requests of each job in their order. Replays, and requests that are invalid, have no job.
 fn split_by_job(mut batch: ReceivedBatch) -> SmallVec<[(Option<JobTag>, ReceivedBatch); 1]> {
+    let map_job = |job| if Mutant::ShareIgnoresJobs.is_active() { JobTag::default() } else { job };
+    if let Some(job) = batch.requests.get_common_job().cloned() {
+        return [(Some(map_job(job)), batch)].into();
+    }
     // Each job with its request count, and for each request the index of its job.
     let mut jobs = SmallVec::<[(Option<JobTag>, usize); 8]>::new();
     let mut indexes = SmallVec::<[usize; 128]>::new();
     for job in batch.iter_jobs() {
-        let job = job
-            .map(|job| if Mutant::ShareIgnoresJobs.is_active() { JobTag::default() } else { job });
+        let job = job.map(map_job);
         let index = jobs.iter().position(|(other, _)| *other == job).unwrap_or_else(|| {
             jobs.push((job, 0));
             jobs.len() - 1
