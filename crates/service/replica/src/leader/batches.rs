@@ -3,7 +3,7 @@
 use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::Key;
 use flushline_protocol::cpu_cache::prefetch_value;
-use flushline_protocol::{Name, Operation, Refusal, ReplyMode, Request, RequestId};
+use flushline_protocol::{ClientId, Name, Operation, Refusal, ReplyMode, Request, RequestId};
 use flushline_store::BatchLookup;
 use smallvec::SmallVec;
 
@@ -42,29 +42,29 @@ fn look_up_records<'a>(
 ) {
     let (shard, is_serving) = (context.config.shard, context.node.is_serving());
     let mut planner = plan.extend_batch(context.node.store_mut(), shard);
-    let requests = requests.filter(|_| is_serving).map(|planned| {
-        let session =
-            sessions.find_cached(planned.request.id.client).inspect(|it| prefetch_value(*it));
-        (planned, session)
-    });
-    let requests = SmallVec::<[_; MAX_BATCH_REQUESTS]>::from_iter(requests);
-    for (planned, session) in requests.iter().filter(|(planned, _)| !planned.has_result) {
-        session.inspect(|session| session.prefetch_replies());
-        prefetch_names(&planned.request.call.operation);
-    }
-    for &(PlannedRequest { index, request, needs_keys, .. }, session) in &requests {
-        if session.is_none() && !sessions.is_cached(request.id.client) {
-            planner.add_session(index, request.id.client);
+    let mut mutation_sessions = SmallVec::<[_; MAX_BATCH_REQUESTS]>::new();
+    for PlannedRequest { index, request, needs_keys, has_result } in requests.filter(|_| is_serving)
+    {
+        let (client, operation) = (request.id.client, &request.call.operation);
+        match sessions.find_cached(client) {
+            Some(_) if has_result && request.after.is_none() => {}
+            Some(session) => {
+                session.prefetch_replies();
+                mutation_sessions.extend(operation.is_mutation().then_some((client, session)));
+            }
+            None if sessions.is_cached(client) || operation.origin_shard() != shard => {}
+            None => planner.add_session(index, client),
+        }
+        if !has_result {
+            prefetch_names(operation);
         }
         if needs_keys {
-            planner.add_operation(index, &request.call.operation);
+            planner.add_operation(index, operation);
         }
     }
     planner.search_keys();
-    let mutations = requests.iter().filter(|(it, _)| it.request.call.operation.is_mutation());
-    let reply_keys = mutations.filter_map(|(PlannedRequest { request, .. }, session)| {
-        Some(Key::for_reply_slot(request.id.client, (*session)?.predict_slot()))
-    });
+    let reply_keys = (mutation_sessions.iter())
+        .map(|(client, session)| Key::for_reply_slot(*client, session.predict_slot()));
     context.node.store().prefetch_writes(reply_keys);
 }
 
@@ -85,6 +85,12 @@ fn prefetch_names(operation: &Operation) {
 impl Leader {
     pub fn create_snapshot(&self, context: &mut ReplicaContext, can_list: bool) -> Snapshot {
         Snapshot::new(context, &self.scheduler.locks, can_list)
+    }
+
+    /// Call it when a request of `client` is admitted, so that the CPU cache miss ends before its batch runs.
+    #[inline]
+    pub fn prefetch_session(&self, client: ClientId) {
+        self.state.sessions.prefetch_session(client);
     }
 
     /// Executes `attempts` in order until a crash point freezes the replica, and returns their count.
@@ -227,6 +233,9 @@ impl Leader {
     }
 
     fn run_parked_tasks(&mut self, context: &mut ReplicaContext, ids: &[TaskId]) {
+        let tasks = || ids.iter().filter_map(|id| self.scheduler.get_parked(*id));
+        tasks().for_each(prefetch_value);
+        tasks().for_each(Task::prefetch_contents);
         // Most transactions are woken by their reply record.
         let requests = ids.iter().enumerate().filter_map(|(index, id)| {
             match self.scheduler.get_parked(*id)? {

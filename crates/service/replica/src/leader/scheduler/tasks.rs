@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flushline_namespace::key::Key;
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
     ClientId, ConnectionId, Decision, Lock, Lsn, Object, PackedEntries, Proposal, QuotaId,
     QuotaMessage, Replacement, ReplicaId, RequestId, ShardId, StripeRequest, StripeStep, Term,
@@ -63,6 +64,16 @@ pub enum QuotaTask {
     AdvanceLedger(QuotaId),
     CountInodes,
     AddQuotas(ConnectionId, Vec<QuotaId>),
+}
+
+impl Task {
+    #[inline]
+    pub fn prefetch_contents(&self) {
+        if let Self::Request(RequestTask { attempt, prediction, .. }) = self {
+            prefetch_value(&*attempt.request);
+            prediction.as_deref().inspect(|prediction| prefetch_value(*prediction));
+        }
+    }
 }
 
 /// A request that waits.

@@ -6,18 +6,20 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table, decode_integer};
-use flushline_protocol::cpu_cache::prefetch_value;
+use flushline_protocol::cpu_cache::{prefetch_for_write, prefetch_value};
 use flushline_protocol::{
     ClientId, ClientNodeId, EncodeOutcome, EncodedOutcome, LogPosition, Lsn,
     MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, ReplyMode, Request, RequestId, SESSION_RELEASE_TIMEOUT,
     SelectiveAcknowledgement, Sequence, Timestamp, codec,
 };
-use rustc_hash::FxHashMap;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -41,6 +43,8 @@ const MAX_SLOT_DELAY_MS: u64 = 5000;
 const MAX_SLOT_RESERVE_PERCENT: u64 = 70;
 /// With more reserve per session than this, other records fill it, and a refusal would never end.
 const RESERVE_BYTES_PER_SESSION: u64 = 256;
+/// A request rarely acknowledges more.
+const MAX_PREFETCHED_REPLIES: usize = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReplyRecord<O = Outcome> {
@@ -87,7 +91,10 @@ impl Session {
     /// Loads into the CPU cache what the next request needs. The misses of consecutive calls overlap.
     #[inline]
     pub fn prefetch_replies(&self) {
-        self.replies.front().inspect(|oldest| prefetch_value(*oldest));
+        self.replies.iter().take(MAX_PREFETCHED_REPLIES).for_each(prefetch_value);
+        // The next record usually follows the newest.
+        self.replies.back().inspect(|newest| prefetch_for_write(*newest, 2 * size_of_val(*newest)));
+        self.free_slots.last().inspect(|slot| prefetch_value(*slot));
     }
 
     /// Returns the slot that the next mutation probably takes.
@@ -330,8 +337,14 @@ fn decode_reply_slot(
 /// A cache of the stored sessions.
 #[derive(Default)]
 pub struct Sessions {
-    loaded: FxHashMap<ClientId, Session>,
+    /// Unlike a `HashMap`, it gives the address of a session without loading that.
+    loaded: HashTable<(ClientId, Session)>,
     loading: FxHashMap<ClientId, SessionLoad>,
+}
+
+#[inline]
+fn hash_client(client: ClientId) -> u64 {
+    FxBuildHasher.hash_one(client)
 }
 
 pub fn read_release_watermark(context: &mut ReplicaContext) -> TaskResult<Lsn> {
@@ -355,12 +368,18 @@ impl Sessions {
         context: &mut ReplicaContext,
         client: ClientId,
     ) -> TaskResult<&mut Session> {
-        match self.loaded.entry(client) {
-            Entry::Occupied(entry) => Ok(entry.into_mut()),
+        match self.loaded.entry(hash_client(client), |it| it.0 == client, |it| hash_client(it.0)) {
+            Entry::Occupied(entry) => Ok(&mut entry.into_mut().1),
             Entry::Vacant(entry) => {
-                Ok(entry.insert(Self::continue_load(&mut self.loading, context, client)?))
+                let session = Self::continue_load(&mut self.loading, context, client)?;
+                Ok(&mut entry.insert((client, session)).into_mut().1)
             }
         }
+    }
+
+    #[inline]
+    pub fn prefetch_session(&self, client: ClientId) {
+        self.loaded.iter_hash(hash_client(client)).take(1).for_each(prefetch_value);
     }
 
     #[inline(never)]
@@ -382,11 +401,16 @@ impl Sessions {
 
     #[inline]
     pub fn find_cached(&self, client: ClientId) -> Option<&Session> {
-        self.loaded.get(&client)
+        self.loaded.find(hash_client(client), |it| it.0 == client).map(|(_, session)| session)
+    }
+
+    #[inline]
+    fn find_cached_mut(&mut self, client: ClientId) -> Option<&mut Session> {
+        self.loaded.find_mut(hash_client(client), |it| it.0 == client).map(|(_, session)| session)
     }
 
     pub fn record_activity(&mut self, client: ClientId, now: Timestamp) {
-        if let Some(session) = self.loaded.get_mut(&client) {
+        if let Some(session) = self.find_cached_mut(client) {
             session.active_at = now;
         }
     }
@@ -398,7 +422,7 @@ impl Sessions {
     }
 
     pub fn is_cached(&self, client: ClientId) -> bool {
-        self.loaded.contains_key(&client) || self.loading.contains_key(&client)
+        self.find_cached(client).is_some() || self.loading.contains_key(&client)
     }
 
     pub fn cached_count(&self) -> usize {
@@ -406,7 +430,7 @@ impl Sessions {
     }
 
     fn get_loaded(&mut self, client: ClientId) -> &mut Session {
-        self.loaded.get_mut(&client).expect("the task loaded the session")
+        self.find_cached_mut(client).expect("the task loaded the session")
     }
 
     /// Adds the reply record of `id` to `draft`. Returns the encoding of `outcome`, in `buffer`.
@@ -473,13 +497,13 @@ impl Sessions {
     /// Drops idle sessions from memory, but not before those with open handles can be evicted.
     pub fn drop_idle(&mut self, now: Timestamp) {
         let is_within_limit = self.loaded.len() <= MAX_CACHED_SESSIONS.get();
-        self.loaded.retain(|_, session| {
+        self.loaded.retain(|(_, session)| {
             session.replies.shrink_to(4 * session.replies.len().max(1));
             (is_within_limit || session.has_owned_handles)
                 && now - session.active_at < SESSION_RELEASE_TIMEOUT
         });
         self.loading.retain(|_, load| now - load.session.active_at < SESSION_RELEASE_TIMEOUT);
-        self.loaded.shrink_to(2 * self.loaded.len());
+        self.loaded.shrink_to(2 * self.loaded.len(), |it| hash_client(it.0));
     }
 }
 
