@@ -17,7 +17,7 @@ use flushline_protocol::{InodeId, Lock, LockMode, LockWait, Name, Object, Reques
 use rustc_hash::FxHashMap;
 
 use crate::leader::wait::TaskId;
-use crate::lock_filter::{LockCounts, LockFilter};
+use crate::lock_filter::{HeldLocks, LockFilter};
 
 /// How long a task needs its locks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,7 +122,7 @@ pub struct LockTable {
     queues: FxHashMap<Object, Queue>,
     owners: FxHashMap<TaskId, Owner>,
     release_count: u64,
-    held_counts: LockCounts,
+    held_locks: HeldLocks,
 }
 
 fn list_conflicting_modes(mode: LockMode) -> &'static [LockMode] {
@@ -242,8 +242,10 @@ impl LockTable {
         self.release_count
     }
 
-    pub fn held_filter(&self) -> &LockFilter {
-        self.held_counts.filter()
+    /// See [`HeldLocks::get_filter`].
+    #[inline]
+    pub fn get_held_filter(&self, mode: LockMode) -> &LockFilter {
+        self.held_locks.get_filter(mode)
     }
 
     /// Returns the range with which `task` waits.
@@ -308,10 +310,13 @@ impl LockTable {
         std::mem::replace(&mut owner.decision_delay, decision_delay) != decision_delay
     }
 
-    /// Whether `object` is held or waited for.
     #[inline]
-    pub fn has_object(&self, object: &Object) -> bool {
-        self.queues.contains_key(object)
+    pub fn has_conflicting_holder(&self, object: &Object, mode: LockMode) -> bool {
+        self.get_held_filter(mode).may_have_object(object)
+            && self.queues.get(object).is_some_and(|queue| {
+                let counts = &queue.counts[OwnerState::Holding as usize];
+                list_conflicting_modes(mode).iter().any(|other| counts[*other as usize] > 0)
+            })
     }
 
     /// The number of objects that are held or waited for.
@@ -340,7 +345,7 @@ impl LockTable {
         let previous = self.remove_owner(task);
         let state = if blocker.is_some() { OwnerState::Waiting } else { OwnerState::Holding };
         if state == OwnerState::Holding {
-            self.held_counts.add_holder(locks);
+            self.held_locks.add_holder(locks);
         }
         for lock in locks {
             let queue = self.queues.entry(lock.object.clone()).or_default();
@@ -368,7 +373,7 @@ impl LockTable {
     fn remove_owner(&mut self, task: TaskId) -> Option<Owner> {
         let owner = self.owners.remove(&task)?;
         if owner.state == OwnerState::Holding {
-            self.held_counts.remove_holder(&owner.locks);
+            self.held_locks.remove_holder(&owner.locks);
         }
         for lock in &owner.locks {
             if let Some(queue) = self.queues.get_mut(&lock.object) {

@@ -151,7 +151,8 @@ impl Snapshot {
                 executed_lsn: node.executed_position().lsn,
                 release_count: locks.release_count(),
             },
-            held_filter: (locks.object_count() > 0).then(|| locks.held_filter().clone()),
+            held_filter: (locks.object_count() > 0)
+                .then(|| locks.get_held_filter(LockMode::Shared).clone()),
             can_list,
         }
     }

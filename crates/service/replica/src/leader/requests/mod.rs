@@ -318,8 +318,13 @@ impl RequestExecutor<'_> {
         mut execution: Option<Execution>,
     ) -> TaskResult {
         let id = attempt.request.id;
-        if self.scheduler.locks.object_count() > 0 {
-            locks.push(build_reply_lock(&attempt.request));
+        let table = &self.scheduler.locks;
+        if table.object_count() > 0 {
+            let lock = build_reply_lock(&attempt.request);
+            // A waiter takes a queue position for each of its locks.
+            if !locks.is_empty() || table.has_conflicting_holder(&lock.object, lock.mode) {
+                locks.push(lock);
+            }
         }
         self.scheduler.acquire_locks(self.context, task_id, id, LockSet::new(&locks), Instant)?;
         let is_out_of_space = self.context.lacks_space(&attempt.request.call.operation)

@@ -1,7 +1,7 @@
 //! The evaluation of a call on the executed state, and on facts about other shards.
 //!
-//! Every call names its locks here. Most of them concern an object that nobody holds and whose last
-//! change is saved. Such a lock neither blocks the call nor delays its reply, so a call that runs in
+//! Every call names its locks here. Most of them concern an object that has no conflicting holder, and
+//! whose last change is saved. Such a lock neither blocks the call nor delays its reply, so a call that runs in
 //! one step does not list it.
 
 use flushline_namespace::key::Key;
@@ -65,7 +65,7 @@ pub fn evaluate_prediction(
 }
 
 /// Evaluates a request that has no facts. If it can finish now, the result may omit the locks on saved
-/// objects that are not in `lock_table`.
+/// objects that have no conflicting holder in `lock_table`.
 #[inline]
 pub fn evaluate_attempt(
     context: &mut ReplicaContext,
@@ -76,7 +76,7 @@ pub fn evaluate_attempt(
     // A task that has waited will probably wait again.
     let mut lock_filter = Some(lock_table).filter(|table| {
         table.get_blocker(task_id).is_none()
-            && !names_other_shard(&request.call.operation, context.config.shard)
+            && !may_need_other_shard(&request.call.operation, context.config.shard)
     });
     loop {
         let result =
@@ -96,8 +96,9 @@ pub fn evaluate_attempt(
 }
 
 #[inline]
-fn names_other_shard(operation: &Operation, shard: ShardId) -> bool {
+fn may_need_other_shard(operation: &Operation, shard: ShardId) -> bool {
     match operation {
+        Operation::Rmdir { .. } => true,
         Operation::Rename { new_parent: id, .. }
         | Operation::Link { inode: id, .. }
         | Operation::Mkdir { id, .. }
@@ -148,22 +149,34 @@ struct LockList<'a> {
 }
 
 impl LockList<'_> {
-    /// Without `is_required`, the lock is listed only if its object passes the filter.
+    /// Without `is_required`, the lock is listed only if it passes the filter. A merged lock conflicts with a
+    /// holder only if one of its parts does.
     #[inline(always)]
-    fn offer_lock(
-        &mut self,
-        build_object: impl FnOnce() -> Object,
-        mode: LockMode,
-        is_required: bool,
-    ) {
-        if is_required || self.filter.is_none_or(|table| table.object_count() > 0) {
-            self.add_lock(Lock { object: build_object(), mode }, is_required);
+    fn offer_lock(&mut self, object: Object, mode: LockMode, is_required: bool) {
+        if is_required
+            || self.filter.is_none_or(|table| {
+                table.object_count() > 0 && table.has_conflicting_holder(&object, mode)
+            })
+        {
+            merge_lock(&mut self.locks, Lock { object, mode });
         }
     }
 
-    fn add_lock(&mut self, lock: Lock, is_required: bool) {
-        if is_required || self.filter.is_none_or(|table| table.has_object(&lock.object)) {
-            merge_lock(&mut self.locks, lock);
+    /// Like [`Self::offer_lock`]. It shares `name` only if the lock is listed.
+    #[inline(always)]
+    fn offer_entry_lock(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        mode: LockMode,
+        is_required: bool,
+    ) {
+        if is_required
+            || self.filter.is_none_or(|table| {
+                table.object_count() > 0 && table.get_held_filter(mode).may_have_entry(parent, name)
+            })
+        {
+            self.offer_lock(Object::Entry(parent, name.clone()), mode, is_required);
         }
     }
 }
@@ -182,18 +195,18 @@ impl ShardView<'_> {
     fn read_local(
         &mut self,
         key: &[u8],
-        build_object: impl FnOnce() -> Object,
         mode: LockMode,
+        offer_lock: impl FnOnce(&mut LockList, bool),
     ) -> Result<Option<&[u8]>, Interrupt> {
         let version = self.store.get_executed(key).map_err(|miss| Interrupt::Stop(miss.into()))?;
         let is_dependency = version.base_lsn > Lsn(0) && mode != LockMode::Update;
-        self.locks.offer_lock(build_object, mode, is_dependency);
+        offer_lock(&mut self.locks, is_dependency);
         Ok(version.value)
     }
 
     #[cold]
     fn read_fact(&mut self, object: Object, mode: LockMode) -> Result<Option<&[u8]>, Interrupt> {
-        self.locks.add_lock(Lock { object: object.clone(), mode }, true);
+        self.locks.offer_lock(object.clone(), mode, true);
         let fact = self.facts.iter().find(|fact| fact.object == object);
         fact.map(|fact| fact.value.as_deref()).ok_or(Interrupt::MissingFact(object))
     }
@@ -206,7 +219,7 @@ impl View for ShardView<'_> {
     fn lock_object(&mut self, object: Object, mode: LockMode) {
         let is_required = object.shard() != self.shard
             || mode != LockMode::Update && self.store.has_unsaved_versions();
-        self.locks.offer_lock(|| object, mode, is_required);
+        self.locks.offer_lock(object, mode, is_required);
     }
 
     #[inline(always)]
@@ -215,7 +228,9 @@ impl View for ShardView<'_> {
             return self.read_fact(object, mode);
         }
         let key = Key::for_object(&object).expect("calls read only stored objects");
-        self.read_local(&key, || object, mode)
+        self.read_local(&key, mode, |locks, is_required| {
+            locks.offer_lock(object, mode, is_required)
+        })
     }
 
     #[inline(always)]
@@ -231,7 +246,9 @@ impl View for ShardView<'_> {
         {
             return self.read_fact(build_object(), mode);
         }
-        self.read_local(&Key::for_entry(parent, name), build_object, mode)
+        self.read_local(&Key::for_entry(parent, name), mode, |locks, is_required| {
+            locks.offer_entry_lock(parent, name, mode, is_required)
+        })
     }
 
     fn list_entries(
