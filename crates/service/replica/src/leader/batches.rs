@@ -126,6 +126,8 @@ impl Leader {
         {
             context.node.store_mut().lookups_mut().select_group(index);
             if self.admit_request(context, attempt) {
+                let hash = results.get_object_hash(index, &attempt.request);
+                self.state.access_counts.record_call(hash, results.has_read(index));
                 self.execute_request(context, attempt, results.get_read(index));
             } else {
                 self.record_activity(attempt.request.id.client, context.now);
@@ -172,7 +174,6 @@ impl Leader {
         attempt: &mut Attempt,
         read: Option<SnapshotRead>,
     ) {
-        self.state.access_counts.record_operation(&attempt.request.call.operation, read.is_some());
         if matches!(attempt.request.mode, ReplyMode::Leased(_)) {
             self.as_lease_manager(context).handle_request(attempt);
         }

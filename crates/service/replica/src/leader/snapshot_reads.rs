@@ -23,6 +23,7 @@ use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::{PageBuilder, find_page_bounds};
 use crate::leader::locks::{LockDuration, LockSet, LockTable, NameRange};
+use crate::leader::unsaved_entries::ObjectHash;
 use crate::leader::wait::TaskId;
 use crate::lock_filter::LockFilter;
 use crate::lookup_plan::LookupPlan;
@@ -54,6 +55,8 @@ pub struct SnapshotResults {
     origin: SnapshotOrigin,
     /// One for each request.
     items: Vec<Option<ResultItem>>,
+    /// One for each request, so that the leader need not load the names of reads.
+    object_hashes: Vec<Option<ObjectHash>>,
     /// Present unless `items` is empty.
     outcomes: Option<Arc<Vec<u8>>>,
     locks: Vec<Lock>,
@@ -86,6 +89,14 @@ impl SnapshotResults {
     /// Another core has written them.
     pub fn prefetch_reads(&self) {
         prefetch_value(&self.items[..]);
+        prefetch_value(&self.object_hashes[..]);
+    }
+
+    /// Returns the [`ObjectHash::for_operation`] of `request`, which has `index` in its batch.
+    #[inline]
+    pub fn get_object_hash(&self, index: usize, request: &Request) -> Option<ObjectHash> {
+        let hash = self.object_hashes.get(index).copied();
+        hash.unwrap_or_else(|| ObjectHash::for_operation(&request.call.operation))
     }
 
     pub fn has_read(&self, index: usize) -> bool {
@@ -191,7 +202,9 @@ impl Snapshot {
         let items = Vec::from_iter(requests.map(execute_read));
         let lookups = view.job.finish((0..items.len()).filter(|index| items[*index].is_none()));
         let (origin, locks, outcomes) = (self.origin, view.locks, Some(Arc::new(outcomes)));
-        SnapshotResults { origin, items, outcomes, locks, lookups: Some(lookups) }
+        let operations = attempts.iter().map(|attempt| &attempt.request.call.operation);
+        let object_hashes = operations.map(ObjectHash::for_operation).collect();
+        SnapshotResults { origin, items, object_hashes, outcomes, locks, lookups: Some(lookups) }
     }
 }
 

@@ -6,7 +6,9 @@ use std::hash::BuildHasher;
 use flushline_consensus::Node;
 use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
-use flushline_protocol::{ClientId, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object};
+use flushline_protocol::{
+    ClientId, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object, Operation,
+};
 use flushline_store::Store;
 use rustc_hash::FxBuildHasher;
 
@@ -15,6 +17,7 @@ use rustc_hash::FxBuildHasher;
 pub struct IndependenceProof(());
 
 /// Stands for an object where a collision only causes needless work.
+#[derive(Clone, Copy)]
 pub struct ObjectHash(pub u64);
 
 impl ObjectHash {
@@ -29,6 +32,33 @@ impl ObjectHash {
     #[inline]
     pub fn for_entry(parent: InodeId, name: &Name) -> Self {
         Self(FxBuildHasher.hash_one((parent, name)))
+    }
+
+    /// Covers the frequent operations that a transaction on their entry or inode would block.
+    pub fn for_operation(operation: &Operation) -> Option<Self> {
+        Some(match *operation {
+            Operation::Lookup { parent, ref name }
+            | Operation::Traverse { parent, ref name, .. }
+            | Operation::Create { parent, ref name, .. }
+            | Operation::Mkdir { parent, ref name, .. }
+            | Operation::CreateWithXattrs { parent, ref name, .. }
+            | Operation::MkdirWithUmask { parent, ref name, .. }
+            | Operation::Link { parent, ref name, .. }
+            | Operation::Unlink { parent, ref name }
+            | Operation::Rmdir { parent, ref name }
+            | Operation::RmdirExpected { parent, ref name, .. }
+            | Operation::ReplaceExpected { parent, ref name, .. }
+            | Operation::Rename { parent, ref name, .. } => {
+                Self::for_entry(parent.find_stripe(name), name)
+            }
+            Operation::Getattr { inode }
+            | Operation::Setattr { inode, .. }
+            | Operation::Ftruncate { inode, .. }
+            | Operation::ReportSize { inode, .. }
+            | Operation::RemoveCapability { inode, .. }
+            | Operation::Readdir { directory: inode, .. } => Self::new(&Object::Inode(inode)),
+            _ => return None,
+        })
     }
 }
 

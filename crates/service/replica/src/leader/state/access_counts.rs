@@ -1,6 +1,6 @@
 //! Estimates how many calls have named an object in about the last second.
 
-use flushline_protocol::{InodeId, Object, Operation};
+use flushline_protocol::{InodeId, Object};
 
 use crate::leader::unsaved_entries::ObjectHash;
 
@@ -24,43 +24,18 @@ fn get_counter_index(hash: ObjectHash) -> usize {
 }
 
 impl AccessCounts {
-    /// With `is_sampled`, it reads only one of every few operations, and counts that for all of them.
+    /// `hash` is the [`ObjectHash::for_operation`] of a call. With `is_sampled`, it counts only one of every few
+    /// calls, for all of them.
     #[inline]
-    pub fn record_operation(&mut self, operation: &Operation, is_sampled: bool) {
+    pub fn record_call(&mut self, hash: Option<ObjectHash>, is_sampled: bool) {
         self.sampled_count = (self.sampled_count + u32::from(is_sampled)) % SAMPLE_INTERVAL;
-        match is_sampled {
-            false => self.count_operation(operation, 1),
-            true if self.sampled_count == 0 => self.count_operation(operation, SAMPLE_INTERVAL),
-            true => {}
-        }
-    }
-
-    /// Covers the frequent operations that a transaction on their entry or inode would block.
-    fn count_operation(&mut self, operation: &Operation, weight: u32) {
-        let hash = match *operation {
-            Operation::Lookup { parent, ref name }
-            | Operation::Traverse { parent, ref name, .. }
-            | Operation::Create { parent, ref name, .. }
-            | Operation::Mkdir { parent, ref name, .. }
-            | Operation::CreateWithXattrs { parent, ref name, .. }
-            | Operation::MkdirWithUmask { parent, ref name, .. }
-            | Operation::Link { parent, ref name, .. }
-            | Operation::Unlink { parent, ref name }
-            | Operation::Rmdir { parent, ref name }
-            | Operation::RmdirExpected { parent, ref name, .. }
-            | Operation::ReplaceExpected { parent, ref name, .. }
-            | Operation::Rename { parent, ref name, .. } => {
-                ObjectHash::for_entry(parent.find_stripe(name), name)
+        match (hash, is_sampled) {
+            (Some(hash), false) => self.record_hash(hash, 1),
+            (Some(hash), true) if self.sampled_count == 0 => {
+                self.record_hash(hash, SAMPLE_INTERVAL)
             }
-            Operation::Getattr { inode }
-            | Operation::Setattr { inode, .. }
-            | Operation::Ftruncate { inode, .. }
-            | Operation::ReportSize { inode, .. }
-            | Operation::RemoveCapability { inode, .. }
-            | Operation::Readdir { directory: inode, .. } => ObjectHash::new(&Object::Inode(inode)),
-            _ => return,
-        };
-        self.record_hash(hash, weight);
+            _ => {}
+        }
     }
 
     pub fn record_access(&mut self, object: &Object) {
