@@ -3,10 +3,13 @@
 use flushline_device::{IoCompletion, IoRequest};
 use flushline_protocol::{
     AdminReply, AdminRequest, ClientMessage, ConnectionId, PeerMessage, ReplicaId, ServerEvent,
-    ServerMessage,
+    ServerMessage, TransactionMessage,
 };
 
 use crate::{Attempt, ReplyBuffer};
+
+/// A message from another shard, after its sender.
+pub(crate) type ShardMessage = (ReplicaId, Box<TransactionMessage>);
 
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub enum Input {

@@ -9,6 +9,7 @@ use flushline_protocol::{
     AdminReply, AppliedRange, ClientMessage, ClusterConfig, ClusterMap, ConnectionId, PeerMessage,
     Refusal, ReplicaId, ReplicaStatus, RunningClock, ServerEvent, Timestamp, TransactionMessage,
 };
+use flushline_store::BatchLookup;
 use rustc_hash::FxHashSet;
 
 use crate::announcer::Announcer;
@@ -17,6 +18,7 @@ use crate::backup::BackupSnapshots;
 use crate::context::ReplicaContext;
 use crate::deferred::{DeferredInputs, as_fsync};
 use crate::gate::{CrashScope, Gate};
+use crate::io::ShardMessage;
 use crate::leader::{Leader, Snapshot, SnapshotResults};
 use crate::lookup_plan::MAX_BATCH_REQUESTS;
 use crate::scans::Scans;
@@ -121,6 +123,25 @@ impl Replica {
     ) {
         self.advance_clock(now);
         self.dispatch_requests(attempts, results);
+    }
+
+    /// Equals [`Self::handle_input`] for each of `messages`, and looks up their records together.
+    pub(crate) fn handle_shard_messages(
+        &mut self,
+        now: Timestamp,
+        messages: &mut Vec<ShardMessage>,
+    ) {
+        self.advance_clock(now);
+        let is_serving = self.is_serving();
+        if let Some(leader) = self.leader.as_mut().filter(|_| is_serving) {
+            leader.look_up_proposals(&mut self.context, messages);
+        }
+        for (index, (from, message)) in messages.drain(..).enumerate() {
+            self.context.node.store_mut().lookups_mut().select_group(index);
+            self.dispatch_input(Input::Peer { from, message: PeerMessage::Transaction(message) });
+            self.resume_deferred_inputs();
+        }
+        self.context.node.store_mut().lookups_mut().reset(0);
     }
 
     fn dispatch_requests(&mut self, attempts: &mut Vec<Attempt>, results: &mut SnapshotResults) {

@@ -210,9 +210,10 @@ impl LookupBatch {
         prefetch_value(&self.values[..]);
     }
 
+    /// A group that does not exist is empty.
     #[inline]
     pub fn select_group(&mut self, group_index: usize) {
-        self.selected_index = self.groups[group_index];
+        self.selected_index = self.groups.get(group_index).copied().unwrap_or(NO_MEMBER);
     }
 
     #[inline(always)]

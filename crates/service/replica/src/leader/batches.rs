@@ -1,9 +1,11 @@
-//! Runs new requests and woken tasks in batches, whose records are looked up together.
+//! Runs new requests, woken tasks and the messages of other shards in batches, whose records are looked up together.
 
 use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::Key;
 use flushline_protocol::cpu_cache::prefetch_value;
-use flushline_protocol::{ClientId, Name, Operation, Refusal, ReplyMode, Request, RequestId};
+use flushline_protocol::{
+    ClientId, Name, Operation, Proposal, Refusal, ReplyMode, Request, RequestId, TransactionMessage,
+};
 use flushline_store::BatchLookup;
 use smallvec::SmallVec;
 
@@ -11,6 +13,7 @@ use super::Leader;
 use crate::WAITER_TIMEOUT;
 use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
+use crate::io::ShardMessage;
 use crate::leader::rules::requests::is_for_other_term;
 use crate::leader::scheduler::tasks::{RequestTask, Task};
 use crate::leader::snapshot_reads::{Snapshot, SnapshotRead, SnapshotResults};
@@ -136,6 +139,38 @@ impl Leader {
         }
         context.node.store_mut().lookups_mut().reset(0);
         index
+    }
+
+    /// Looks up the records that the proposals among `messages` need, as one group for each message.
+    pub fn look_up_proposals(&mut self, context: &mut ReplicaContext, messages: &[ShardMessage]) {
+        let proposals =
+            messages.iter().enumerate().filter_map(|(index, (_, message))| match &**message {
+                TransactionMessage::Begin(proposal, _) | TransactionMessage::Vote(proposal) => {
+                    Some((index, proposal))
+                }
+                _ => None,
+            });
+        let tasks = || {
+            let ids = proposals.clone().map(|(_, proposal)| proposal.request.id);
+            ids.filter_map(|id| {
+                self.scheduler.get_parked(*self.scheduler.parked_requests.get(&id)?)
+            })
+        };
+        tasks().for_each(prefetch_value);
+        for (_, Proposal { request, locks, facts, .. }) in proposals.clone() {
+            self.prefetch_session(request.id.client);
+            prefetch_value(&locks[..]);
+            prefetch_value(&facts[..]);
+        }
+        tasks().for_each(Task::prefetch_contents);
+        let requests = proposals.map(|(index, Proposal { request, .. })| PlannedRequest {
+            index,
+            request,
+            needs_keys: true,
+            has_result: false,
+        });
+        context.node.store_mut().lookups_mut().reset(messages.len());
+        look_up_records(context, (&mut self.lookup_plan, &self.state.sessions), requests);
     }
 
     /// Returns false if `attempt` is refused, or repeats a parked request.

@@ -40,6 +40,7 @@ impl ServerCore {
             ClientMessage::Request(request)
                 if self.admission.can_bypass(now) && self.has_iteration_budget() =>
             {
+                self.execute_shard_messages(now);
                 let arrival_time = compute_arrival_time(now, delay);
                 let grant = self.record_delay(now, arrival_time);
                 self.load_cost += estimate_request_cost(&request.call.operation, 0);
@@ -75,6 +76,7 @@ impl ServerCore {
     }
 
     fn admit_requests(&mut self, now: Timestamp, turn: &mut Turn) {
+        self.execute_shard_messages(now);
         let ReceivedBatch { connection, arrival_time, .. } = turn.batch;
         let grant = match turn.is_rate_limited() {
             true => compute_delay_grant(now - arrival_time),

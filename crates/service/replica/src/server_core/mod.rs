@@ -34,6 +34,7 @@ use self::read_tasks::ReadQueue;
 pub use self::read_tasks::{ReadTask, TaskSink};
 use self::recorder::Recorder;
 use crate::credit_grant::{TARGET_DELAY, compute_max_change_percent};
+use crate::io::ShardMessage;
 use crate::leader::SnapshotResults;
 use crate::lookup_plan::MAX_BATCH_REQUESTS;
 use crate::{Attempt, Input, Output, Replica, ReplicaConfig};
@@ -109,6 +110,8 @@ pub struct ServerCore {
     /// Admitted requests, which execute together before any other input; at most `MAX_BATCH_REQUESTS`.
     batch: Vec<Attempt>,
     batch_mutation_count: u32,
+    /// Consecutive messages of other shards; at most `MAX_BATCH_REQUESTS`. They follow `batch`, and execute with it.
+    shard_messages: Vec<ShardMessage>,
     /// See [`ServerInput::SetBatching`].
     is_batching: bool,
 }
@@ -136,6 +139,7 @@ impl ServerCore {
             reads: ReadQueue::default(),
             batch: Vec::new(),
             batch_mutation_count: 0,
+            shard_messages: Vec::new(),
             is_batching: false,
         }
     }
@@ -338,7 +342,7 @@ impl ServerCore {
         self.reads.execute_excess_batches(&mut self.replica, now);
     }
 
-    /// Executes all admitted requests. That ends their snapshot, so it precedes every other change.
+    /// Executes all admitted requests and messages. That ends their snapshot, so it precedes every other change.
     fn execute_batch(&mut self, now: Timestamp) {
         self.update_grant();
         if self.reads.has_snapshot() {
@@ -348,6 +352,24 @@ impl ServerCore {
         if !self.batch.is_empty() {
             self.replica.handle_requests(now, &mut self.batch, &mut SnapshotResults::default());
             self.batch.clear();
+        }
+        if !self.shard_messages.is_empty() {
+            self.replica.handle_shard_messages(now, &mut self.shard_messages);
+        }
+    }
+
+    fn queue_shard_message(&mut self, now: Timestamp, message: ShardMessage) {
+        self.shard_messages.push(message);
+        if self.shard_messages.len() == MAX_BATCH_REQUESTS {
+            self.execute_batch(now);
+        }
+    }
+
+    /// Call it before admitting a request, which must not overtake them.
+    #[inline]
+    fn execute_shard_messages(&mut self, now: Timestamp) {
+        if !self.shard_messages.is_empty() {
+            self.execute_batch(now);
         }
     }
 

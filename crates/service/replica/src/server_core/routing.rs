@@ -161,6 +161,9 @@ impl ServerCore {
         }
         self.relay.observe_peer_message(now, from, &message);
         self.recorder.record_input(|| Received::from_peer_message(from, &message));
-        self.deliver_input(now, Input::Peer { from, message });
+        match message {
+            PeerMessage::Transaction(message) => self.queue_shard_message(now, (from, message)),
+            message => self.deliver_input(now, Input::Peer { from, message }),
+        }
     }
 }
