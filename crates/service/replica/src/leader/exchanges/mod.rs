@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flushline_protocol::{
     Decision, InodeId, LeaderHint, QuotaId, ReplicaId, RequestId, ShardId, Term, Timestamp,
-    TransactionId, TransactionMessage,
+    TransactionId, TransactionMessage, codec,
 };
 use rustc_hash::FxHashMap;
 
@@ -30,6 +30,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// A known leader is forgotten once only earlier ones have been named for this long. It may have run on
 /// copies of the disks, whose terms the current disks have not reached.
 const UNCONFIRMED_HINT_TIMEOUT: Duration = Duration::from_secs(2);
+const TYPICAL_MESSAGE_BYTES: usize = 512;
 
 /// Names a message that awaits an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,7 +52,8 @@ pub enum Exchange {
 struct Unanswered {
     shard: ShardId,
     dependency: Dependency,
-    message: TransactionMessage,
+    /// A [`TransactionMessage`]. Few are repeated, and a clone would have many allocations.
+    encoded_message: Vec<u8>,
     started_at: Timestamp,
     sent_at: Timestamp,
     retransmit_at: Timestamp,
@@ -137,7 +139,9 @@ impl Exchanges {
         dependency: Dependency,
         message: TransactionMessage,
     ) {
-        self.send_once(context, shard, dependency, message.clone());
+        let mut encoded_message = Vec::with_capacity(TYPICAL_MESSAGE_BYTES);
+        codec::encode_into(&message, &mut encoded_message);
+        self.send_once(context, shard, dependency, message);
         let started_at = context.now;
         let retransmit_at = started_at + context.config.relay_delay + MIN_RETRANSMIT_DELAY;
         self.unanswered.insert(
@@ -145,7 +149,7 @@ impl Exchanges {
             Box::new(Unanswered {
                 shard,
                 dependency,
-                message,
+                encoded_message,
                 started_at,
                 sent_at: started_at,
                 retransmit_at,
@@ -321,7 +325,8 @@ impl Exchanges {
             let saved = Dependency::Entry(context.node.frontier().lsn);
             // A copy that still waits at the gate after this long is enough.
             if age < MIN_RETRANSMIT_DELAY || unanswered.dependency <= saved {
-                let mut message = Box::new(unanswered.message.clone());
+                let mut message: Box<_> =
+                    codec::decode(&unanswered.encoded_message).expect("this leader has encoded it");
                 if let TransactionMessage::Begin(proposal, _) | TransactionMessage::Vote(proposal) =
                     &mut *message
                 {
