@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use flushline_consensus::{NodeError, SavedPosition};
 use flushline_device::IoRequest;
 use flushline_faults::{CrashPoint, Mutant};
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
     AdminReply, BackupReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, EncodeOutcome,
     EvictionPage, LeaderHint, LogPosition, Lsn, NoticeBatch, Outcome, PeerMessage, ProcessList,
@@ -124,7 +125,7 @@ pub struct Gate {
     /// They follow the other waiters of clients, so they are closed before one of those is added or released.
     open_buffers: Vec<OpenBuffer>,
     /// By dependency, then by arrival.
-    awaiting_frontier: BTreeMap<(Lsn, u64), Waiter>,
+    awaiting_frontier: BTreeMap<(Lsn, u64), Box<Waiter>>,
     arrival_count: u64,
     /// Reads that first need their leadership confirmed, in round order.
     awaiting_round: VecDeque<(ReadRound, Waiter)>,
@@ -194,10 +195,12 @@ impl Gate {
         while self.batch_starts.get(1).is_some_and(|start| *start <= self.frontier) {
             self.batch_starts.pop_front();
         }
+        let saved = self.awaiting_frontier.range(..=(self.frontier, u64::MAX));
+        saved.for_each(|(_, waiter)| prefetch_value(&**waiter));
         while let Some(entry) = self.awaiting_frontier.first_entry()
             && entry.key().0 <= self.frontier
         {
-            let waiter = entry.remove();
+            let waiter = *entry.remove();
             self.release_waiter(waiter);
         }
     }
@@ -305,7 +308,7 @@ impl Gate {
             self.awaiting_round.push_back((round, waiter));
         } else if let Some(lsn) = waiter.dependency.get_lsn_above(self.frontier) {
             self.arrival_count += 1;
-            self.awaiting_frontier.insert((lsn, self.arrival_count), waiter);
+            self.awaiting_frontier.insert((lsn, self.arrival_count), Box::new(waiter));
         } else {
             self.release_waiter(waiter);
         }
@@ -315,7 +318,10 @@ impl Gate {
         assert!(waiter.dependency <= Dependency::Entry(self.frontier), "released while unsaved");
         self.waiter_count -= waiter.message.count_waiters();
         let output = match waiter.message {
-            Message::Replies(buffer) => Output::Replies(buffer),
+            Message::Replies(buffer) => {
+                prefetch_value(buffer.summaries());
+                Output::Replies(buffer)
+            }
             Message::Refusal(to, reason) => self.build_refusal(to, reason),
             Message::Notices(connection, batch) => {
                 Output::Client { connection, message: ServerMessage::Notices(batch) }
@@ -324,6 +330,7 @@ impl Gate {
                 Output::Client { connection, message: ServerMessage::LeaseGrant(grant) }
             }
             Message::Transaction(to, message) => {
+                prefetch_value(&*message);
                 Output::Peer { to, message: PeerMessage::Transaction(message) }
             }
             Message::AdminDone(connection) => Output::Admin { connection, reply: AdminReply::Done },
@@ -383,7 +390,7 @@ impl Gate {
     fn unwind_if(&mut self, mut predicate: impl FnMut(&mut Waiter) -> bool) {
         self.close_buffers();
         let matches = self.awaiting_frontier.extract_if(.., |_, waiter| predicate(waiter));
-        let mut unwound = Vec::from_iter(matches.map(|(_, waiter)| waiter));
+        let mut unwound = Vec::from_iter(matches.map(|(_, waiter)| *waiter));
         for (round, mut waiter) in std::mem::take(&mut self.awaiting_round) {
             if predicate(&mut waiter) {
                 unwound.push(waiter);
@@ -417,7 +424,7 @@ impl Gate {
 
     fn iter_messages(&self) -> impl Iterator<Item = &Message> {
         let rounds = self.awaiting_round.iter().map(|(_, waiter)| waiter);
-        self.awaiting_frontier.values().chain(rounds).map(|waiter| &waiter.message)
+        self.awaiting_frontier.values().map(Box::as_ref).chain(rounds).map(|waiter| &waiter.message)
     }
 
     fn iter_buffers(&self) -> impl Iterator<Item = &ReplyBuffer> {
