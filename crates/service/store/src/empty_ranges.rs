@@ -10,6 +10,7 @@ use std::ops::{Bound, Range};
 use flushline_faults::{Limit, LimitName};
 
 use crate::batch::iter_writes;
+use crate::key::KeyPrefix;
 
 /// More ranges than this are all discarded, but at most once per tick. The cache does not keep the blocks that
 /// a scan skips, so one that loses its ranges at every repetition never finishes.
@@ -29,9 +30,16 @@ impl EmptyRanges {
     /// Removes the keys that the encoded batch `writes` puts.
     #[inline]
     pub fn remove_puts(&mut self, writes: &[u8]) {
-        if !self.start_by_end.is_empty() {
-            let puts = iter_writes(writes).filter(|(_, value)| value.is_some());
-            puts.for_each(|(key, _)| self.remove_key(key));
+        let first = self.start_by_end.first_key_value();
+        let Some(((_, start), (end, _))) = first.zip(self.start_by_end.last_key_value()) else {
+            return;
+        };
+        // Most ranges are in one directory, and most keys are in other tables.
+        let prefixes = KeyPrefix::new(start)..=KeyPrefix::new(end);
+        for (key, value) in iter_writes(writes) {
+            if value.is_some() && prefixes.contains(&KeyPrefix::new(key)) {
+                self.remove_key(key);
+            }
         }
     }
 

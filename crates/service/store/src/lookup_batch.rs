@@ -10,7 +10,7 @@ use crate::CacheMiss;
 use crate::cache::BlockHandle;
 use crate::cpu_cache::prefetch_value;
 use crate::filter::KeyHash;
-use crate::memtable::VersionId;
+use crate::memtable::{KeyId, VersionId};
 
 /// Ends the list of a group.
 const NO_MEMBER: u32 = u32::MAX;
@@ -41,6 +41,8 @@ pub(crate) struct Slot {
     key: Range<u32>,
     /// What the search has found in the newest memtable.
     pub newest: Option<VersionId>,
+    /// Present once a lookup of the store has found the key in the newest memtable.
+    pub key_id: Option<KeyId>,
     /// Refers to [`LookupBatch::values`].
     pub older: OlderRecord<Range<u32>>,
 }
@@ -78,6 +80,8 @@ pub struct LookupBatch {
     /// The index in `members` at which each group starts.
     groups: Vec<u32>,
     selected_index: u32,
+    /// The key of the store's last lookup, if that is in this batch.
+    pub(crate) last_read_id: Option<LookupId>,
 }
 
 impl Default for LookupBatch {
@@ -120,6 +124,7 @@ impl LookupBatch {
             members: Vec::with_capacity(key_count),
             groups: Vec::with_capacity(key_count),
             selected_index: NO_MEMBER,
+            last_read_id: None,
         }
     }
 
@@ -132,7 +137,7 @@ impl LookupBatch {
         self.members.clear();
         self.groups.clear();
         self.groups.resize(group_count, NO_MEMBER);
-        (self.searched_count, self.selected_index) = (0, NO_MEMBER);
+        (self.searched_count, self.selected_index, self.last_read_id) = (0, NO_MEMBER, None);
     }
 
     #[inline(always)]
@@ -145,7 +150,13 @@ impl LookupBatch {
     #[inline(always)]
     pub(crate) fn add_ungrouped_key(&mut self, key: &[u8]) -> LookupId {
         let (hash, key) = (KeyHash::new(key), append_bytes(&mut self.keys, key));
-        self.slots.push(Slot { hash, key, newest: None, older: OlderRecord::Unknown });
+        self.slots.push(Slot {
+            hash,
+            key,
+            newest: None,
+            key_id: None,
+            older: OlderRecord::Unknown,
+        });
         LookupId(self.slots.len() as u32 - 1)
     }
 
@@ -217,7 +228,7 @@ impl LookupBatch {
     }
 
     #[inline(always)]
-    fn get_key(&self, id: LookupId) -> &[u8] {
+    pub(crate) fn get_key(&self, id: LookupId) -> &[u8] {
         slice_bytes(&self.keys, &self.slots[id.0 as usize].key)
     }
 

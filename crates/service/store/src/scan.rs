@@ -71,7 +71,7 @@ impl Tree {
         };
         self.passed_tombstone_count += (round_count - self.scanned_tombstone_count) as u64;
         self.scanned_tombstone_count = round_count;
-        self.last_read_key = last_key.unwrap_or_default();
+        (self.last_read_key, self.lookups.last_read_id) = (last_key.unwrap_or_default(), None);
         if result.is_err() {
             let is_long = streak_length >= min_streak_length;
             empty_ranges.extend(is_long.then_some(streak_start..next_key));

@@ -12,7 +12,7 @@ use crate::empty_ranges::EmptyRanges;
 use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
 use crate::lookup_batch::{Lookup, LookupBatch, LookupId, MissingBlock, OlderRecord};
-use crate::memtable::{MAX_PREFETCHED_VERSIONS, Memtable, VersionIndex, Visibility};
+use crate::memtable::{MAX_PREFETCHED_VERSIONS, Memtable, VersionId, VersionIndex, Visibility};
 use crate::merge::Merge;
 use crate::record_map::{RecordId, RecordMap};
 use crate::table::{Run, Table};
@@ -35,7 +35,7 @@ pub struct Tree {
     pub executed_empty_ranges: EmptyRanges,
     /// The tombstones that scans have visited since the last `Store::advance`.
     pub scanned_tombstone_count: usize,
-    /// The key of the last lookup, or that at which the visitor of the last scan stopped.
+    /// See [`Self::get_last_read_key`].
     pub last_read_key: Vec<u8>,
     pub lookups: LookupBatch,
     /// The result of `count_rotations` for which `lookups` has its records.
@@ -114,6 +114,30 @@ impl Tree {
     pub fn rotate_memtable(&mut self) {
         let next = self.memtable.split_off_unsaved(self.spare_index.take());
         self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, next)));
+    }
+
+    /// Returns the key of the last lookup, or that at which the visitor of the last scan stopped.
+    pub fn get_last_read_key(&self) -> &[u8] {
+        self.lookups.last_read_id.map_or(&self.last_read_key, |id| self.lookups.get_key(id))
+    }
+
+    /// Searches the newest memtable. `id` is that of `key` in `lookups`.
+    #[inline(always)]
+    pub fn find_newest_version(
+        &mut self,
+        Lookup { key, hash }: Lookup,
+        id: Option<LookupId>,
+        visibility: Visibility,
+    ) -> Option<VersionId> {
+        let (records, uncached_id) = (self.memtable.get_records(visibility), &mut None);
+        let key_id = match id.filter(|_| self.lookup_rotation_count == self.count_rotations()) {
+            Some(id) => &mut self.lookups.slots[id.0 as usize].key_id,
+            None => uncached_id,
+        };
+        if key_id.is_none() {
+            *key_id = records.find_key(key, hash);
+        }
+        records.resolve_key((*key_id)?)
     }
 
     pub fn is_pinned(&self) -> bool {

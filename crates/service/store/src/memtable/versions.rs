@@ -351,9 +351,14 @@ impl<'a> Records<'a> {
     }
 
     #[inline(always)]
-    pub fn find_version(self, key: &[u8], hash: KeyHash) -> Option<VersionId> {
+    pub fn find_key(self, key: &[u8], hash: KeyHash) -> Option<KeyId> {
         let is_match = |id: KeyId| id.0 < self.horizon.0 && self.get_key(id) == key;
-        self.resolve_key(self.index.probe_slots(hash.to_u32(), is_match).1?)
+        self.index.probe_slots(hash.to_u32(), is_match).1
+    }
+
+    #[inline(always)]
+    pub fn find_version(self, key: &[u8], hash: KeyHash) -> Option<VersionId> {
+        self.resolve_key(self.find_key(key, hash)?)
     }
 
     /// `Some(None)` is a tombstone.

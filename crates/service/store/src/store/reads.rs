@@ -54,8 +54,11 @@ impl Store {
         self.prepare_lookup();
         let id = self.tree.lookups.find_key(key);
         let hash = id.map_or_else(|| KeyHash::new(key), |id| self.tree.lookups.get_hash(id));
-        key.clone_into(&mut self.tree.last_read_key);
-        let newest = self.tree.memtable.get_records(visibility).find_version(key, hash);
+        self.tree.lookups.last_read_id = id;
+        if id.is_none() {
+            key.clone_into(&mut self.tree.last_read_key);
+        }
+        let newest = self.tree.find_newest_version(Lookup { key, hash }, id, visibility);
         if let Some(id) = newest.filter(|id| *id >= self.tree.memtable.saved_end_id()) {
             return Ok(self.tree.memtable.get_version(id));
         }

@@ -132,7 +132,8 @@ impl Repairs {
     /// Fails if the record of `key` may be wrong.
     #[inline]
     pub fn check_correct(&self, key: &[u8]) -> Result<(), CacheMiss> {
-        let is_wrong = self.iter_wrong_parts().any(|part| part.contains(key));
+        let is_wrong =
+            !self.ranges.is_empty() && self.iter_wrong_parts().any(|part| part.contains(key));
         if is_wrong { Err(CacheMiss(ReadToken::REPAIR)) } else { Ok(()) }
     }
 
@@ -239,7 +240,7 @@ impl Store {
     /// stopped its last scan. The error tells when to read it again. Returns `Ok` if no repair can
     /// help, because the peers have the same record.
     pub fn report_malformed_record(&mut self) -> Result<(), CacheMiss> {
-        let (key, mut digest) = (self.tree.last_read_key.clone(), RecordDigest::default());
+        let (key, mut digest) = (self.tree.get_last_read_key().to_vec(), RecordDigest::default());
         digest.add_record(&key, self.get_borrowed(&key)?.unwrap_or_default());
         let reported = &mut self.repairs.malformed_records;
         if reported.len() == MAX_MALFORMED_RECORDS || !reported.insert(digest.0) {
