@@ -291,14 +291,10 @@ impl Network {
                 }
                 Event::Frame { connection, identity, payload } => {
                     let identity = resolve_identity(connection, identity);
-                    if let Identity::Peer(peer) = identity
-                        && peer.shard != self.replica.shard
-                        && !self.is_grouped
-                        && self.peer_thread.offer_connection(connection)
-                    {
-                        self.offered_peers.insert(connection, peer);
-                    }
                     let result = decode_input(connection, identity, payload);
+                    if let Identity::Peer(peer) = identity {
+                        self.offer_peer_connection(peer, connection);
+                    }
                     self.handle_decoded(connection, result)
                 }
                 Event::Closed {
@@ -440,11 +436,24 @@ impl Network {
                     let output = ClientOutput::Peer(message.into());
                     self.peer_thread.send_output(&mut self.endpoint, connection, output);
                 } else {
+                    // If both sides have connected, this connection may never have any input.
+                    if !self.outgoing_peers.contains_key(&connection) {
+                        self.offer_peer_connection(peer, connection);
+                    }
                     self.endpoint.send(connection, &message);
                 }
             }
         }
         None
+    }
+
+    fn offer_peer_connection(&mut self, peer: ReplicaId, connection: ConnectionId) {
+        if peer.shard != self.replica.shard
+            && !self.is_grouped
+            && self.peer_thread.offer_connection(connection)
+        {
+            self.offered_peers.insert(connection, peer);
+        }
     }
 
     fn connect_peer(&mut self, peer: ReplicaId) -> Option<ConnectionId> {
